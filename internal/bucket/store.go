@@ -1,0 +1,43 @@
+// Package bucket is Keelson's view of object storage: the few calls that plain S3 offers, with
+// their outcomes named.
+package bucket
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// The outcomes after which a request is known not to have been applied. After any other error a
+// write may still land, at any later time.
+var (
+	ErrNotFound     = errors.New("no such object")
+	ErrPrecondition = errors.New("precondition failed") // 412
+	ErrConflict     = errors.New("concurrent write")    // 409: says nothing about who won
+	ErrThrottled    = errors.New("bucket is throttling")
+)
+
+// MaxBatch is the most keys in one page of a listing or one batch delete.
+const MaxBatch = 1000
+
+// Object is one entry of a listing.
+type Object struct {
+	Key      string
+	Size     int64
+	Modified time.Time
+}
+
+// Store is a bucket, with keys relative to its prefix. Every write is conditional and is sent
+// once, because a retry would get 412 from its own success.
+type Store interface {
+	Get(ctx context.Context, key string) (body []byte, etag string, err error)
+	GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error)
+	// Create writes with If-None-Match: *.
+	Create(ctx context.Context, key string, body []byte) (etag string, err error)
+	// Swap writes with If-Match.
+	Swap(ctx context.Context, key string, body []byte, etag string) (newETag string, err error)
+	// Delete removes up to MaxBatch keys, not atomically. A key that is absent counts as removed.
+	Delete(ctx context.Context, keys []string) error
+	// List returns, in order, one page of the keys that have the prefix and sort behind after.
+	List(ctx context.Context, prefix, after string) (page []Object, more bool, err error)
+}

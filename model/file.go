@@ -1,0 +1,70 @@
+// Package model holds the values that a database and Keelson exchange: files, changes, read
+// labels, refusals and maintenance work. It does no I/O.
+package model
+
+import (
+	"math"
+
+	"github.com/oklog/ulid/v2"
+)
+
+// ID names a change or a file. It carries the time at which it was made.
+type ID = ulid.ULID
+
+// Span is a range of Unix nanoseconds that includes both ends.
+type Span struct{ Min, Max int64 }
+
+// AllTime returns the span that holds every instant.
+func AllTime() Span { return Span{math.MinInt64, math.MaxInt64} }
+
+// Overlaps reports whether the two spans share an instant.
+func (s Span) Overlaps(o Span) bool { return s.Min <= o.Max && o.Min <= s.Max }
+
+// Covers reports whether s holds all of o.
+func (s Span) Covers(o Span) bool { return s.Min <= o.Min && o.Max <= s.Max }
+
+// File describes an immutable object in the bucket.
+type File struct {
+	ID ID
+	// Key is relative to the bucket prefix. Its last segment starts with ID.
+	Key   string
+	Table string
+	Shard string
+	Span  Span
+	Rows  uint64
+	Bytes uint64
+	// Meta is opaque to Keelson.
+	Meta []byte
+
+	// Index is the log index at which the file was added. Listings set it.
+	Index uint64
+	// PendingDeletes must be honoured by every read of the file. Listings set it.
+	PendingDeletes []Delete
+}
+
+// Delete hides the rows within Span that carry all of Tags.
+type Delete struct {
+	ID    ID
+	Index uint64
+	Span  Span
+	Tags  map[string]string
+}
+
+// Change adds and removes files atomically. Retries of it must keep its ID.
+type Change struct {
+	ID  ID
+	Add []File
+	// Remove holds files as they were listed.
+	Remove []File
+}
+
+// Position is a place in the log.
+type Position struct{ Index, Term uint64 }
+
+// Selection picks the files of one table that overlap Span.
+type Selection struct {
+	Table string
+	// Shard is nil to pick every shard.
+	Shard *string
+	Span  Span
+}

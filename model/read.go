@@ -1,0 +1,26 @@
+package model
+
+import (
+	"math"
+	"time"
+)
+
+// UnknownStaleness is the bound of a node that has confirmed nothing. It exceeds every limit.
+const UnknownStaleness time.Duration = math.MaxInt64
+
+// Freshness is what a read demands. The zero value takes whatever the node has.
+type Freshness struct {
+	Linearizable bool
+	// MinIndex makes the read wait until the node has applied it.
+	MinIndex uint64
+	// MaxStaleness is nil for no limit.
+	MaxStaleness *time.Duration
+}
+
+// Read labels an answer with the state it was read from.
+type Read struct {
+	Position
+	// Staleness is an upper bound: the answer holds every change saved this long before it.
+	Staleness    time.Duration
+	Linearizable bool
+}

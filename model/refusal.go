@@ -1,0 +1,31 @@
+package model
+
+import "fmt"
+
+// Reason is a stable word for why a request was refused.
+type Reason string
+
+// The reasons for a refusal.
+const (
+	Invalid      Reason = "invalid"      // malformed, or past a limit of size
+	Conflict     Reason = "conflict"     // the state that the request relied on has changed
+	Precondition Reason = "precondition" // the state does not allow the request
+	NotFound     Reason = "not_found"
+	NoMajority   Reason = "no_majority" // no leader with a majority of writers was reached
+	Overloaded   Reason = "overloaded"  // a bounded queue is full
+	Fenced       Reason = "fenced"      // the request belongs to a term that has ended
+)
+
+// Refusal says that an attempt was certainly not applied. After any other error the outcome is
+// unknown, and the caller retries with the same id.
+type Refusal struct {
+	Reason  Reason
+	Message string
+}
+
+// Refuse returns a *Refusal with a formatted message.
+func Refuse(reason Reason, format string, args ...any) error {
+	return &Refusal{reason, fmt.Sprintf(format, args...)}
+}
+
+func (r *Refusal) Error() string { return r.Message }
