@@ -14,11 +14,19 @@ var (
 	ErrNotFound     = errors.New("no such object")
 	ErrPrecondition = errors.New("precondition failed") // 412
 	ErrConflict     = errors.New("concurrent write")    // 409: says nothing about who won
-	ErrThrottled    = errors.New("bucket is throttling")
+	// ErrRange means that a range starts at or past the end of its object.
+	ErrRange = errors.New("range is outside the object")
 )
+
+// ErrThrottled marks a 503 or 429. It is a reason to back off, not an outcome: S3 does not promise
+// that a request answered with a 5xx had no effect.
+var ErrThrottled = errors.New("bucket is throttling")
 
 // MaxBatch is the most keys in one page of a listing or one batch delete.
 const MaxBatch = 1000
+
+// MaxKeyBytes is S3's limit on a key, the bucket's prefix included.
+const MaxKeyBytes = 1024
 
 // Object is one entry of a listing.
 type Object struct {
@@ -31,13 +39,16 @@ type Object struct {
 // once, because a retry would get 412 from its own success.
 type Store interface {
 	Get(ctx context.Context, key string) (body []byte, etag string, err error)
+	// GetRange returns length bytes, or fewer if the object ends first.
 	GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error)
 	// Create writes with If-None-Match: *.
 	Create(ctx context.Context, key string, body []byte) (etag string, err error)
-	// Swap writes with If-Match.
+	// Swap writes with If-Match. For an absent key S3 answers ErrNotFound, and some other stores
+	// ErrPrecondition.
 	Swap(ctx context.Context, key string, body []byte, etag string) (newETag string, err error)
 	// Delete removes up to MaxBatch keys, not atomically. A key that is absent counts as removed.
 	Delete(ctx context.Context, keys []string) error
 	// List returns, in order, one page of the keys that have the prefix and sort behind after.
+	// A page may be short, but is not empty when there is more.
 	List(ctx context.Context, prefix, after string) (page []Object, more bool, err error)
 }

@@ -1,0 +1,110 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/logging"
+)
+
+// These bound every call. A caller that needs an answer sooner sets its own deadline.
+const (
+	dialTimeout   = 3 * time.Second
+	answerTimeout = 20 * time.Second // from a request's last byte to the reply's first
+	callTimeout   = 2 * time.Minute  // retries and the transfer included
+	// idleTimeout is short so that we close a pooled connection before the store does. A write
+	// that races with the store's close has an unknown outcome.
+	idleTimeout     = 4 * time.Second
+	idleConnections = 256
+	readAttempts    = 3
+	maxReadBackoff  = 200 * time.Millisecond
+)
+
+// Config says where a bucket is.
+type Config struct {
+	// URL is s3://BUCKET/PREFIX.
+	URL string
+	// Endpoint is the address of a store other than Amazon S3. It is addressed in path style.
+	Endpoint string
+	// Credentials, if set, are used in place of those in the usual AWS_* settings.
+	Credentials Credentials
+}
+
+// Credentials are a static access key.
+type Credentials struct {
+	AccessKeyID     string
+	SecretAccessKey string
+}
+
+// Open returns the Store that cfg names. It sends no request, so it succeeds with the bucket down.
+func Open(ctx context.Context, cfg Config) (*S3, error) {
+	location, err := ParseLocation(cfg.URL)
+	if err != nil {
+		return nil, err
+	}
+	options := []func(*config.LoadOptions) error{config.WithHTTPClient(newHTTPClient())}
+	if key := cfg.Credentials; key != (Credentials{}) {
+		provider := credentials.NewStaticCredentialsProvider(key.AccessKeyID, key.SecretAccessKey, "")
+		options = append(options, config.WithCredentialsProvider(provider))
+	}
+	if cfg.Endpoint != "" {
+		if u, err := url.Parse(cfg.Endpoint); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+			return nil, fmt.Errorf("S3 endpoint %q must have the form http://HOST:PORT or https://HOST", cfg.Endpoint)
+		}
+	}
+	settings, err := config.LoadDefaultConfig(ctx, options...)
+	if err != nil {
+		return nil, fmt.Errorf("read the AWS settings: %w", err)
+	}
+	client := s3.NewFromConfig(settings, func(o *s3.Options) { tune(o, cfg.Endpoint) })
+	if client.Options().Region == "" {
+		return nil, fmt.Errorf("set AWS_REGION to the region of %s, or give an S3 endpoint", location)
+	}
+	return &S3{client: client, location: location}, nil
+}
+
+func newHTTPClient() *awshttp.BuildableClient {
+	return awshttp.NewBuildableClient().
+		WithDialerOptions(func(d *net.Dialer) { d.Timeout = dialTimeout }).
+		WithTransportOptions(func(t *http.Transport) {
+			t.MaxIdleConns, t.MaxIdleConnsPerHost = idleConnections, idleConnections
+			t.IdleConnTimeout = idleTimeout
+			t.ResponseHeaderTimeout = answerTimeout
+		})
+}
+
+func tune(o *s3.Options, endpoint string) {
+	o.Logger = logging.Nop{}
+	// The SDK wraps any retryer, even one that never retries, to honour AWS_MAX_ATTEMPTS.
+	o.RetryMaxAttempts = 0
+	o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
+		r.MaxAttempts = readAttempts
+		r.Backoff = retry.NewExponentialJitterBackoff(maxReadBackoff)
+		r.RateLimiter = ratelimit.None
+	})
+	if endpoint != "" {
+		o.BaseEndpoint = &endpoint
+	}
+	if o.BaseEndpoint == nil {
+		return
+	}
+	// Other stores are known to save the framing of a checksum trailer as data, and to send the
+	// whole object's checksum with a range.
+	o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+	o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+	o.UsePathStyle = true
+	if o.Region == "" {
+		o.Region = "us-east-1"
+	}
+}

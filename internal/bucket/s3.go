@@ -1,0 +1,209 @@
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+// maxPreallocation caps the memory that a reply's Content-Length can claim before any data arrives.
+const maxPreallocation = 256 << 20
+
+// S3 is a Store on Amazon S3 or a compatible server. Reads are retried briefly; writes never are.
+type S3 struct {
+	client   *s3.Client
+	location Location
+}
+
+func sendOnce(o *s3.Options) { o.Retryer = aws.NopRetryer{} }
+
+// Get implements Store.
+func (s *S3) Get(ctx context.Context, key string) ([]byte, string, error) {
+	body, out, err := s.get(ctx, key, nil)
+	if err != nil {
+		return nil, "", err
+	}
+	return body, aws.ToString(out.ETag), nil
+}
+
+// GetRange implements Store.
+func (s *S3) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	if err := checkRange(offset, length); err != nil {
+		return nil, err
+	}
+	body, out, err := s.get(ctx, key, new(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)))
+	if err != nil {
+		return nil, err
+	}
+	if len(body) == 0 { // some stores ignore a range on an empty object
+		return nil, fmt.Errorf("get %s: %w", key, ErrRange)
+	}
+	if got := aws.ToString(out.ContentRange); !strings.HasPrefix(got, fmt.Sprintf("bytes %d-", offset)) {
+		return nil, fmt.Errorf("get %s: asked for bytes from %d, but the store sent the range %q", key, offset, got)
+	}
+	return body, nil
+}
+
+func (s *S3) get(ctx context.Context, key string, byteRange *string) ([]byte, *s3.GetObjectOutput, error) {
+	if err := checkKey(s.location.Prefix, key); err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	out, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(key), Range: byteRange})
+	if err != nil {
+		return nil, nil, fmt.Errorf("get %s: %w", key, classify(err))
+	}
+	defer out.Body.Close()
+	size := min(max(aws.ToInt64(out.ContentLength), 0), maxPreallocation)
+	body := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	if _, err := io.Copy(body, out.Body); err != nil {
+		return nil, nil, fmt.Errorf("get %s: %w", key, err)
+	}
+	return body.Bytes(), out, nil
+}
+
+// Create implements Store.
+func (s *S3) Create(ctx context.Context, key string, body []byte) (string, error) {
+	return s.put(ctx, key, body, &s3.PutObjectInput{IfNoneMatch: new("*")})
+}
+
+// Swap implements Store.
+func (s *S3) Swap(ctx context.Context, key string, body []byte, etag string) (string, error) {
+	if err := checkETag(etag); err != nil {
+		return "", err
+	}
+	return s.put(ctx, key, body, &s3.PutObjectInput{IfMatch: &etag})
+}
+
+func (s *S3) put(ctx context.Context, key string, body []byte, in *s3.PutObjectInput) (string, error) {
+	if err := checkKey(s.location.Prefix, key); err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	in.Bucket, in.Key, in.Body = &s.location.Bucket, s.absolute(key), bytes.NewReader(body)
+	out, err := s.client.PutObject(ctx, in, sendOnce)
+	if err != nil {
+		return "", fmt.Errorf("put %s: %w", key, classify(err))
+	}
+	return aws.ToString(out.ETag), nil
+}
+
+// Delete implements Store.
+func (s *S3) Delete(ctx context.Context, keys []string) error {
+	if err := checkBatch(s.location.Prefix, keys); err != nil || len(keys) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	batch := &types.Delete{Quiet: new(true)}
+	for _, key := range keys {
+		batch.Objects = append(batch.Objects, types.ObjectIdentifier{Key: s.absolute(key)})
+	}
+	out, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &s.location.Bucket, Delete: batch}, sendOnce)
+	if err != nil {
+		return fmt.Errorf("delete %d keys: %w", len(keys), classify(err))
+	}
+	// A 200 says only that the batch was read; each key has its own outcome.
+	for _, failure := range out.Errors {
+		code := aws.ToString(failure.Code)
+		if code == "NoSuchKey" {
+			continue
+		}
+		err := classify(&smithy.GenericAPIError{Code: code, Message: aws.ToString(failure.Message)})
+		return fmt.Errorf("delete %d keys: %d failed, among them %s: %w", len(keys), len(out.Errors), aws.ToString(failure.Key), err)
+	}
+	return nil
+}
+
+// List implements Store.
+func (s *S3) List(ctx context.Context, prefix, after string) ([]Object, bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	in := &s3.ListObjectsV2Input{
+		Bucket:  &s.location.Bucket,
+		Prefix:  s.absolute(prefix),
+		MaxKeys: new(int32(MaxBatch)),
+		// Without this, one foreign key that XML cannot carry would spoil its whole page.
+		EncodingType: types.EncodingTypeUrl,
+	}
+	if after != "" {
+		in.StartAfter = s.absolute(after)
+	}
+	// S3 may send an empty page that is not the last, as it does over a run of delete markers.
+	for pages := s3.NewListObjectsV2Paginator(s.client, in); pages.HasMorePages(); {
+		out, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, false, fmt.Errorf("list %s: %w", prefix, classify(err))
+		}
+		if page, err := s.relative(out); err != nil || len(page) > 0 {
+			return page, aws.ToBool(out.IsTruncated), err
+		}
+	}
+	return nil, false, nil
+}
+
+func (s *S3) absolute(key string) *string { return new(s.location.Prefix + key) }
+
+func (s *S3) relative(out *s3.ListObjectsV2Output) (page []Object, err error) {
+	for _, entry := range out.Contents {
+		key := aws.ToString(entry.Key)
+		if out.EncodingType == types.EncodingTypeUrl {
+			if key, err = url.QueryUnescape(key); err != nil {
+				return nil, fmt.Errorf("list: %w", err)
+			}
+		}
+		// The prefix itself is a key when a console has made a "folder" for it.
+		if key, ours := strings.CutPrefix(key, s.location.Prefix); ours && key != "" {
+			page = append(page, Object{Key: key, Size: aws.ToInt64(entry.Size), Modified: aws.ToTime(entry.LastModified)})
+		}
+	}
+	return page, nil
+}
+
+// A 404 or a 409 names an outcome only with its code. A missing bucket, or a proxy with no route,
+// answers 404 too, and must not be taken for an absent object.
+var (
+	outcomeByCode = map[string]error{
+		"NoSuchKey":                  ErrNotFound,
+		"ConditionalRequestConflict": ErrConflict,
+		"OperationAborted":           ErrConflict,
+		"SlowDown":                   ErrThrottled,
+	}
+	outcomeByStatus = map[int]error{
+		http.StatusPreconditionFailed:           ErrPrecondition,
+		http.StatusRequestedRangeNotSatisfiable: ErrRange,
+		http.StatusTooManyRequests:              ErrThrottled,
+		http.StatusServiceUnavailable:           ErrThrottled,
+		http.StatusNotImplemented:               errors.ErrUnsupported,
+	}
+)
+
+// classify adds to an SDK error the outcome that it proves, if any.
+func classify(err error) error {
+	var code string
+	var status int
+	if answer := smithy.APIError(nil); errors.As(err, &answer) {
+		code = answer.ErrorCode()
+	}
+	if response, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
+		status = response.HTTPStatusCode()
+	}
+	if outcome := cmp.Or(outcomeByStatus[status], outcomeByCode[code]); outcome != nil {
+		return fmt.Errorf("%w: %w", outcome, err)
+	}
+	return err
+}
