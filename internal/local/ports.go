@@ -1,0 +1,63 @@
+package local
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+)
+
+// Free ports are drawn from below every common range of ephemeral ports, so that an outgoing
+// connection cannot take the port of a node that is down.
+const (
+	firstFreePort = 10000
+	lastFreePort  = 32000
+	portAttempts  = 1000
+)
+
+// ports hands out loopback TCP ports. A port stays reserved while nothing listens on it, by a UDP
+// socket of the same number: a lock that other clusters see and that ends with this process.
+type ports struct {
+	mu    sync.Mutex
+	next  int // 0 draws at random
+	locks []net.PacketConn
+}
+
+func (p *ports) reserve() (address string, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.next != 0 {
+		p.next++
+		return p.lock(p.next - 1)
+	}
+	for range portAttempts {
+		if address, err = p.lock(firstFreePort + rand.IntN(lastFreePort-firstFreePort)); err == nil {
+			break
+		}
+	}
+	return address, err
+}
+
+func (p *ports) lock(port int) (string, error) {
+	address := fmt.Sprintf("127.0.0.1:%d", port)
+	lock, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return "", fmt.Errorf("port %d is not free: %w", port, err)
+	}
+	probe, err := net.Listen("tcp", address)
+	if err != nil {
+		return "", errors.Join(fmt.Errorf("port %d is not free: %w", port, err), lock.Close())
+	}
+	p.locks = append(p.locks, lock)
+	return address, probe.Close()
+}
+
+func (p *ports) release() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, lock := range p.locks {
+		_ = lock.Close()
+	}
+	p.locks = nil
+}

@@ -1,0 +1,59 @@
+package local
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"net"
+	"os"
+	"path"
+)
+
+// Store is an S3 bucket and the credentials for it.
+type Store struct {
+	URL, Name, Prefix            string
+	AccessKey, SecretKey, Region string
+}
+
+// Location returns the value for a node's --bucket flag.
+func (s Store) Location() string { return "s3://" + path.Join(s.Name, s.Prefix) }
+
+// Env returns the settings with which an AWS SDK uses the store and looks nowhere else.
+func (s Store) Env() map[string]string {
+	return map[string]string{
+		"AWS_ACCESS_KEY_ID":           s.AccessKey,
+		"AWS_SECRET_ACCESS_KEY":       s.SecretKey,
+		"AWS_REGION":                  s.Region,
+		"AWS_EC2_METADATA_DISABLED":   "true",
+		"AWS_CONFIG_FILE":             os.DevNull,
+		"AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
+	}
+}
+
+func (c *Cluster) layOutStore() error {
+	if c.config.Store != nil {
+		c.Store = *c.config.Store
+		return nil
+	}
+	c.Bucket = &Process{}
+	err := c.place(c.Bucket, "bucket", func() []string {
+		binary := cmp.Or(c.config.BucketBinary, c.config.Binary)
+		return []string{binary, "bucket", "--listen", c.Bucket.Listen, "--data", c.Bucket.Data}
+	})
+	c.Store = Store{URL: c.Bucket.URL(), Name: "keelson", AccessKey: "keelson", SecretKey: rand.Text(), Region: "us-east-1"}
+	return err
+}
+
+// StartBucket runs the bucket process and waits until it accepts connections.
+func (c *Cluster) StartBucket(ctx context.Context) error {
+	if err := c.Bucket.Start(); err != nil {
+		return err
+	}
+	return c.Bucket.await(ctx, func(ctx context.Context) error {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", c.Bucket.Listen)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+}
