@@ -1,0 +1,11 @@
+//go:build !linux
+
+package fault
+
+import "os/exec"
+
+// DiskFaults reports whether a [Disk] has any effect on this system.
+const DiskFaults = false
+
+// Start starts the command on an ordinary disk.
+func (d *Disk) Start(cmd *exec.Cmd) error { return cmd.Start() }
