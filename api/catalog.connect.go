@@ -34,6 +34,9 @@ const (
 const (
 	// CatalogServiceCommitProcedure is the fully-qualified name of the CatalogService's Commit RPC.
 	CatalogServiceCommitProcedure = "/keelson.v1.CatalogService/Commit"
+	// CatalogServiceCommitBatchProcedure is the fully-qualified name of the CatalogService's
+	// CommitBatch RPC.
+	CatalogServiceCommitBatchProcedure = "/keelson.v1.CatalogService/CommitBatch"
 	// CatalogServiceListFilesProcedure is the fully-qualified name of the CatalogService's ListFiles
 	// RPC.
 	CatalogServiceListFilesProcedure = "/keelson.v1.CatalogService/ListFiles"
@@ -45,6 +48,9 @@ const (
 type CatalogServiceClient interface {
 	// Commit adds and removes files atomically. A retry with the same id gets the first answer.
 	Commit(context.Context, *connect.Request[CommitRequest]) (*connect.Response[CommitResponse], error)
+	// CommitBatch is many independent Commits in one request. Each has its own result, and they
+	// apply in no particular order.
+	CommitBatch(context.Context, *connect.Request[CommitBatchRequest]) (*connect.Response[CommitBatchResponse], error)
 	// ListFiles lists the live files of a table. All pages are of one index.
 	ListFiles(context.Context, *connect.Request[ListFilesRequest]) (*connect.Response[ListFilesResponse], error)
 	// Watch streams the changes to a table in order, with no gap.
@@ -68,6 +74,12 @@ func NewCatalogServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(catalogServiceMethods.ByName("Commit")),
 			connect.WithClientOptions(opts...),
 		),
+		commitBatch: connect.NewClient[CommitBatchRequest, CommitBatchResponse](
+			httpClient,
+			baseURL+CatalogServiceCommitBatchProcedure,
+			connect.WithSchema(catalogServiceMethods.ByName("CommitBatch")),
+			connect.WithClientOptions(opts...),
+		),
 		listFiles: connect.NewClient[ListFilesRequest, ListFilesResponse](
 			httpClient,
 			baseURL+CatalogServiceListFilesProcedure,
@@ -85,14 +97,20 @@ func NewCatalogServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // catalogServiceClient implements CatalogServiceClient.
 type catalogServiceClient struct {
-	commit    *connect.Client[CommitRequest, CommitResponse]
-	listFiles *connect.Client[ListFilesRequest, ListFilesResponse]
-	watch     *connect.Client[WatchRequest, WatchResponse]
+	commit      *connect.Client[CommitRequest, CommitResponse]
+	commitBatch *connect.Client[CommitBatchRequest, CommitBatchResponse]
+	listFiles   *connect.Client[ListFilesRequest, ListFilesResponse]
+	watch       *connect.Client[WatchRequest, WatchResponse]
 }
 
 // Commit calls keelson.v1.CatalogService.Commit.
 func (c *catalogServiceClient) Commit(ctx context.Context, req *connect.Request[CommitRequest]) (*connect.Response[CommitResponse], error) {
 	return c.commit.CallUnary(ctx, req)
+}
+
+// CommitBatch calls keelson.v1.CatalogService.CommitBatch.
+func (c *catalogServiceClient) CommitBatch(ctx context.Context, req *connect.Request[CommitBatchRequest]) (*connect.Response[CommitBatchResponse], error) {
+	return c.commitBatch.CallUnary(ctx, req)
 }
 
 // ListFiles calls keelson.v1.CatalogService.ListFiles.
@@ -109,6 +127,9 @@ func (c *catalogServiceClient) Watch(ctx context.Context, req *connect.Request[W
 type CatalogServiceHandler interface {
 	// Commit adds and removes files atomically. A retry with the same id gets the first answer.
 	Commit(context.Context, *connect.Request[CommitRequest]) (*connect.Response[CommitResponse], error)
+	// CommitBatch is many independent Commits in one request. Each has its own result, and they
+	// apply in no particular order.
+	CommitBatch(context.Context, *connect.Request[CommitBatchRequest]) (*connect.Response[CommitBatchResponse], error)
 	// ListFiles lists the live files of a table. All pages are of one index.
 	ListFiles(context.Context, *connect.Request[ListFilesRequest]) (*connect.Response[ListFilesResponse], error)
 	// Watch streams the changes to a table in order, with no gap.
@@ -128,6 +149,12 @@ func NewCatalogServiceHandler(svc CatalogServiceHandler, opts ...connect.Handler
 		connect.WithSchema(catalogServiceMethods.ByName("Commit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	catalogServiceCommitBatchHandler := connect.NewUnaryHandler(
+		CatalogServiceCommitBatchProcedure,
+		svc.CommitBatch,
+		connect.WithSchema(catalogServiceMethods.ByName("CommitBatch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	catalogServiceListFilesHandler := connect.NewUnaryHandler(
 		CatalogServiceListFilesProcedure,
 		svc.ListFiles,
@@ -144,6 +171,8 @@ func NewCatalogServiceHandler(svc CatalogServiceHandler, opts ...connect.Handler
 		switch r.URL.Path {
 		case CatalogServiceCommitProcedure:
 			catalogServiceCommitHandler.ServeHTTP(w, r)
+		case CatalogServiceCommitBatchProcedure:
+			catalogServiceCommitBatchHandler.ServeHTTP(w, r)
 		case CatalogServiceListFilesProcedure:
 			catalogServiceListFilesHandler.ServeHTTP(w, r)
 		case CatalogServiceWatchProcedure:
@@ -159,6 +188,10 @@ type UnimplementedCatalogServiceHandler struct{}
 
 func (UnimplementedCatalogServiceHandler) Commit(context.Context, *connect.Request[CommitRequest]) (*connect.Response[CommitResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.CatalogService.Commit is not implemented"))
+}
+
+func (UnimplementedCatalogServiceHandler) CommitBatch(context.Context, *connect.Request[CommitBatchRequest]) (*connect.Response[CommitBatchResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.CatalogService.CommitBatch is not implemented"))
 }
 
 func (UnimplementedCatalogServiceHandler) ListFiles(context.Context, *connect.Request[ListFilesRequest]) (*connect.Response[ListFilesResponse], error) {

@@ -469,6 +469,173 @@ func (x *CommitResponse) GetTerm() uint64 {
 	return 0
 }
 
+type CommitBatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*CommitRequest       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitBatchRequest) Reset() {
+	*x = CommitBatchRequest{}
+	mi := &file_keelson_v1_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitBatchRequest) ProtoMessage() {}
+
+func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
+func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CommitBatchRequest) GetChanges() []*CommitRequest {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type CommitBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each change, in the order of the request.
+	Results       []*CommitResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitBatchResponse) Reset() {
+	*x = CommitBatchResponse{}
+	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitBatchResponse) ProtoMessage() {}
+
+func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitBatchResponse.ProtoReflect.Descriptor instead.
+func (*CommitBatchResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CommitBatchResponse) GetResults() []*CommitResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// CommitResult is what Commit would have answered: a position, or an error.
+type CommitResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The error's Connect code as a number; 0 if the change was saved.
+	Code          uint32   `protobuf:"varint,3,opt,name=code,proto3" json:"code,omitempty"`
+	Message       string   `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	Refused       *Refused `protobuf:"bytes,5,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitResult) Reset() {
+	*x = CommitResult{}
+	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitResult) ProtoMessage() {}
+
+func (x *CommitResult) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
+func (*CommitResult) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CommitResult) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CommitResult) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CommitResult) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *CommitResult) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *CommitResult) GetRefused() *Refused {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
 type ListFilesRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Table        string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -477,17 +644,19 @@ type ListFilesRequest struct {
 	MaxTime      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
 	Linearizable bool                   `protobuf:"varint,5,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	// Waits until the node has applied this index.
-	MinIndex      uint64               `protobuf:"varint,6,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
-	MaxStaleness  *durationpb.Duration `protobuf:"bytes,7,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
-	PageToken     string               `protobuf:"bytes,8,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	PageSize      uint32               `protobuf:"varint,9,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	MinIndex     uint64               `protobuf:"varint,6,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	MaxStaleness *durationpb.Duration `protobuf:"bytes,7,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
+	// From the previous page of the same listing, on the same node.
+	PageToken string `protobuf:"bytes,8,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// The most files in the page; 0 for the default.
+	PageSize      uint32 `protobuf:"varint,9,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListFilesRequest) Reset() {
 	*x = ListFilesRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[6]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +668,7 @@ func (x *ListFilesRequest) String() string {
 func (*ListFilesRequest) ProtoMessage() {}
 
 func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[6]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +681,7 @@ func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListFilesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListFilesRequest) GetTable() string {
@@ -589,7 +758,7 @@ type ListFilesResponse struct {
 
 func (x *ListFilesResponse) Reset() {
 	*x = ListFilesResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +770,7 @@ func (x *ListFilesResponse) String() string {
 func (*ListFilesResponse) ProtoMessage() {}
 
 func (x *ListFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +783,7 @@ func (x *ListFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesResponse.ProtoReflect.Descriptor instead.
 func (*ListFilesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListFilesResponse) GetFiles() []*File {
@@ -648,7 +817,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +829,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +842,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchRequest) GetTable() string {
@@ -701,7 +870,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +882,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +895,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchResponse) GetIndex() uint64 {
@@ -792,7 +961,17 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x06remove\x18\x03 \x03(\v2\x10.keelson.v1.FileR\x06remove\":\n" +
 	"\x0eCommitResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf8\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"I\n" +
+	"\x12CommitBatchRequest\x123\n" +
+	"\achanges\x18\x01 \x03(\v2\x19.keelson.v1.CommitRequestR\achanges\"I\n" +
+	"\x13CommitBatchResponse\x122\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.keelson.v1.CommitResultR\aresults\"\x95\x01\n" +
+	"\fCommitResult\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04code\x18\x03 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\x12-\n" +
+	"\arefused\x18\x05 \x01(\v2\x13.keelson.v1.RefusedR\arefused\"\xf8\x02\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\x05shard\x18\x02 \x01(\tH\x00R\x05shard\x88\x01\x01\x125\n" +
@@ -816,9 +995,10 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\rWatchResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\"\n" +
 	"\x03add\x18\x02 \x03(\v2\x10.keelson.v1.FileR\x03add\x12(\n" +
-	"\x06remove\x18\x03 \x03(\v2\x10.keelson.v1.FileR\x06remove2\xdb\x01\n" +
+	"\x06remove\x18\x03 \x03(\v2\x10.keelson.v1.FileR\x06remove2\xab\x02\n" +
 	"\x0eCatalogService\x12?\n" +
-	"\x06Commit\x12\x19.keelson.v1.CommitRequest\x1a\x1a.keelson.v1.CommitResponse\x12H\n" +
+	"\x06Commit\x12\x19.keelson.v1.CommitRequest\x1a\x1a.keelson.v1.CommitResponse\x12N\n" +
+	"\vCommitBatch\x12\x1e.keelson.v1.CommitBatchRequest\x1a\x1f.keelson.v1.CommitBatchResponse\x12H\n" +
 	"\tListFiles\x12\x1c.keelson.v1.ListFilesRequest\x1a\x1d.keelson.v1.ListFilesResponse\x12>\n" +
 	"\x05Watch\x12\x18.keelson.v1.WatchRequest\x1a\x19.keelson.v1.WatchResponse0\x01B&Z$github.com/tidewell-grid/keelson/apib\x06proto3"
 
@@ -834,7 +1014,7 @@ func file_keelson_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_catalog_proto_rawDescData
 }
 
-var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_keelson_v1_catalog_proto_goTypes = []any{
 	(*File)(nil),                  // 0: keelson.v1.File
 	(*PendingDelete)(nil),         // 1: keelson.v1.PendingDelete
@@ -842,42 +1022,50 @@ var file_keelson_v1_catalog_proto_goTypes = []any{
 	(*Refused)(nil),               // 3: keelson.v1.Refused
 	(*CommitRequest)(nil),         // 4: keelson.v1.CommitRequest
 	(*CommitResponse)(nil),        // 5: keelson.v1.CommitResponse
-	(*ListFilesRequest)(nil),      // 6: keelson.v1.ListFilesRequest
-	(*ListFilesResponse)(nil),     // 7: keelson.v1.ListFilesResponse
-	(*WatchRequest)(nil),          // 8: keelson.v1.WatchRequest
-	(*WatchResponse)(nil),         // 9: keelson.v1.WatchResponse
-	nil,                           // 10: keelson.v1.PendingDelete.TagsEntry
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
+	(*CommitBatchRequest)(nil),    // 6: keelson.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),   // 7: keelson.v1.CommitBatchResponse
+	(*CommitResult)(nil),          // 8: keelson.v1.CommitResult
+	(*ListFilesRequest)(nil),      // 9: keelson.v1.ListFilesRequest
+	(*ListFilesResponse)(nil),     // 10: keelson.v1.ListFilesResponse
+	(*WatchRequest)(nil),          // 11: keelson.v1.WatchRequest
+	(*WatchResponse)(nil),         // 12: keelson.v1.WatchResponse
+	nil,                           // 13: keelson.v1.PendingDelete.TagsEntry
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
 }
 var file_keelson_v1_catalog_proto_depIdxs = []int32{
-	11, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
-	11, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
+	14, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
+	14, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
 	1,  // 2: keelson.v1.File.pending_deletes:type_name -> keelson.v1.PendingDelete
-	11, // 3: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
-	11, // 4: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
-	10, // 5: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
-	12, // 6: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
+	14, // 3: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
+	14, // 4: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
+	13, // 5: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
+	15, // 6: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
 	0,  // 7: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
 	0,  // 8: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
-	11, // 9: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
-	11, // 10: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
-	12, // 11: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
-	0,  // 12: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
-	2,  // 13: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
-	0,  // 14: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
-	0,  // 15: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
-	4,  // 16: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
-	6,  // 17: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
-	8,  // 18: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
-	5,  // 19: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
-	7,  // 20: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
-	9,  // 21: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 9: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
+	8,  // 10: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
+	3,  // 11: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
+	14, // 12: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
+	14, // 13: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
+	15, // 14: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
+	0,  // 15: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
+	2,  // 16: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
+	0,  // 17: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
+	0,  // 18: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
+	4,  // 19: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
+	6,  // 20: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
+	9,  // 21: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
+	11, // 22: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
+	5,  // 23: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
+	7,  // 24: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
+	10, // 25: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
+	12, // 26: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_catalog_proto_init() }
@@ -885,14 +1073,14 @@ func file_keelson_v1_catalog_proto_init() {
 	if File_keelson_v1_catalog_proto != nil {
 		return
 	}
-	file_keelson_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{}
+	file_keelson_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_catalog_proto_rawDesc), len(file_keelson_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,6 +14,12 @@ const (
 	NoMajority   Reason = "no_majority" // no leader with a majority of writers was reached
 	Overloaded   Reason = "overloaded"  // a bounded queue is full
 	Fenced       Reason = "fenced"      // the request belongs to a term that has ended
+
+	Stale           Reason = "stale"        // the node cannot answer as freshly as the read demands
+	OutOfRange      Reason = "out_of_range" // the node no longer holds that index or listing
+	Unreachable     Reason = "unreachable"  // the request reached no node that could take it
+	Unauthenticated Reason = "unauthenticated"
+	Denied          Reason = "denied" // the caller lacks the right
 )
 
 // Refusal says that an attempt was certainly not applied. After any other error the outcome is

@@ -1,0 +1,108 @@
+package api
+
+import (
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// FilesOf converts files.
+func FilesOf(files []model.File) []*File {
+	out := make([]*File, len(files))
+	for i, f := range files {
+		out[i] = &File{
+			Id: f.ID.String(), Key: f.Key, Table: f.Table, Shard: f.Shard,
+			MinTime: TimeOf(f.Span.Min), MaxTime: TimeOf(f.Span.Max),
+			Rows: f.Rows, Bytes: f.Bytes, Meta: f.Meta, Index: f.Index,
+		}
+		for _, d := range f.PendingDeletes {
+			out[i].PendingDeletes = append(out[i].PendingDeletes, &PendingDelete{
+				Id: d.ID.String(), MinTime: TimeOf(d.Span.Min), MaxTime: TimeOf(d.Span.Max), Tags: d.Tags, Index: d.Index,
+			})
+		}
+	}
+	return out
+}
+
+// ParseFiles converts the files in the named field.
+func ParseFiles(field string, files []*File) ([]model.File, error) {
+	if len(files) == 0 {
+		return nil, nil
+	}
+	out := make([]model.File, len(files))
+	for i, f := range files {
+		var err error
+		if out[i], err = f.Model(); err != nil {
+			return nil, model.Refuse(model.Invalid, "%s[%d]: %v", field, i, err)
+		}
+	}
+	return out, nil
+}
+
+// Model converts a file.
+func (f *File) Model() (model.File, error) {
+	file := model.File{Key: f.Key, Table: f.Table, Shard: f.Shard, Rows: f.Rows, Bytes: f.Bytes, Meta: f.Meta, Index: f.Index}
+	var err error
+	if file.ID, err = ParseID("id", f.Id); err != nil {
+		return model.File{}, err
+	}
+	if file.Span.Min, err = ParseTime("minTime", f.MinTime); err != nil {
+		return model.File{}, err
+	}
+	if file.Span.Max, err = ParseTime("maxTime", f.MaxTime); err != nil {
+		return model.File{}, err
+	}
+	for _, pending := range f.PendingDeletes {
+		d, err := pending.Model()
+		if err != nil {
+			return model.File{}, err
+		}
+		file.PendingDeletes = append(file.PendingDeletes, d)
+	}
+	return file, nil
+}
+
+// Model converts a pending delete.
+func (d *PendingDelete) Model() (model.Delete, error) {
+	id, err := ParseID("the id of a pending delete", d.Id)
+	if err != nil {
+		return model.Delete{}, err
+	}
+	span, err := ParseSpan(d.MinTime, d.MaxTime)
+	return model.Delete{ID: id, Index: d.Index, Span: span, Tags: d.Tags}, err
+}
+
+// CommitRequestOf converts a change.
+func CommitRequestOf(c model.Change) *CommitRequest {
+	return &CommitRequest{Id: c.ID.String(), Add: FilesOf(c.Add), Remove: FilesOf(c.Remove)}
+}
+
+// Model converts a change.
+func (r *CommitRequest) Model() (model.Change, error) {
+	id, err := ParseID("id", r.Id)
+	if err != nil {
+		return model.Change{}, err
+	}
+	add, err := ParseFiles("add", r.Add)
+	if err != nil {
+		return model.Change{}, err
+	}
+	remove, err := ParseFiles("remove", r.Remove)
+	return model.Change{ID: id, Add: add, Remove: remove}, err
+}
+
+// WatchResponseOf converts an event.
+func WatchResponseOf(e model.Event) *WatchResponse {
+	return &WatchResponse{Index: e.Index, Add: FilesOf(e.Add), Remove: FilesOf(e.Remove)}
+}
+
+// Model converts an event.
+func (r *WatchResponse) Model() (model.Event, error) {
+	add, err := ParseFiles("add", r.Add)
+	if err != nil {
+		return model.Event{}, err
+	}
+	remove, err := ParseFiles("remove", r.Remove)
+	return model.Event{Index: r.Index, Add: add, Remove: remove}, err
+}
+
+// WatchingHeader is set on the response to a Watch once the node has accepted it.
+const WatchingHeader = "Keelson-Watching"

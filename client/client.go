@@ -1,0 +1,94 @@
+// Package client talks to a Keelson cluster through any of its nodes.
+//
+// A call goes to the node that last answered and moves on when that node is dead, frozen or cut off.
+// A change is retried with its id, so it applies once, and it ends in one of three ways:
+//
+//   - no error: it is saved;
+//   - an error that wraps a *model.Refusal: no attempt of this call was applied;
+//   - any other error: the outcome is unknown. Call again with the same id to learn it.
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+)
+
+// Config says where the cluster is and who calls.
+type Config struct {
+	// URLs are nodes of one cluster, in order of preference. A bare host:port is allowed.
+	URLs []string
+	// TLS holds the cluster's CA and, unless Token is set, the caller's certificate.
+	TLS *tls.Config
+	// Token is sent as a bearer token.
+	Token string
+}
+
+// Client is safe for concurrent use. Share one: concurrent commits travel together.
+type Client struct {
+	// The unary calls of these services retry as Commit does, and return a *connect.Error.
+	Cluster     api.ClusterServiceClient
+	Maintenance api.MaintenanceServiceClient
+	Query       api.QueryServiceClient
+
+	catalog   api.CatalogServiceClient
+	transport *http.Transport
+	nodes     []*node
+	preferred atomic.Int32 // the index of the node that last answered
+}
+
+// New returns a client. It connects on first use.
+func New(cfg Config) (*Client, error) {
+	if len(cfg.URLs) == 0 {
+		return nil, errors.New("no node URL given")
+	}
+	c := &Client{transport: newTransport(cfg.TLS)}
+	routed := &router{c.transport, strings.TrimSpace(cfg.Token)}
+	// The router replaces this host with that of each attempt's node.
+	const base = "http://keelson"
+	// Nodes are near, and gzip would cost more time than it saves.
+	plain := connect.WithAcceptCompression("gzip", nil, nil)
+	retrying := connect.WithInterceptors(connect.UnaryInterceptorFunc(c.retrying))
+	c.Cluster = api.NewClusterServiceClient(routed, base, plain, retrying)
+	c.Maintenance = api.NewMaintenanceServiceClient(routed, base, plain, retrying)
+	c.Query = api.NewQueryServiceClient(routed, base, plain, retrying)
+	c.catalog = api.NewCatalogServiceClient(routed, base, plain)
+	for _, text := range cfg.URLs {
+		u, err := parseURL(text, cfg.TLS != nil)
+		if err != nil {
+			return nil, err
+		}
+		c.nodes = append(c.nodes, &node{url: u, catalog: c.catalog})
+	}
+	return c, nil
+}
+
+// Close releases the idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+func parseURL(text string, secure bool) (*url.URL, error) {
+	full := strings.TrimSpace(text)
+	switch {
+	case strings.Contains(full, "://"):
+	case secure:
+		full = "https://" + full
+	default:
+		full = "http://" + full
+	}
+	u, err := url.Parse(full)
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" || strings.Trim(u.Path, "/") != "" {
+		return nil, fmt.Errorf("node URL %q is not like http://host:port or https://host:port", text)
+	}
+	if secure && u.Scheme == "http" {
+		return nil, fmt.Errorf("node URL %q must start with https://, since a credential is given", text)
+	}
+	return u, nil
+}

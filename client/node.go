@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// A change leaves at once while fewer than maxInFlight batches are out, and otherwise waits
+	// for one to return. So batches cost a lone change nothing, and grow with the load.
+	maxInFlight     = 4
+	maxBatchChanges = 1024
+	maxBatchBytes   = 1 << 20
+	maxQueued       = 1 << 16
+	batchTimeout    = 15 * time.Second
+
+	// A node gets patienceFactor times its usual latency, within these bounds, before a change is
+	// also sent elsewhere. It scales so that a cluster that is slow everywhere is not sent
+	// everything twice.
+	patienceFactor = 4
+	minPatience    = 50 * time.Millisecond
+	maxPatience    = time.Second
+)
+
+// attempt is one sending of a change to one node.
+type attempt struct {
+	ctx     context.Context
+	request *api.CommitRequest
+	size    int
+	node    int
+	answers chan answer // has room for every answer
+}
+
+type answer struct {
+	node int
+	at   model.Position
+	err  error
+}
+
+// node batches the commits bound for one URL.
+type node struct {
+	url     *url.URL
+	catalog api.CatalogServiceClient
+
+	mu       sync.Mutex
+	queue    []attempt
+	inFlight int
+	latency  time.Duration // moving average over answered batches
+}
+
+// enqueue arranges for a to be answered once, and returns how long that may reasonably take.
+func (n *node) enqueue(a attempt) (patience time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.queue) >= maxQueued {
+		a.answers <- answer{node: a.node, err: model.Refuse(model.Overloaded, "%d changes are waiting for %s", maxQueued, n.url.Host)}
+		return maxPatience
+	}
+	n.queue = append(n.queue, a)
+	if n.inFlight < maxInFlight {
+		n.inFlight++
+		go n.drain()
+	}
+	return min(max(patienceFactor*n.latency, minPatience), maxPatience)
+}
+
+func (n *node) drain() {
+	for batch := n.take(); batch != nil; batch = n.take() {
+		results, err := n.send(batch)
+		for i, a := range batch {
+			reply := answer{node: a.node, err: err}
+			if err == nil {
+				reply.at, reply.err = results[i].Model()
+			}
+			a.answers <- reply
+		}
+	}
+}
+
+// take returns the next batch, or nil after giving up the caller's place among those in flight.
+// A change too large to share a batch travels alone.
+func (n *node) take() []attempt {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var batch []attempt
+	for size := 0; len(n.queue) > 0 && len(batch) < maxBatchChanges; {
+		if a := n.queue[0]; a.ctx.Err() == nil {
+			if size += a.size; size > maxBatchBytes && batch != nil {
+				break
+			}
+			batch = append(batch, a)
+		}
+		n.queue[0] = attempt{}
+		n.queue = n.queue[1:]
+	}
+	if batch == nil {
+		n.inFlight--
+	}
+	return batch
+}
+
+func (n *node) send(batch []attempt) ([]*api.CommitResult, error) {
+	ctx, cancel := context.WithTimeout(routeTo(context.Background(), n.url), batchTimeout)
+	defer cancel()
+	request := &api.CommitBatchRequest{Changes: make([]*api.CommitRequest, len(batch))}
+	for i, a := range batch {
+		request.Changes[i] = a.request
+	}
+	began := time.Now()
+	res, err := n.catalog.CommitBatch(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	if len(res.Msg.Results) != len(batch) {
+		return nil, fmt.Errorf("%s answered %d of %d changes", n.url.Host, len(res.Msg.Results), len(batch))
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.latency += (time.Since(began) - n.latency) / 8
+	return res.Msg.Results, nil
+}

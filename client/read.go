@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// pageSize is the most that a node allows.
+const pageSize = 10_000
+
+// List returns the live files of a selection, all as of one index. If a node fails between pages,
+// the listing starts again on another.
+func (c *Client) List(ctx context.Context, sel model.Selection, fresh model.Freshness) (listing model.Listing, err error) {
+	err = c.try(ctx, true, func(ctx context.Context) (err error) {
+		listing, err = c.listPages(ctx, api.ListFilesRequestOf(sel, fresh))
+		return err
+	})
+	return listing, err
+}
+
+func (c *Client) listPages(ctx context.Context, request *api.ListFilesRequest) (model.Listing, error) {
+	var files []model.File
+	for request.PageSize = pageSize; ; {
+		res, err := c.catalog.ListFiles(ctx, connect.NewRequest(request))
+		if err != nil {
+			return model.Listing{}, err
+		}
+		page, err := api.ParseFiles("files", res.Msg.Files)
+		if err != nil {
+			return model.Listing{}, err
+		}
+		files = append(files, page...)
+		if request.PageToken = res.Msg.NextPageToken; request.PageToken == "" {
+			return model.Listing{Files: files, Read: res.Msg.Read.Model()}, nil
+		}
+	}
+}
+
+// Watch yields every change to a table after the given index, in order, and resumes on another node
+// when its own fails. It ends with an error: a refusal with model.OutOfRange means that no node
+// reaches back that far, so list again and watch from the listing's index.
+func (c *Client) Watch(ctx context.Context, table string, afterIndex uint64) iter.Seq2[model.Event, error] {
+	return func(yield func(model.Event, error) bool) {
+		request := &api.WatchRequest{Table: table, AfterIndex: afterIndex}
+		for stopped := false; !stopped; {
+			err := c.try(ctx, true, func(ctx context.Context) error {
+				return c.stream(ctx, request, func(e model.Event) bool {
+					stopped = !yield(e, nil)
+					return !stopped
+				})
+			})
+			if err != nil {
+				yield(model.Event{}, err)
+				return
+			}
+		}
+	}
+}
+
+// stream follows one node, advancing request. It returns nil if the node accepted the watch,
+// however that ended, so that a long watch gets a full set of retries for each break.
+func (c *Client) stream(ctx context.Context, request *api.WatchRequest, yield func(model.Event) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := c.catalog.Watch(ctx, connect.NewRequest(request))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		event, err := stream.Msg().Model()
+		if err != nil {
+			return err
+		}
+		request.AfterIndex = event.Index
+		if !yield(event) {
+			return nil
+		}
+	}
+	if stream.ResponseHeader().Get(api.WatchingHeader) != "" {
+		return nil
+	}
+	if err := stream.Err(); err != nil {
+		return err
+	}
+	return errors.New("the watch ended before it began")
+}

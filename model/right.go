@@ -1,0 +1,11 @@
+package model
+
+// Right is what a caller may do.
+type Right string
+
+// The rights. AdminRight includes the others, and IngestRight does not include ReadRight.
+const (
+	ReadRight   Right = "read"   // list, watch, query and see the status
+	IngestRight Right = "ingest" // write points and add files
+	AdminRight  Right = "admin"  // also remove files, set policies, delete, and change the cluster
+)
