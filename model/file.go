@@ -40,6 +40,9 @@ type File struct {
 	Index uint64
 	// PendingDeletes must be honoured by every read of the file. Listings set it.
 	PendingDeletes []Delete
+	// Expired holds the spans in which retention has dropped other files. Reads must hide this
+	// file's rows there, or a value that a dropped file overrode would return. Listings set it.
+	Expired []Span
 }
 
 // Delete hides the rows within Span that carry all of Tags.
