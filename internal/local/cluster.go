@@ -40,10 +40,9 @@ type Config struct {
 
 	// Prepare adjusts each node once, before its first start.
 	Prepare func(*Node) error
-	// BeforeStart adjusts the command before every start of a process, the bucket's included.
-	BeforeStart func(*Process, *exec.Cmd) error
-	// AfterStart runs after every start of a process, the bucket's included.
-	AfterStart func(*Process) error
+	// Launch, if set, is called in place of cmd.Start at every start of a process, the bucket's
+	// included. It must not call the process's methods.
+	Launch func(p *Process, cmd *exec.Cmd) error
 }
 
 // Node is a process that runs `keelson serve`.
@@ -94,6 +93,9 @@ func New(config Config) (*Cluster, error) {
 		return nil, err
 	}
 	config.Binary = cmp.Or(config.Binary, self)
+	if config.Launch == nil {
+		config.Launch = func(_ *Process, cmd *exec.Cmd) error { return cmd.Start() }
+	}
 	if config.Dir, err = filepath.Abs(config.Dir); err != nil {
 		return nil, err
 	}

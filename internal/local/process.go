@@ -54,13 +54,13 @@ func (p *Process) URL() string { return "http://" + p.Listen }
 // Argv returns the command line that Start runs.
 func (p *Process) Argv() []string { return append(p.command(), p.Flags...) }
 
+// ReserveAddress takes another of the cluster's ports, as for a proxy in front of the process.
+func (p *Process) ReserveAddress() (string, error) { return p.cluster.ports.reserve() }
+
 // Start runs the process and does not wait for it to be ready.
 func (p *Process) Start() error {
 	if err := p.launch(); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
-	}
-	if started := p.cluster.config.AfterStart; started != nil {
-		return started(p)
 	}
 	return nil
 }
@@ -76,11 +76,6 @@ func (p *Process) launch() error {
 	cmd.Env = append(p.cluster.Environ(), p.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = childAttributes()
-	if adjust := p.cluster.config.BeforeStart; adjust != nil {
-		if err := adjust(p, cmd); err != nil {
-			return err
-		}
-	}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -90,7 +85,7 @@ func (p *Process) launch() error {
 	case p.life.running():
 		return errors.New("it is already running")
 	}
-	l, err := spawn(cmd)
+	l, err := p.spawn(cmd)
 	if err == nil {
 		p.life = l
 	}
@@ -99,13 +94,13 @@ func (p *Process) launch() error {
 
 // spawn starts cmd from a thread that lives exactly as long as the child, because the
 // parent-death signal follows the thread and not the process.
-func spawn(cmd *exec.Cmd) (*life, error) {
+func (p *Process) spawn(cmd *exec.Cmd) (*life, error) {
 	l := &life{exited: make(chan struct{})}
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := cmd.Start()
+		err := p.cluster.config.Launch(p, cmd)
 		l.process = cmd.Process
 		started <- err
 		if err == nil {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path"
+	"path/filepath"
 )
 
 // Store is an S3 bucket and the credentials for it.
@@ -35,13 +36,26 @@ func (c *Cluster) layOutStore() error {
 		c.Store = *c.config.Store
 		return nil
 	}
+	secret, err := keepSecret(filepath.Join(c.config.Dir, "bucket.key"))
+	if err != nil {
+		return err
+	}
 	c.Bucket = &Process{}
-	err := c.place(c.Bucket, "bucket", func() []string {
+	err = c.place(c.Bucket, "bucket", func() []string {
 		binary := cmp.Or(c.config.BucketBinary, c.config.Binary)
 		return []string{binary, "bucket", "--listen", c.Bucket.Listen, "--data", c.Bucket.Data}
 	})
-	c.Store = Store{URL: c.Bucket.URL(), Name: "keelson", AccessKey: "keelson", SecretKey: rand.Text(), Region: "us-east-1"}
+	c.Store = Store{URL: c.Bucket.URL(), Name: "keelson", AccessKey: "keelson", SecretKey: secret, Region: "us-east-1"}
 	return err
+}
+
+// keepSecret makes the bucket's secret key once, so that it still works when a cluster resumes.
+func keepSecret(file string) (string, error) {
+	if kept, err := os.ReadFile(file); err == nil && len(kept) > 0 {
+		return string(kept), nil
+	}
+	secret := rand.Text()
+	return secret, os.WriteFile(file, []byte(secret), 0o600)
 }
 
 // StartBucket runs the bucket process and waits until it accepts connections.
