@@ -1,0 +1,59 @@
+package roster
+
+import "time"
+
+// Status is what one node knows of the cluster at this moment, beyond the replicated roster.
+type Status struct {
+	Self Member
+	Term uint64
+	// Leader is the name of the leader, or empty when this node knows of none.
+	Leader  string
+	Leading bool
+	// Waiting says why the node cannot yet play its part. It is empty once a writer votes and has
+	// caught up, or a learner has joined and caught up.
+	Waiting string
+	// Tolerance is how many more voters can fail with a majority left; negative with no majority.
+	Tolerance int
+	// Queued counts the changes that this node has accepted and not yet answered.
+	Queued int
+	// Reports holds what is known of each member by id, this node included.
+	Reports map[uint64]Report
+}
+
+// Report is the latest news of one member.
+type Report struct {
+	// Live is set if the member was heard from just now and takes its full part.
+	Live bool
+	// Silence is how long ago it was last heard from.
+	Silence time.Duration
+	Applied uint64
+	// Staleness is the member's own bound when it last reported, or model.UnknownStaleness.
+	Staleness time.Duration
+	// Health is known of writers only.
+	Health Health
+}
+
+// Health is the strain on each thing that a leader needs. A strain of 1 or more is sickness.
+type Health struct{ CPU, Disk, Bucket, Load float64 }
+
+// Worst returns the highest strain and the name of its source.
+func (h Health) Worst() (strain float64, source string) {
+	switch strain = max(h.CPU, h.Disk, h.Bucket, h.Load); strain {
+	case h.CPU:
+		return strain, "cpu"
+	case h.Disk:
+		return strain, "disk"
+	case h.Bucket:
+		return strain, "bucket"
+	}
+	return strain, "load"
+}
+
+// Strain returns the highest strain.
+func (h Health) Strain() float64 {
+	strain, _ := h.Worst()
+	return strain
+}
+
+// Sick reports whether the writer should not lead while a healthy one could.
+func (h Health) Sick() bool { return h.Strain() >= 1 }
