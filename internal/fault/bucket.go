@@ -94,46 +94,41 @@ func (l Latency) draw() time.Duration {
 // Bucket stands between the nodes and an S3 server that is addressed by path. It changes no
 // header, not even Host, so signatures stay valid.
 type Bucket struct {
-	upstream  *url.URL
 	transport *http.Transport
 	observe   func(Exchange)
 
 	mu        sync.Mutex
 	latency   Latency
 	injected  []*Injection
-	endpoints map[string]*http.Server
+	endpoints []*http.Server
 }
 
-// NewBucket returns a proxy for the S3 server at the URL. If observe is not nil it is called,
-// concurrently, for each request that reaches the server, before the node sees the answer.
-func NewBucket(upstream string, observe func(Exchange)) (*Bucket, error) {
-	target, err := url.Parse(upstream)
+// NewBucket returns a proxy with no endpoints. If observe is not nil it is called, concurrently,
+// for each request that reaches the server, before the node sees the answer.
+func NewBucket(observe func(Exchange)) *Bucket {
+	return &Bucket{transport: &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}, observe: observe}
+}
+
+// Endpoint returns a URL that the named node is to use in place of the S3 server's.
+func (b *Bucket) Endpoint(node, serverURL string) (string, error) {
+	upstream, err := url.Parse(serverURL)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
-	return &Bucket{
-		upstream:  target,
-		transport: &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true},
-		observe:   observe,
-		endpoints: map[string]*http.Server{},
-	}, nil
-}
-
-// Endpoint returns the URL that the named node is to use as its S3 endpoint.
-func (b *Bucket) Endpoint(node string) (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r = r.Clone(r.Context())
+		r.RequestURI, r.URL.Scheme, r.URL.Host = "", upstream.Scheme, upstream.Host
+		b.serve(node, w, r)
+	})}
+	go func() { _ = server.Serve(listener) }() // ends with Close
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.endpoints[node] == nil {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return "", err
-		}
-		serve := func(w http.ResponseWriter, r *http.Request) { b.serve(node, w, r) }
-		server := &http.Server{Addr: listener.Addr().String(), Handler: http.HandlerFunc(serve)}
-		b.endpoints[node] = server
-		go func() { _ = server.Serve(listener) }() // ends with Close
-	}
-	return "http://" + b.endpoints[node].Addr, nil
+	b.endpoints = append(b.endpoints, server)
+	return "http://" + listener.Addr().String(), nil
 }
 
 // SetLatency delays every request: half on the way in and half on the way out.
@@ -226,8 +221,7 @@ func (b *Bucket) serve(node string, w http.ResponseWriter, r *http.Request) {
 
 // forward delivers a request whether or not its sender still waits, and reports the exchange.
 func (b *Bucket) forward(r *http.Request, e Exchange) (*http.Response, error) {
-	out := r.Clone(context.WithoutCancel(r.Context()))
-	out.RequestURI, out.URL.Scheme, out.URL.Host = "", b.upstream.Scheme, b.upstream.Host
+	out := r.WithContext(context.WithoutCancel(r.Context()))
 	out.Body = http.NoBody
 	if len(e.Body) > 0 {
 		out.Body = io.NopCloser(bytes.NewReader(e.Body))

@@ -11,15 +11,15 @@ import (
 )
 
 // proxied returns a proxy before a server that echoes the Host and URI which it was sent.
-func proxied(t *testing.T) (*Bucket, <-chan Exchange) {
+func proxied(t *testing.T) (bucket *Bucket, endpoint func(node string) string, exchanges <-chan Exchange) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("ETag", "http://"+r.Host+r.RequestURI)
 	}))
 	t.Cleanup(server.Close)
 	log := make(chan Exchange, 16)
-	bucket := must(NewBucket(server.URL, func(e Exchange) { log <- e }))
+	bucket = NewBucket(func(e Exchange) { log <- e })
 	t.Cleanup(bucket.Close)
-	return bucket, log
+	return bucket, func(node string) string { return must(bucket.Endpoint(node, server.URL)) }, log
 }
 
 // post returns the status of a batch delete, or zero if there was no answer.
@@ -34,8 +34,8 @@ func post(ctx context.Context, url string) int {
 }
 
 func TestHeldRequestLandsUnchangedAfterItsSenderGaveUp(t *testing.T) {
-	bucket, log := proxied(t)
-	url := must(bucket.Endpoint("a")) + "/bucket/a%2Bb%20c?delete="
+	bucket, endpoint, log := proxied(t)
+	url := endpoint("a") + "/bucket/a%2Bb%20c?delete="
 	hold := bucket.Inject(BucketFault{Effect: Hold})
 	ctx, giveUp := context.WithCancel(t.Context())
 	go func() { <-hold.Hit; giveUp() }()
@@ -53,14 +53,14 @@ func TestFaultAffectsOnlyItsNode(t *testing.T) {
 		status, arrived int
 	}{"reject": {Reject, 503, 0}, "cut": {Cut, 0, 0}, "lose reply": {LoseReply, 0, 1}} {
 		t.Run(name, func(t *testing.T) {
-			bucket, log := proxied(t)
+			bucket, endpoint, log := proxied(t)
 			in := bucket.Inject(BucketFault{Node: "a", Effect: c.effect, Status: 503})
-			if status := post(t.Context(), must(bucket.Endpoint("b"))); status != 200 {
+			if status := post(t.Context(), endpoint("b")); status != 200 {
 				t.Fatalf("another node got %d", status)
 			}
 			<-log
 			go func() { <-in.Hit; in.Lift() }()
-			if status := post(t.Context(), must(bucket.Endpoint("a"))); status != c.status || len(log) != c.arrived {
+			if status := post(t.Context(), endpoint("a")); status != c.status || len(log) != c.arrived {
 				t.Fatalf("got %d, and %d requests arrived", status, len(log))
 			}
 		})
