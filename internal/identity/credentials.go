@@ -1,0 +1,168 @@
+package identity
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// reloadEvery is how old the files may be when a credential is used.
+const reloadEvery = time.Second
+
+// Credentials is a credential directory, kept current. It is safe for concurrent use.
+type Credentials struct {
+	dir      string
+	material atomic.Pointer[material]
+	readAt   atomic.Pointer[time.Time]
+
+	mu      sync.Mutex // held while reloading
+	problem atomic.Pointer[error]
+}
+
+// Load reads a credential directory. A client with a token needs only CAFile in it.
+func Load(dir string) (*Credentials, error) {
+	c := &Credentials{dir: dir}
+	if err := c.Reload(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Reload reads the directory now. If that fails, the last good version stays in use.
+func (c *Credentials) Reload() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.readAt.Store(new(time.Now()))
+	err := c.load()
+	if err != nil {
+		err = fmt.Errorf("credentials in %s: %w", c.dir, err)
+	}
+	c.problem.Store(&err)
+	return err
+}
+
+func (c *Credentials) load() error {
+	old := c.material.Load()
+	f, err := readFiles(c.dir)
+	if err != nil || (old != nil && old.source == f) {
+		return err
+	}
+	m, err := parse(f)
+	if err != nil {
+		return err
+	}
+	if old != nil && m.holder.Role != old.holder.Role {
+		return fmt.Errorf("%s is no longer for the role %q, and a role never changes", CertFile, old.holder.Role)
+	}
+	c.material.Store(m)
+	return nil
+}
+
+// current makes one caller each reloadEvery read the files. The others do not wait for it.
+func (c *Credentials) current() *material {
+	if at := c.readAt.Load(); time.Since(*at) > reloadEvery && c.readAt.CompareAndSwap(at, new(time.Now())) {
+		_ = c.Reload() // Problem reports it
+	}
+	return c.material.Load()
+}
+
+// Problem says why the files on disk are not the ones in use, if they are not.
+func (c *Credentials) Problem() error {
+	c.current()
+	return *c.problem.Load()
+}
+
+// Holder returns whom the certificate names. It is zero if there is none.
+func (c *Credentials) Holder() Holder { return c.current().holder }
+
+// Expires returns when the certificate does. It is zero if there is none.
+func (c *Credentials) Expires() time.Time {
+	if leaf := c.current().pair.Leaf; leaf != nil {
+		return leaf.NotAfter
+	}
+	return time.Time{}
+}
+
+// ServerTLS returns the configuration for a node's listener. A client certificate is optional,
+// since a client may bring a token instead.
+func (c *Credentials) ServerTLS() *tls.Config {
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		m := c.current()
+		return &tls.Config{
+			MinVersion:   tls.VersionTLS12,
+			Certificates: []tls.Certificate{m.pair},
+			ClientAuth:   tls.VerifyClientCertIfGiven,
+			ClientCAs:    m.roots,
+			NextProtos:   []string{"h2", "http/1.1"},
+		}, nil
+	}}
+}
+
+// ClientTLS returns the configuration for dialling a node. It accepts any node of this cluster at
+// any address, because autoscaled nodes share a certificate and no address is known in advance.
+func (c *Credentials) ClientTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		InsecureSkipVerify: true, // VerifyConnection checks the chain, and the role in place of the host name
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, err := c.Role(&state)
+			return err
+		},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &c.current().pair, nil
+		},
+	}
+}
+
+// Role returns the role of the node at the other end of a connection.
+func (c *Credentials) Role(state *tls.ConnectionState) (model.Role, error) {
+	h, err := c.current().peer(state)
+	if err == nil && h.Role == "" {
+		err = fmt.Errorf("the certificate of %q is a client's, not a node's", h.Name)
+	}
+	return h.Role, err
+}
+
+// Authenticate returns who sent a request: the holder of its token or, if it has none, of its
+// certificate.
+func (c *Credentials) Authenticate(r *http.Request) (Holder, error) {
+	m := c.current()
+	if r.Header.Get("Authorization") == "" {
+		if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 {
+			return Holder{}, errors.New("this node needs a client certificate or a token")
+		}
+		return m.peer(r.TLS)
+	}
+	token, err := tokenIn(r)
+	if err != nil {
+		return Holder{}, err
+	}
+	known, ok := m.tokens.Load(token)
+	if !ok {
+		if known, err = verifyToken(token, m.authorities); err != nil {
+			return Holder{}, err
+		}
+		m.tokens.Store(token, known)
+	}
+	return m.admit(known.(claims).Holder, known.(claims).Expires)
+}
+
+// tokenIn reads a token as gRPC clients (Bearer), InfluxDB clients (Token) and browsers (Basic,
+// as the password) send it.
+func tokenIn(r *http.Request) (string, error) {
+	if _, password, ok := r.BasicAuth(); ok {
+		return strings.TrimSpace(password), nil
+	}
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") && !strings.EqualFold(scheme, "Token") {
+		return "", errors.New(`the Authorization header is not "Bearer TOKEN" or "Token TOKEN"`)
+	}
+	return strings.TrimSpace(token), nil
+}

@@ -1,0 +1,142 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// files is the content of a credential directory. A file that is absent is empty.
+type files struct{ ca, cert, key, revoked string }
+
+func readFiles(dir string) (files, error) {
+	var f files
+	for name, into := range map[string]*string{CAFile: &f.ca, CertFile: &f.cert, KeyFile: &f.key, RevokedFile: &f.revoked} {
+		content, err := readText(filepath.Join(dir, name))
+		if err != nil && (name == CAFile || !errors.Is(err, fs.ErrNotExist)) {
+			return files{}, err
+		}
+		*into = string(content)
+	}
+	return f, nil
+}
+
+// readText drops the byte order mark that some editors add.
+func readText(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	return bytes.TrimPrefix(content, []byte("\uFEFF")), err
+}
+
+// material is one version of a credential directory, parsed.
+type material struct {
+	source      files
+	authorities []*x509.Certificate
+	roots       *x509.CertPool
+	revoked     map[string]bool // by lower-case name
+	pair        tls.Certificate // empty for a client that has only a token
+	holder      Holder
+	// tokens spares a signature check on each request. It holds only tokens that the authority
+	// signed, which bounds it.
+	tokens sync.Map // token to claims
+}
+
+func parse(f files) (*material, error) {
+	m := &material{source: f, roots: x509.NewCertPool(), revoked: map[string]bool{}}
+	for block, rest := pem.Decode([]byte(f.ca)); block != nil; block, rest = pem.Decode(rest) {
+		ca, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", CAFile, err)
+		}
+		m.authorities = append(m.authorities, ca)
+		m.roots.AddCert(ca)
+	}
+	if len(m.authorities) == 0 {
+		return nil, fmt.Errorf("%s holds no PEM certificate", CAFile)
+	}
+	if err := m.parseRevoked(f.revoked); err != nil {
+		return nil, err
+	}
+	if f.cert == "" && f.key == "" {
+		return m, nil
+	}
+	var err error
+	if m.pair, err = tls.X509KeyPair([]byte(f.cert), []byte(f.key)); err != nil {
+		return nil, fmt.Errorf("%s and %s: %w", CertFile, KeyFile, err)
+	}
+	chain, err := x509.ParseCertificates(slices.Concat(m.pair.Certificate...))
+	if err == nil {
+		_, err = m.verify(chain, x509.ExtKeyUsageClientAuth)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", CertFile, err)
+	}
+	m.holder, err = holderOf(m.pair.Leaf)
+	return m, err
+}
+
+// parseRevoked refuses a line that is no name: skipping it would leave someone's access in place.
+func (m *material) parseRevoked(text string) error {
+	for _, line := range strings.FieldsFunc(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
+		name, _, _ := strings.Cut(line, "#")
+		if name = strings.TrimSpace(name); name == "" {
+			continue
+		}
+		if !validName.MatchString(name) {
+			return fmt.Errorf("%s: %.80q is not a name (write one to a line, in UTF-8)", RevokedFile, name)
+		}
+		m.revoked[strings.ToLower(name)] = true
+	}
+	return nil
+}
+
+// verify checks a leaf, followed by its intermediates, against the authorities.
+func (m *material) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
+	options := x509.VerifyOptions{Roots: m.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	return chain[0].Verify(options)
+}
+
+// admit applies the checks whose outcome can change while a connection stays open.
+func (m *material) admit(h Holder, expires time.Time) (Holder, error) {
+	if time.Now().After(expires) {
+		return Holder{}, fmt.Errorf("the credential of %q expired at %s", h.Name, expires.UTC().Format(time.RFC3339))
+	}
+	if m.revoked[strings.ToLower(h.Name)] {
+		return Holder{}, fmt.Errorf("the credential of %q is revoked", h.Name)
+	}
+	return h, nil
+}
+
+// peer names the other end of a connection that either of this package's configurations made.
+func (m *material) peer(state *tls.ConnectionState) (Holder, error) {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return Holder{}, errors.New("no certificate was presented")
+	}
+	trusted := func(chain []*x509.Certificate) bool {
+		return slices.ContainsFunc(m.authorities, chain[len(chain)-1].Equal)
+	}
+	// A connection that this end dialled has no verified chains, and one that it accepted may
+	// have outlived its authority.
+	if !slices.ContainsFunc(state.VerifiedChains, trusted) {
+		if _, err := m.verify(state.PeerCertificates, x509.ExtKeyUsageClientAuth); err != nil {
+			return Holder{}, err
+		}
+	}
+	h, err := holderOf(state.PeerCertificates[0])
+	if err != nil {
+		return Holder{}, err
+	}
+	return m.admit(h, state.PeerCertificates[0].NotAfter)
+}
