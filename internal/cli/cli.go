@@ -12,12 +12,24 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
 )
 
 // commands is the command line. A command's Run method may take a context.Context, which ends on
-// SIGINT or SIGTERM, and a *Console.
+// SIGINT or SIGTERM, and a *Console. If it embeds remote, it may take a *session.
 type commands struct {
-	Version kong.VersionFlag `help:"Print the version." env:"-"`
+	Dev devCommand `cmd:"" group:"Run" help:"Run a whole cluster on this machine, with sample data."`
+
+	Status   statusCommand   `cmd:"" group:"Operate" help:"Show who leads, who votes, who lags and what is stuck."`
+	Transfer transferCommand `cmd:"" group:"Operate" help:"Hand the lead to another writer."`
+	Member   memberCommand   `cmd:"" group:"Operate" help:"List, check, replace and remove members."`
+	Policy   policyCommand   `cmd:"" group:"Operate" help:"Manage retention and rollups."`
+	Delete   deleteCommand   `cmd:"" group:"Operate" help:"Delete the rows of a table in a time range."`
+	Files    filesCommand    `cmd:"" group:"Operate" help:"List the live files of a table."`
+	Query    queryCommand    `cmd:"" group:"Operate" help:"Aggregate a field of a table."`
+
+	Completion completionCommand `cmd:"" help:"Print the script that completes commands in a shell."`
+	Version    kong.VersionFlag  `help:"Print the version."`
 }
 
 // The exit codes.
@@ -31,6 +43,10 @@ const (
 type exitError struct {
 	error
 	code int
+}
+
+func usageError(format string, args ...any) error {
+	return exitError{fmt.Errorf(format, args...), exitUsage}
 }
 
 // Console is where a command talks to its user. Results go to Out, and all else to Err.
@@ -63,21 +79,23 @@ func run(ctx context.Context, args []string, console *Console) error {
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
-	command, err := newParser(console).Parse(args)
+	parser := newParser(console)
+	kongplete.Complete(parser) // Exits if it was a shell that asked.
+	command, err := parser.Parse(args)
 	if err != nil {
-		return exitError{fmt.Errorf("%w (see --help)", err), exitUsage}
+		return usageError("%w (see --help)", err)
 	}
 	command.BindTo(ctx, (*context.Context)(nil))
-	return command.Run(console)
+	return command.Run()
 }
 
 func newParser(console *Console) *kong.Kong {
 	return kong.Must(&commands{}, append(valueMappers(),
+		kong.Bind(console),
 		kong.Name("keelson"),
 		kong.Description("The control plane for a database on object storage."),
 		kong.Writers(console.Out, console.Err),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.DefaultEnvars("KEELSON"),
-		kong.Vars{"version": version()},
+		kong.Vars{"version": version(), "defaultURLs": defaultURLs},
 	)...)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/url"
 	"reflect"
 	"regexp"
 	"strconv"
@@ -19,7 +18,6 @@ func valueMappers() []kong.Option {
 	return []kong.Option{
 		mapValue(parseDuration),
 		mapValue(func(text string) (time.Time, error) { return parseTime(text, time.Now()) }),
-		mapValue(parseURL),
 	}
 }
 
@@ -92,6 +90,8 @@ func durationUnit(word string) (time.Duration, error) {
 	return 0, fmt.Errorf("unknown unit %q: use ms, s, m, h, d or w", word)
 }
 
+var relativeTime = regexp.MustCompile(`(?i)^(?:now)?\s*([-+])\s*(.+)$|^(.+) ago$`)
+
 var timeLayouts = []string{
 	"2006-01-02T15:04:05Z07:00", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006-01-02T15:04Z07:00",
 	"2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly,
@@ -99,17 +99,15 @@ var timeLayouts = []string{
 
 // parseTime reads a date or time, in UTC unless it names an offset, or "now", "now-1h" or "1h ago".
 func parseTime(text string, now time.Time) (time.Time, error) {
-	lower := strings.ToLower(text)
-	switch {
-	case lower == "now":
+	if strings.EqualFold(text, "now") {
 		return now, nil
-	case strings.HasPrefix(lower, "now-"), strings.HasPrefix(lower, "-"):
-		_, back, _ := strings.Cut(text, "-")
-		ago, err := parseDuration(back)
-		return now.Add(-ago), err
-	case strings.HasSuffix(lower, " ago"):
-		ago, err := parseDuration(text[:len(text)-len(" ago")])
-		return now.Add(-ago), err
+	}
+	if relative := relativeTime.FindStringSubmatch(text); relative != nil {
+		distance, err := parseDuration(relative[2] + relative[3])
+		if relative[1] == "+" {
+			return now.Add(distance), err
+		}
+		return now.Add(-distance), err
 	}
 	stamp := strings.Replace(strings.TrimSuffix(strings.ToUpper(text), " UTC"), " ", "T", 1)
 	for _, layout := range timeLayouts {
@@ -118,23 +116,4 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 		}
 	}
 	return time.Time{}, fmt.Errorf("%q is not a time: write it like 2027-01-31, \"2027-01-31 14:30\" (UTC), 2027-01-31T14:30:00+01:00, now or now-1h", text)
-}
-
-// baseURL is the URL of a server, with a scheme and no trailing slash.
-type baseURL string
-
-// parseURL reads a URL, a host and port, or a port on loopback.
-func parseURL(text string) (baseURL, error) {
-	full := text
-	if strings.HasPrefix(full, ":") {
-		full = "127.0.0.1" + full
-	}
-	if !strings.Contains(full, "://") {
-		full = "http://" + full
-	}
-	u, err := url.Parse(full)
-	if err != nil || u.Hostname() == "" || (u.Scheme != "http" && u.Scheme != "https") {
-		return "", fmt.Errorf("%q is not a URL: write it like http://127.0.0.1:7401 or https://host:port", text)
-	}
-	return baseURL(u.Scheme + "://" + u.Host + strings.TrimRight(u.EscapedPath(), "/")), nil
 }

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// readFlags are shared by the commands that read a table.
+type readFlags struct {
+	From         *time.Time     `aliases:"min-time" placeholder:"TIME" help:"The earliest time, such as 2027-01-31, \"2027-01-31 14:30\" (UTC) or now-1h."`
+	To           *time.Time     `aliases:"max-time" placeholder:"TIME" help:"The latest time, included. A date alone means its midnight."`
+	Linearizable bool           `help:"See every change that was saved before this command."`
+	MinIndex     uint64         `placeholder:"N" help:"Wait until the node has applied this index."`
+	MaxStaleness *time.Duration `placeholder:"DURATION" help:"Fail rather than give an older answer."`
+}
+
+func optionalTime(t *time.Time) *timestamppb.Timestamp {
+	if t == nil {
+		return nil
+	}
+	return timestamppb.New(*t)
+}
+
+func optionalDuration(d *time.Duration) *durationpb.Duration {
+	if d == nil {
+		return nil
+	}
+	return durationpb.New(*d)
+}
+
+// describeRead words an answer's label.
+func describeRead(read model.Read) string {
+	freshness := fmt.Sprintf("at most %s stale", formatDuration(read.Staleness.Truncate(time.Millisecond)+time.Millisecond))
+	switch {
+	case read.Linearizable:
+		freshness = "linearizable"
+	case read.Staleness == model.UnknownStaleness:
+		freshness = "staleness unknown"
+	}
+	return fmt.Sprintf("index %d, term %d, %s", read.Index, read.Term, freshness)
+}
+
+type filesCommand struct {
+	Table string  `arg:"" help:"The table."`
+	Shard *string `help:"Only this shard."`
+	readFlags
+	remote
+}
+
+func (c *filesCommand) Run(ctx context.Context, s *session) error {
+	span, err := api.ParseSpan(optionalTime(c.From), optionalTime(c.To))
+	if err != nil {
+		return usageError("--from is after --to")
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	listing, err := s.List(ctx,
+		model.Selection{Table: c.Table, Shard: c.Shard, Span: span},
+		model.Freshness{Linearizable: c.Linearizable, MinIndex: c.MinIndex, MaxStaleness: c.MaxStaleness})
+	if err != nil {
+		return explain(err)
+	}
+	return s.show(&api.ListFilesResponse{Files: api.FilesOf(listing.Files), Read: api.ReadOf(listing.Read)}, func() {
+		var bytes uint64
+		files := newTable(s.Out, "KEY", "SHARD", "FROM", "TO", "ROWS", "SIZE", "PENDING DELETES")
+		for _, f := range listing.Files {
+			files.row(f.Key, f.Shard, time.Unix(0, f.Span.Min), time.Unix(0, f.Span.Max), f.Rows, formatBytes(f.Bytes), len(f.PendingDeletes))
+			bytes += f.Bytes
+		}
+		files.flush()
+		fmt.Fprintf(s.Err, "%s, %s (%s)\n", count(len(listing.Files), "file"), formatBytes(bytes), describeRead(listing.Read))
+	})
+}

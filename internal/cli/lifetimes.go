@@ -1,0 +1,20 @@
+package cli
+
+import "time"
+
+// lifetimes are the settings that `serve` and `dev` share. Zero means the node's default.
+type lifetimes struct {
+	DeleteGrace time.Duration `env:"KEELSON_DELETE_GRACE" placeholder:"DURATION" help:"How long an object stays in the bucket after it leaves the catalog."`
+	IDHorizon   time.Duration `env:"KEELSON_ID_HORIZON" placeholder:"DURATION" help:"How long the id of a change is accepted and remembered."`
+}
+
+func (l lifetimes) flags() []string {
+	var flags []string
+	if l.DeleteGrace != 0 {
+		flags = append(flags, "--delete-grace", l.DeleteGrace.String())
+	}
+	if l.IDHorizon != 0 {
+		flags = append(flags, "--id-horizon", l.IDHorizon.String())
+	}
+	return flags
+}
