@@ -1,0 +1,83 @@
+package packed
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sort"
+	"sync"
+)
+
+// block is an immutable sorted sequence of at least one record. Its data is also its stored form:
+//
+//	uint16 records, uint16 labels
+//	uint32 offset of each record, then of each label, then of the prefix
+//	records: uint16 label number, uvarint length, key without the prefix, value
+//	labels
+//	the prefix that every key has
+type block struct {
+	data            []byte
+	records, labels int
+	prefix          []byte
+	low             []byte // the first key
+
+	digestOnce sync.Once
+	digest     Digest
+}
+
+const blockHeader = 4
+
+var order = binary.LittleEndian
+
+// item returns a record or, behind the records, a label.
+func (b *block) item(i int) []byte {
+	offsets := b.data[blockHeader+4*i:]
+	return b.data[order.Uint32(offsets):order.Uint32(offsets[4:]):order.Uint32(offsets[4:])]
+}
+
+func (b *block) label(number int) []byte { return b.item(b.records + number) }
+
+// record returns the fields of the record in a slot. The key lacks the prefix.
+func (b *block) record(slot int) (suffix []byte, label int, value []byte) {
+	item := b.item(slot)
+	suffix, value = cutField(item[2:])
+	return suffix, int(order.Uint16(item)), value
+}
+
+// search returns the first slot whose key is at least key, and whether it is equal.
+func (b *block) search(key []byte) (int, bool) {
+	wanted, ok := bytes.CutPrefix(key, b.prefix)
+	if !ok {
+		if bytes.Compare(key, b.prefix) < 0 {
+			return 0, false
+		}
+		return b.records, false
+	}
+	return sort.Find(b.records, func(slot int) int {
+		suffix, _ := cutField(b.item(slot)[2:])
+		return bytes.Compare(wanted, suffix)
+	})
+}
+
+// openBlock wraps data whose header and first record are sound.
+func openBlock(data []byte) *block {
+	b := &block{data: data, records: int(order.Uint16(data)), labels: int(order.Uint16(data[2:]))}
+	b.prefix = data[order.Uint32(data[blockHeader+4*(b.records+b.labels):]):]
+	suffix, _, _ := b.record(0)
+	b.low = append(append(make([]byte, 0, len(b.prefix)+len(suffix)), b.prefix...), suffix...)
+	return b
+}
+
+// appendField appends a field with its length.
+func appendField(dst, field []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
+}
+
+// cutField undoes appendField, on data that is known to be sound.
+func cutField(data []byte) (field, rest []byte) {
+	length, width := uint64(data[0]), 1
+	if length >= 0x80 {
+		length, width = binary.Uvarint(data)
+	}
+	end := width + int(length)
+	return data[width:end:end], data[end:]
+}

@@ -1,0 +1,98 @@
+package packed
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+)
+
+// builder encodes blocks. It keeps its buffers from one to the next.
+type builder struct {
+	prefix  []byte
+	records []byte
+	ends    []uint32 // where each record ends
+	labels  [][]byte
+	numbers map[string]int // of labels
+	// renumbered maps a label number in the source block to one more than its number here.
+	renumbered []int
+}
+
+var builders = sync.Pool{New: func() any { return &builder{numbers: map[string]int{}} }}
+
+// blockOf returns a block of one record.
+func blockOf(record Record) *block {
+	b := builders.Get().(*builder)
+	defer builders.Put(b)
+	b.start(record.Key, record.Key, 0)
+	b.add(nil, record.Key, b.number(record.Label), record.Value)
+	return b.finish()
+}
+
+// start begins a block with the given first and last keys.
+func (b *builder) start(first, last []byte, sourceLabels int) {
+	shared := 0
+	for shared < min(len(first), len(last)) && first[shared] == last[shared] {
+		shared++
+	}
+	b.prefix = append(b.prefix[:0], first[:shared]...)
+	b.renumbered = append(b.renumbered[:0], make([]int, sourceLabels)...)
+}
+
+// number returns the number of a label, which it assigns on first use.
+func (b *builder) number(label []byte) int {
+	if last := len(b.labels) - 1; last >= 0 && string(b.labels[last]) == string(label) {
+		return last
+	}
+	number, ok := b.numbers[string(label)]
+	if !ok {
+		number = len(b.labels)
+		b.numbers[string(label)] = number
+		b.labels = append(b.labels, label)
+	}
+	return number
+}
+
+// copy adds the record in a slot of the source block.
+func (b *builder) copy(source *block, slot int) {
+	suffix, label, value := source.record(slot)
+	if b.renumbered[label] == 0 {
+		b.renumbered[label] = 1 + b.number(source.label(label))
+	}
+	b.add(source.prefix, suffix, b.renumbered[label]-1, value)
+}
+
+// add adds the record whose key is head followed by suffix.
+func (b *builder) add(head, suffix []byte, label int, value []byte) {
+	if extra := len(b.prefix) - len(head); extra >= 0 {
+		head, suffix = nil, suffix[extra:]
+	} else {
+		head = head[len(b.prefix):]
+	}
+	out := order.AppendUint16(b.records, uint16(label))
+	out = binary.AppendUvarint(out, uint64(len(head)+len(suffix)))
+	if len(head) > 0 {
+		out = append(out, head...)
+	}
+	b.records = append(append(out, suffix...), value...)
+	b.ends = append(b.ends, uint32(len(b.records)))
+}
+
+func (b *builder) finish() *block {
+	start := blockHeader + 4*(len(b.ends)+len(b.labels)+1)
+	header := make([]byte, 0, blockHeader+4*(2*maxBlockRecords+1))
+	header = order.AppendUint16(order.AppendUint16(header, uint16(len(b.ends))), uint16(len(b.labels)))
+	header = order.AppendUint32(header, uint32(start))
+	for _, end := range b.ends {
+		header = order.AppendUint32(header, uint32(start)+end)
+	}
+	for _, label := range b.labels {
+		b.records = append(b.records, label...)
+		header = order.AppendUint32(header, uint32(start+len(b.records)))
+	}
+	data := slices.Concat(header, b.records, b.prefix)
+
+	clear(b.numbers)
+	clear(b.labels)
+	b.records, b.ends, b.labels = b.records[:0], b.ends[:0], b.labels[:0]
+	return openBlock(data)
+}

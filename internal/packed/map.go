@@ -1,0 +1,179 @@
+// Package packed is a sorted map of bytes, built to hold tens of millions of small records.
+//
+// Records live in flat, immutable blocks that hold no pointers, so the garbage collector never
+// scans them and a snapshot stores them as they are. A shallow copy-on-write tree orders the
+// blocks. No operation rewrites more than one block, and none grows a table.
+//
+// The layout depends only on the sequence of operations, and snapshots preserve it. Replicas
+// therefore hold identical blocks, and one can reuse the parts that another has stored.
+package packed
+
+import (
+	"iter"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Record is an entry of a map. The slices of a record that was read must not be modified.
+type Record struct {
+	Key []byte
+	// Label is a part of the value that neighbours tend to share. A block stores each label once.
+	Label []byte
+	Value []byte
+}
+
+// hash mixes the three fields, given the hash of the key.
+func (r Record) hash(keyHash uint64) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	h := bits.RotateLeft64(keyHash*odd, 31) ^ xxhash.Sum64(r.Label)
+	return (bits.RotateLeft64(h*odd, 31) ^ xxhash.Sum64(r.Value)) * odd
+}
+
+// View reads a map. One that came from Freeze never changes and is safe for concurrent use.
+// The zero value is empty.
+type View struct {
+	root *node
+	tally
+}
+
+// tally sums a set of records, in a way that does not depend on their order.
+type tally struct {
+	count int
+	sum   uint64
+}
+
+func (t *tally) add(o tally)      { t.count += o.count; t.sum += o.sum }
+func (t *tally) subtract(o tally) { t.count -= o.count; t.sum -= o.sum }
+
+// Len returns the number of records.
+func (v View) Len() int { return v.count }
+
+// Hash depends on the records alone, not on their history or layout.
+func (v View) Hash() uint64 { return v.sum }
+
+// Get returns the record with the key.
+func (v View) Get(key []byte) (Record, bool) {
+	if v.root == nil {
+		return Record{}, false
+	}
+	r := v.root.runFor(key)
+	slot, ok := r.find(key, xxhash.Sum64(key))
+	if !ok {
+		return Record{}, false
+	}
+	label, value := r.content(slot)
+	return Record{key, label, value}, true
+}
+
+// Records yields the records of a range in order. Each Key is valid only until the next is yielded.
+func (v View) Records(within Range) iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		for it := v.Iterate(within); it.Next(); {
+			if !yield(it.Record) {
+				return
+			}
+		}
+	}
+}
+
+// Before returns an upper bound on the keys below limit, which must never have been a key itself.
+// The bound is the key of a record that exists or once did, or nil.
+func (v View) Before(limit []byte) []byte {
+	if v.root == nil {
+		return nil
+	}
+	var last []byte
+	r := v.root.runFor(limit)
+	if slot, _ := r.block.search(limit); slot > 0 {
+		last = r.read(slot-1, nil).Key
+	}
+	for slot := r.block.records; slot < r.slots(); slot++ {
+		if key, _ := r.tailKey(slot); string(key) < string(limit) && string(key) > string(last) {
+			last = key
+		}
+	}
+	return last
+}
+
+// Map is a map with one writer. The zero value is empty. It must not be copied once written to.
+type Map struct {
+	View
+	// Stamp is the writer's mark for the records that it inserts from now on. See Range.Since.
+	Stamp uint64
+	// epoch marks the nodes and runs that no frozen view shares, which may change in place.
+	epoch uint64
+}
+
+// Freeze returns the present contents, in constant time.
+func (m *Map) Freeze() View {
+	m.epoch++
+	return m.View
+}
+
+// Put copies the record into the map, replacing any with the same key.
+func (m *Map) Put(record Record) {
+	m.Delete(record.Key)
+	m.Insert(record)
+}
+
+// Insert is a faster Put for a key that is known to be absent.
+func (m *Map) Insert(record Record) {
+	keyHash := xxhash.Sum64(record.Key)
+	hash := record.hash(keyHash)
+	m.add(tally{1, hash})
+	if m.root == nil {
+		m.root = newNode(m.epoch, nil, []*run{{epoch: m.epoch, stamp: m.Stamp, block: blockOf(record), tally: m.tally}})
+		return
+	}
+	var p path
+	r := m.own(record.Key, &p)
+	r.append(record, keyHash)
+	r.stamp = max(r.stamp, m.Stamp)
+	r.add(tally{1, hash})
+	if r.tailIsFull(hash) {
+		m.replace(&p, r.repack())
+	}
+}
+
+// Delete removes the record with the key and returns it, if there was one.
+func (m *Map) Delete(key []byte) (Record, bool) {
+	if m.root == nil {
+		return Record{}, false
+	}
+	var p path
+	r := m.own(key, &p)
+	keyHash := xxhash.Sum64(key)
+	slot, ok := r.find(key, keyHash)
+	if !ok {
+		return Record{}, false
+	}
+	label, value := r.content(slot)
+	record := Record{key, label, value}
+	gone := tally{1, record.hash(keyHash)}
+	m.subtract(gone)
+	r.subtract(gone)
+	r.dead.set(slot)
+	if r.isSparse(gone.sum) {
+		m.replace(&p, r.repack())
+	}
+	return record, true
+}
+
+// Trim removes the records whose key is below limit, a block at a time.
+func (m *Map) Trim(limit []byte) {
+	for m.root != nil {
+		var p path
+		first := m.own(nil, &p)
+		next, ok := p.nextLow()
+		if !ok || string(next) > string(limit) {
+			break
+		}
+		m.subtract(first.tally)
+		m.replace(&p, nil)
+	}
+	// Deleting changes the runs that the iterator reads, so it reads a frozen view.
+	for record := range m.Freeze().Records(Range{To: limit}) {
+		m.Delete(record.Key)
+	}
+}
