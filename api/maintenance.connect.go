@@ -44,14 +44,65 @@ const (
 	// MaintenanceServiceListRunsProcedure is the fully-qualified name of the MaintenanceService's
 	// ListRuns RPC.
 	MaintenanceServiceListRunsProcedure = "/keelson.v1.MaintenanceService/ListRuns"
+	// MaintenanceServiceListPoliciesProcedure is the fully-qualified name of the MaintenanceService's
+	// ListPolicies RPC.
+	MaintenanceServiceListPoliciesProcedure = "/keelson.v1.MaintenanceService/ListPolicies"
+	// MaintenanceServiceClearPolicyProcedure is the fully-qualified name of the MaintenanceService's
+	// ClearPolicy RPC.
+	MaintenanceServiceClearPolicyProcedure = "/keelson.v1.MaintenanceService/ClearPolicy"
+	// MaintenanceServicePausePolicyProcedure is the fully-qualified name of the MaintenanceService's
+	// PausePolicy RPC.
+	MaintenanceServicePausePolicyProcedure = "/keelson.v1.MaintenanceService/PausePolicy"
+	// MaintenanceServiceResumePolicyProcedure is the fully-qualified name of the MaintenanceService's
+	// ResumePolicy RPC.
+	MaintenanceServiceResumePolicyProcedure = "/keelson.v1.MaintenanceService/ResumePolicy"
+	// MaintenanceServiceListJobsProcedure is the fully-qualified name of the MaintenanceService's
+	// ListJobs RPC.
+	MaintenanceServiceListJobsProcedure = "/keelson.v1.MaintenanceService/ListJobs"
+	// MaintenanceServiceRetryJobProcedure is the fully-qualified name of the MaintenanceService's
+	// RetryJob RPC.
+	MaintenanceServiceRetryJobProcedure = "/keelson.v1.MaintenanceService/RetryJob"
+	// MaintenanceServiceHoldSweepProcedure is the fully-qualified name of the MaintenanceService's
+	// HoldSweep RPC.
+	MaintenanceServiceHoldSweepProcedure = "/keelson.v1.MaintenanceService/HoldSweep"
+	// MaintenanceServiceReleaseSweepProcedure is the fully-qualified name of the MaintenanceService's
+	// ReleaseSweep RPC.
+	MaintenanceServiceReleaseSweepProcedure = "/keelson.v1.MaintenanceService/ReleaseSweep"
+	// MaintenanceServiceConfirmClockProcedure is the fully-qualified name of the MaintenanceService's
+	// ConfirmClock RPC.
+	MaintenanceServiceConfirmClockProcedure = "/keelson.v1.MaintenanceService/ConfirmClock"
+	// MaintenanceServiceListOrdersProcedure is the fully-qualified name of the MaintenanceService's
+	// ListOrders RPC.
+	MaintenanceServiceListOrdersProcedure = "/keelson.v1.MaintenanceService/ListOrders"
 )
 
 // MaintenanceServiceClient is a client for the keelson.v1.MaintenanceService service.
 type MaintenanceServiceClient interface {
+	// SetRetention drops a table's files once their newest row is older than keep.
 	SetRetention(context.Context, *connect.Request[SetRetentionRequest]) (*connect.Response[SetRetentionResponse], error)
+	// SetRollup aggregates a table into another, window by window. A table has one rollup.
 	SetRollup(context.Context, *connect.Request[SetRollupRequest]) (*connect.Response[SetRollupResponse], error)
+	// Delete hides rows of the files that exist now. The leader then drops or rewrites those files.
 	Delete(context.Context, *connect.Request[DeleteRequest]) (*connect.Response[DeleteResponse], error)
+	// ListRuns lists the latest effects that landed, oldest first.
 	ListRuns(context.Context, *connect.Request[ListRunsRequest]) (*connect.Response[ListRunsResponse], error)
+	// ListPolicies lists the policies and says how late each is, even with no leader.
+	ListPolicies(context.Context, *connect.Request[ListPoliciesRequest]) (*connect.Response[ListPoliciesResponse], error)
+	ClearPolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error)
+	// PausePolicy stops a policy's jobs, open ones too. Due work piles up until it is resumed.
+	PausePolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error)
+	ResumePolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error)
+	// ListJobs lists the work that is under way or stuck.
+	ListJobs(context.Context, *connect.Request[ListJobsRequest]) (*connect.Response[ListJobsResponse], error)
+	// RetryJob runs a failed job again without waiting for its next attempt.
+	RetryJob(context.Context, *connect.Request[RetryJobRequest]) (*connect.Response[OrderResponse], error)
+	// HoldSweep stops the search for orphaned objects.
+	HoldSweep(context.Context, *connect.Request[SweepRequest]) (*connect.Response[OrderResponse], error)
+	ReleaseSweep(context.Context, *connect.Request[SweepRequest]) (*connect.Response[OrderResponse], error)
+	// ConfirmClock lets retention and deletion catch up at once with a clock that has jumped ahead.
+	ConfirmClock(context.Context, *connect.Request[ConfirmClockRequest]) (*connect.Response[OrderResponse], error)
+	// ListOrders says who changed a policy or deleted what, oldest first.
+	ListOrders(context.Context, *connect.Request[ListOrdersRequest]) (*connect.Response[ListOrdersResponse], error)
 }
 
 // NewMaintenanceServiceClient constructs a client for the keelson.v1.MaintenanceService service. By
@@ -89,6 +140,66 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(maintenanceServiceMethods.ByName("ListRuns")),
 			connect.WithClientOptions(opts...),
 		),
+		listPolicies: connect.NewClient[ListPoliciesRequest, ListPoliciesResponse](
+			httpClient,
+			baseURL+MaintenanceServiceListPoliciesProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("ListPolicies")),
+			connect.WithClientOptions(opts...),
+		),
+		clearPolicy: connect.NewClient[PolicyRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceClearPolicyProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("ClearPolicy")),
+			connect.WithClientOptions(opts...),
+		),
+		pausePolicy: connect.NewClient[PolicyRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServicePausePolicyProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("PausePolicy")),
+			connect.WithClientOptions(opts...),
+		),
+		resumePolicy: connect.NewClient[PolicyRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceResumePolicyProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("ResumePolicy")),
+			connect.WithClientOptions(opts...),
+		),
+		listJobs: connect.NewClient[ListJobsRequest, ListJobsResponse](
+			httpClient,
+			baseURL+MaintenanceServiceListJobsProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("ListJobs")),
+			connect.WithClientOptions(opts...),
+		),
+		retryJob: connect.NewClient[RetryJobRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceRetryJobProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("RetryJob")),
+			connect.WithClientOptions(opts...),
+		),
+		holdSweep: connect.NewClient[SweepRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceHoldSweepProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("HoldSweep")),
+			connect.WithClientOptions(opts...),
+		),
+		releaseSweep: connect.NewClient[SweepRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceReleaseSweepProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("ReleaseSweep")),
+			connect.WithClientOptions(opts...),
+		),
+		confirmClock: connect.NewClient[ConfirmClockRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceConfirmClockProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("ConfirmClock")),
+			connect.WithClientOptions(opts...),
+		),
+		listOrders: connect.NewClient[ListOrdersRequest, ListOrdersResponse](
+			httpClient,
+			baseURL+MaintenanceServiceListOrdersProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("ListOrders")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -98,6 +209,16 @@ type maintenanceServiceClient struct {
 	setRollup    *connect.Client[SetRollupRequest, SetRollupResponse]
 	delete       *connect.Client[DeleteRequest, DeleteResponse]
 	listRuns     *connect.Client[ListRunsRequest, ListRunsResponse]
+	listPolicies *connect.Client[ListPoliciesRequest, ListPoliciesResponse]
+	clearPolicy  *connect.Client[PolicyRequest, OrderResponse]
+	pausePolicy  *connect.Client[PolicyRequest, OrderResponse]
+	resumePolicy *connect.Client[PolicyRequest, OrderResponse]
+	listJobs     *connect.Client[ListJobsRequest, ListJobsResponse]
+	retryJob     *connect.Client[RetryJobRequest, OrderResponse]
+	holdSweep    *connect.Client[SweepRequest, OrderResponse]
+	releaseSweep *connect.Client[SweepRequest, OrderResponse]
+	confirmClock *connect.Client[ConfirmClockRequest, OrderResponse]
+	listOrders   *connect.Client[ListOrdersRequest, ListOrdersResponse]
 }
 
 // SetRetention calls keelson.v1.MaintenanceService.SetRetention.
@@ -120,12 +241,83 @@ func (c *maintenanceServiceClient) ListRuns(ctx context.Context, req *connect.Re
 	return c.listRuns.CallUnary(ctx, req)
 }
 
+// ListPolicies calls keelson.v1.MaintenanceService.ListPolicies.
+func (c *maintenanceServiceClient) ListPolicies(ctx context.Context, req *connect.Request[ListPoliciesRequest]) (*connect.Response[ListPoliciesResponse], error) {
+	return c.listPolicies.CallUnary(ctx, req)
+}
+
+// ClearPolicy calls keelson.v1.MaintenanceService.ClearPolicy.
+func (c *maintenanceServiceClient) ClearPolicy(ctx context.Context, req *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error) {
+	return c.clearPolicy.CallUnary(ctx, req)
+}
+
+// PausePolicy calls keelson.v1.MaintenanceService.PausePolicy.
+func (c *maintenanceServiceClient) PausePolicy(ctx context.Context, req *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error) {
+	return c.pausePolicy.CallUnary(ctx, req)
+}
+
+// ResumePolicy calls keelson.v1.MaintenanceService.ResumePolicy.
+func (c *maintenanceServiceClient) ResumePolicy(ctx context.Context, req *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error) {
+	return c.resumePolicy.CallUnary(ctx, req)
+}
+
+// ListJobs calls keelson.v1.MaintenanceService.ListJobs.
+func (c *maintenanceServiceClient) ListJobs(ctx context.Context, req *connect.Request[ListJobsRequest]) (*connect.Response[ListJobsResponse], error) {
+	return c.listJobs.CallUnary(ctx, req)
+}
+
+// RetryJob calls keelson.v1.MaintenanceService.RetryJob.
+func (c *maintenanceServiceClient) RetryJob(ctx context.Context, req *connect.Request[RetryJobRequest]) (*connect.Response[OrderResponse], error) {
+	return c.retryJob.CallUnary(ctx, req)
+}
+
+// HoldSweep calls keelson.v1.MaintenanceService.HoldSweep.
+func (c *maintenanceServiceClient) HoldSweep(ctx context.Context, req *connect.Request[SweepRequest]) (*connect.Response[OrderResponse], error) {
+	return c.holdSweep.CallUnary(ctx, req)
+}
+
+// ReleaseSweep calls keelson.v1.MaintenanceService.ReleaseSweep.
+func (c *maintenanceServiceClient) ReleaseSweep(ctx context.Context, req *connect.Request[SweepRequest]) (*connect.Response[OrderResponse], error) {
+	return c.releaseSweep.CallUnary(ctx, req)
+}
+
+// ConfirmClock calls keelson.v1.MaintenanceService.ConfirmClock.
+func (c *maintenanceServiceClient) ConfirmClock(ctx context.Context, req *connect.Request[ConfirmClockRequest]) (*connect.Response[OrderResponse], error) {
+	return c.confirmClock.CallUnary(ctx, req)
+}
+
+// ListOrders calls keelson.v1.MaintenanceService.ListOrders.
+func (c *maintenanceServiceClient) ListOrders(ctx context.Context, req *connect.Request[ListOrdersRequest]) (*connect.Response[ListOrdersResponse], error) {
+	return c.listOrders.CallUnary(ctx, req)
+}
+
 // MaintenanceServiceHandler is an implementation of the keelson.v1.MaintenanceService service.
 type MaintenanceServiceHandler interface {
+	// SetRetention drops a table's files once their newest row is older than keep.
 	SetRetention(context.Context, *connect.Request[SetRetentionRequest]) (*connect.Response[SetRetentionResponse], error)
+	// SetRollup aggregates a table into another, window by window. A table has one rollup.
 	SetRollup(context.Context, *connect.Request[SetRollupRequest]) (*connect.Response[SetRollupResponse], error)
+	// Delete hides rows of the files that exist now. The leader then drops or rewrites those files.
 	Delete(context.Context, *connect.Request[DeleteRequest]) (*connect.Response[DeleteResponse], error)
+	// ListRuns lists the latest effects that landed, oldest first.
 	ListRuns(context.Context, *connect.Request[ListRunsRequest]) (*connect.Response[ListRunsResponse], error)
+	// ListPolicies lists the policies and says how late each is, even with no leader.
+	ListPolicies(context.Context, *connect.Request[ListPoliciesRequest]) (*connect.Response[ListPoliciesResponse], error)
+	ClearPolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error)
+	// PausePolicy stops a policy's jobs, open ones too. Due work piles up until it is resumed.
+	PausePolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error)
+	ResumePolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error)
+	// ListJobs lists the work that is under way or stuck.
+	ListJobs(context.Context, *connect.Request[ListJobsRequest]) (*connect.Response[ListJobsResponse], error)
+	// RetryJob runs a failed job again without waiting for its next attempt.
+	RetryJob(context.Context, *connect.Request[RetryJobRequest]) (*connect.Response[OrderResponse], error)
+	// HoldSweep stops the search for orphaned objects.
+	HoldSweep(context.Context, *connect.Request[SweepRequest]) (*connect.Response[OrderResponse], error)
+	ReleaseSweep(context.Context, *connect.Request[SweepRequest]) (*connect.Response[OrderResponse], error)
+	// ConfirmClock lets retention and deletion catch up at once with a clock that has jumped ahead.
+	ConfirmClock(context.Context, *connect.Request[ConfirmClockRequest]) (*connect.Response[OrderResponse], error)
+	// ListOrders says who changed a policy or deleted what, oldest first.
+	ListOrders(context.Context, *connect.Request[ListOrdersRequest]) (*connect.Response[ListOrdersResponse], error)
 }
 
 // NewMaintenanceServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -159,6 +351,66 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 		connect.WithSchema(maintenanceServiceMethods.ByName("ListRuns")),
 		connect.WithHandlerOptions(opts...),
 	)
+	maintenanceServiceListPoliciesHandler := connect.NewUnaryHandler(
+		MaintenanceServiceListPoliciesProcedure,
+		svc.ListPolicies,
+		connect.WithSchema(maintenanceServiceMethods.ByName("ListPolicies")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceClearPolicyHandler := connect.NewUnaryHandler(
+		MaintenanceServiceClearPolicyProcedure,
+		svc.ClearPolicy,
+		connect.WithSchema(maintenanceServiceMethods.ByName("ClearPolicy")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServicePausePolicyHandler := connect.NewUnaryHandler(
+		MaintenanceServicePausePolicyProcedure,
+		svc.PausePolicy,
+		connect.WithSchema(maintenanceServiceMethods.ByName("PausePolicy")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceResumePolicyHandler := connect.NewUnaryHandler(
+		MaintenanceServiceResumePolicyProcedure,
+		svc.ResumePolicy,
+		connect.WithSchema(maintenanceServiceMethods.ByName("ResumePolicy")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceListJobsHandler := connect.NewUnaryHandler(
+		MaintenanceServiceListJobsProcedure,
+		svc.ListJobs,
+		connect.WithSchema(maintenanceServiceMethods.ByName("ListJobs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceRetryJobHandler := connect.NewUnaryHandler(
+		MaintenanceServiceRetryJobProcedure,
+		svc.RetryJob,
+		connect.WithSchema(maintenanceServiceMethods.ByName("RetryJob")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceHoldSweepHandler := connect.NewUnaryHandler(
+		MaintenanceServiceHoldSweepProcedure,
+		svc.HoldSweep,
+		connect.WithSchema(maintenanceServiceMethods.ByName("HoldSweep")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceReleaseSweepHandler := connect.NewUnaryHandler(
+		MaintenanceServiceReleaseSweepProcedure,
+		svc.ReleaseSweep,
+		connect.WithSchema(maintenanceServiceMethods.ByName("ReleaseSweep")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceConfirmClockHandler := connect.NewUnaryHandler(
+		MaintenanceServiceConfirmClockProcedure,
+		svc.ConfirmClock,
+		connect.WithSchema(maintenanceServiceMethods.ByName("ConfirmClock")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceListOrdersHandler := connect.NewUnaryHandler(
+		MaintenanceServiceListOrdersProcedure,
+		svc.ListOrders,
+		connect.WithSchema(maintenanceServiceMethods.ByName("ListOrders")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.v1.MaintenanceService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MaintenanceServiceSetRetentionProcedure:
@@ -169,6 +421,26 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 			maintenanceServiceDeleteHandler.ServeHTTP(w, r)
 		case MaintenanceServiceListRunsProcedure:
 			maintenanceServiceListRunsHandler.ServeHTTP(w, r)
+		case MaintenanceServiceListPoliciesProcedure:
+			maintenanceServiceListPoliciesHandler.ServeHTTP(w, r)
+		case MaintenanceServiceClearPolicyProcedure:
+			maintenanceServiceClearPolicyHandler.ServeHTTP(w, r)
+		case MaintenanceServicePausePolicyProcedure:
+			maintenanceServicePausePolicyHandler.ServeHTTP(w, r)
+		case MaintenanceServiceResumePolicyProcedure:
+			maintenanceServiceResumePolicyHandler.ServeHTTP(w, r)
+		case MaintenanceServiceListJobsProcedure:
+			maintenanceServiceListJobsHandler.ServeHTTP(w, r)
+		case MaintenanceServiceRetryJobProcedure:
+			maintenanceServiceRetryJobHandler.ServeHTTP(w, r)
+		case MaintenanceServiceHoldSweepProcedure:
+			maintenanceServiceHoldSweepHandler.ServeHTTP(w, r)
+		case MaintenanceServiceReleaseSweepProcedure:
+			maintenanceServiceReleaseSweepHandler.ServeHTTP(w, r)
+		case MaintenanceServiceConfirmClockProcedure:
+			maintenanceServiceConfirmClockHandler.ServeHTTP(w, r)
+		case MaintenanceServiceListOrdersProcedure:
+			maintenanceServiceListOrdersHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -192,4 +464,44 @@ func (UnimplementedMaintenanceServiceHandler) Delete(context.Context, *connect.R
 
 func (UnimplementedMaintenanceServiceHandler) ListRuns(context.Context, *connect.Request[ListRunsRequest]) (*connect.Response[ListRunsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.ListRuns is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) ListPolicies(context.Context, *connect.Request[ListPoliciesRequest]) (*connect.Response[ListPoliciesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.ListPolicies is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) ClearPolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.ClearPolicy is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) PausePolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.PausePolicy is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) ResumePolicy(context.Context, *connect.Request[PolicyRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.ResumePolicy is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) ListJobs(context.Context, *connect.Request[ListJobsRequest]) (*connect.Response[ListJobsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.ListJobs is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) RetryJob(context.Context, *connect.Request[RetryJobRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.RetryJob is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) HoldSweep(context.Context, *connect.Request[SweepRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.HoldSweep is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) ReleaseSweep(context.Context, *connect.Request[SweepRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.ReleaseSweep is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) ConfirmClock(context.Context, *connect.Request[ConfirmClockRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.ConfirmClock is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) ListOrders(context.Context, *connect.Request[ListOrdersRequest]) (*connect.Response[ListOrdersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.ListOrders is not implemented"))
 }

@@ -28,8 +28,10 @@ type SetRetentionRequest struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Table string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
 	Keep  *durationpb.Duration   `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`
-	// Refuses the change unless the policy was last set at this index.
-	IfIndex       *uint64 `protobuf:"varint,4,opt,name=if_index,json=ifIndex,proto3,oneof" json:"if_index,omitempty"`
+	// Refuses the change unless the policy was last set at this index. Zero means that there is none.
+	IfIndex *uint64 `protobuf:"varint,4,opt,name=if_index,json=ifIndex,proto3,oneof" json:"if_index,omitempty"`
+	// Changes nothing and reports the impact. It needs no id.
+	DryRun        bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,9 +94,18 @@ func (x *SetRetentionRequest) GetIfIndex() uint64 {
 	return 0
 }
 
+func (x *SetRetentionRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 type SetRetentionResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Only of a dry run.
+	Impact        *Impact `protobuf:"bytes,2,opt,name=impact,proto3" json:"impact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,14 +147,109 @@ func (x *SetRetentionResponse) GetIndex() uint64 {
 	return 0
 }
 
+func (x *SetRetentionResponse) GetImpact() *Impact {
+	if x != nil {
+		return x.Impact
+	}
+	return nil
+}
+
+// Impact is what a change would drop or rewrite now.
+type Impact struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Files uint64                 `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// How many of those files hold other rows too, and would be rewritten.
+	PartialFiles uint64 `protobuf:"varint,3,opt,name=partial_files,json=partialFiles,proto3" json:"partial_files,omitempty"`
+	TableFiles   uint64 `protobuf:"varint,4,opt,name=table_files,json=tableFiles,proto3" json:"table_files,omitempty"`
+	TableBytes   uint64 `protobuf:"varint,5,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
+	// A person should confirm it: it touches over a tenth of the table, 10,000 files or 100 GB.
+	Large         bool `protobuf:"varint,6,opt,name=large,proto3" json:"large,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Impact) Reset() {
+	*x = Impact{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Impact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Impact) ProtoMessage() {}
+
+func (x *Impact) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Impact.ProtoReflect.Descriptor instead.
+func (*Impact) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Impact) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Impact) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Impact) GetPartialFiles() uint64 {
+	if x != nil {
+		return x.PartialFiles
+	}
+	return 0
+}
+
+func (x *Impact) GetTableFiles() uint64 {
+	if x != nil {
+		return x.TableFiles
+	}
+	return 0
+}
+
+func (x *Impact) GetTableBytes() uint64 {
+	if x != nil {
+		return x.TableBytes
+	}
+	return 0
+}
+
+func (x *Impact) GetLarge() bool {
+	if x != nil {
+		return x.Large
+	}
+	return false
+}
+
 type SetRollupRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Table  string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
 	Into   string                 `protobuf:"bytes,3,opt,name=into,proto3" json:"into,omitempty"`
 	Window *durationpb.Duration   `protobuf:"bytes,4,opt,name=window,proto3" json:"window,omitempty"`
-	Delay  *durationpb.Duration   `protobuf:"bytes,5,opt,name=delay,proto3" json:"delay,omitempty"`
-	// Refuses the change unless the policy was last set at this index.
+	// How long after its end a window is first rolled up.
+	Delay *durationpb.Duration `protobuf:"bytes,5,opt,name=delay,proto3" json:"delay,omitempty"`
+	// Refuses the change unless the policy was last set at this index. Zero means that there is none.
 	IfIndex       *uint64 `protobuf:"varint,6,opt,name=if_index,json=ifIndex,proto3,oneof" json:"if_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -151,7 +257,7 @@ type SetRollupRequest struct {
 
 func (x *SetRollupRequest) Reset() {
 	*x = SetRollupRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[2]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +269,7 @@ func (x *SetRollupRequest) String() string {
 func (*SetRollupRequest) ProtoMessage() {}
 
 func (x *SetRollupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[2]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +282,7 @@ func (x *SetRollupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRollupRequest.ProtoReflect.Descriptor instead.
 func (*SetRollupRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{2}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SetRollupRequest) GetId() string {
@@ -230,7 +336,7 @@ type SetRollupResponse struct {
 
 func (x *SetRollupResponse) Reset() {
 	*x = SetRollupResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[3]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +348,7 @@ func (x *SetRollupResponse) String() string {
 func (*SetRollupResponse) ProtoMessage() {}
 
 func (x *SetRollupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[3]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +361,7 @@ func (x *SetRollupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRollupResponse.ProtoReflect.Descriptor instead.
 func (*SetRollupResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{3}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetRollupResponse) GetIndex() uint64 {
@@ -266,20 +372,22 @@ func (x *SetRollupResponse) GetIndex() uint64 {
 }
 
 type DeleteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
-	MinTime       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
-	MaxTime       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
-	Shard         *string                `protobuf:"bytes,5,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
-	Tags          map[string]string      `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Table   string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	MinTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	Shard   *string                `protobuf:"bytes,5,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Tags    map[string]string      `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Changes nothing and reports the impact. It needs no id.
+	DryRun        bool `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[4]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +399,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[4]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +412,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{4}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeleteRequest) GetId() string {
@@ -349,16 +457,28 @@ func (x *DeleteRequest) GetTags() map[string]string {
 	return nil
 }
 
+func (x *DeleteRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 type DeleteResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Only of a dry run.
+	Impact *Impact `protobuf:"bytes,2,opt,name=impact,proto3" json:"impact,omitempty"`
+	// The rollup tables that go on counting some of the deleted rows, because the delete touches
+	// windows that froze when their raw data began to expire.
+	FrozenRollups []string `protobuf:"bytes,3,rep,name=frozen_rollups,json=frozenRollups,proto3" json:"frozen_rollups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[5]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +490,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[5]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +503,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{5}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeleteResponse) GetIndex() uint64 {
@@ -393,24 +513,46 @@ func (x *DeleteResponse) GetIndex() uint64 {
 	return 0
 }
 
+func (x *DeleteResponse) GetImpact() *Impact {
+	if x != nil {
+		return x.Impact
+	}
+	return nil
+}
+
+func (x *DeleteResponse) GetFrozenRollups() []string {
+	if x != nil {
+		return x.FrozenRollups
+	}
+	return nil
+}
+
 // Run is one maintenance effect that landed.
 type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "retention", "rollup" or "delete".
-	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
-	WindowStart   *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=window_start,json=windowStart,proto3" json:"window_start,omitempty"`
-	InputIndex    uint64                 `protobuf:"varint,4,opt,name=input_index,json=inputIndex,proto3" json:"input_index,omitempty"`
-	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Node          string                 `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
-	Index         uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Kind        string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Table       string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	WindowStart *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=window_start,json=windowStart,proto3" json:"window_start,omitempty"`
+	// Of a rollup, the last change to its window; of a delete, its index; of retention, its intent's.
+	InputIndex uint64 `protobuf:"varint,4,opt,name=input_index,json=inputIndex,proto3" json:"input_index,omitempty"`
+	Term       uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Node       string `protobuf:"bytes,6,opt,name=node,proto3" json:"node,omitempty"`
+	Index      uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	// The last instant covered.
+	WindowEnd *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=window_end,json=windowEnd,proto3" json:"window_end,omitempty"`
+	Landed    *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=landed,proto3" json:"landed,omitempty"`
+	// The files that a rollup read, or that retention or a delete removed.
+	Files uint64 `protobuf:"varint,10,opt,name=files,proto3" json:"files,omitempty"`
+	// The bytes that a rollup wrote, or that retention or a delete removed.
+	Bytes         uint64 `protobuf:"varint,11,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +564,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +577,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Run) GetKind() string {
@@ -487,16 +629,48 @@ func (x *Run) GetIndex() uint64 {
 	return 0
 }
 
+func (x *Run) GetWindowEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.WindowEnd
+	}
+	return nil
+}
+
+func (x *Run) GetLanded() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Landed
+	}
+	return nil
+}
+
+func (x *Run) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Run) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type ListRunsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Leaves out the runs that landed at or before this index.
+	AfterIndex uint64 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	// Keeps only the latest runs, if it is not zero.
+	Latest        uint32 `protobuf:"varint,3,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +682,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +695,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRunsRequest) GetTable() string {
@@ -531,16 +705,33 @@ func (x *ListRunsRequest) GetTable() string {
 	return ""
 }
 
+func (x *ListRunsRequest) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *ListRunsRequest) GetLatest() uint32 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
 type ListRunsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Runs          []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Runs  []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// How many runs, of all tables, are too old to be remembered.
+	Forgotten     uint64 `protobuf:"varint,2,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Read          *Read  `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +743,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +756,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -575,20 +766,964 @@ func (x *ListRunsResponse) GetRuns() []*Run {
 	return nil
 }
 
+func (x *ListRunsResponse) GetForgotten() uint64 {
+	if x != nil {
+		return x.Forgotten
+	}
+	return 0
+}
+
+func (x *ListRunsResponse) GetRead() *Read {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+type Policy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "retention" or "rollup".
+	Kind   string               `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Table  string               `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	Keep   *durationpb.Duration `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`
+	Into   string               `protobuf:"bytes,4,opt,name=into,proto3" json:"into,omitempty"`
+	Window *durationpb.Duration `protobuf:"bytes,5,opt,name=window,proto3" json:"window,omitempty"`
+	Delay  *durationpb.Duration `protobuf:"bytes,6,opt,name=delay,proto3" json:"delay,omitempty"`
+	Paused bool                 `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	// Where it was last set.
+	Index uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	// How long its oldest due work has waited.
+	Late          *durationpb.Duration `protobuf:"bytes,9,opt,name=late,proto3" json:"late,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Policy) Reset() {
+	*x = Policy{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Policy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Policy) ProtoMessage() {}
+
+func (x *Policy) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Policy.ProtoReflect.Descriptor instead.
+func (*Policy) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Policy) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Policy) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Policy) GetKeep() *durationpb.Duration {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
+func (x *Policy) GetInto() string {
+	if x != nil {
+		return x.Into
+	}
+	return ""
+}
+
+func (x *Policy) GetWindow() *durationpb.Duration {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
+func (x *Policy) GetDelay() *durationpb.Duration {
+	if x != nil {
+		return x.Delay
+	}
+	return nil
+}
+
+func (x *Policy) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *Policy) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Policy) GetLate() *durationpb.Duration {
+	if x != nil {
+		return x.Late
+	}
+	return nil
+}
+
+type ListPoliciesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPoliciesRequest) Reset() {
+	*x = ListPoliciesRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPoliciesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPoliciesRequest) ProtoMessage() {}
+
+func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
+func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListPoliciesRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+type ListPoliciesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Policies      []*Policy              `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
+	Read          *Read                  `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPoliciesResponse) Reset() {
+	*x = ListPoliciesResponse{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPoliciesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPoliciesResponse) ProtoMessage() {}
+
+func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
+func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListPoliciesResponse) GetPolicies() []*Policy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+func (x *ListPoliciesResponse) GetRead() *Read {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+type PolicyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Table string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// "retention" or "rollup".
+	Kind          string  `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	IfIndex       *uint64 `protobuf:"varint,4,opt,name=if_index,json=ifIndex,proto3,oneof" json:"if_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PolicyRequest) Reset() {
+	*x = PolicyRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PolicyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PolicyRequest) ProtoMessage() {}
+
+func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PolicyRequest.ProtoReflect.Descriptor instead.
+func (*PolicyRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PolicyRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PolicyRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *PolicyRequest) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *PolicyRequest) GetIfIndex() uint64 {
+	if x != nil && x.IfIndex != nil {
+		return *x.IfIndex
+	}
+	return 0
+}
+
+type OrderResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderResponse) Reset() {
+	*x = OrderResponse{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderResponse) ProtoMessage() {}
+
+func (x *OrderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderResponse.ProtoReflect.Descriptor instead.
+func (*OrderResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *OrderResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type Job struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// "retention", "rollup", "delete", "compaction", "collection" or "sweep".
+	Kind    string                 `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Table   string                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	MinTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	// "open": under way. "failing": to be tried again soon. "parked": it keeps failing, is tried
+	// rarely, and needs a person. "pending": a delete that has files left.
+	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	// The last failure, or what a pending delete waits for.
+	StuckOn       string                 `protobuf:"bytes,7,opt,name=stuck_on,json=stuckOn,proto3" json:"stuck_on,omitempty"`
+	Attempts      uint32                 `protobuf:"varint,8,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	Node          string                 `protobuf:"bytes,9,opt,name=node,proto3" json:"node,omitempty"`
+	Term          uint64                 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
+	Since         *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=since,proto3" json:"since,omitempty"`
+	NextAttempt   *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=next_attempt,json=nextAttempt,proto3" json:"next_attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Job) Reset() {
+	*x = Job{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Job) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Job) ProtoMessage() {}
+
+func (x *Job) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Job.ProtoReflect.Descriptor instead.
+func (*Job) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Job) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Job) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Job) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Job) GetMinTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MinTime
+	}
+	return nil
+}
+
+func (x *Job) GetMaxTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MaxTime
+	}
+	return nil
+}
+
+func (x *Job) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Job) GetStuckOn() string {
+	if x != nil {
+		return x.StuckOn
+	}
+	return ""
+}
+
+func (x *Job) GetAttempts() uint32 {
+	if x != nil {
+		return x.Attempts
+	}
+	return 0
+}
+
+func (x *Job) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Job) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Job) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Job) GetNextAttempt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NextAttempt
+	}
+	return nil
+}
+
+type ListJobsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListJobsRequest) Reset() {
+	*x = ListJobsRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListJobsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListJobsRequest) ProtoMessage() {}
+
+func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
+func (*ListJobsRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListJobsRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+type ListJobsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// Why the cluster refuses all changes, if it does.
+	Halted    string `protobuf:"bytes,2,opt,name=halted,proto3" json:"halted,omitempty"`
+	SweepHeld bool   `protobuf:"varint,3,opt,name=sweep_held,json=sweepHeld,proto3" json:"sweep_held,omitempty"`
+	// The objects that wait for deletion, and how long the first has waited past the grace.
+	Tombstones     uint64               `protobuf:"varint,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	CollectionLate *durationpb.Duration `protobuf:"bytes,5,opt,name=collection_late,json=collectionLate,proto3" json:"collection_late,omitempty"`
+	// How far the clock that retention and deletion follow is behind the writers' clocks.
+	ClockBehind   *durationpb.Duration `protobuf:"bytes,6,opt,name=clock_behind,json=clockBehind,proto3" json:"clock_behind,omitempty"`
+	Read          *Read                `protobuf:"bytes,7,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListJobsResponse) Reset() {
+	*x = ListJobsResponse{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListJobsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListJobsResponse) ProtoMessage() {}
+
+func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
+func (*ListJobsResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListJobsResponse) GetJobs() []*Job {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *ListJobsResponse) GetHalted() string {
+	if x != nil {
+		return x.Halted
+	}
+	return ""
+}
+
+func (x *ListJobsResponse) GetSweepHeld() bool {
+	if x != nil {
+		return x.SweepHeld
+	}
+	return false
+}
+
+func (x *ListJobsResponse) GetTombstones() uint64 {
+	if x != nil {
+		return x.Tombstones
+	}
+	return 0
+}
+
+func (x *ListJobsResponse) GetCollectionLate() *durationpb.Duration {
+	if x != nil {
+		return x.CollectionLate
+	}
+	return nil
+}
+
+func (x *ListJobsResponse) GetClockBehind() *durationpb.Duration {
+	if x != nil {
+		return x.ClockBehind
+	}
+	return nil
+}
+
+func (x *ListJobsResponse) GetRead() *Read {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+type RetryJobRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The id of a failing or parked job.
+	Job           string `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetryJobRequest) Reset() {
+	*x = RetryJobRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryJobRequest) ProtoMessage() {}
+
+func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryJobRequest.ProtoReflect.Descriptor instead.
+func (*RetryJobRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RetryJobRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RetryJobRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+type SweepRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepRequest) Reset() {
+	*x = SweepRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepRequest) ProtoMessage() {}
+
+func (x *SweepRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
+func (*SweepRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SweepRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type ConfirmClockRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The present time, by a clock that the operator trusts. Deletion never runs ahead of it.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmClockRequest) Reset() {
+	*x = ConfirmClockRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmClockRequest) ProtoMessage() {}
+
+func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmClockRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmClockRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ConfirmClockRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ConfirmClockRequest) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+type Order struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Time  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	// The caller's credential.
+	By    string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
+	Table string `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
+	// Such as "set retention: keep 720h0m0s".
+	Action        string `protobuf:"bytes,5,opt,name=action,proto3" json:"action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Order) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Order) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Order) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Order) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Order) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+type ListOrdersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOrdersRequest) Reset() {
+	*x = ListOrdersRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOrdersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOrdersRequest) ProtoMessage() {}
+
+func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
+func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListOrdersRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+type ListOrdersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Orders        []*Order               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
+	Read          *Read                  `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOrdersResponse) Reset() {
+	*x = ListOrdersResponse{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOrdersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOrdersResponse) ProtoMessage() {}
+
+func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
+func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListOrdersResponse) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *ListOrdersResponse) GetRead() *Read {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
 var File_keelson_v1_maintenance_proto protoreflect.FileDescriptor
 
 const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\n" +
 	"\x1ckeelson/v1/maintenance.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x97\x01\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18keelson/v1/catalog.proto\"\xb0\x01\n" +
 	"\x13SetRetentionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12-\n" +
 	"\x04keep\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04keep\x12\x1e\n" +
-	"\bif_index\x18\x04 \x01(\x04H\x00R\aifIndex\x88\x01\x01B\v\n" +
-	"\t_if_index\",\n" +
+	"\bif_index\x18\x04 \x01(\x04H\x00R\aifIndex\x88\x01\x01\x12\x17\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRunB\v\n" +
+	"\t_if_index\"X\n" +
 	"\x14SetRetentionResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\xdd\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
+	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\"\xb1\x01\n" +
+	"\x06Impact\x12\x14\n" +
+	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12#\n" +
+	"\rpartial_files\x18\x03 \x01(\x04R\fpartialFiles\x12\x1f\n" +
+	"\vtable_files\x18\x04 \x01(\x04R\n" +
+	"tableFiles\x12\x1f\n" +
+	"\vtable_bytes\x18\x05 \x01(\x04R\n" +
+	"tableBytes\x12\x14\n" +
+	"\x05large\x18\x06 \x01(\bR\x05large\"\xdd\x01\n" +
 	"\x10SetRollupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
@@ -598,20 +1733,23 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\bif_index\x18\x06 \x01(\x04H\x00R\aifIndex\x88\x01\x01B\v\n" +
 	"\t_if_index\")\n" +
 	"\x11SetRollupResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\xba\x02\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xd3\x02\n" +
 	"\rDeleteRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x125\n" +
 	"\bmin_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
 	"\bmax_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\x12\x19\n" +
 	"\x05shard\x18\x05 \x01(\tH\x00R\x05shard\x88\x01\x01\x127\n" +
-	"\x04tags\x18\x06 \x03(\v2#.keelson.v1.DeleteRequest.TagsEntryR\x04tags\x1a7\n" +
+	"\x04tags\x18\x06 \x03(\v2#.keelson.v1.DeleteRequest.TagsEntryR\x04tags\x12\x17\n" +
+	"\adry_run\x18\a \x01(\bR\x06dryRun\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
-	"\x06_shard\"&\n" +
+	"\x06_shard\"y\n" +
 	"\x0eDeleteResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\xcd\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
+	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\x12%\n" +
+	"\x0efrozen_rollups\x18\x03 \x03(\tR\rfrozenRollups\"\xe8\x02\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12=\n" +
@@ -620,16 +1758,107 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"inputIndex\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04node\x18\x06 \x01(\tR\x04node\x12\x14\n" +
-	"\x05index\x18\a \x01(\x04R\x05index\"'\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\x129\n" +
+	"\n" +
+	"window_end\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\twindowEnd\x122\n" +
+	"\x06landed\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x06landed\x12\x14\n" +
+	"\x05files\x18\n" +
+	" \x01(\x04R\x05files\x12\x14\n" +
+	"\x05bytes\x18\v \x01(\x04R\x05bytes\"`\n" +
 	"\x0fListRunsRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"7\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1f\n" +
+	"\vafter_index\x18\x02 \x01(\x04R\n" +
+	"afterIndex\x12\x16\n" +
+	"\x06latest\x18\x03 \x01(\rR\x06latest\"{\n" +
 	"\x10ListRunsResponse\x12#\n" +
-	"\x04runs\x18\x01 \x03(\v2\x0f.keelson.v1.RunR\x04runs2\xb9\x02\n" +
+	"\x04runs\x18\x01 \x03(\v2\x0f.keelson.v1.RunR\x04runs\x12\x1c\n" +
+	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12$\n" +
+	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xb6\x02\n" +
+	"\x06Policy\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12-\n" +
+	"\x04keep\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04keep\x12\x12\n" +
+	"\x04into\x18\x04 \x01(\tR\x04into\x121\n" +
+	"\x06window\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x06window\x12/\n" +
+	"\x05delay\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12\x16\n" +
+	"\x06paused\x18\a \x01(\bR\x06paused\x12\x14\n" +
+	"\x05index\x18\b \x01(\x04R\x05index\x12-\n" +
+	"\x04late\x18\t \x01(\v2\x19.google.protobuf.DurationR\x04late\"+\n" +
+	"\x13ListPoliciesRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"l\n" +
+	"\x14ListPoliciesResponse\x12.\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x12.keelson.v1.PolicyR\bpolicies\x12$\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\"v\n" +
+	"\rPolicyRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x1e\n" +
+	"\bif_index\x18\x04 \x01(\x04H\x00R\aifIndex\x88\x01\x01B\v\n" +
+	"\t_if_index\"%\n" +
+	"\rOrderResponse\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\x93\x03\n" +
+	"\x03Job\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\x125\n" +
+	"\bmin_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
+	"\bmax_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\x12\x14\n" +
+	"\x05state\x18\x06 \x01(\tR\x05state\x12\x19\n" +
+	"\bstuck_on\x18\a \x01(\tR\astuckOn\x12\x1a\n" +
+	"\battempts\x18\b \x01(\rR\battempts\x12\x12\n" +
+	"\x04node\x18\t \x01(\tR\x04node\x12\x12\n" +
+	"\x04term\x18\n" +
+	" \x01(\x04R\x04term\x120\n" +
+	"\x05since\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12=\n" +
+	"\fnext_attempt\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\vnextAttempt\"'\n" +
+	"\x0fListJobsRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\xb6\x02\n" +
+	"\x10ListJobsResponse\x12#\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x0f.keelson.v1.JobR\x04jobs\x12\x16\n" +
+	"\x06halted\x18\x02 \x01(\tR\x06halted\x12\x1d\n" +
+	"\n" +
+	"sweep_held\x18\x03 \x01(\bR\tsweepHeld\x12\x1e\n" +
+	"\n" +
+	"tombstones\x18\x04 \x01(\x04R\n" +
+	"tombstones\x12B\n" +
+	"\x0fcollection_late\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0ecollectionLate\x12<\n" +
+	"\fclock_behind\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\vclockBehind\x12$\n" +
+	"\x04read\x18\a \x01(\v2\x10.keelson.v1.ReadR\x04read\"3\n" +
+	"\x0fRetryJobRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\tR\x03job\"\x1e\n" +
+	"\fSweepRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"U\n" +
+	"\x13ConfirmClockRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x8b\x01\n" +
+	"\x05Order\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x0e\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\x12\x14\n" +
+	"\x05table\x18\x04 \x01(\tR\x05table\x12\x16\n" +
+	"\x06action\x18\x05 \x01(\tR\x06action\")\n" +
+	"\x11ListOrdersRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"e\n" +
+	"\x12ListOrdersResponse\x12)\n" +
+	"\x06orders\x18\x01 \x03(\v2\x11.keelson.v1.OrderR\x06orders\x12$\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\x87\b\n" +
 	"\x12MaintenanceService\x12Q\n" +
 	"\fSetRetention\x12\x1f.keelson.v1.SetRetentionRequest\x1a .keelson.v1.SetRetentionResponse\x12H\n" +
 	"\tSetRollup\x12\x1c.keelson.v1.SetRollupRequest\x1a\x1d.keelson.v1.SetRollupResponse\x12?\n" +
 	"\x06Delete\x12\x19.keelson.v1.DeleteRequest\x1a\x1a.keelson.v1.DeleteResponse\x12E\n" +
-	"\bListRuns\x12\x1b.keelson.v1.ListRunsRequest\x1a\x1c.keelson.v1.ListRunsResponseB&Z$github.com/tidewell-grid/keelson/apib\x06proto3"
+	"\bListRuns\x12\x1b.keelson.v1.ListRunsRequest\x1a\x1c.keelson.v1.ListRunsResponse\x12Q\n" +
+	"\fListPolicies\x12\x1f.keelson.v1.ListPoliciesRequest\x1a .keelson.v1.ListPoliciesResponse\x12C\n" +
+	"\vClearPolicy\x12\x19.keelson.v1.PolicyRequest\x1a\x19.keelson.v1.OrderResponse\x12C\n" +
+	"\vPausePolicy\x12\x19.keelson.v1.PolicyRequest\x1a\x19.keelson.v1.OrderResponse\x12D\n" +
+	"\fResumePolicy\x12\x19.keelson.v1.PolicyRequest\x1a\x19.keelson.v1.OrderResponse\x12E\n" +
+	"\bListJobs\x12\x1b.keelson.v1.ListJobsRequest\x1a\x1c.keelson.v1.ListJobsResponse\x12B\n" +
+	"\bRetryJob\x12\x1b.keelson.v1.RetryJobRequest\x1a\x19.keelson.v1.OrderResponse\x12@\n" +
+	"\tHoldSweep\x12\x18.keelson.v1.SweepRequest\x1a\x19.keelson.v1.OrderResponse\x12C\n" +
+	"\fReleaseSweep\x12\x18.keelson.v1.SweepRequest\x1a\x19.keelson.v1.OrderResponse\x12J\n" +
+	"\fConfirmClock\x12\x1f.keelson.v1.ConfirmClockRequest\x1a\x19.keelson.v1.OrderResponse\x12K\n" +
+	"\n" +
+	"ListOrders\x12\x1d.keelson.v1.ListOrdersRequest\x1a\x1e.keelson.v1.ListOrdersResponseB&Z$github.com/tidewell-grid/keelson/apib\x06proto3"
 
 var (
 	file_keelson_v1_maintenance_proto_rawDescOnce sync.Once
@@ -643,43 +1872,102 @@ func file_keelson_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_maintenance_proto_rawDescData
 }
 
-var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),   // 0: keelson.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),  // 1: keelson.v1.SetRetentionResponse
-	(*SetRollupRequest)(nil),      // 2: keelson.v1.SetRollupRequest
-	(*SetRollupResponse)(nil),     // 3: keelson.v1.SetRollupResponse
-	(*DeleteRequest)(nil),         // 4: keelson.v1.DeleteRequest
-	(*DeleteResponse)(nil),        // 5: keelson.v1.DeleteResponse
-	(*Run)(nil),                   // 6: keelson.v1.Run
-	(*ListRunsRequest)(nil),       // 7: keelson.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),      // 8: keelson.v1.ListRunsResponse
-	nil,                           // 9: keelson.v1.DeleteRequest.TagsEntry
-	(*durationpb.Duration)(nil),   // 10: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(*Impact)(nil),                // 2: keelson.v1.Impact
+	(*SetRollupRequest)(nil),      // 3: keelson.v1.SetRollupRequest
+	(*SetRollupResponse)(nil),     // 4: keelson.v1.SetRollupResponse
+	(*DeleteRequest)(nil),         // 5: keelson.v1.DeleteRequest
+	(*DeleteResponse)(nil),        // 6: keelson.v1.DeleteResponse
+	(*Run)(nil),                   // 7: keelson.v1.Run
+	(*ListRunsRequest)(nil),       // 8: keelson.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),      // 9: keelson.v1.ListRunsResponse
+	(*Policy)(nil),                // 10: keelson.v1.Policy
+	(*ListPoliciesRequest)(nil),   // 11: keelson.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil),  // 12: keelson.v1.ListPoliciesResponse
+	(*PolicyRequest)(nil),         // 13: keelson.v1.PolicyRequest
+	(*OrderResponse)(nil),         // 14: keelson.v1.OrderResponse
+	(*Job)(nil),                   // 15: keelson.v1.Job
+	(*ListJobsRequest)(nil),       // 16: keelson.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 17: keelson.v1.ListJobsResponse
+	(*RetryJobRequest)(nil),       // 18: keelson.v1.RetryJobRequest
+	(*SweepRequest)(nil),          // 19: keelson.v1.SweepRequest
+	(*ConfirmClockRequest)(nil),   // 20: keelson.v1.ConfirmClockRequest
+	(*Order)(nil),                 // 21: keelson.v1.Order
+	(*ListOrdersRequest)(nil),     // 22: keelson.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),    // 23: keelson.v1.ListOrdersResponse
+	nil,                           // 24: keelson.v1.DeleteRequest.TagsEntry
+	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*Read)(nil),                  // 27: keelson.v1.Read
 }
 var file_keelson_v1_maintenance_proto_depIdxs = []int32{
-	10, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
-	10, // 1: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
-	10, // 2: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
-	11, // 3: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
-	11, // 4: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
-	9,  // 5: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
-	11, // 6: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
-	6,  // 7: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
-	0,  // 8: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
-	2,  // 9: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
-	4,  // 10: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	7,  // 11: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	1,  // 12: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	3,  // 13: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	5,  // 14: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	8,  // 15: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	25, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
+	2,  // 1: keelson.v1.SetRetentionResponse.impact:type_name -> keelson.v1.Impact
+	25, // 2: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
+	25, // 3: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
+	26, // 4: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
+	26, // 5: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
+	24, // 6: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
+	2,  // 7: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
+	26, // 8: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
+	26, // 9: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
+	26, // 10: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
+	7,  // 11: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
+	27, // 12: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
+	25, // 13: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
+	25, // 14: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
+	25, // 15: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
+	25, // 16: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
+	10, // 17: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
+	27, // 18: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	26, // 19: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	26, // 20: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	26, // 21: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	26, // 22: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	15, // 23: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	25, // 24: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	25, // 25: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	27, // 26: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	26, // 27: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	26, // 28: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	21, // 29: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	27, // 30: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	0,  // 31: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
+	3,  // 32: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
+	5,  // 33: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	8,  // 34: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	11, // 35: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	13, // 36: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	13, // 37: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	13, // 38: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	16, // 39: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	18, // 40: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	19, // 41: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	19, // 42: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	20, // 43: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	22, // 44: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 45: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	4,  // 46: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	6,  // 47: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	9,  // 48: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	12, // 49: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	14, // 50: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	14, // 51: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	14, // 52: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	17, // 53: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	14, // 54: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	14, // 55: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	14, // 56: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	14, // 57: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	23, // 58: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	45, // [45:59] is the sub-list for method output_type
+	31, // [31:45] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_maintenance_proto_init() }
@@ -687,16 +1975,18 @@ func file_keelson_v1_maintenance_proto_init() {
 	if File_keelson_v1_maintenance_proto != nil {
 		return
 	}
+	file_keelson_v1_catalog_proto_init()
 	file_keelson_v1_maintenance_proto_msgTypes[0].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[2].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[4].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[3].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[5].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_maintenance_proto_rawDesc), len(file_keelson_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
