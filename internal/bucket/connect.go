@@ -86,7 +86,7 @@ func newHTTPClient() *awshttp.BuildableClient {
 
 func tune(o *s3.Options, endpoint string) {
 	o.Logger = logging.Nop{}
-	// The SDK wraps any retryer, even one that never retries, to honour AWS_MAX_ATTEMPTS.
+	// AWS_MAX_ATTEMPTS would otherwise override the retryer below.
 	o.RetryMaxAttempts = 0
 	o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
 		r.MaxAttempts = readAttempts

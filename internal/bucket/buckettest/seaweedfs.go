@@ -1,0 +1,96 @@
+package buckettest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/tidewell-grid/keelson/internal/bucket"
+)
+
+const seaweedStartTimeout = 2 * time.Minute
+
+// SeaweedFS starts an S3 server that shares no code with ours, or skips the test if weed is not on
+// PATH. Racing writes to one key stall it for seconds, so use it to check answers and not timing.
+func SeaweedFS(t testing.TB) bucket.Config {
+	t.Helper()
+	weed, err := exec.LookPath("weed")
+	if err != nil {
+		t.Skip("SeaweedFS (weed) is not on PATH")
+	}
+	dir := t.TempDir()
+	args := []string{
+		"server", "-s3", "-dir=" + dir, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
+		"-s3.port.iceberg=0", "-master.volumeSizeLimitMB=256", "-volume.max=64", "-volume.minFreeSpace=0",
+		"-filer.localSocket=" + filepath.Join(dir, "filer.sock"), "-s3.localSocket=" + filepath.Join(dir, "s3.sock"),
+	}
+	ports := freePorts(t, 8)
+	for i, service := range []string{"s3", "master", "volume", "filer"} {
+		args = append(args, fmt.Sprintf("-%s.port=%d", service, ports[2*i]), fmt.Sprintf("-%s.port.grpc=%d", service, ports[2*i+1]))
+	}
+	cfg := configFor(fmt.Sprintf("http://127.0.0.1:%d", ports[0]))
+	output, err := os.Create(filepath.Join(dir, "weed.log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer output.Close()
+	server := exec.Command(weed, args...)
+	server.Dir, server.Stdout, server.Stderr = dir, output, output
+	server.Env = []string{
+		"AWS_ACCESS_KEY_ID=" + cfg.Credentials.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + cfg.Credentials.SecretAccessKey,
+		"AWS_EC2_METADATA_DISABLED=true", "HOME=" + dir,
+	}
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
+	if err := awaitWritable(t, cfg); err != nil {
+		log, _ := os.ReadFile(output.Name())
+		t.Fatalf("SeaweedFS did not start: %v\n%s", err, log)
+	}
+	return cfg
+}
+
+func freePorts(t testing.TB, n int) (ports []int) {
+	for range n {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
+	}
+	return ports
+}
+
+// awaitWritable creates the bucket and waits for a write, since SeaweedFS listens long before it
+// has a volume to write to.
+func awaitWritable(t testing.TB, cfg bucket.Config) error {
+	ctx, cancel := context.WithTimeout(t.Context(), seaweedStartTimeout)
+	defer cancel()
+	store := Open(t, cfg)
+	client := s3.New(s3.Options{
+		BaseEndpoint: &cfg.Endpoint, UsePathStyle: true, Region: "us-east-1", RetryMaxAttempts: 1,
+		Credentials: credentials.NewStaticCredentialsProvider(cfg.Credentials.AccessKeyID, cfg.Credentials.SecretAccessKey, ""),
+	})
+	for {
+		_, bucketErr := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(bucketName)})
+		_, err := store.Create(ctx, "ready", make([]byte, 64<<10))
+		if err == nil || errors.Is(err, bucket.ErrPrecondition) {
+			return store.Delete(ctx, []string{"ready"})
+		}
+		if ctx.Err() != nil {
+			return errors.Join(bucketErr, err)
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+}
