@@ -40,6 +40,9 @@ const (
 	// CatalogServiceListFilesProcedure is the fully-qualified name of the CatalogService's ListFiles
 	// RPC.
 	CatalogServiceListFilesProcedure = "/keelson.v1.CatalogService/ListFiles"
+	// CatalogServiceListTablesProcedure is the fully-qualified name of the CatalogService's ListTables
+	// RPC.
+	CatalogServiceListTablesProcedure = "/keelson.v1.CatalogService/ListTables"
 	// CatalogServiceWatchProcedure is the fully-qualified name of the CatalogService's Watch RPC.
 	CatalogServiceWatchProcedure = "/keelson.v1.CatalogService/Watch"
 )
@@ -53,6 +56,8 @@ type CatalogServiceClient interface {
 	CommitBatch(context.Context, *connect.Request[CommitBatchRequest]) (*connect.Response[CommitBatchResponse], error)
 	// ListFiles lists the live files of a table. All pages are of one index.
 	ListFiles(context.Context, *connect.Request[ListFilesRequest]) (*connect.Response[ListFilesResponse], error)
+	// ListTables names the tables that have a file.
+	ListTables(context.Context, *connect.Request[ListTablesRequest]) (*connect.Response[ListTablesResponse], error)
 	// Watch streams the changes to a table in order, with no gap.
 	Watch(context.Context, *connect.Request[WatchRequest]) (*connect.ServerStreamForClient[WatchResponse], error)
 }
@@ -86,6 +91,12 @@ func NewCatalogServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(catalogServiceMethods.ByName("ListFiles")),
 			connect.WithClientOptions(opts...),
 		),
+		listTables: connect.NewClient[ListTablesRequest, ListTablesResponse](
+			httpClient,
+			baseURL+CatalogServiceListTablesProcedure,
+			connect.WithSchema(catalogServiceMethods.ByName("ListTables")),
+			connect.WithClientOptions(opts...),
+		),
 		watch: connect.NewClient[WatchRequest, WatchResponse](
 			httpClient,
 			baseURL+CatalogServiceWatchProcedure,
@@ -100,6 +111,7 @@ type catalogServiceClient struct {
 	commit      *connect.Client[CommitRequest, CommitResponse]
 	commitBatch *connect.Client[CommitBatchRequest, CommitBatchResponse]
 	listFiles   *connect.Client[ListFilesRequest, ListFilesResponse]
+	listTables  *connect.Client[ListTablesRequest, ListTablesResponse]
 	watch       *connect.Client[WatchRequest, WatchResponse]
 }
 
@@ -118,6 +130,11 @@ func (c *catalogServiceClient) ListFiles(ctx context.Context, req *connect.Reque
 	return c.listFiles.CallUnary(ctx, req)
 }
 
+// ListTables calls keelson.v1.CatalogService.ListTables.
+func (c *catalogServiceClient) ListTables(ctx context.Context, req *connect.Request[ListTablesRequest]) (*connect.Response[ListTablesResponse], error) {
+	return c.listTables.CallUnary(ctx, req)
+}
+
 // Watch calls keelson.v1.CatalogService.Watch.
 func (c *catalogServiceClient) Watch(ctx context.Context, req *connect.Request[WatchRequest]) (*connect.ServerStreamForClient[WatchResponse], error) {
 	return c.watch.CallServerStream(ctx, req)
@@ -132,6 +149,8 @@ type CatalogServiceHandler interface {
 	CommitBatch(context.Context, *connect.Request[CommitBatchRequest]) (*connect.Response[CommitBatchResponse], error)
 	// ListFiles lists the live files of a table. All pages are of one index.
 	ListFiles(context.Context, *connect.Request[ListFilesRequest]) (*connect.Response[ListFilesResponse], error)
+	// ListTables names the tables that have a file.
+	ListTables(context.Context, *connect.Request[ListTablesRequest]) (*connect.Response[ListTablesResponse], error)
 	// Watch streams the changes to a table in order, with no gap.
 	Watch(context.Context, *connect.Request[WatchRequest], *connect.ServerStream[WatchResponse]) error
 }
@@ -161,6 +180,12 @@ func NewCatalogServiceHandler(svc CatalogServiceHandler, opts ...connect.Handler
 		connect.WithSchema(catalogServiceMethods.ByName("ListFiles")),
 		connect.WithHandlerOptions(opts...),
 	)
+	catalogServiceListTablesHandler := connect.NewUnaryHandler(
+		CatalogServiceListTablesProcedure,
+		svc.ListTables,
+		connect.WithSchema(catalogServiceMethods.ByName("ListTables")),
+		connect.WithHandlerOptions(opts...),
+	)
 	catalogServiceWatchHandler := connect.NewServerStreamHandler(
 		CatalogServiceWatchProcedure,
 		svc.Watch,
@@ -175,6 +200,8 @@ func NewCatalogServiceHandler(svc CatalogServiceHandler, opts ...connect.Handler
 			catalogServiceCommitBatchHandler.ServeHTTP(w, r)
 		case CatalogServiceListFilesProcedure:
 			catalogServiceListFilesHandler.ServeHTTP(w, r)
+		case CatalogServiceListTablesProcedure:
+			catalogServiceListTablesHandler.ServeHTTP(w, r)
 		case CatalogServiceWatchProcedure:
 			catalogServiceWatchHandler.ServeHTTP(w, r)
 		default:
@@ -196,6 +223,10 @@ func (UnimplementedCatalogServiceHandler) CommitBatch(context.Context, *connect.
 
 func (UnimplementedCatalogServiceHandler) ListFiles(context.Context, *connect.Request[ListFilesRequest]) (*connect.Response[ListFilesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.CatalogService.ListFiles is not implemented"))
+}
+
+func (UnimplementedCatalogServiceHandler) ListTables(context.Context, *connect.Request[ListTablesRequest]) (*connect.Response[ListTablesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.CatalogService.ListTables is not implemented"))
 }
 
 func (UnimplementedCatalogServiceHandler) Watch(context.Context, *connect.Request[WatchRequest], *connect.ServerStream[WatchResponse]) error {

@@ -807,6 +807,94 @@ func (x *ListFilesResponse) GetRead() *Read {
 	return nil
 }
 
+type ListTablesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTablesRequest) Reset() {
+	*x = ListTablesRequest{}
+	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTablesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTablesRequest) ProtoMessage() {}
+
+func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
+func (*ListTablesRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{11}
+}
+
+type ListTablesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tables        []string               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	Read          *Read                  `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTablesResponse) Reset() {
+	*x = ListTablesResponse{}
+	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTablesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTablesResponse) ProtoMessage() {}
+
+func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
+func (*ListTablesResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListTablesResponse) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *ListTablesResponse) GetRead() *Read {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -817,7 +905,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +917,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +930,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchRequest) GetTable() string {
@@ -870,7 +958,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +970,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +983,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchResponse) GetIndex() uint64 {
@@ -987,7 +1075,11 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x11ListFilesResponse\x12&\n" +
 	"\x05files\x18\x01 \x03(\v2\x10.keelson.v1.FileR\x05files\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12$\n" +
-	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"E\n" +
+	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\x13\n" +
+	"\x11ListTablesRequest\"R\n" +
+	"\x12ListTablesResponse\x12\x16\n" +
+	"\x06tables\x18\x01 \x03(\tR\x06tables\x12$\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\"E\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
@@ -995,11 +1087,13 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\rWatchResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\"\n" +
 	"\x03add\x18\x02 \x03(\v2\x10.keelson.v1.FileR\x03add\x12(\n" +
-	"\x06remove\x18\x03 \x03(\v2\x10.keelson.v1.FileR\x06remove2\xab\x02\n" +
+	"\x06remove\x18\x03 \x03(\v2\x10.keelson.v1.FileR\x06remove2\xf8\x02\n" +
 	"\x0eCatalogService\x12?\n" +
 	"\x06Commit\x12\x19.keelson.v1.CommitRequest\x1a\x1a.keelson.v1.CommitResponse\x12N\n" +
 	"\vCommitBatch\x12\x1e.keelson.v1.CommitBatchRequest\x1a\x1f.keelson.v1.CommitBatchResponse\x12H\n" +
-	"\tListFiles\x12\x1c.keelson.v1.ListFilesRequest\x1a\x1d.keelson.v1.ListFilesResponse\x12>\n" +
+	"\tListFiles\x12\x1c.keelson.v1.ListFilesRequest\x1a\x1d.keelson.v1.ListFilesResponse\x12K\n" +
+	"\n" +
+	"ListTables\x12\x1d.keelson.v1.ListTablesRequest\x1a\x1e.keelson.v1.ListTablesResponse\x12>\n" +
 	"\x05Watch\x12\x18.keelson.v1.WatchRequest\x1a\x19.keelson.v1.WatchResponse0\x01B&Z$github.com/tidewell-grid/keelson/apib\x06proto3"
 
 var (
@@ -1014,7 +1108,7 @@ func file_keelson_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_catalog_proto_rawDescData
 }
 
-var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_keelson_v1_catalog_proto_goTypes = []any{
 	(*File)(nil),                  // 0: keelson.v1.File
 	(*PendingDelete)(nil),         // 1: keelson.v1.PendingDelete
@@ -1027,45 +1121,50 @@ var file_keelson_v1_catalog_proto_goTypes = []any{
 	(*CommitResult)(nil),          // 8: keelson.v1.CommitResult
 	(*ListFilesRequest)(nil),      // 9: keelson.v1.ListFilesRequest
 	(*ListFilesResponse)(nil),     // 10: keelson.v1.ListFilesResponse
-	(*WatchRequest)(nil),          // 11: keelson.v1.WatchRequest
-	(*WatchResponse)(nil),         // 12: keelson.v1.WatchResponse
-	nil,                           // 13: keelson.v1.PendingDelete.TagsEntry
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(*ListTablesRequest)(nil),     // 11: keelson.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),    // 12: keelson.v1.ListTablesResponse
+	(*WatchRequest)(nil),          // 13: keelson.v1.WatchRequest
+	(*WatchResponse)(nil),         // 14: keelson.v1.WatchResponse
+	nil,                           // 15: keelson.v1.PendingDelete.TagsEntry
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
 }
 var file_keelson_v1_catalog_proto_depIdxs = []int32{
-	14, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
-	14, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
+	16, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
+	16, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
 	1,  // 2: keelson.v1.File.pending_deletes:type_name -> keelson.v1.PendingDelete
-	14, // 3: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
-	14, // 4: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
-	13, // 5: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
-	15, // 6: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
+	16, // 3: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
+	16, // 4: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
+	15, // 5: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
+	17, // 6: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
 	0,  // 7: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
 	0,  // 8: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
 	4,  // 9: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
 	8,  // 10: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
 	3,  // 11: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
-	14, // 12: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
-	14, // 13: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
-	15, // 14: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
+	16, // 12: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
+	16, // 13: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
+	17, // 14: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
 	0,  // 15: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
 	2,  // 16: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
-	0,  // 17: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
-	0,  // 18: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
-	4,  // 19: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
-	6,  // 20: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
-	9,  // 21: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
-	11, // 22: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
-	5,  // 23: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
-	7,  // 24: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
-	10, // 25: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
-	12, // 26: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
-	23, // [23:27] is the sub-list for method output_type
-	19, // [19:23] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	2,  // 17: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
+	0,  // 18: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
+	0,  // 19: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
+	4,  // 20: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
+	6,  // 21: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
+	9,  // 22: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
+	11, // 23: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	13, // 24: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
+	5,  // 25: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
+	7,  // 26: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
+	10, // 27: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
+	12, // 28: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	14, // 29: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
+	25, // [25:30] is the sub-list for method output_type
+	20, // [20:25] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_catalog_proto_init() }
@@ -1080,7 +1179,7 @@ func file_keelson_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_catalog_proto_rawDesc), len(file_keelson_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

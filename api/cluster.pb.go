@@ -461,7 +461,13 @@ type GetStatusResponse struct {
 	// Empty when nothing needs a person.
 	Problems []*Problem `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The number of live files in the catalog.
-	Files         uint64 `protobuf:"varint,15,opt,name=files,proto3" json:"files,omitempty"`
+	Files uint64 `protobuf:"varint,15,opt,name=files,proto3" json:"files,omitempty"`
+	// What ListPolicies, ListJobs and the end of ListRuns would say, from this node's own state.
+	Policies []*Policy         `protobuf:"bytes,16,rep,name=policies,proto3" json:"policies,omitempty"`
+	Work     *ListJobsResponse `protobuf:"bytes,17,opt,name=work,proto3" json:"work,omitempty"`
+	Runs     []*Run            `protobuf:"bytes,18,rep,name=runs,proto3" json:"runs,omitempty"`
+	// The answering node's clock.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +605,34 @@ func (x *GetStatusResponse) GetFiles() uint64 {
 		return x.Files
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetPolicies() []*Policy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetWork() *ListJobsResponse {
+	if x != nil {
+		return x.Work
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
 }
 
 type TransferLeadershipRequest struct {
@@ -790,7 +824,7 @@ var File_keelson_v1_cluster_proto protoreflect.FileDescriptor
 const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18keelson/v1/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xae\x01\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ckeelson/v1/maintenance.proto\"\xae\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -820,7 +854,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x120\n" +
 	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x12\n" +
-	"\x10GetStatusRequest\"\xf3\x03\n" +
+	"\x10GetStatusRequest\"\xaa\x05\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -837,7 +871,11 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\awaiting\x18\f \x01(\tR\awaiting\x12+\n" +
 	"\x11failure_tolerance\x18\r \x01(\x05R\x10failureTolerance\x12/\n" +
 	"\bproblems\x18\x0e \x03(\v2\x13.keelson.v1.ProblemR\bproblems\x12\x14\n" +
-	"\x05files\x18\x0f \x01(\x04R\x05files\"+\n" +
+	"\x05files\x18\x0f \x01(\x04R\x05files\x12.\n" +
+	"\bpolicies\x18\x10 \x03(\v2\x12.keelson.v1.PolicyR\bpolicies\x120\n" +
+	"\x04work\x18\x11 \x01(\v2\x1c.keelson.v1.ListJobsResponseR\x04work\x12#\n" +
+	"\x04runs\x18\x12 \x03(\v2\x0f.keelson.v1.RunR\x04runs\x12.\n" +
+	"\x04time\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"+\n" +
 	"\x19TransferLeadershipRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\"H\n" +
 	"\x1aTransferLeadershipResponse\x12\x16\n" +
@@ -879,6 +917,9 @@ var file_keelson_v1_cluster_proto_goTypes = []any{
 	(*RemoveMemberResponse)(nil),       // 10: keelson.v1.RemoveMemberResponse
 	(*durationpb.Duration)(nil),        // 11: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil),      // 12: google.protobuf.Timestamp
+	(*Policy)(nil),                     // 13: keelson.v1.Policy
+	(*ListJobsResponse)(nil),           // 14: keelson.v1.ListJobsResponse
+	(*Run)(nil),                        // 15: keelson.v1.Run
 }
 var file_keelson_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: keelson.v1.Member.report:type_name -> keelson.v1.Report
@@ -890,17 +931,21 @@ var file_keelson_v1_cluster_proto_depIdxs = []int32{
 	4,  // 6: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
 	11, // 7: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
 	3,  // 8: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	5,  // 9: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	7,  // 10: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
-	9,  // 11: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
-	6,  // 12: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	8,  // 13: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
-	10, // 14: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 9: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
+	14, // 10: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
+	15, // 11: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
+	12, // 12: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
+	5,  // 13: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	7,  // 14: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
+	9,  // 15: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
+	6,  // 16: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	8,  // 17: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
+	10, // 18: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_cluster_proto_init() }
@@ -908,6 +953,7 @@ func file_keelson_v1_cluster_proto_init() {
 	if File_keelson_v1_cluster_proto != nil {
 		return
 	}
+	file_keelson_v1_maintenance_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -20,13 +20,17 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/identity"
 )
 
 // Config says where the cluster is and who calls.
 type Config struct {
 	// URLs are nodes of one cluster, in order of preference. A bare host:port is allowed.
 	URLs []string
-	// TLS holds the cluster's CA and, unless Token is set, the caller's certificate.
+	// Credentials is a directory that holds the cluster's ca.crt and, unless Token is set, the
+	// caller's tls.crt and tls.key. It is read again when it changes.
+	Credentials string
+	// TLS is used in place of Credentials by a caller that holds its certificates itself.
 	TLS *tls.Config
 	// Token is sent as a bearer token.
 	Token string
@@ -49,6 +53,13 @@ type Client struct {
 func New(cfg Config) (*Client, error) {
 	if len(cfg.URLs) == 0 {
 		return nil, errors.New("no node URL given")
+	}
+	if cfg.Credentials != "" {
+		credentials, err := identity.Load(cfg.Credentials)
+		if err != nil {
+			return nil, err
+		}
+		cfg.TLS = credentials.ClientTLS()
 	}
 	c := &Client{transport: newTransport(cfg.TLS)}
 	routed := &router{c.transport, strings.TrimSpace(cfg.Token)}

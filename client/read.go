@@ -42,6 +42,18 @@ func (c *Client) listPages(ctx context.Context, request *api.ListFilesRequest) (
 	}
 }
 
+// Tables returns, in order, the tables that have a file.
+func (c *Client) Tables(ctx context.Context) (tables []string, err error) {
+	err = c.try(ctx, true, func(ctx context.Context) error {
+		res, err := c.catalog.ListTables(ctx, connect.NewRequest(&api.ListTablesRequest{}))
+		if err == nil {
+			tables = res.Msg.Tables
+		}
+		return err
+	})
+	return tables, err
+}
+
 // Watch yields every change to a table after the given index, in order, and resumes on another node
 // when its own fails. It ends with an error: a refusal with model.OutOfRange means that no node
 // reaches back that far, so list again and watch from the listing's index.
