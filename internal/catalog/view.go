@@ -56,7 +56,8 @@ func (v View) Extent(table string) (extent model.Span, ok bool) {
 		}
 		var first, last row
 		first.read(&it.Record)
-		last.read(&packed.Record{Key: v.files.Before(to)})
+		record, _ := v.files.Before(to)
+		last.read(&record)
 		start := binary.BigEndian.Uint64(last.place[:])
 		extent.Min = min(extent.Min, first.span.Min)
 		extent.Max = max(extent.Max, instant(start+min(longest(class), math.MaxUint64-start)))

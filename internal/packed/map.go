@@ -77,23 +77,12 @@ func (v View) Records(within Range) iter.Seq[Record] {
 	}
 }
 
-// Before returns an upper bound on the keys below limit, which must never have been a key itself.
-// The bound is the key of a record that exists or once did, or nil.
-func (v View) Before(limit []byte) []byte {
+// Before returns the last record whose key is below limit.
+func (v View) Before(limit []byte) (Record, bool) {
 	if v.root == nil {
-		return nil
+		return Record{}, false
 	}
-	var last []byte
-	r := v.root.runFor(limit)
-	if slot, _ := r.block.search(limit); slot > 0 {
-		last = r.read(slot-1, nil).Key
-	}
-	for slot := r.block.records; slot < r.slots(); slot++ {
-		if key, _ := r.tailKey(slot); string(key) < string(limit) && string(key) > string(last) {
-			last = key
-		}
-	}
-	return last
+	return v.root.before(limit)
 }
 
 // Map is a map with one writer. The zero value is empty. It must not be copied once written to.
@@ -160,20 +149,20 @@ func (m *Map) Delete(key []byte) (Record, bool) {
 	return record, true
 }
 
-// Trim removes the records whose key is below limit, a block at a time.
-func (m *Map) Trim(limit []byte) {
-	for m.root != nil {
+// Trim removes the records whose key is below limit, a block at a time. It stops early, with the
+// smallest keys removed, after maxBlocks.
+func (m *Map) Trim(limit []byte, maxBlocks int) {
+	for ; m.root != nil && maxBlocks > 0; maxBlocks-- {
 		var p path
 		first := m.own(nil, &p)
-		next, ok := p.nextLow()
-		if !ok || string(next) > string(limit) {
-			break
+		if next, ok := p.nextLow(); !ok || string(next) > string(limit) {
+			// Deleting changes the run that the iterator reads, so it reads a frozen view.
+			for record := range m.Freeze().Records(Range{To: limit}) {
+				m.Delete(record.Key)
+			}
+			return
 		}
 		m.subtract(first.tally)
 		m.replace(&p, nil)
-	}
-	// Deleting changes the runs that the iterator reads, so it reads a frozen view.
-	for record := range m.Freeze().Records(Range{To: limit}) {
-		m.Delete(record.Key)
 	}
 }

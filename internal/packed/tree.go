@@ -80,6 +80,17 @@ func (n *node) runFor(key []byte) *run {
 	return n.runs[n.child(key)]
 }
 
+func (n *node) before(limit []byte) (record Record, ok bool) {
+	for i := n.child(limit); i >= 0 && !ok; i-- {
+		if n.nodes != nil {
+			record, ok = n.nodes[i].before(limit)
+		} else if slots := n.runs[i].sorted(nil, Range{To: limit}); len(slots) > 0 {
+			record, ok = n.runs[i].read(int(slots[len(slots)-1]), nil), true
+		}
+	}
+	return record, ok
+}
+
 // path leads from the root to a run. A level is added only when the root splits, which takes
 // fanOut/2 times as many splits below, so twelve are never exceeded.
 type path struct {

@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// maxPending bounds the confirmations that wait for their index. Dropping one only makes the
+// staleness bound larger than it need be.
+const maxPending = 64
+
+// confirmation says that every change saved before asked is at or below index.
+type confirmation struct {
+	index uint64
+	asked time.Time
+}
+
+// freshness turns confirmations into a bound on staleness.
+type freshness struct {
+	// asOf is the latest time that an applied confirmation vouches for, or zero.
+	asOf    time.Time
+	pending []confirmation
+}
+
+// add keeps the oldest confirmations, which a node that is behind will reach first, and the newest.
+func (f *freshness) add(c confirmation) {
+	f.pending = append(f.pending[:min(len(f.pending), maxPending-1)], c)
+}
+
+func (f *freshness) advance(applied uint64) {
+	f.pending = slices.DeleteFunc(f.pending, func(c confirmation) bool {
+		if c.index <= applied && c.asked.After(f.asOf) {
+			f.asOf = c.asked
+		}
+		return c.index <= applied
+	})
+}
+
+func (f *freshness) staleness(now time.Time) time.Duration {
+	if f.asOf.IsZero() {
+		return model.UnknownStaleness
+	}
+	return max(0, now.Sub(f.asOf))
+}

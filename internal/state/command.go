@@ -1,0 +1,112 @@
+package state
+
+import (
+	"cmp"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// Version is the format of commands.
+	Version = 1
+	// MaxCommandBytes bounds the data of an entry.
+	MaxCommandBytes = 8 << 20
+)
+
+// encode is deterministic, so that a retry through any node has the same body.
+func encode(cmd *logpb.Command) ([]byte, error) {
+	cmd.Version = Version
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(cmd)
+	if err != nil {
+		return nil, model.Refuse(model.Invalid, "the request cannot be encoded: %v", err)
+	}
+	if len(data) > MaxCommandBytes {
+		return nil, model.Refuse(model.Invalid, "the request takes %d bytes in the log; the limit is %d", len(data), MaxCommandBytes)
+	}
+	return data, nil
+}
+
+// mustEncode is for small commands that hold no unchecked text.
+func mustEncode(cmd *logpb.Command) []byte {
+	data, err := encode(cmd)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// EncodeCommit returns the command for a change, or an Invalid refusal.
+func EncodeCommit(change model.Change) ([]byte, error) {
+	if err := change.Validate(); err != nil {
+		return nil, err
+	}
+	commit := &logpb.Commit{}
+	for i := range change.Add {
+		f := &change.Add[i]
+		commit.Add = append(commit.Add, &logpb.Addition{
+			Id: f.ID[:], Table: f.Table, MinTime: f.Span.Min, MaxTime: f.Span.Max,
+			Key: f.Key, Shard: f.Shard, Rows: f.Rows, Bytes: f.Bytes, Meta: f.Meta,
+		})
+	}
+	for i := range change.Remove {
+		f := &change.Remove[i]
+		removal := &logpb.Removal{Id: f.ID[:], Table: f.Table, MinTime: f.Span.Min, MaxTime: f.Span.Max}
+		for j := range f.PendingDeletes {
+			removal.AppliedDeletes = append(removal.AppliedDeletes, f.PendingDeletes[j].ID[:])
+		}
+		commit.Remove = append(commit.Remove, removal)
+	}
+	return encode(&logpb.Command{Id: change.ID[:], Kind: &logpb.Command_Commit{Commit: commit}})
+}
+
+func changeOf(id model.ID, commit *logpb.Commit) model.Change {
+	change := model.Change{ID: id, Add: make([]model.File, len(commit.GetAdd())), Remove: make([]model.File, len(commit.GetRemove()))}
+	for i, f := range commit.GetAdd() {
+		change.Add[i] = model.File{
+			ID: idOf(f.Id), Table: f.Table, Span: model.Span{Min: f.MinTime, Max: f.MaxTime},
+			Key: f.Key, Shard: f.Shard, Rows: f.Rows, Bytes: f.Bytes, Meta: f.Meta,
+		}
+	}
+	for i, f := range commit.GetRemove() {
+		change.Remove[i] = model.File{ID: idOf(f.Id), Table: f.Table, Span: model.Span{Min: f.MinTime, Max: f.MaxTime}}
+		for _, applied := range f.AppliedDeletes {
+			change.Remove[i].PendingDeletes = append(change.Remove[i].PendingDeletes, model.Delete{ID: idOf(applied)})
+		}
+	}
+	return change
+}
+
+// idOf returns the zero id, which is never valid, for bytes of the wrong length.
+func idOf(b []byte) (id model.ID) {
+	if len(b) == len(id) {
+		id = model.ID(b)
+	}
+	return id
+}
+
+// EncodeRoster returns the command for a change to the roster. Its text must be valid UTF-8.
+func EncodeRoster(cmd *logpb.RosterCommand) []byte {
+	return mustEncode(&logpb.Command{Kind: &logpb.Command_Roster{Roster: cmd}})
+}
+
+// EncodeClock returns a tick. Elapsed is the monotonic time since this leader's previous tick, so
+// a tick must be proposed in its own term only, and never twice.
+func EncodeClock(majorityWall time.Time, elapsed time.Duration, settings Settings) []byte {
+	return mustEncode(&logpb.Command{Kind: &logpb.Command_Tick{Tick: &logpb.Tick{
+		Wall:    majorityWall.UnixNano(),
+		Elapsed: int64(elapsed),
+		Horizon: int64(cmp.Or(settings.Horizon, DefaultHorizon)),
+		Grace:   int64(cmp.Or(settings.Grace, DefaultGrace)),
+	}}})
+}
+
+// EncodeConfirmClock returns an operator's word that the true time has reached wall. Destructive
+// time jumps there, or to the voters' clock if that is earlier.
+func EncodeConfirmClock(id model.ID, wall time.Time) []byte {
+	confirm := &logpb.ConfirmClock{Wall: wall.UnixNano()}
+	return mustEncode(&logpb.Command{Id: id[:], Kind: &logpb.Command_ConfirmClock{ConfirmClock: confirm}})
+}

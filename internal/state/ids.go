@@ -1,0 +1,154 @@
+package state
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/oklog/ulid/v2"
+
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/packed"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// MaxAhead is how far the time in an id may be ahead of the voters' clock.
+	MaxAhead = 5 * time.Minute
+	// maxRemembered bounds how far ahead an id may be for its refusal to be remembered. One that is
+	// further would stay in memory too long, and no copy of it is in flight until it becomes valid.
+	maxRemembered = 24 * time.Hour
+)
+
+// once applies a client's command unless its id has an answer already.
+//
+// Refusals are remembered too. Consensus re-sends a command when the lead changes, so a second
+// copy can follow the first in the log. Judged afresh, it might be applied after the client was
+// told that it certainly had not been.
+func (s *State) once(id model.ID, body uint64, cmd *logpb.Command) Outcome {
+	if id.IsZero() {
+		return s.outcome(model.Refuse(model.Invalid, "the request has no id"))
+	}
+	if s.clock.expired(id) {
+		return Outcome{Position: s.position, Expired: true}
+	}
+	if first, firstBody, ok := s.ids.answer(id); ok {
+		if firstBody != body {
+			return s.outcome(model.Refuse(model.Invalid, "id %s was already used, at index %d, by a request with another body", id, first.Index))
+		}
+		return first
+	}
+	err := s.checkOpen(id)
+	if err == nil {
+		err = s.applyRequest(id, cmd)
+	}
+	outcome := s.outcome(err)
+	if s.clock.Wall == 0 || !s.clock.aheadBy(id, maxRemembered) {
+		s.ids.remember(id, body, outcome)
+	}
+	return outcome
+}
+
+// checkOpen refuses a request that has come too early.
+func (s *State) checkOpen(id model.ID) error {
+	if s.clock.Now == 0 {
+		return model.Refuse(model.Precondition, "the cluster has not formed yet")
+	}
+	return s.clock.checkNotAhead("id", id)
+}
+
+// checkUnused refuses an id that a file may have had. So a key is never used twice, and an object
+// that the sweep took for an orphan can never be registered.
+func (s *State) checkUnused(id model.ID) error {
+	if s.clock.expired(id) {
+		return model.Refuse(model.Invalid, "file id %s was made at %s, before the id horizon %s; upload the file under a new id",
+			id, stamp(id.Timestamp()), stamp(time.Unix(0, s.clock.Horizon)))
+	}
+	if s.ids.used(id) {
+		return model.Refuse(model.Conflict, "file id %s has been used; ids and keys are never used twice", id)
+	}
+	return s.clock.checkNotAhead("file id", id)
+}
+
+// Ids count milliseconds, and reach further than nanoseconds can.
+func milliseconds(ns int64) uint64 { return uint64(ns) / uint64(time.Millisecond) }
+
+func (c Clock) expired(id model.ID) bool { return id.Time() < milliseconds(c.Horizon) }
+
+func (c Clock) aheadBy(id model.ID, d time.Duration) bool {
+	return id.Time() > milliseconds(c.Wall)+milliseconds(int64(d))
+}
+
+func (c Clock) checkNotAhead(what string, id model.ID) error {
+	if !c.aheadBy(id, MaxAhead) {
+		return nil
+	}
+	return model.Refuse(model.Invalid, "%s %s was made at %s, over %s ahead of the cluster's clock %s",
+		what, id, stamp(id.Timestamp()), MaxAhead, stamp(time.Unix(0, c.Wall)))
+}
+
+func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }
+
+// memory holds the ids that are not behind the horizon. Ids sort by time, so new ones share a few
+// blocks, and old ones go a block at a time. A key is an id and its kind.
+//
+//	a file     has no value
+//	a request  has the hash of its body, its index and term, and any refusal's message; the label
+//	           is the refusal's reason
+type memory struct{ records *packed.Map }
+
+const (
+	fileKind byte = iota
+	requestKind
+)
+
+// forgetStep is the most blocks that one tick forgets: about a million ids.
+const forgetStep = 3000
+
+func memoryKey(id model.ID, kind byte) (key [len(model.ID{}) + 1]byte) {
+	copy(key[:], id[:])
+	key[len(id)] = kind
+	return key
+}
+
+func (m memory) used(id model.ID) bool {
+	key := memoryKey(id, fileKind)
+	_, ok := m.records.Get(key[:])
+	return ok
+}
+
+func (m memory) use(id model.ID) {
+	key := memoryKey(id, fileKind)
+	m.records.Insert(packed.Record{Key: key[:]})
+}
+
+func (m memory) remember(id model.ID, body uint64, o Outcome) {
+	key := memoryKey(id, requestKind)
+	record := packed.Record{Key: key[:], Value: binary.LittleEndian.AppendUint64(make([]byte, 0, 32), body)}
+	record.Value = binary.AppendUvarint(binary.AppendUvarint(record.Value, o.Index), o.Term)
+	if o.Refusal != nil {
+		record.Label, record.Value = []byte(o.Refusal.Reason), append(record.Value, o.Refusal.Message...)
+	}
+	m.records.Insert(record)
+}
+
+func (m memory) answer(id model.ID) (o Outcome, body uint64, ok bool) {
+	key := memoryKey(id, requestKind)
+	record, ok := m.records.Get(key[:])
+	if !ok || len(record.Value) < 8 {
+		return o, 0, ok
+	}
+	body, rest := binary.LittleEndian.Uint64(record.Value), record.Value[8:]
+	for _, field := range [...]*uint64{&o.Index, &o.Term} {
+		n, width := binary.Uvarint(rest)
+		*field, rest = n, rest[max(0, width):]
+	}
+	if len(record.Label) > 0 {
+		o.Refusal = &model.Refusal{Reason: model.Reason(record.Label), Message: string(rest)}
+	}
+	return o, body, true
+}
+
+func (m memory) forgetBefore(horizon int64) {
+	limit := ulid.MustNew(milliseconds(horizon), nil) // an id holds any time that nanoseconds can
+	m.records.Trim(limit[:], forgetStep)
+}

@@ -1,0 +1,61 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/catalog"
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/packed"
+	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Summary returns the small part of the state. With Maps, it is all that Load needs.
+func (v *View) Summary() *logpb.Summary {
+	return &logpb.Summary{
+		Index: v.position.Index, Term: v.position.Term, Roster: v.roster.Proto(),
+		Wall: v.clock.Wall, Now: v.clock.Now, Horizon: v.clock.Horizon, Grace: int64(v.clock.Grace),
+	}
+}
+
+// Maps returns the large parts of the state.
+func (v *View) Maps() []packed.View { return []packed.View{v.catalog.Records(), v.ids} }
+
+// Hash covers the whole state, and is equal on all replicas at one position. It reads no files.
+func (v *View) Hash() uint64 {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(v.Summary())
+	if err != nil {
+		panic(err) // all of its text came out of a protobuf message
+	}
+	for _, m := range v.Maps() {
+		data = binary.LittleEndian.AppendUint64(data, m.Hash())
+	}
+	return xxhash.Sum64(data)
+}
+
+// Load rebuilds a state from its summary and its maps, which it keeps. It refuses a roster in which
+// anyone but a writer votes.
+func Load(summary *logpb.Summary, maps []*packed.Map) (*State, error) {
+	if len(maps) < 2 {
+		return nil, fmt.Errorf("the state has only %d maps", len(maps))
+	}
+	members, err := roster.FromProto(summary.GetRoster())
+	if err != nil {
+		return nil, fmt.Errorf("roster: %w", err)
+	}
+	if min(summary.GetWall(), summary.GetNow(), summary.GetHorizon()) < 0 {
+		return nil, fmt.Errorf("the clock is before 1970")
+	}
+	return &State{
+		position: model.Position{Index: summary.GetIndex(), Term: summary.GetTerm()},
+		roster:   members,
+		clock:    Clock{summary.GetWall(), summary.GetNow(), summary.GetHorizon(), time.Duration(summary.GetGrace())},
+		catalog:  catalog.New(maps[0]),
+		ids:      memory{maps[1]},
+	}, nil
+}

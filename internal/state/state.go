@@ -1,0 +1,103 @@
+// Package state is the replicated state machine: the catalog, the roster and the maintenance jobs,
+// with the clock and the memory of ids that they share. It does no I/O, and the same entries give
+// the same state on every node.
+package state
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/catalog"
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/packed"
+	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Entry is a committed entry of the log.
+type Entry struct {
+	Index, Term uint64
+	// Data is a command, or empty for none.
+	Data []byte
+	// Reconfigures is set if the command came in a Raft configuration change. A refusal vetoes it.
+	Reconfigures bool
+}
+
+// State is the state machine. It has one user at a time; others read its views.
+type State struct {
+	position model.Position
+	roster   roster.Roster
+	clock    Clock
+	catalog  *catalog.Catalog
+	ids      memory
+}
+
+// New returns the state of a new cluster, at index 1 and term 1.
+func New(r roster.Roster) *State {
+	return &State{
+		position: model.Position{Index: 1, Term: 1},
+		roster:   r,
+		catalog:  catalog.New(&packed.Map{}),
+		ids:      memory{&packed.Map{}},
+	}
+}
+
+// Position returns the place of the last entry applied.
+func (s *State) Position() model.Position { return s.position }
+
+// Edits returns what the last entry did to the catalog. The next Apply overwrites it.
+func (s *State) Edits() catalog.Edits { return s.catalog.Edits() }
+
+// Apply applies the next entry. It accepts any data, keeps none of it, and never takes time in
+// proportion to the catalog.
+func (s *State) Apply(e Entry) Outcome {
+	s.position = model.Position{Index: e.Index, Term: e.Term}
+	s.catalog.Begin(e.Index)
+	if len(e.Data) == 0 && !e.Reconfigures {
+		return s.outcome(nil)
+	}
+	var cmd logpb.Command
+	err := proto.Unmarshal(e.Data, &cmd)
+	switch {
+	case err != nil || cmd.Version == 0:
+		return s.outcome(model.Refuse(model.Invalid, "the log entry is not a command"))
+	case cmd.Version != Version:
+		halt := fmt.Errorf("log entry %d has format %d, and this build reads only format %d", e.Index, cmd.Version, Version)
+		return Outcome{Position: s.position, Halt: halt}
+	case e.Reconfigures && (cmd.GetRoster() == nil || len(cmd.Id) > 0):
+		return s.outcome(model.Refuse(model.Invalid, "only a roster command may change the configuration"))
+	case len(cmd.Id) > 0:
+		return s.once(idOf(cmd.Id), xxhash.Sum64(e.Data), &cmd)
+	default:
+		return s.outcome(s.applyOwn(&cmd, e.Reconfigures))
+	}
+}
+
+// applyOwn applies a command that the cluster gave itself.
+func (s *State) applyOwn(cmd *logpb.Command, reconfigures bool) (err error) {
+	switch kind := cmd.Kind.(type) {
+	case *logpb.Command_Tick:
+		s.clock = s.clock.tick(kind.Tick, s.roster.Formed)
+		s.ids.forgetBefore(s.clock.Horizon)
+	case *logpb.Command_Roster:
+		s.roster, err = s.roster.Apply(kind.Roster, s.position, reconfigures)
+	default:
+		err = model.Refuse(model.Invalid, "the command is unknown, or needs an id")
+	}
+	return err
+}
+
+// applyRequest applies a command that a client caused.
+func (s *State) applyRequest(id model.ID, cmd *logpb.Command) (err error) {
+	switch kind := cmd.Kind.(type) {
+	case *logpb.Command_Commit:
+		err = s.commit(changeOf(id, kind.Commit))
+	case *logpb.Command_ConfirmClock:
+		s.clock = s.clock.confirm(kind.ConfirmClock.GetWall())
+	default:
+		err = model.Refuse(model.Invalid, "the command is unknown, or takes no id")
+	}
+	return err
+}

@@ -1,0 +1,70 @@
+package state
+
+import (
+	"iter"
+
+	"github.com/tidewell-grid/keelson/internal/catalog"
+	"github.com/tidewell-grid/keelson/internal/packed"
+	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// View is the state at one position. It never changes, and is safe for concurrent use. It shares
+// its memory with later views, except for what has changed since.
+type View struct {
+	position model.Position
+	roster   roster.Roster
+	clock    Clock
+	catalog  catalog.View
+	ids      packed.View
+}
+
+// View returns the present state, in constant time.
+func (s *State) View() *View {
+	return &View{s.position, s.roster, s.clock, s.catalog.Freeze(), s.ids.records.Freeze()}
+}
+
+// Position returns the place of the last entry applied.
+func (v *View) Position() model.Position { return v.position }
+
+// Roster returns the members.
+func (v *View) Roster() roster.Roster { return v.roster }
+
+// Clock returns replicated time.
+func (v *View) Clock() Clock { return v.clock }
+
+// Catalog returns the files, without their pending deletes.
+func (v *View) Catalog() catalog.View { return v.catalog }
+
+// RememberedIDs returns the number of ids in memory.
+func (v *View) RememberedIDs() int { return v.ids.Len() }
+
+// Tables yields, in order, the tables that have a file.
+func (v *View) Tables() iter.Seq[string] { return v.catalog.Tables() }
+
+// Files yields the selected files by minTime and then by id, with their pending deletes.
+func (v *View) Files(selection model.Selection) iter.Seq[model.File] {
+	return v.query(catalog.Query{Selection: selection})
+}
+
+// FilesAddedAfter yields the live files of a table that were added after a log index. It reads
+// few of the others.
+func (v *View) FilesAddedAfter(table string, index uint64) iter.Seq[model.File] {
+	return v.query(catalog.Query{Selection: model.Selection{Table: table, Span: model.AllTime()}, AddedAfter: index})
+}
+
+// List returns a page of Files: up to limit files, which must be positive, from behind a cursor.
+// If there are more, next is the cursor for the following page of this view.
+func (v *View) List(selection model.Selection, after catalog.Cursor, limit int) (files []model.File, next catalog.Cursor, more bool) {
+	for f := range v.query(catalog.Query{Selection: selection, After: after}) {
+		if len(files) == limit {
+			return files, catalog.CursorAt(files[limit-1]), true
+		}
+		files = append(files, f)
+	}
+	return files, next, false
+}
+
+func (v *View) query(q catalog.Query) iter.Seq[model.File] {
+	return v.catalog.Files(q)
+}
