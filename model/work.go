@@ -2,6 +2,7 @@ package model
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
@@ -30,6 +31,9 @@ type Executor interface {
 	// and shard, begin in the same hour, and are ordered by time. It does no I/O.
 	Pick(now time.Time, candidates []File) []File
 }
+
+// ErrNoObject says that a key is not in the bucket.
+var ErrNoObject = errors.New("no such object")
 
 // Objects reads the bucket.
 type Objects interface {
