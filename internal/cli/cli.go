@@ -13,17 +13,21 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
+	"golang.org/x/term"
 )
 
 // commands is the command line. A command's Run method may take a context.Context, which ends on
 // SIGINT or SIGTERM, and a *Console. If it embeds remote, it may take a *session.
 type commands struct {
-	Dev devCommand `cmd:"" group:"Run" help:"Run a whole cluster on this machine, with sample data."`
+	Dev    devCommand    `cmd:"" group:"Run" help:"Run a whole cluster on this machine, with sample data."`
+	Bucket bucketCommand `cmd:"" group:"Run" help:"Run the local S3 server."`
 
 	Status   statusCommand   `cmd:"" group:"Operate" help:"Show who leads, who votes, who lags and what is stuck."`
 	Transfer transferCommand `cmd:"" group:"Operate" help:"Hand the lead to another writer."`
 	Member   memberCommand   `cmd:"" group:"Operate" help:"List, check, replace and remove members."`
 	Policy   policyCommand   `cmd:"" group:"Operate" help:"Manage retention and rollups."`
+	Job      jobCommand      `cmd:"" group:"Operate" help:"See and unblock the maintenance that is under way."`
+	History  historyCommand  `cmd:"" group:"Operate" help:"Show who changed a policy or deleted what."`
 	Delete   deleteCommand   `cmd:"" group:"Operate" help:"Delete the rows of a table in a time range."`
 	Files    filesCommand    `cmd:"" group:"Operate" help:"List the live files of a table."`
 	Query    queryCommand    `cmd:"" group:"Operate" help:"Aggregate a field of a table."`
@@ -53,13 +57,15 @@ func usageError(format string, args ...any) error {
 type Console struct {
 	In       io.Reader
 	Out, Err io.Writer
+	// Interactive is set if In is a terminal, so that a question can be answered.
+	Interactive bool
 }
 
 // Main runs the program and exits.
 func Main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the program at once.
-	os.Exit(Run(ctx, os.Args[1:], &Console{os.Stdin, os.Stdout, os.Stderr}))
+	os.Exit(Run(ctx, os.Args[1:], &Console{os.Stdin, os.Stdout, os.Stderr, term.IsTerminal(syscall.Stdin)}))
 }
 
 // Run runs one command and returns its exit code.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -15,6 +16,7 @@ type deleteCommand struct {
 	To    time.Time `required:"" aliases:"max-time" placeholder:"TIME" help:"The latest time, included. A date alone means its midnight."`
 	Shard *string   `help:"Only this shard."`
 	tagFlags
+	guard
 	retriable
 	remote
 }
@@ -24,12 +26,32 @@ func (c *deleteCommand) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	saved, err := call(ctx, s, s.Maintenance.Delete, &api.DeleteRequest{
-		Id: c.id(), Table: c.Table, Shard: c.Shard, Tags: tags,
-		MinTime: timestamppb.New(c.From), MaxTime: timestamppb.New(c.To),
-	})
+	request := func(dryRun bool) *api.DeleteRequest {
+		return &api.DeleteRequest{
+			Id: c.id(), Table: c.Table, Shard: c.Shard, Tags: tags, DryRun: dryRun,
+			MinTime: timestamppb.New(c.From), MaxTime: timestamppb.New(c.To),
+		}
+	}
+	span := fmt.Sprintf("from %s to %s", formatCell(c.From), formatCell(c.To))
+	if ok, err := c.allows(ctx, s, c.Table, "Deleting "+span, func() (rehearsal, error) {
+		answer, err := call(ctx, s, s.Maintenance.Delete, request(true))
+		if c.DryRun {
+			warnOfFrozenRollups(s, answer)
+		}
+		return answer, err
+	}); !ok {
+		return err
+	}
+	saved, err := call(ctx, s, s.Maintenance.Delete, request(false))
 	if err != nil {
 		return c.failure(err)
 	}
-	return s.showf(saved, "Deleted at index %d. Reads omit the rows from now on, and the leader removes them from the bucket.", saved.Index)
+	warnOfFrozenRollups(s, saved)
+	return s.showf(saved, "Deleted %s, at index %d. `keelson job` lists the delete until no file holds its rows.", span, saved.Index)
+}
+
+func warnOfFrozenRollups(s *session, answer *api.DeleteResponse) {
+	for _, table := range answer.GetFrozenRollups() {
+		fmt.Fprintf(s.Err, "Warning: %s goes on counting some of these rows, in windows whose raw data has begun to expire. Delete from it too.\n", printable(table))
+	}
 }

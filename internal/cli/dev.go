@@ -33,7 +33,7 @@ func (d *devCommand) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer lock.Close()
-	config.Flags = d.lifetimes.flags()
+	config.Flags = d.flags()
 	cluster, err := local.New(config)
 	if err != nil {
 		return fmt.Errorf("%w; choose other ports with --port", err)

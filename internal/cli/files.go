@@ -48,19 +48,22 @@ func describeRead(read model.Read) string {
 }
 
 type filesCommand struct {
-	Table string  `arg:"" help:"The table."`
+	Table string  `arg:"" optional:"" help:"The table. Leave it out to list the tables."`
 	Shard *string `help:"Only this shard."`
 	readFlags
 	remote
 }
 
 func (c *filesCommand) Run(ctx context.Context, s *session) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	if c.Table == "" {
+		return listTables(ctx, s)
+	}
 	span, err := api.ParseSpan(optionalTime(c.From), optionalTime(c.To))
 	if err != nil {
 		return usageError("--from is after --to")
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
 	listing, err := s.List(ctx,
 		model.Selection{Table: c.Table, Shard: c.Shard, Span: span},
 		model.Freshness{Linearizable: c.Linearizable, MinIndex: c.MinIndex, MaxStaleness: c.MaxStaleness})
@@ -76,5 +79,17 @@ func (c *filesCommand) Run(ctx context.Context, s *session) error {
 		}
 		files.flush()
 		fmt.Fprintf(s.Err, "%s, %s (%s)\n", count(len(listing.Files), "file"), formatBytes(bytes), describeRead(listing.Read))
+	})
+}
+
+func listTables(ctx context.Context, s *session) error {
+	tables, err := s.Tables(ctx)
+	if err != nil {
+		return explain(err)
+	}
+	return s.show(&api.ListTablesResponse{Tables: tables}, func() {
+		for _, table := range tables {
+			fmt.Fprintln(s.Out, printable(table))
+		}
 	})
 }

@@ -2,24 +2,138 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
 )
 
+// statusInterval is how often a command that waits for a member asks again.
+const statusInterval = 200 * time.Millisecond
+
 type memberCommand struct {
-	List   memberList   `cmd:"" default:"1" help:"List every member."`
-	Remove memberRemove `cmd:"" help:"Remove a member for good."`
+	List       memberList       `cmd:"" default:"1" help:"List every member."`
+	SafeToStop memberSafeToStop `cmd:"" help:"Exit with 0 if a majority of the voters would be left without a member, and 3 if not."`
+	Replace    memberReplace    `cmd:"" help:"Replace a writer with a new one that you have started."`
+	Remove     memberRemove     `cmd:"" help:"Remove a member for good, unless the majority needs it."`
 	remote
+}
+
+func (s *session) status(ctx context.Context) (*api.GetStatusResponse, error) {
+	return call(ctx, s, s.Cluster.GetStatus, &api.GetStatusRequest{})
+}
+
+// awaitStatus asks for the status until it meets want, and after limit returns want's complaint.
+func (s *session) awaitStatus(ctx context.Context, limit time.Duration, want func(*api.GetStatusResponse) error) (*api.GetStatusResponse, error) {
+	for deadline := time.Now().Add(limit); ; time.Sleep(statusInterval) {
+		status, err := s.status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err = want(status); err == nil || time.Now().After(deadline) {
+			return status, err
+		}
+	}
+}
+
+// member looks a name up. While a writer's new disk replaces its old one, it finds the voter.
+func member(status *api.GetStatusResponse, name string) (found *api.Member, err error) {
+	for _, m := range status.Members {
+		if m.Name == name && (found == nil || m.Voter) {
+			found = m
+		}
+	}
+	if found == nil {
+		return nil, fmt.Errorf("no member is named %q", name)
+	}
+	return found, nil
 }
 
 type memberList struct{}
 
 func (memberList) Run(ctx context.Context, s *session) error {
-	status, err := call(ctx, s, s.Cluster.GetStatus, &api.GetStatusRequest{})
+	status, err := s.status(ctx)
 	if err != nil {
 		return err
 	}
 	return s.show(status, func() { printMembers(s.Out, status, status.Members) })
+}
+
+func printMembers(out io.Writer, status *api.GetStatusResponse, members []*api.Member) {
+	rows := newTable(out, "NAME", "ROLE", "STANDING", "STATE", "LAG", "ADDRESS")
+	for _, m := range members {
+		lag := ""
+		if m.Report.GetLive() {
+			lag = fmt.Sprint(m.Report.Lag)
+		}
+		rows.row(m.Name, m.Role, standing(status, m), condition(m.Report), lag, m.Address)
+	}
+	rows.flush()
+}
+
+func standing(status *api.GetStatusResponse, m *api.Member) string {
+	switch {
+	case !m.Voter:
+		return "learner"
+	case m.Name == status.Leader:
+		return "leader"
+	}
+	return "voter"
+}
+
+func condition(r *api.Report) string {
+	switch {
+	case r == nil:
+		return "no news"
+	case !r.Live:
+		return "down, heard " + formatDuration(roughly(r.Silence.AsDuration())) + " ago"
+	case r.Health.GetSick() != "":
+		return "sick: " + r.Health.Sick
+	}
+	return "up"
+}
+
+type memberSafeToStop struct {
+	Name string        `arg:"" help:"The member's name."`
+	Wait time.Duration `placeholder:"DURATION" help:"Wait up to this long for it to become safe."`
+}
+
+func (c *memberSafeToStop) Run(ctx context.Context, s *session) error {
+	status, verdict := s.awaitStatus(ctx, c.Wait, func(status *api.GetStatusResponse) error {
+		m, err := member(status, c.Name)
+		if err != nil || m.SafeToStop {
+			return err
+		}
+		return exitError{fmt.Errorf("%s is not safe to stop: the majority needs it (%s)", c.Name, describeVoters(status)), exitAttention}
+	})
+	if verdict != nil {
+		return verdict
+	}
+	m, _ := member(status, c.Name)
+	return s.showf(m, "%s is safe to stop.", c.Name)
+}
+
+func describeVoters(status *api.GetStatusResponse) string {
+	var voters int
+	var down []string
+	for _, m := range status.Members {
+		if m.Voter {
+			voters++
+			if !m.Report.GetLive() {
+				down = append(down, m.Name)
+			}
+		}
+	}
+	text := fmt.Sprintf("%d of %s up", voters-len(down), count(voters, "voter"))
+	if len(down) > 0 {
+		slices.Sort(down)
+		text += "; down: " + strings.Join(down, ", ")
+	}
+	return text
 }
 
 type memberRemove struct {
@@ -31,5 +145,51 @@ func (c *memberRemove) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	return s.showf(removed, "Removed %s at index %d.", c.Name, removed.Index)
+	return s.showf(removed, "Removed %s, at index %d.", c.Name, removed.Index)
+}
+
+type memberReplace struct {
+	Old  string        `arg:"" help:"The writer that leaves. It may be dead or running."`
+	New  string        `arg:"" help:"The writer that takes its place."`
+	Wait time.Duration `default:"10m" help:"How long the new writer may take to catch up."`
+}
+
+// Run removes the old writer only once the new one votes, so the cluster is never left weaker
+// than it was, wherever the command is interrupted.
+func (c *memberReplace) Run(ctx context.Context, s *session) error {
+	if c.Old == c.New {
+		return usageError("a writer that starts under the same name with an empty directory replaces itself, with no command")
+	}
+	status, err := s.status(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := writer(status, c.Old); err != nil {
+		return err
+	}
+	fmt.Fprintf(s.Err, "Waiting until %s has caught up and votes.\n", c.New)
+	if _, err := s.awaitStatus(ctx, c.Wait, c.newWriterVotes); err != nil {
+		return fmt.Errorf("%s was not removed: %w", c.Old, err)
+	}
+	removed, err := call(ctx, s, s.Cluster.RemoveMember, &api.RemoveMemberRequest{Name: c.Old})
+	if err != nil {
+		return err
+	}
+	return s.showf(removed, "%s has replaced %s, at index %d.", c.New, c.Old, removed.Index)
+}
+
+func (c *memberReplace) newWriterVotes(status *api.GetStatusResponse) error {
+	m, err := writer(status, c.New)
+	if err == nil && (!m.Voter || !m.Report.GetLive()) {
+		return fmt.Errorf("%s is not yet a live voter", c.New)
+	}
+	return err
+}
+
+func writer(status *api.GetStatusResponse, name string) (*api.Member, error) {
+	m, err := member(status, name)
+	if err == nil && m.Role != string(model.Writer) {
+		return nil, fmt.Errorf("%s is a %s, not a writer", name, m.Role)
+	}
+	return m, err
 }

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -10,8 +12,12 @@ import (
 )
 
 type policyCommand struct {
+	List      policyList      `cmd:"" default:"1" help:"List the policies, and how late each is."`
 	Retention policyRetention `cmd:"" help:"Set how long a table keeps its data."`
 	Rollup    policyRollup    `cmd:"" help:"Aggregate a table into another, window by window."`
+	Pause     policyPause     `cmd:"" help:"Stop a policy's work until it is resumed."`
+	Resume    policyResume    `cmd:"" help:"Resume a paused policy."`
+	Clear     policyClear     `cmd:"" help:"Remove a policy. The data stays."`
 	Runs      policyRuns      `cmd:"" help:"List the maintenance that has landed."`
 	remote
 }
@@ -25,13 +31,20 @@ type policyChange struct {
 type policyRetention struct {
 	Table string        `arg:"" help:"The table."`
 	Keep  time.Duration `arg:"" help:"How long to keep data, such as 30d."`
+	guard
 	policyChange
 }
 
 func (c *policyRetention) Run(ctx context.Context, s *session) error {
-	saved, err := call(ctx, s, s.Maintenance.SetRetention, &api.SetRetentionRequest{
-		Id: c.id(), Table: c.Table, Keep: durationpb.New(c.Keep), IfIndex: c.IfIndex,
-	})
+	set := func(dryRun bool) (*api.SetRetentionResponse, error) {
+		return call(ctx, s, s.Maintenance.SetRetention, &api.SetRetentionRequest{
+			Id: c.id(), Table: c.Table, Keep: durationpb.New(c.Keep), IfIndex: c.IfIndex, DryRun: dryRun,
+		})
+	}
+	if ok, err := c.allows(ctx, s, c.Table, "Keeping "+formatDuration(c.Keep), func() (rehearsal, error) { return set(true) }); !ok {
+		return err
+	}
+	saved, err := set(false)
 	if err != nil {
 		return c.failure(err)
 	}
@@ -57,20 +70,81 @@ func (c *policyRollup) Run(ctx context.Context, s *session) error {
 	return s.showf(saved, "%s rolls up into %s every %s, from index %d.", c.Table, c.Into, formatDuration(c.Window), saved.Index)
 }
 
+// policyName picks one policy.
+type policyName struct {
+	Kind  string `arg:"" enum:"retention,rollup" help:"retention or rollup."`
+	Table string `arg:"" help:"The table; for a rollup, that of the raw data."`
+	policyChange
+}
+
+func (p *policyName) order(ctx context.Context, s *session, method rpc[api.PolicyRequest, api.OrderResponse], done string) error {
+	request := &api.PolicyRequest{Id: p.id(), Kind: p.Kind, Table: p.Table, IfIndex: p.IfIndex}
+	return order(ctx, s, &p.retriable, method, request, fmt.Sprintf("%s the %s of %s", done, p.Kind, p.Table))
+}
+
+type (
+	policyPause  struct{ policyName }
+	policyResume struct{ policyName }
+	policyClear  struct{ policyName }
+)
+
+func (c *policyPause) Run(ctx context.Context, s *session) error {
+	return c.order(ctx, s, s.Maintenance.PausePolicy, "Paused")
+}
+
+func (c *policyResume) Run(ctx context.Context, s *session) error {
+	return c.order(ctx, s, s.Maintenance.ResumePolicy, "Resumed")
+}
+
+func (c *policyClear) Run(ctx context.Context, s *session) error {
+	return c.order(ctx, s, s.Maintenance.ClearPolicy, "Cleared")
+}
+
+type policyList struct{ anyTable }
+
+func (c *policyList) Run(ctx context.Context, s *session) error {
+	listed, err := call(ctx, s, s.Maintenance.ListPolicies, &api.ListPoliciesRequest{Table: c.Table})
+	if err != nil {
+		return err
+	}
+	return s.show(listed, func() { printPolicies(s.Out, listed.Policies) })
+}
+
+func printPolicies(out io.Writer, policies []*api.Policy) {
+	rows := newTable(out, "POLICY", "TABLE", "RULE", "STATE", "LATE", "SET AT INDEX")
+	for _, p := range policies {
+		rule, state := "keep "+formatDuration(p.Keep.AsDuration()), "active"
+		if p.Into != "" {
+			rule = fmt.Sprintf("every %s into %s, %s after", formatDuration(p.Window.AsDuration()), p.Into, formatDuration(p.Delay.AsDuration()))
+		}
+		if p.Paused {
+			state = "paused"
+		}
+		rows.row(p.Kind, p.Table, rule, state, roughly(p.Late.AsDuration()), p.Index)
+	}
+	rows.flush()
+}
+
 type policyRuns struct {
-	Table string `arg:"" optional:"" help:"Only this table."`
+	anyTable
+	Latest uint32 `placeholder:"N" help:"Only the latest runs."`
 }
 
 func (c *policyRuns) Run(ctx context.Context, s *session) error {
-	landed, err := call(ctx, s, s.Maintenance.ListRuns, &api.ListRunsRequest{Table: c.Table})
+	landed, err := call(ctx, s, s.Maintenance.ListRuns, &api.ListRunsRequest{Table: c.Table, Latest: c.Latest})
 	if err != nil {
 		return err
 	}
 	return s.show(landed, func() {
-		runs := newTable(s.Out, "INDEX", "KIND", "TABLE", "WINDOW", "INPUT INDEX", "TERM", "NODE")
+		runs := newTable(s.Out, "INDEX", "KIND", "TABLE", "WINDOW", "INPUT INDEX", "FILES", "SIZE", "TERM", "NODE")
 		for _, r := range landed.Runs {
-			runs.row(r.Index, r.Kind, r.Table, r.WindowStart.AsTime(), r.InputIndex, r.Term, r.Node)
+			runs.row(r.Index, r.Kind, r.Table, r.WindowStart.AsTime(), r.InputIndex, r.Files, formatBytes(r.Bytes), r.Term, r.Node)
 		}
 		runs.flush()
 	})
+}
+
+// anyTable is the flag of a listing that covers every table unless it names one.
+type anyTable struct {
+	Table string `help:"Only this table."`
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -23,6 +22,13 @@ type remote struct {
 	URL     []string      `env:"KEELSON_URL" default:"${defaultURLs}" placeholder:"URL" help:"Nodes of the cluster, tried in turn. The default is the cluster of keelson dev."`
 	JSON    bool          `env:"KEELSON_JSON" help:"Print the answer as JSON."`
 	Timeout time.Duration `env:"KEELSON_TIMEOUT" default:"30s" help:"How long to wait for each answer."`
+	access
+}
+
+// access holds the flags that say who calls.
+type access struct {
+	Credentials string `env:"KEELSON_CREDENTIALS" type:"path" placeholder:"DIR" help:"A credential directory from keelson init. With a token it needs only ca.crt."`
+	Token       string `env:"KEELSON_TOKEN" help:"A client's token."`
 }
 
 // session is a command's link to a cluster and to its user.
@@ -34,9 +40,9 @@ type session struct {
 
 // ProvideSession is how kong makes the *session for a Run method.
 func (r *remote) ProvideSession(console *Console) (*session, error) {
-	c, err := client.New(client.Config{URLs: r.URL})
+	c, err := client.New(client.Config{URLs: r.URL, Credentials: r.Credentials, Token: r.Token})
 	if err != nil {
-		return nil, usageError("--url: %w", err)
+		return nil, usageError("%w", err)
 	}
 	return &session{c, console, r}, nil
 }
@@ -84,25 +90,4 @@ func (s *session) show(answer proto.Message, text func()) error {
 // showf is show for an answer whose text is one line.
 func (s *session) showf(answer proto.Message, format string, args ...any) error {
 	return s.show(answer, func() { fmt.Fprintf(s.Out, format+"\n", args...) })
-}
-
-// retriable holds the flag of every command whose change applies once under its id.
-type retriable struct {
-	ID string `placeholder:"ULID" help:"Repeat an earlier attempt whose outcome is unknown."`
-}
-
-// id returns the same id on every call.
-func (r *retriable) id() string {
-	if r.ID == "" {
-		r.ID = model.NewID().String()
-	}
-	return r.ID
-}
-
-// failure says whether a change that failed may still have been saved.
-func (r *retriable) failure(err error) error {
-	if _, refused := errors.AsType[*model.Refusal](err); refused {
-		return fmt.Errorf("nothing was changed: %w", err)
-	}
-	return fmt.Errorf("the outcome is unknown; to learn it, run the same command with --id %s: %w", r.ID, err)
 }

@@ -1,47 +1,124 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
 )
+
+// worstShown keeps the status on one screen: of each long list it shows this many, worst first.
+const worstShown = 4
 
 type statusCommand struct{ remote }
 
+func (statusCommand) Help() string {
+	return "It exits with 3 when something needs a person, and with 1 when no node answers."
+}
+
 func (statusCommand) Run(ctx context.Context, s *session) error {
-	status, err := call(ctx, s, s.Cluster.GetStatus, &api.GetStatusRequest{})
+	status, err := s.status(ctx)
 	if err != nil {
 		return err
 	}
 	if err := s.show(status, func() {
-		fmt.Fprintf(s.Out, "As %s sees it: term %d, index %d.\n\n", status.Name, status.Term, status.AppliedIndex)
-		printMembers(s.Out, status, status.Members)
-	}); err != nil {
+		printLead(s.Out, status)
+		printFleet(s.Out, status)
+		printMaintenance(s.Out, status)
+		printProblems(s.Out, status.Problems)
+	}); err != nil || len(status.Problems) == 0 {
 		return err
 	}
-	if status.Leader == "" {
-		return exitError{errors.New("no writer leads"), exitAttention}
-	}
-	return nil
+	return exitError{fmt.Errorf("%s for a person to look at", count(len(status.Problems), "problem")), exitAttention}
 }
 
-func printMembers(out io.Writer, status *api.GetStatusResponse, members []*api.Member) {
-	table := newTable(out, "NAME", "ROLE", "STANDING", "ADDRESS")
-	for _, m := range members {
-		table.row(m.Name, m.Role, standing(status, m), m.Address)
+func printLead(out io.Writer, status *api.GetStatusResponse) {
+	lead := fmt.Sprintf("none (term %d)", status.Term)
+	if status.Leader != "" {
+		lead = fmt.Sprintf("%s, term %d", status.Leader, status.Term)
+		if i := slices.IndexFunc(status.Terms, func(t *api.Term) bool { return t.Term == status.Term }); i >= 0 {
+			lead += fmt.Sprintf(", for %s: %s", formatDuration(age(status.Terms[i].Since)), status.Terms[i].Reason)
+		}
 	}
-	table.flush()
+	tolerance := fmt.Sprintf("%d more can fail", status.FailureTolerance)
+	if status.FailureTolerance < 0 {
+		tolerance = "no majority"
+	}
+	read := &api.Read{Index: status.AppliedIndex, Term: status.Term, Staleness: status.Staleness}
+	rows := newTable(out)
+	rows.row("Leader", lead)
+	rows.row("Voters", describeVoters(status)+"; "+tolerance)
+	rows.row("Catalog", count(status.Files, "file")+"; "+describeCollection(status.Work))
+	if n := len(status.Runs); n > 0 {
+		last := status.Runs[n-1]
+		rows.row("Landed", fmt.Sprintf("%s of %s, %s ago", last.Kind, last.Table, formatDuration(age(last.Landed))))
+	}
+	rows.row("Seen by", fmt.Sprintf("%s (%s)", status.Name, describeRead(read.Model())))
+	rows.flush()
 }
 
-func standing(status *api.GetStatusResponse, m *api.Member) string {
-	switch {
-	case m.Name == status.Leader:
-		return "leader"
-	case m.Voter:
-		return "voter"
+// printFleet shows every writer, and those of the other members that are down or furthest behind.
+func printFleet(out io.Writer, status *api.GetStatusResponse) {
+	var writers, learners []*api.Member
+	for _, m := range status.Members {
+		if m.Role == string(model.Writer) {
+			writers = append(writers, m)
+		} else {
+			learners = append(learners, m)
+		}
 	}
-	return "learner"
+
+	fmt.Fprintln(out)
+	shown := worst(learners, func(m *api.Member) uint64 {
+		if !m.Report.GetLive() {
+			return ^uint64(0)
+		}
+		return m.Report.Lag
+	})
+	printMembers(out, status, slices.Concat(writers, shown))
+	printRest(out, len(learners)-len(shown), "readers and compactors, none further behind", "member")
+}
+
+// printMaintenance shows the policies that are furthest behind, and the jobs that are stuck.
+func printMaintenance(out io.Writer, status *api.GetStatusResponse) {
+	if len(status.Policies) > 0 {
+		fmt.Fprintln(out)
+		shown := worst(status.Policies, func(p *api.Policy) uint64 { return uint64(p.Late.AsDuration()) })
+		printPolicies(out, shown)
+		printRest(out, len(status.Policies)-len(shown), "policies, none later", "policy")
+	}
+	if stuck := slices.DeleteFunc(status.Work.GetJobs(), func(j *api.Job) bool { return j.StuckOn == "" }); len(stuck) > 0 {
+		fmt.Fprintln(out)
+		shown := worst(stuck, func(j *api.Job) uint64 { return uint64(j.Attempts) })
+		printJobs(out, shown)
+		printRest(out, len(stuck)-len(shown), "stuck jobs", "job")
+	}
+}
+
+func printProblems(out io.Writer, problems []*api.Problem) {
+	fmt.Fprintln(out)
+	if len(problems) == 0 {
+		fmt.Fprintln(out, "Nothing needs a person.")
+	}
+	shown := problems[:min(len(problems), 2*worstShown)]
+	for _, p := range shown {
+		fmt.Fprintf(out, "! %s (%s)\n", printable(p.Message), p.Kind)
+	}
+	printRest(out, len(problems)-len(shown), "problems", "status --json")
+}
+
+// worst returns the first worstShown items, by falling badness.
+func worst[T any](items []T, badness func(T) uint64) []T {
+	sorted := slices.SortedStableFunc(slices.Values(items), func(a, b T) int { return cmp.Compare(badness(b), badness(a)) })
+	return sorted[:min(len(sorted), worstShown)]
+}
+
+func printRest(out io.Writer, hidden int, what, command string) {
+	if hidden > 0 {
+		fmt.Fprintf(out, "... and %d more %s: see `keelson %s`\n", hidden, what, command)
+	}
 }

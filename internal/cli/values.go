@@ -65,7 +65,7 @@ func parseDuration(text string) (time.Duration, error) {
 
 func durationUnit(word string) (time.Duration, error) {
 	if word == "M" {
-		return 0, errors.New("M could be minutes or months: write m for minutes, or count the days")
+		return 0, errors.New("a capital M could be minutes or months: write m for minutes, or count the days")
 	}
 	switch strings.ToLower(word) {
 	case "ns":

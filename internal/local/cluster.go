@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell-grid/keelson/internal/identity"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -35,6 +37,8 @@ type Config struct {
 	Port int
 	// Flags are given to every node.
 	Flags []string
+	// TLS gives the nodes credentials from a new authority. The bucket stays on plain HTTP.
+	TLS bool
 	// Store, if set, is used in place of a bucket process.
 	Store *Store
 
@@ -64,8 +68,11 @@ type Cluster struct {
 	Store Store
 	// Bucket is nil if Config.Store was set.
 	Bucket *Process
+	// HTTP reaches the nodes with an administrator's rights.
+	HTTP *http.Client
 
 	config Config
+	admin  *identity.Credentials
 	ports  ports
 	closed atomic.Bool
 
@@ -111,7 +118,7 @@ func New(config Config) (*Cluster, error) {
 }
 
 func (c *Cluster) layOut() error {
-	if err := c.layOutStore(); err != nil {
+	if err := errors.Join(c.layOutCredentials(), c.layOutStore()); err != nil {
 		return err
 	}
 	for _, role := range slices.Concat(
@@ -154,7 +161,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 // NewNode lays out the next node of a role, such as reader-3, and does not start it.
 func (c *Cluster) NewNode(role model.Role) (*Node, error) {
 	n := &Node{Role: role, Binary: c.config.Binary, S3Endpoint: c.Store.URL}
-	n.Flags = slices.Clone(c.config.Flags)
+	n.Flags, n.secure = slices.Clone(c.config.Flags), c.config.TLS
 	if err := c.enrol(n); err != nil {
 		return nil, err
 	}
@@ -182,6 +189,9 @@ func (n *Node) serveCommand() []string {
 	}
 	if n.Role == model.Writer {
 		argv = append(argv, "--expect-writers", strconv.Itoa(n.cluster.config.Writers))
+	}
+	if n.secure {
+		argv = append(argv, "--credentials", n.cluster.Credentials(string(n.Role)))
 	}
 	if n.Advertise != "" {
 		argv = append(argv, "--advertise", n.Advertise)
@@ -275,5 +285,6 @@ func (c *Cluster) Close() {
 	if c.Bucket != nil {
 		c.Bucket.Kill()
 	}
+	c.HTTP.CloseIdleConnections()
 	c.ports.release()
 }

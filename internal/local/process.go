@@ -36,6 +36,7 @@ type Process struct {
 
 	cluster *Cluster
 	command func() []string
+	secure  bool
 
 	mu   sync.Mutex
 	life *life // the newest; nil before the first Start
@@ -49,7 +50,12 @@ type life struct {
 }
 
 // URL returns the address at which clients reach the process directly.
-func (p *Process) URL() string { return "http://" + p.Listen }
+func (p *Process) URL() string {
+	if p.secure {
+		return "https://" + p.Listen
+	}
+	return "http://" + p.Listen
+}
 
 // Argv returns the command line that Start runs.
 func (p *Process) Argv() []string { return append(p.command(), p.Flags...) }

@@ -69,7 +69,7 @@ func (n *Node) Ready(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := n.cluster.HTTP.Do(request)
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (n *Node) WaitReady(ctx context.Context) error { return n.await(ctx, n.Read
 func (n *Node) Status(ctx context.Context) (*api.GetStatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	cluster := api.NewClusterServiceClient(http.DefaultClient, n.URL())
+	cluster := api.NewClusterServiceClient(n.cluster.HTTP, n.URL())
 	status, err := cluster.GetStatus(ctx, connect.NewRequest(&api.GetStatusRequest{}))
 	if err != nil {
 		return nil, err

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/s3server"
+)
+
+const bucketHeaderTimeout = 10 * time.Second
+
+type bucketCommand struct {
+	Listen string   `required:"" env:"KEELSON_LISTEN" placeholder:"HOST:PORT" help:"The address to serve on."`
+	Data   string   `required:"" env:"KEELSON_DATA" type:"path" placeholder:"DIR" help:"Where the objects are kept."`
+	Create []string `default:"keelson" placeholder:"NAME" help:"Buckets to create if they are absent. The default is one named keelson."`
+	logging
+}
+
+func (bucketCommand) Help() string {
+	return "Every request must be signed with the key in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. Clients address buckets in path style."
+}
+
+func (c *bucketCommand) Run(ctx context.Context, console *Console) error {
+	key := bucket.Credentials{AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY")}
+	if key.AccessKeyID == "" || key.SecretAccessKey == "" {
+		return usageError("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to any values that you choose, and give clients the same")
+	}
+	logger := c.logger(console)
+	objects, err := s3server.Open(s3server.Config{Dir: c.Data, Credentials: key, Buckets: c.Create, Logger: logger})
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return errors.Join(err, objects.Close())
+	}
+	logger.Info("serving", "address", listener.Addr(), "buckets", c.Create)
+	server := &http.Server{Handler: objects, ReadHeaderTimeout: bucketHeaderTimeout}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return errors.Join(err, objects.Close())
+	}
+	return objects.Close()
+}
