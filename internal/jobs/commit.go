@@ -1,0 +1,83 @@
+package jobs
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Admit refuses a client's change if it adds a file that has already expired, or removes one
+// without naming all of its pending deletes. The files to remove are the catalog's records, with
+// the PendingDeletes that the client named.
+func (s *State) Admit(add, remove []model.File, clock Clock) error {
+	if err := s.halted(); err != nil {
+		return err
+	}
+	for name, files := range byTable(add) {
+		cutoff, _ := s.Bounds(name, clock)
+		for i := range files {
+			if files[i].Span.Max < cutoff {
+				return model.Refuse(model.Precondition, "file %s has already expired: it ends at %s, and table %q keeps nothing before %s",
+					files[i].ID, FormatTime(files[i].Span.Max), name, FormatTime(cutoff))
+			}
+		}
+	}
+	for name, files := range byTable(remove) {
+		if err := s.Table(name).checkNamed(files); err != nil {
+			return err
+		}
+	}
+	return s.checkBurial(len(remove))
+}
+
+func (t *Table) checkNamed(files []model.File) error {
+	for i := range files {
+		file := &files[i]
+		for _, d := range t.deletesAfter(file.Index) {
+			if d.Touches(file) && !slices.ContainsFunc(file.PendingDeletes, func(named model.Delete) bool { return named.ID == d.ID }) {
+				return model.Refuse(model.Conflict, "file %s has the pending delete %s, which the change does not name: list the file again and apply the delete",
+					file.ID, d.ID)
+			}
+		}
+	}
+	return nil
+}
+
+// Record notes a change that has been applied to the catalog. Nothing says that a client's swap
+// keeps the same rows, so unlike a compaction it changes the inputs of its windows.
+func (s *State) Record(add, remove []model.File, at model.Position, clock Clock) {
+	for _, changed := range [][]model.File{add, remove} {
+		for name, files := range byTable(changed) {
+			if s.Table(name).Rollup == nil {
+				continue
+			}
+			t := s.edit(name)
+			marked := t.markDirty(files[0].Span, at.Index, clock.Wall)
+			for i := range files {
+				if !marked.Covers(files[i].Span) {
+					marked = t.markDirty(files[i].Span, at.Index, clock.Wall)
+				}
+			}
+		}
+	}
+	s.bury(remove, clock)
+}
+
+// byTable yields each run of neighbouring files that are of one table.
+func byTable(files []model.File) iter.Seq2[string, []model.File] {
+	return func(yield func(string, []model.File) bool) {
+		for start, end := 0, 0; start < len(files); start = end {
+			for end < len(files) && files[end].Table == files[start].Table {
+				end++
+			}
+			if !yield(files[start].Table, files[start:end]) {
+				return
+			}
+		}
+	}
+}
+
+// FormatTime renders Unix nanoseconds for a message.
+func FormatTime(nanos int64) string { return time.Unix(0, nanos).UTC().Format(time.RFC3339Nano) }

@@ -1,0 +1,105 @@
+package jobs
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Cutoff is the instant before which rows have expired under a retention policy.
+func Cutoff(policy *logpb.Policy, now int64) int64 { return plus(now, -policy.Keep) }
+
+// Bounds returns what a write to a table must respect: the instant before which it is refused as
+// expired, which is math.MinInt64 without retention, and the rollup window, or zero. A window that
+// has begun to expire and is frozen is refused whole, since its rollup could not count the write.
+func (v *View) Bounds(table string, clock Clock) (cutoff int64, window time.Duration) {
+	t := v.Table(table)
+	window = time.Duration(t.Rollup.GetWindow())
+	if t.Retention == nil {
+		return math.MinInt64, window
+	}
+	cutoff = Cutoff(t.Retention, clock.Now)
+	if window > 0 {
+		if expiring := Window(cutoff-1, t.Rollup.Window); t.expired.overlaps(expiring) {
+			cutoff = plus(expiring.Max, 1)
+		}
+	}
+	return cutoff, window
+}
+
+// Expirable yields the files that retention may drop, with the span that allows it: one that is
+// past the cutoff and in which every rollup is current.
+func (t *Table) Expirable(files Lister, now int64) iter.Seq2[model.Span, model.File] {
+	return func(yield func(model.Span, model.File) bool) {
+		if t.Retention == nil {
+			return
+		}
+		for current := range t.dirty.gaps(Through(Cutoff(t.Retention, now)-1), 1) {
+			for file := range files.Files(model.Selection{Table: t.Name, Span: current}) {
+				if current.Covers(file.Span) && !yield(current, file) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Late is how long the oldest due work of a policy has waited, by the caller's clock. It needs no
+// leader, so it rises when there is none. Files that wait for a rollup count against the rollup.
+func (t *Table) Late(kind Kind, files Lister, now time.Time) time.Duration {
+	switch {
+	case t.Policy(kind) == nil:
+	case kind == Rollup:
+		return t.rollupLate(now.UnixNano())
+	default:
+		for _, file := range t.Expirable(files, now.UnixNano()) {
+			// A file is not due before its policy was set, or before it was made.
+			due := max(plus(file.Span.Max, t.Retention.Keep), t.Retention.At, file.ID.Timestamp().UnixNano())
+			return max(0, now.Sub(time.Unix(0, due)))
+		}
+	}
+	return 0
+}
+
+// landRetention drops files, and expires the span that they covered.
+//
+// Expiring the span matters when a dropped file overrode a point of one that lives on: without it,
+// the older value would return. It also freezes the span's windows.
+func (s *State) landRetention(job *logpb.Job, result *logpb.JobResult, env Env) error {
+	if err := s.checkPolicy(job); err != nil {
+		return err
+	}
+	remove, err := inputFiles(env.Catalog, job.Table, result.Dropped)
+	if err != nil || len(remove) == 0 {
+		return err
+	}
+	t, span := s.Table(job.Table), HullOf(remove)
+	switch {
+	case span.Max >= Cutoff(t.Retention, env.Clock.Now):
+		return model.Refuse(model.Conflict, "rows up to %s have not expired", FormatTime(span.Max))
+	case t.dirty.overlaps(span):
+		return model.Refuse(model.Conflict, "a rollup of the expired files is not current")
+	}
+	if err := s.swap(nil, remove, env); err != nil {
+		return err
+	}
+	s.edit(job.Table).expire(span, env.At.Index)
+	s.recordRun(job, env, &logpb.Run{MinTime: span.Min, MaxTime: span.Max, InputIndex: job.Index, Files: uint64(len(remove)), Bytes: totalBytes(remove)})
+	return nil
+}
+
+// expire joins a span to those that expired before it, so that there is seldom more than one. All
+// that lies between is past the cutoff too, and it stops short of any window that is dirty.
+func (t *Table) expire(span model.Span, index uint64) {
+	if oldest, found := t.expired.first(Through(span.Min)); found {
+		start := oldest.Min
+		if waiting, found := t.dirty.last(span.Min); found {
+			start = max(start, waiting.Max+1)
+		}
+		span.Min = start
+	}
+	t.expired.put(Stretch{Span: span, Index: index})
+}

@@ -1,0 +1,97 @@
+package jobs
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// parkAfter is the number of failures in a row at which a job needs a person.
+	parkAfter = 5
+
+	firstBackoff = 250 * time.Millisecond
+	maxBackoff   = 5 * time.Minute
+	// setbackLife forgets work that is no longer attempted, such as a merge of files now gone.
+	setbackLife = 4 * maxBackoff
+
+	maxFailureBytes = 512
+)
+
+// Parked reports whether a job has failed so often that it needs a person. It is still tried at
+// growing intervals, so one whose cause passes recovers unattended.
+func Parked(b *logpb.Setback) bool { return b.Attempts >= parkAfter }
+
+// NextAttempt is when failed work is tried again, by Clock.Wall.
+func NextAttempt(b *logpb.Setback) int64 {
+	return plus(b.At, int64(min(firstBackoff<<min(b.Attempts-1, 16), maxBackoff)))
+}
+
+// Setbacks yields the jobs that failed and whose work has not landed since.
+func (v *View) Setbacks(clock Clock) iter.Seq[*logpb.Setback] {
+	return func(yield func(*logpb.Setback) bool) {
+		for _, b := range v.setbacks {
+			if !lapsed(b, clock) && !yield(b) {
+				return
+			}
+		}
+	}
+}
+
+func lapsed(b *logpb.Setback, clock Clock) bool { return plus(b.At, int64(setbackLife)) < clock.Wall }
+
+// Obstacles returns the jobs of one kind and table that a new job must not collide with: those that
+// are open, and those that failed and are not due again. A new term tries each of the latter at
+// once, since the fault may have been the old leader's.
+func (v *View) Obstacles(kind Kind, table string, term uint64, clock Clock) []*logpb.Job {
+	var obstacles []*logpb.Job
+	for _, job := range v.open {
+		if job.Kind == kind && job.Table == table {
+			obstacles = append(obstacles, job)
+		}
+	}
+	for _, b := range v.setbacks {
+		if b.Job.Kind == kind && b.Job.Table == table && b.Job.Term == term && clock.Wall < NextAttempt(b) {
+			obstacles = append(obstacles, b.Job)
+		}
+	}
+	return obstacles
+}
+
+func (s *State) setBack(job *logpb.Job, failure string, clock Clock) {
+	setback := &logpb.Setback{Job: job, Attempts: 1, Failure: Brief(failure), At: clock.Wall}
+	for earlier := range s.Setbacks(clock) {
+		if Collide(earlier.Job, job) {
+			setback.Attempts = max(setback.Attempts, earlier.Attempts+1)
+		}
+	}
+	s.clearSetbacks(job, clock)
+	s.setbacks = appendLatest(s.setbacks, setback, maxSetbacks)
+	if job.Kind == Collection && Parked(setback) {
+		s.requeue(job.CollectBelow, clock)
+	}
+}
+
+func (s *State) clearSetbacks(job *logpb.Job, clock Clock) {
+	s.setbacks = without(s.setbacks, func(b *logpb.Setback) bool { return Collide(b.Job, job) || lapsed(b, clock) })
+}
+
+// retry makes a failed job due at once.
+func (s *State) retry(id []byte) error {
+	named := func(b *logpb.Setback) bool { return bytes.Equal(b.Job.Id, id) }
+	if !slices.ContainsFunc(s.setbacks, named) {
+		return model.Refuse(model.NotFound, "no failed job has that id; each attempt has a new one, so list the jobs again")
+	}
+	s.setbacks = without(s.setbacks, named)
+	return nil
+}
+
+// Brief makes the text of an error fit for the log.
+func Brief(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxFailureBytes)], "")
+}

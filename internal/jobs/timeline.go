@@ -1,0 +1,104 @@
+package jobs
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Stretch is a span of time that one log entry marked.
+type Stretch struct {
+	model.Span
+	Index uint64
+	// since is when the stretch began to wait for a rollup.
+	since int64
+}
+
+// timeline is a set of disjoint stretches. It holds spans and not windows, so a file that reaches
+// from 1970 to today costs as little as any other.
+type timeline struct {
+	byEnd *btree.Map[int64, Stretch]
+}
+
+func newTimeline() timeline { return timeline{btree.NewMap[int64, Stretch](treeDegree)} }
+
+func (t timeline) len() int { return t.byEnd.Len() }
+
+// within yields, in order and uncut, the stretches that overlap a span.
+func (t timeline) within(span model.Span) iter.Seq[Stretch] {
+	return func(yield func(Stretch) bool) {
+		t.byEnd.Ascend(span.Min, func(_ int64, s Stretch) bool { return s.Min <= span.Max && yield(s) })
+	}
+}
+
+// first returns the earliest stretch that overlaps a span.
+func (t timeline) first(span model.Span) (Stretch, bool) {
+	for s := range t.within(span) {
+		return s, true
+	}
+	return Stretch{}, false
+}
+
+func (t timeline) overlaps(span model.Span) bool {
+	_, found := t.first(span)
+	return found
+}
+
+// last returns the latest stretch that begins at or before an instant.
+func (t timeline) last(instant int64) (Stretch, bool) {
+	last, found := t.first(model.Span{Min: instant, Max: instant})
+	if !found {
+		t.byEnd.Descend(instant, func(_ int64, s Stretch) bool {
+			last, found = s, true
+			return false
+		})
+	}
+	return last, found
+}
+
+// gaps yields the parts of a span that share no window of the given size with any stretch.
+func (t timeline) gaps(span model.Span, window int64) iter.Seq[model.Span] {
+	return func(yield func(model.Span) bool) {
+		rest := span
+		for s := range t.within(span) {
+			taken := align(s.Span, window)
+			if taken.Min > rest.Min && !yield(model.Span{Min: rest.Min, Max: taken.Min - 1}) {
+				return
+			}
+			if taken.Max >= rest.Max {
+				return
+			}
+			rest.Min = taken.Max + 1
+		}
+		yield(rest)
+	}
+}
+
+// put adds a stretch in place of whatever it overlaps.
+func (t timeline) put(s Stretch) {
+	if old, found := t.first(s.Span); found && old.Span != s.Span {
+		t.cut(s.Span)
+	}
+	t.byEnd.Set(s.Max, s)
+}
+
+// cut empties a span, and returns what it held.
+func (t timeline) cut(span model.Span) []Stretch {
+	held := slices.Collect(t.within(span))
+	for i, s := range held {
+		t.byEnd.Delete(s.Max)
+		if before := s; s.Min < span.Min {
+			before.Max = span.Min - 1
+			t.byEnd.Set(before.Max, before)
+		}
+		if after := s; s.Max > span.Max {
+			after.Min = span.Max + 1
+			t.byEnd.Set(after.Max, after)
+		}
+		held[i].Span = Clip(s.Span, span)
+	}
+	return held
+}
