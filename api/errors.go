@@ -39,6 +39,8 @@ func ErrorOf(err error) *connect.Error {
 			code = connect.CodeFailedPrecondition
 		}
 		return withRefused(connect.NewError(code, err), refusal.Reason)
+	case errors.Is(err, model.ErrOutcomeExpired), errors.Is(err, model.ErrNoObject):
+		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, context.Canceled):
 		return connect.NewError(connect.CodeCanceled, err)
 	case errors.Is(err, context.DeadlineExceeded):

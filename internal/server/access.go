@@ -1,0 +1,106 @@
+package server
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/identity"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// localCaller is whoever calls a node that has no credentials, or calls from within its process.
+var localCaller = identity.Holder{Name: "local", Rights: []model.Right{model.AdminRight}}
+
+type callerKey struct{}
+
+func callerOf(ctx context.Context) identity.Holder {
+	if caller, ok := ctx.Value(callerKey{}).(identity.Holder); ok {
+		return caller
+	}
+	return localCaller
+}
+
+// callerName names who made a request, for the record of changes.
+func callerName(ctx context.Context) string { return callerOf(ctx).Name }
+
+func demand(caller identity.Holder, right model.Right, action string) error {
+	if caller.May(right) {
+		return nil
+	}
+	return model.Refuse(model.Denied, "%s needs the %s right, which %q does not have", action, right, caller.Name)
+}
+
+// rightOfMethod goes by the verb, so that a method is for administrators unless its name says
+// that it only reads or commits.
+func rightOfMethod(r *http.Request) model.Right {
+	switch method := path.Base(r.URL.Path); {
+	case strings.HasPrefix(method, "Get"), strings.HasPrefix(method, "List"), method == "Watch":
+		return model.ReadRight
+	case method == "Commit", method == "CommitBatch":
+		return model.IngestRight
+	default:
+		return model.AdminRight
+	}
+}
+
+// authorize turns a request away before its body is read, unless its sender has the right.
+func (s *Server) authorize(right func(*http.Request) model.Right, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer s.track(w)()
+		if s.credentials == nil {
+			next.ServeHTTP(w, r)
+			return
+		}
+		caller, err := s.credentials.Authenticate(r)
+		if err != nil {
+			w.Header().Set("WWW-Authenticate", `Basic realm="Keelson: any user name, and a token as the password"`)
+			writeError(w, r, model.Refuse(model.Unauthenticated, "%v", err))
+			return
+		}
+		if err := demand(caller, right(r), r.URL.EscapedPath()); err != nil {
+			writeError(w, r, err)
+			return
+		}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
+	})
+}
+
+// guardBrowsers keeps a web page from acting with its visitor's access, which is the loopback
+// address itself or a credential that the browser has saved.
+//
+// A browser marks a request from another origin. A page can shed that mark by pointing its own DNS
+// name at 127.0.0.1, but that name is then in the Host header. Under TLS it cannot: it would need a
+// certificate that the browser trusts.
+func (s *Server) guardBrowsers(next http.Handler) http.Handler {
+	crossOrigin := http.NewCrossOriginProtection()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch host := (&url.URL{Host: r.Host}).Hostname(); {
+		case s.credentials == nil && !IsLoopback(host):
+			writeError(w, r, model.Refuse(model.Denied, "a node without credentials answers only to localhost or a loopback address, not to %.80q", host))
+		case crossOrigin.Check(r) != nil:
+			writeError(w, r, model.Refuse(model.Denied, "a web page of another origin may not call this node"))
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// IsLoopback reports whether host names this machine whatever DNS says.
+func IsLoopback(host string) bool {
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
+}
+
+var errorWriter = connect.NewErrorWriter()
+
+// writeError answers in the request's RPC protocol, or else as JSON with a code and a message, which
+// is also InfluxDB's form.
+func writeError(w http.ResponseWriter, r *http.Request, err error) {
+	_ = errorWriter.Write(w, r, api.ErrorOf(err)) // fails only if the client has gone
+}

@@ -1,0 +1,47 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+)
+
+// newsInterval paces the wait for this node to hear of a transfer that it asked for.
+const newsInterval = time.Millisecond
+
+// GetStatus implements api.ClusterServiceHandler.
+func (s *Server) GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
+	return connect.NewResponse(s.status()), nil
+}
+
+// TransferLeadership implements api.ClusterServiceHandler.
+func (s *Server) TransferLeadership(ctx context.Context, req *connect.Request[api.TransferLeadershipRequest]) (*connect.Response[api.TransferLeadershipResponse], error) {
+	term, err := s.consensus.Transfer(ctx, strings.TrimSpace(req.Msg.To))
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(newsInterval) {
+		if status := s.consensus.Status(); status.Term >= term && status.Leader != "" {
+			s.logger.Info("moved the lead", "to", status.Leader, "by", callerName(ctx))
+			return connect.NewResponse(&api.TransferLeadershipResponse{Leader: status.Leader, Term: status.Term}), nil
+		}
+	}
+	return nil, fmt.Errorf("the lead moved in term %d, but this node has not heard who holds it", term)
+}
+
+// RemoveMember implements api.ClusterServiceHandler.
+func (s *Server) RemoveMember(ctx context.Context, req *connect.Request[api.RemoveMemberRequest]) (*connect.Response[api.RemoveMemberResponse], error) {
+	index, err := s.consensus.Remove(ctx, strings.TrimSpace(req.Msg.Name))
+	if err != nil {
+		return nil, err
+	}
+	s.logger.Info("removed a member", "member", req.Msg.Name, "by", callerName(ctx))
+	return connect.NewResponse(&api.RemoveMemberResponse{Index: index}), nil
+}

@@ -1,0 +1,59 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const maxBatchChanges = 4096
+
+// Commit saves a change.
+func (s *Server) Commit(ctx context.Context, change model.Change) (model.Position, error) {
+	command, err := state.EncodeCommit(change)
+	if err != nil {
+		return model.Position{}, err
+	}
+	outcome, err := s.propose(ctx, command)
+	return outcome.Position, err
+}
+
+// catalogService is the CatalogService over the Server's own methods, which have the same names.
+type catalogService struct{ s *Server }
+
+func (c catalogService) Commit(ctx context.Context, req *connect.Request[api.CommitRequest]) (*connect.Response[api.CommitResponse], error) {
+	at, err := c.commit(ctx, req.Msg)
+	return connect.NewResponse(&api.CommitResponse{Index: at.Index, Term: at.Term}), err
+}
+
+func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[api.CommitBatchRequest]) (*connect.Response[api.CommitBatchResponse], error) {
+	changes := req.Msg.Changes
+	if len(changes) > maxBatchChanges {
+		return nil, model.Refuse(model.Invalid, "the batch has %d changes, and the most is %d", len(changes), maxBatchChanges)
+	}
+	results := make([]*api.CommitResult, len(changes))
+	var committing sync.WaitGroup
+	for i, change := range changes {
+		committing.Go(func() { results[i] = api.CommitResultOf(c.commit(ctx, change)) })
+	}
+	committing.Wait()
+	return connect.NewResponse(&api.CommitBatchResponse{Results: results}), nil
+}
+
+func (c catalogService) commit(ctx context.Context, req *api.CommitRequest) (model.Position, error) {
+	if len(req.Remove) > 0 {
+		if err := demand(callerOf(ctx), model.AdminRight, "removing files"); err != nil {
+			return model.Position{}, err
+		}
+	}
+	change, err := req.Model()
+	if err != nil {
+		return model.Position{}, err
+	}
+	return c.s.Commit(ctx, change)
+}

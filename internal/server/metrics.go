@@ -1,0 +1,178 @@
+package server
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// metrics holds what is counted as it happens. All else is read from the status at each scrape.
+type metrics struct {
+	registry     *prometheus.Registry
+	saveSeconds  prometheus.Histogram
+	failures     *prometheus.CounterVec
+	fencedWrites prometheus.Counter
+}
+
+func newMetrics(s *Server) metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		&statusCollector{server: s, changes: map[string]float64{}})
+	with := promauto.With(registry)
+	return metrics{
+		registry: registry,
+		saveSeconds: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "keelson_save_seconds", Help: "Time taken by the changes that were saved through this node.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
+		}),
+		failures: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "keelson_unsaved_changes_total", Help: `Changes through this node that were refused, by reason, or whose outcome is "unknown".`,
+		}, []string{"reason"}),
+		fencedWrites: with.NewCounter(prometheus.CounterOpts{
+			Name: "keelson_fenced_writes_total", Help: "Maintenance writes of this node that the bucket or the log turned away because their term had ended.",
+		}),
+	}
+}
+
+func (m metrics) countChange(began time.Time, err error) {
+	if err == nil {
+		m.saveSeconds.Observe(time.Since(began).Seconds())
+	} else if refusal := api.RefusalIn(err); refusal != nil {
+		m.failures.WithLabelValues(string(refusal.Reason)).Inc()
+	} else {
+		m.failures.WithLabelValues("unknown").Inc()
+	}
+}
+
+// CountFencedWrite records that the fence stopped one of this node's writes.
+func (s *Server) CountFencedWrite() { s.metrics.fencedWrites.Inc() }
+
+// Metrics is where the node's other parts register their own metrics.
+func (s *Server) Metrics() prometheus.Registerer { return s.metrics.registry }
+
+// statusCollector exports the status.
+type statusCollector struct {
+	server *Server
+
+	// The roster keeps only the latest terms, so they are counted as they pass.
+	mu          sync.Mutex
+	countedTerm uint64
+	changes     map[string]float64 // by reason
+}
+
+// Describe says nothing, which lets Collect describe each metric where it is computed.
+func (*statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c *statusCollector) Collect(ch chan<- prometheus.Metric) {
+	status, out := c.server.status(), exporter(ch)
+	out.node(status)
+	out.members(status)
+	out.maintenance(status)
+	if credentials := c.server.credentials; credentials != nil {
+		out.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(credentials.Expires().Unix()))
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, term := range status.Terms {
+		if term.Term > c.countedTerm {
+			reason, _, _ := strings.Cut(term.Reason, ":")
+			c.changes[reason]++
+			c.countedTerm = term.Term
+		}
+	}
+	for reason, count := range c.changes {
+		out.send(prometheus.CounterValue, "leader_changes_total", "Changes of leader, by reason.", count, "reason", reason)
+	}
+}
+
+type exporter chan<- prometheus.Metric
+
+func (e exporter) node(status *api.GetStatusResponse) {
+	staleness := math.Inf(1)
+	if status.Staleness != nil {
+		staleness = status.Staleness.AsDuration().Seconds()
+	}
+	e.gauge("node_info", "Which node this is.", 1, "name", status.Name, "role", status.Role, "version", status.Version)
+	e.gauge("ready", "Whether this node passes /readyz.", one(status.Waiting == ""))
+	e.gauge("term", "The newest term that this node knows of.", float64(status.Term))
+	e.gauge("has_leader", "Whether this node knows of a leader.", one(status.Leader != ""))
+	e.gauge("is_leader", "Whether this node leads.", one(status.Leader == status.Name))
+	e.gauge("applied_index", "The last log index that this node has applied.", float64(status.AppliedIndex))
+	e.gauge("staleness_seconds", "The bound on this node's staleness; +Inf if it has none.", staleness)
+	e.gauge("catalog_files", "Live files in the catalog.", float64(status.Files))
+	count := map[string]float64{}
+	for _, problem := range status.Problems {
+		count[problem.Kind]++
+	}
+	for _, kind := range problemKinds {
+		e.gauge("problems", "Things that need a person, by kind. keelson status describes them.", count[kind], "kind", kind)
+	}
+}
+
+func (e exporter) members(status *api.GetStatusResponse) {
+	e.gauge("failure_tolerance", "How many more voters can fail with a majority left; negative with no majority.", float64(status.FailureTolerance))
+	count, voters := map[string]float64{}, 0.0
+	var own *api.Health
+	for _, m := range status.Members {
+		count[m.Role]++
+		voters += one(m.Voter)
+		if m.Name == status.Name && (own == nil || m.Report.GetLive()) { // two share a name during a replacement
+			own = m.Report.GetHealth()
+		}
+	}
+	e.gauge("voters", "Writers that vote.", voters)
+	for _, role := range roleOrder {
+		e.gauge("members", "Members, by role.", count[string(role)], "role", string(role))
+	}
+	if status.Role == string(model.Writer) && own != nil {
+		for source, strain := range map[string]float64{"cpu": own.Cpu, "disk": own.Disk, "bucket": own.Bucket, "load": own.Load} {
+			e.gauge("writer_strain", "The strain on this writer, by source. 1 or more is sickness.", strain, "source", source)
+		}
+	}
+}
+
+func (e exporter) maintenance(status *api.GetStatusResponse) {
+	for _, p := range status.Policies {
+		e.gauge("maintenance_late_seconds", "How long a policy's oldest due work has waited.", p.Late.AsDuration().Seconds(), "kind", p.Kind, "table", p.Table)
+		e.gauge("policy_paused", "Whether a policy is paused.", one(p.Paused), "kind", p.Kind, "table", p.Table)
+	}
+	work, count := status.Work, map[string]float64{}
+	for _, job := range work.GetJobs() {
+		count[job.State]++
+	}
+	for _, state := range []string{"open", "pending", "failing", "parked"} {
+		e.gauge("jobs", "Maintenance jobs, by state.", count[state], "state", state)
+	}
+	e.gauge("tombstones", "Objects that wait for deletion.", float64(work.GetTombstones()))
+	e.gauge("collection_late_seconds", "How long the first of them has waited past the grace.", work.GetCollectionLate().AsDuration().Seconds())
+	e.gauge("clock_behind_seconds", "How far the clock of retention and deletion is behind the writers' clocks.", work.GetClockBehind().AsDuration().Seconds())
+}
+
+func (e exporter) gauge(name, help string, value float64, labelPairs ...string) {
+	e.send(prometheus.GaugeValue, name, help, value, labelPairs...)
+}
+
+func (e exporter) send(kind prometheus.ValueType, name, help string, value float64, labelPairs ...string) {
+	labels := prometheus.Labels{}
+	for pair := range slices.Chunk(labelPairs, 2) {
+		labels[pair[0]] = pair[1]
+	}
+	e <- prometheus.MustNewConstMetric(prometheus.NewDesc("keelson_"+name, help, nil, labels), kind, value)
+}
+
+func one(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

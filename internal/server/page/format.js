@@ -1,0 +1,44 @@
+// @ts-check
+// Numbers and times, in words.
+
+/**
+ * Reads a protobuf duration such as "1.5s".
+ * @param {string | undefined} text
+ * @param {number} absent
+ * @returns {number}
+ */
+export const seconds = (text, absent = 0) => (text === undefined ? absent : parseFloat(text));
+
+/** @type {[number, string][]} */
+const units = [[86400, "d"], [3600, "h"], [60, "min"], [1, "s"], [0.001, "ms"]];
+
+/**
+ * @param {number} time in seconds
+ * @returns {string}
+ */
+export function duration(time) {
+  if (!Number.isFinite(time)) return "unknown";
+  if (time <= 0) return "0 s";
+  const [size, unit] = units.find(([size]) => time >= size) ?? [0.001, "ms"];
+  const amount = time / size;
+  return `${+amount.toFixed(amount < 10 ? 1 : 0)} ${unit}`;
+}
+
+/**
+ * @param {string | undefined} from
+ * @param {string | undefined} to
+ * @returns {number} seconds, and never negative
+ */
+export const between = (from, to) => Math.max(0, (Date.parse(to ?? "") - Date.parse(from ?? "")) / 1000);
+
+/**
+ * @param {string | number | undefined} n protobuf's JSON writes 64-bit integers as strings
+ * @returns {string}
+ */
+export const count = (n) => Number(n ?? 0).toLocaleString("en", { maximumFractionDigits: 0 });
+
+/**
+ * @param {string | undefined} time in RFC 3339, UTC
+ * @returns {string}
+ */
+export const instant = (time) => (time ?? "").slice(0, 19).replace("T", " ");

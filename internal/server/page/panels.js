@@ -1,0 +1,168 @@
+// @ts-check
+// Each panel turns a GetStatus answer into elements. Protobuf's JSON leaves out every zero value.
+
+import { element, figure, meter, pill, quiet, table, text, titled } from "./elements.js";
+import { between, count, duration, instant, seconds } from "./format.js";
+
+/**
+ * @typedef {import("./elements.js").Content} Content
+ * @typedef {import("./elements.js").Tone} Tone
+ * @typedef {{cpu?: number, disk?: number, bucket?: number, load?: number, sick?: string}} Health
+ * @typedef {{live?: boolean, silence?: string, lag?: string, staleness?: string, health?: Health}} Report
+ * @typedef {{name: string, role: string, address: string, voter?: boolean, safeToStop?: boolean, report?: Report}} Member
+ * @typedef {{term: string, leader: string, reason?: string, since: string}} Term
+ * @typedef {{kind: string, table: string, keep?: string, into?: string, window?: string, paused?: boolean, late?: string}} Policy
+ * @typedef {{kind: string, table: string, windowStart?: string, landed?: string, files?: string, node: string, term: string}} Run
+ * @typedef {{kind: string, table?: string, state: string, stuckOn?: string, node?: string, since?: string}} Job
+ * @typedef {{name: string, role: string, version?: string, time: string, term?: string, leader?: string,
+ *   appliedIndex?: string, files?: string, failureTolerance?: number, problems?: {kind: string, message: string}[],
+ *   members?: Member[], terms?: Term[], policies?: Policy[], runs?: Run[], work?: {jobs?: Job[], tombstones?: string}}} Status
+ * @typedef {(status: Status, entriesPerSecond: number) => Content[]} Panel
+ */
+
+/**
+ * The staleness classes, each with its upper limit in seconds.
+ * @type {{below: number, tone: Tone, label: string}[]}
+ */
+const grades = [
+  { below: 0.25, tone: "good", label: "under 250 ms" },
+  { below: 1, tone: "fair", label: "under 1 s" },
+  { below: 10, tone: "warn", label: "under 10 s" },
+  { below: Infinity, tone: "bad", label: "older or silent" },
+];
+
+/** @type {(m: Member) => number} */
+const staleness = ({ report }) => (report?.live ? seconds(report.staleness, Infinity) : Infinity);
+
+/** @type {(m: Member) => Tone} */
+const grade = (m) => (m.report ? grades.find(({ below }) => staleness(m) < below)?.tone ?? "bad" : "none");
+
+/** @type {(m: Member) => string} */
+function news({ report }) {
+  if (!report) return "no news";
+  return report.live ? duration(seconds(report.staleness, Infinity)) : `silent for ${duration(seconds(report.silence))}`;
+}
+
+/** @type {(s: Status) => Member[]} */
+const stalestFirst = (s) =>
+  (s.members ?? []).filter((m) => m.role !== "writer" && m.report).sort((a, b) => staleness(b) - staleness(a) || 0);
+
+/** @type {(s: Status) => Policy[]} */
+const latestFirst = (s) => [...(s.policies ?? [])].sort((a, b) => Math.floor(seconds(b.late)) - Math.floor(seconds(a.late)));
+
+/** @type {(p: Policy) => Tone} */
+const punctuality = (p) => (seconds(p.late) > 300 ? "bad" : seconds(p.late) > 30 ? "warn" : "good");
+
+/** @type {Panel} */
+function verdict({ problems = [] }) {
+  if (problems.length === 0) return [element("div", "verdict good", element("strong", "", "All is well."), " Nothing needs a person.")];
+  const heading = problems.length === 1 ? "1 thing needs a person" : `${problems.length} things need a person`;
+  const list = element("ul", "", ...problems.map((p) => element("li", "", p.message)));
+  return [element("div", "verdict bad", element("strong", "", heading), list)];
+}
+
+/** @type {Panel} */
+function figures(s, entriesPerSecond) {
+  const term = s.terms?.find((t) => t.term === s.term);
+  const voters = (s.members ?? []).filter((m) => m.voter);
+  const spare = s.failureTolerance ?? 0;
+  const reader = stalestFirst(s).find((m) => m.role === "reader" && m.report?.live);
+  const [policy] = latestFirst(s);
+  return [
+    figure("Leader", s.leader ?? "none", `term ${count(s.term)}` + (s.leader && term ? `, for ${duration(between(term.since, s.time))}` : ""), s.leader ? "accent" : "bad"),
+    figure("Writers to spare", spare < 0 ? "no majority" : String(spare),
+      `${voters.filter((m) => m.report?.live).length} of ${voters.length} voters live`, spare < 0 ? "bad" : spare === 0 ? "warn" : ""),
+    figure("Maintenance late by", policy ? duration(seconds(policy.late)) : "–", `the worst of ${count(s.policies?.length)} policies`,
+      policy && punctuality(policy) !== "good" ? punctuality(policy) : ""),
+    figure("Stalest live reader", reader ? news(reader) : "–", reader?.name ?? "none reports", ""),
+    figure("Log entries a second", count(entriesPerSecond), `index ${count(s.appliedIndex)}`, ""),
+    figure("Live files", count(s.files), `${count(s.work?.tombstones)} more await deletion`, ""),
+  ];
+}
+
+/** @type {(s: Status, m: Member) => HTMLElement} */
+function standing(s, m) {
+  if (!m.report) return pill("none", m.name === s.leader ? "leader" : "no news");
+  if (!m.voter) return pill("warn", "joining");
+  if (!m.report.live) return titled(pill("bad", "down"), news(m));
+  const seat = m.name === s.leader ? "leader" : "voter";
+  const sick = m.report.health?.sick;
+  return sick ? pill("warn", `${seat}, sick`) : pill(seat === "leader" ? "accent" : "good", seat);
+}
+
+/** @type {Panel} */
+function writers(s) {
+  const rows = (s.members ?? []).filter((m) => m.role === "writer").map((m) => {
+    const health = m.report?.live ? m.report.health : undefined;
+    const strains = [health?.cpu, health?.disk, health?.bucket, health?.load].map((strain) => (health ? meter(strain ?? 0) : quiet("–")));
+    return [titled(text(m.name), m.address), standing(s, m), ...strains, m.report ? count(m.report.lag) : quiet("–"), m.safeToStop ? quiet("yes") : pill("bad", "no")];
+  });
+  return [table(["Name", "Standing", "CPU", "Disk", "Bucket", "Load", "Lag", "Safe to stop"], rows, "This node has not joined yet.")];
+}
+
+/** @type {Panel} */
+function terms(s) {
+  const names = (s.members ?? []).map((m) => m.name);
+  const reigns = (s.terms ?? []).map((t, i, all) => ({ ...t, length: between(t.since, all[i + 1]?.since ?? s.time) }));
+  const segments = reigns.slice(-12).map((t) => {
+    const segment = titled(element("span", "", t.leader), `term ${t.term}: ${t.leader}, ${duration(t.length)}`);
+    segment.style.flexGrow = String(Math.log2(2 + t.length)); // so that a second still shows beside a month
+    segment.style.setProperty("--hue", String(220 + 67 * names.indexOf(t.leader)));
+    return segment;
+  });
+  const rows = reigns.slice(-4).reverse().map((t) => [t.term, text(t.leader), text(t.reason), quiet(instant(t.since)), duration(t.length)]);
+  return [element("div", "timeline", ...segments), table(["Term", "Leader", "Reason", "Since (UTC)", "Held"], rows, "No term yet.")];
+}
+
+/** @type {Panel} */
+function learners(s) {
+  const fleet = (s.members ?? []).filter((m) => m.role !== "writer");
+  if (fleet.length === 0) return [quiet("None has joined.")];
+  const cells = fleet.map((m) => titled(element("i", `${m.role} ${grade(m)}`), `${m.name}: ${news(m)}`));
+  const legend = [...grades, { tone: "none", label: "no news" }].flatMap(({ tone, label }) => {
+    const n = fleet.filter((m) => grade(m) === tone).length;
+    return n > 0 ? [element("span", tone, element("i", ""), `${n} ${label}`)] : [];
+  });
+  const rows = stalestFirst(s).slice(0, 3).map((m) => [text(m.name), quiet(m.role), pill(grade(m), news(m)), count(m.report?.lag)]);
+  return [
+    element("div", fleet.length > 100 ? "fleet dense" : "fleet", ...cells),
+    element("div", "legend", ...legend, element("span", "", "compactors are round")),
+    table(["Stalest", "Role", "Staleness", "Lag"], rows, ""),
+  ];
+}
+
+/** @type {Panel} */
+function policies(s) {
+  const rows = latestFirst(s).map((p) => [
+    text(p.table), p.kind,
+    text(p.kind === "rollup" ? `every ${duration(seconds(p.window))} into ${p.into}` : `keep ${duration(seconds(p.keep))}`),
+    pill(p.paused ? "warn" : punctuality(p), (p.paused ? "paused, " : "") + (seconds(p.late) < 1 ? "on time" : `${duration(seconds(p.late))} late`)),
+  ]);
+  return [table(["Table", "Kind", "Rule", "State"], rows, "No policy is set.")];
+}
+
+/** @type {Panel} */
+function runs(s) {
+  const rows = (s.runs ?? []).slice(-6).reverse().map((r) => [
+    r.kind, text(r.table), instant(r.windowStart), count(r.files), quiet(`${r.node}, term ${r.term}`), `${duration(Math.ceil(between(r.landed, s.time)))} ago`,
+  ]);
+  return [table(["Kind", "Table", "Window (UTC)", "Files", "By", "Landed"], rows, "Nothing has landed yet.")];
+}
+
+/** @type {Record<string, Tone>} */
+const jobTones = { parked: "bad", failing: "warn", pending: "none", open: "accent" };
+
+/** @type {Panel} */
+function jobs(s) {
+  const order = Object.keys(jobTones);
+  const rows = [...(s.work?.jobs ?? [])].sort((a, b) => order.indexOf(a.state) - order.indexOf(b.state)).map((j) => [
+    j.kind, text(j.table), pill(jobTones[j.state] ?? "none", j.state), duration(between(j.since, s.time)), text(j.stuckOn ?? (j.node && `on ${j.node}`)),
+  ]);
+  return [table(["Kind", "Table", "State", "For", "Detail"], rows, "None is under way or stuck.")];
+}
+
+/**
+ * The panels, by the id of the element that each fills.
+ * @type {Record<string, Panel>}
+ */
+export const panels = { verdict, figures, writers, terms, learners, policies, runs, jobs };

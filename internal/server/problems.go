@@ -1,0 +1,126 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/api"
+)
+
+// What the cluster absorbs by itself, such as one sick writer or a reader that has gone, is no
+// problem. These are the limits past which a person should look.
+const (
+	maxLateness       = 5 * time.Minute
+	maxCollectionLag  = time.Hour
+	maxClockLag       = 15 * time.Minute
+	maxStaleness      = 30 * time.Second
+	certificateNotice = 14 * 24 * time.Hour
+)
+
+// The kinds of problem.
+const (
+	noLeader       = "no_leader"
+	notReady       = "not_ready"
+	stale          = "stale"
+	writerDown     = "writer_down"
+	writersSick    = "writers_sick"
+	halted         = "halted"
+	policyLate     = "policy_late"
+	jobParked      = "job_parked"
+	collectionLate = "collection_late"
+	sweepHeld      = "sweep_held"
+	clockBehind    = "clock_behind"
+	badCredentials = "credentials"
+)
+
+var problemKinds = []string{
+	noLeader, notReady, stale, writerDown, writersSick,
+	halted, policyLate, jobParked, collectionLate, sweepHeld, clockBehind, badCredentials,
+}
+
+type problems []*api.Problem
+
+func (p *problems) add(kind, format string, args ...any) {
+	*p = append(*p, &api.Problem{Kind: kind, Message: fmt.Sprintf(format, args...)})
+}
+
+// problemsOf finds what needs a person, the gravest first.
+func problemsOf(status *api.GetStatusResponse) problems {
+	var found problems
+	found.inNode(status)
+	found.inWriters(status)
+	found.inMaintenance(status)
+	return found
+}
+
+func (p *problems) inNode(status *api.GetStatusResponse) {
+	if status.Leader == "" {
+		p.add(noLeader, "%s knows of no leader, so changes and maintenance are refused. A majority of the writers must be up and connected.", status.Name)
+	}
+	if status.Waiting != "" {
+		p.add(notReady, "%s is not ready: %s.", status.Name, status.Waiting)
+	}
+	if bound := status.Staleness.AsDuration(); bound > maxStaleness {
+		p.add(stale, "%s may be %v behind, and so may all that it reports.", status.Name, bound.Round(time.Second))
+	}
+}
+
+func (p *problems) inWriters(status *api.GetStatusResponse) {
+	var live []*api.Health
+	for _, m := range status.Members {
+		switch {
+		case !m.Voter:
+		case m.Report.GetLive():
+			live = append(live, m.Report.Health)
+		case m.Report != nil:
+			p.add(writerDown, "%s is down or cut off, or has not yet been cleared to vote. Bring it back, or replace it.", m.Name)
+		}
+	}
+	if len(live) > 0 && !slices.ContainsFunc(live, func(h *api.Health) bool { return h.GetSick() == "" }) {
+		p.add(writersSick, "Every live writer is sick (%s), so moving the lead cannot help.", live[0].Sick)
+	}
+}
+
+func (p *problems) inMaintenance(status *api.GetStatusResponse) {
+	work := status.Work
+	if work.GetHalted() != "" {
+		p.add(halted, "The cluster refuses all changes: %s.", work.Halted)
+	}
+	for _, policy := range status.Policies {
+		if late := policy.Late.AsDuration(); late > maxLateness {
+			paused := ""
+			if policy.Paused {
+				paused = " It is paused."
+			}
+			p.add(policyLate, "The %s of %q is %v late.%s", policy.Kind, policy.Table, late.Round(time.Second), paused)
+		}
+	}
+	for _, job := range work.GetJobs() {
+		if job.State == "parked" {
+			p.add(jobParked, "Job %s, a %s of %q, is parked after %d attempts: %s", job.Id, job.Kind, job.Table, job.Attempts, job.StuckOn)
+		}
+	}
+	if late := work.GetCollectionLate().AsDuration(); late > maxCollectionLag {
+		p.add(collectionLate, "%d objects wait for deletion, the first of them %v past its grace.", work.Tombstones, late.Round(time.Second))
+	}
+	if work.GetSweepHeld() {
+		p.add(sweepHeld, "The sweep is held, so orphaned objects stay in the bucket until it is released.")
+	}
+	if lag := work.GetClockBehind().AsDuration(); lag > maxClockLag {
+		p.add(clockBehind, "Retention and deletion run %v behind the writers' clocks. If those clocks are right, confirm them.", lag.Round(time.Second))
+	}
+}
+
+func (s *Server) credentialProblems(now time.Time) (found problems) {
+	if s.credentials == nil {
+		return nil
+	}
+	if err := s.credentials.Problem(); err != nil {
+		found.add(badCredentials, "This node keeps its earlier credentials, because it cannot use the %v.", err)
+	}
+	if expires := s.credentials.Expires(); expires.Sub(now) < certificateNotice {
+		found.add(badCredentials, "This node's certificate is valid only until %s.", expires.UTC().Format(time.RFC3339))
+	}
+	return found
+}

@@ -1,0 +1,79 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// confirmTimeout keeps the refusal of a read within 2 s when there is no majority.
+	confirmTimeout = 1900 * time.Millisecond
+	// minIndexTimeout bounds the wait for an index, unless the caller has set a deadline.
+	minIndexTimeout = 10 * time.Second
+)
+
+// Read returns a view that is as fresh as demanded, and its label.
+//
+// A leader confirms every read with a majority, and any node confirms one that it could not otherwise
+// answer. If that fails, the read is refused only when it demanded more than the node can vouch for,
+// so a leader that has been cut off still answers, with a label that does not claim to be linearizable.
+func (s *Server) Read(ctx context.Context, fresh model.Freshness) (*state.View, model.Read, error) {
+	if err := s.awaitIndex(ctx, fresh.MinIndex); err != nil {
+		return nil, model.Read{}, err
+	}
+	view, read := s.replica.Read(time.Now())
+	if fresh.Linearizable || tooStale(read, fresh) || s.consensus.Status().Leading {
+		asked := time.Now()
+		err := s.confirm(ctx)
+		if err != nil && fresh.Linearizable {
+			return nil, model.Read{}, err
+		}
+		view, read = s.replica.Read(time.Now())
+		if err == nil {
+			read.Linearizable, read.Staleness = true, min(read.Staleness, time.Since(asked))
+		}
+	}
+	switch {
+	case view == nil:
+		return nil, model.Read{}, model.Refuse(model.Stale, "this node has no catalog yet: %s", s.waiting(s.consensus.Status()))
+	case !tooStale(read, fresh):
+		return view, read, nil
+	case read.Staleness == model.UnknownStaleness:
+		return nil, model.Read{}, model.Refuse(model.Stale, "this node has no bound on its staleness, and maxStaleness is %v", *fresh.MaxStaleness)
+	default:
+		return nil, model.Read{}, model.Refuse(model.Stale, "this node may be %v stale, and maxStaleness is %v", read.Staleness, *fresh.MaxStaleness)
+	}
+}
+
+func tooStale(read model.Read, fresh model.Freshness) bool {
+	return fresh.MaxStaleness != nil && (read.Staleness > *fresh.MaxStaleness || read.Staleness == model.UnknownStaleness)
+}
+
+// confirm returns nil once the replica holds every change saved before the call.
+func (s *Server) confirm(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	index, err := s.consensus.ReadIndex(ctx)
+	if err != nil {
+		return model.Refuse(model.NoMajority, "no majority of writers confirmed the read: %v", err)
+	}
+	return s.awaitIndex(ctx, index)
+}
+
+func (s *Server) awaitIndex(ctx context.Context, index uint64) error {
+	if s.replica.Position().Index >= index {
+		return nil
+	}
+	if _, bounded := ctx.Deadline(); !bounded {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, minIndexTimeout)
+		defer cancel()
+	}
+	if s.replica.WaitApplied(ctx, index) != nil {
+		return model.Refuse(model.Stale, "this node has applied index %d and did not reach %d in time", s.replica.Position().Index, index)
+	}
+	return nil
+}

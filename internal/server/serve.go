@@ -1,0 +1,86 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	maxHeaderBytes = 64 << 10
+	maxStreams     = 8192
+	headerTimeout  = 10 * time.Second
+	idleTimeout    = 5 * time.Minute
+	// A client that neither answers pings nor reads is dropped, and with it its watches.
+	deadClientTimeout = 30 * time.Second
+
+	// linger is how long a stopping node keeps its connections, closing each after its next answer.
+	// Closing an idle HTTP/1 connection instead would race with the client's next request.
+	linger       = 100 * time.Millisecond
+	drainStep    = 250 * time.Millisecond
+	drainTimeout = 10 * time.Second
+)
+
+// Serve answers on l until ctx ends. It then fails /readyz, ends the watches, calls handOver, and
+// returns once the requests that it has accepted are answered.
+func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) error {
+	httpServer := &http.Server{
+		Handler:           s.guardBrowsers(s.mux),
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		Protocols:         new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreams, SendPingTimeout: deadClientTimeout, WriteByteTimeout: deadClientTimeout,
+		},
+	}
+	httpServer.Protocols.SetHTTP1(true)
+	httpServer.Protocols.SetHTTP2(true)
+	httpServer.Protocols.SetUnencryptedHTTP2(s.credentials == nil)
+	if s.credentials != nil {
+		l = tls.NewListener(l, s.credentials.ServerTLS())
+	}
+	defer httpServer.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- httpServer.Serve(l) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	s.stop()
+	handOver()
+	l.Close()
+	time.Sleep(linger)
+	s.drain(httpServer)
+	return nil
+}
+
+// drain goes by the count of requests, because Shutdown alone also waits seconds for a connection
+// that was opened and never used.
+func (s *Server) drain(httpServer *http.Server) {
+	for deadline := time.Now().Add(drainTimeout); time.Now().Before(deadline); {
+		idle := s.inFlight.Load() == 0
+		step, cancel := context.WithTimeout(context.Background(), drainStep)
+		err := httpServer.Shutdown(step)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || (idle && s.inFlight.Load() == 0) {
+			return
+		}
+	}
+	s.logger.Warn("stopping with requests unanswered", "requests", s.inFlight.Load())
+}
+
+// track counts a client's request until the returned function is called.
+func (s *Server) track(w http.ResponseWriter) (done func()) {
+	if s.stopping.Err() != nil {
+		w.Header().Set("Connection", "close")
+	}
+	s.inFlight.Add(1)
+	return func() { s.inFlight.Add(-1) }
+}

@@ -1,0 +1,140 @@
+// Package server is a node's public face: the RPCs, who may call them, the probes, the metrics and
+// the status page. It answers from the node's replica and sends changes to consensus.
+package server
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/grpcreflect"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/identity"
+	"github.com/tidewell-grid/keelson/internal/replica"
+	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Consensus is the node's part in the cluster, as a voter or a learner. A *model.Refusal from any
+// of its methods means that nothing was applied.
+type Consensus interface {
+	Propose(ctx context.Context, command []byte) (state.Outcome, error)
+	// ReadIndex returns an index at or above every change saved before the call.
+	ReadIndex(ctx context.Context) (uint64, error)
+	Transfer(ctx context.Context, to string) (term uint64, err error)
+	Remove(ctx context.Context, name string) (index uint64, err error)
+	Status() roster.Status
+}
+
+// Config is what a Server stands on.
+type Config struct {
+	Version   string
+	Replica   *replica.Replica
+	Consensus Consensus
+	// Credentials is nil on loopback without TLS, where every local program has every right.
+	Credentials *identity.Credentials
+	Logger      *slog.Logger
+}
+
+// Server implements the services of package api.
+type Server struct {
+	version     string
+	replica     *replica.Replica
+	consensus   Consensus
+	credentials *identity.Credentials
+	logger      *slog.Logger
+
+	mux      *http.ServeMux
+	services []string // for reflection
+	listings listings
+	metrics  metrics
+
+	// stopping ends when the node begins to stop.
+	stopping context.Context
+	stop     context.CancelFunc
+	inFlight atomic.Int64
+}
+
+// New returns a server with Keelson's own routes.
+func New(cfg Config) *Server {
+	s := &Server{
+		version: cfg.Version, replica: cfg.Replica, consensus: cfg.Consensus,
+		credentials: cfg.Credentials, logger: cfg.Logger,
+		mux: http.NewServeMux(), listings: listings{open: map[string]*openListing{}},
+	}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.metrics = newMetrics(s)
+
+	s.mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { answerProbe(w, "") })
+	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { answerProbe(w, s.waiting(s.consensus.Status())) })
+	s.Handle("GET /metrics", model.ReadRight, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
+	s.handlePage()
+
+	options := HandlerOptions()
+	s.handleService(api.NewCatalogServiceHandler(catalogService{s}, options))
+	s.handleService(api.NewClusterServiceHandler(s, options))
+
+	reflector := grpcreflect.NewReflector(grpcreflect.NamerFunc(func() []string { return s.services }))
+	path, handler := grpcreflect.NewHandlerV1(reflector, readLimit)
+	s.Handle(path, model.ReadRight, handler)
+	path, handler = grpcreflect.NewHandlerV1Alpha(reflector, readLimit)
+	s.Handle(path, model.ReadRight, handler)
+	return s
+}
+
+// Handle serves pattern to callers that have the right. Call it before Serve.
+func (s *Server) Handle(pattern string, right model.Right, handler http.Handler) {
+	if service, ok := serviceAt(pattern); ok {
+		s.services = append(s.services, service)
+		handler = guardRPC(handler)
+	}
+	s.mux.Handle(pattern, s.authorize(func(*http.Request) model.Right { return right }, handler))
+}
+
+// HandlePeers serves the node-to-node links, which check their own credentials and outlive a drain.
+func (s *Server) HandlePeers(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
+
+func (s *Server) handleService(path string, handler http.Handler) {
+	service, _ := serviceAt(path)
+	s.services = append(s.services, service)
+	s.mux.Handle(path, s.authorize(rightOfMethod, guardRPC(handler)))
+}
+
+// waiting says why the node is not ready, or nothing. Consensus decides, and a missing leader is no
+// reason: a reader still has labeled answers to give.
+func (s *Server) waiting(status roster.Status) string {
+	switch {
+	case s.stopping.Err() != nil:
+		return "the node is stopping"
+	case status.Waiting != "":
+		return status.Waiting
+	case !s.replica.Roster().Formed:
+		return "the cluster is waiting for its first writers"
+	default:
+		return ""
+	}
+}
+
+func answerProbe(w http.ResponseWriter, failure string) {
+	if failure != "" {
+		http.Error(w, failure, http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = w.Write([]byte("ok\n"))
+}
+
+// propose saves a command, or returns why it was not saved.
+func (s *Server) propose(ctx context.Context, command []byte) (state.Outcome, error) {
+	began := time.Now()
+	outcome, err := s.consensus.Propose(ctx, command)
+	if err == nil {
+		err = outcome.Err()
+	}
+	s.metrics.countChange(began, err)
+	return outcome, err
+}

@@ -1,0 +1,82 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// status is all that this node knows of the cluster. It waits for nothing, so it works with no
+// leader. GetStatus, the status page and the metrics all show this one value.
+func (s *Server) status() *api.GetStatusResponse {
+	now, news := time.Now(), s.consensus.Status()
+	view, read := s.replica.Read(now)
+	status := &api.GetStatusResponse{
+		Name: news.Self.Name, Role: string(news.Self.Role), Version: s.version, Time: timestamppb.New(now),
+		Term: news.Term, Leader: news.Leader, FailureTolerance: int32(news.Tolerance), Waiting: s.waiting(news),
+		AppliedIndex: read.Index, Staleness: api.StalenessOf(read.Staleness),
+	}
+	if view != nil {
+		r := view.Roster()
+		status.Cluster, status.Epoch, status.Files = r.Cluster, r.Epoch, uint64(view.Catalog().Len())
+		status.Members, status.Terms = membersOf(r, news.Reports), termsOf(r.Reigns)
+	}
+	status.Problems = append(problemsOf(status), s.credentialProblems(now)...)
+	return status
+}
+
+var roleOrder = []model.Role{model.Writer, model.Compactor, model.Reader}
+
+// membersOf orders the members by role and then by name, with reader-2 before reader-10.
+func membersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member {
+	var furthest uint64
+	for _, report := range reports {
+		furthest = max(furthest, report.Applied)
+	}
+	sorted := slices.SortedFunc(slices.Values(r.Members), func(a, b roster.Member) int {
+		return cmp.Or(
+			cmp.Compare(slices.Index(roleOrder, a.Role), slices.Index(roleOrder, b.Role)),
+			cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
+	})
+	voters := r.Voters()
+	members := make([]*api.Member, len(sorted))
+	for i, m := range sorted {
+		members[i] = &api.Member{
+			Name: m.Name, Role: string(m.Role), Voter: m.Votes(), Address: m.Address,
+			SafeToStop: !m.Votes() || voters.Quorum(func(id uint64) bool { return id != m.ID && reports[id].Live }),
+		}
+		if report, ok := reports[m.ID]; ok {
+			members[i].Report = reportOf(m.Role, report, furthest)
+		}
+	}
+	return members
+}
+
+func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
+	report := &api.Report{
+		Live: r.Live, Silence: durationpb.New(r.Silence),
+		AppliedIndex: r.Applied, Lag: furthest - r.Applied, Staleness: api.StalenessOf(r.Staleness),
+	}
+	if h := r.Health; role == model.Writer {
+		report.Health = &api.Health{Cpu: h.CPU, Disk: h.Disk, Bucket: h.Bucket, Load: h.Load}
+		if h.Sick() {
+			_, report.Health.Sick = h.Worst()
+		}
+	}
+	return report
+}
+
+func termsOf(reigns []roster.Reign) []*api.Term {
+	terms := make([]*api.Term, len(reigns))
+	for i, r := range reigns {
+		terms[i] = &api.Term{Term: r.Term, Leader: r.Leader, Reason: r.Reason, Since: timestamppb.New(r.Since)}
+	}
+	return terms
+}
