@@ -14,6 +14,8 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
 	"golang.org/x/term"
+
+	"github.com/tidewell-grid/keelson/internal/bench"
 )
 
 // commands is the command line. A command's Run method may take a context.Context, which ends on
@@ -31,6 +33,8 @@ type commands struct {
 	Delete   deleteCommand   `cmd:"" group:"Operate" help:"Delete the rows of a table in a time range."`
 	Files    filesCommand    `cmd:"" group:"Operate" help:"List the live files of a table."`
 	Query    queryCommand    `cmd:"" group:"Operate" help:"Aggregate a field of a table."`
+
+	Bench benchCommand `cmd:"" group:"Check" help:"Measure service gaps, latency and scale, checking every answer."`
 
 	Completion completionCommand `cmd:"" help:"Print the script that completes commands in a shell."`
 	Version    kong.VersionFlag  `help:"Print the version."`
@@ -102,6 +106,6 @@ func newParser(console *Console) *kong.Kong {
 		kong.Description("The control plane for a database on object storage."),
 		kong.Writers(console.Out, console.Err),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.Vars{"version": version(), "defaultURLs": defaultURLs},
+		kong.Vars{"version": version(), "defaultURLs": defaultURLs, "scenarios": bench.ScenarioHelp()},
 	)...)
 }

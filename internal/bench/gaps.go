@@ -1,0 +1,192 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// aftermath is how long a fault stays in force once service is back, to show a relapse.
+const aftermath = 200 * time.Millisecond
+
+// gapTrials collects the trials of one kind of fault.
+type gapTrials struct {
+	saved       samples // from the fault until a change scheduled after it is acknowledged
+	visible     samples // and until every reader has listed that change: the save gap
+	maintenance samples // from the fault until a delete sent after it has landed
+	longestWait samples // the longest that any one change waited
+
+	changes, retried, failed, unanswered, terms int64
+}
+
+// gaps applies a fault to the leader, again and again, under load.
+func (r *run) gaps(ctx context.Context, fault Fault) error {
+	return r.trials(ctx, string(fault), func(l *load, g *gapTrials, _ int, leader Node, term uint64) (*tally, error) {
+		heal := func() error { return nil }
+		t, err := l.during(func() error {
+			var measuring sync.WaitGroup
+			defer measuring.Wait()
+			ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+			defer cancel()
+			var errs [2]error
+			since := time.Now()
+			measure := func(afterTerm uint64) {
+				first := l.awaitSave(afterTerm)
+				measuring.Go(func() { errs[0] = r.saveGap(ctx, g, since, first) })
+			}
+			// A later term proves that the change was saved after the fault had acted, however
+			// long the call takes that injects it.
+			if fault.endsTerm() {
+				measure(term)
+			}
+			undo, err := r.cluster.Inject(ctx, fault, leader)
+			if err != nil {
+				return err
+			}
+			if heal = undo; !fault.endsTerm() {
+				measure(0)
+			}
+			errs[1] = r.maintenanceGap(ctx, g, since)
+			measuring.Wait()
+			sleep(ctx, aftermath)
+			return errors.Join(errs[:]...)
+		})
+		return t, errors.Join(err, heal())
+	})
+}
+
+// rolling restarts the writers in turn, as an upgrade does. Each trial is one writer.
+func (r *run) rolling(ctx context.Context) error {
+	return r.trials(ctx, "rolling", func(l *load, _ *gapTrials, trial int, _ Node, _ uint64) (*tally, error) {
+		return l.during(func() error {
+			restart, err := r.cluster.Inject(ctx, Terminate, r.writers[trial%len(r.writers)])
+			if err != nil {
+				return err
+			}
+			if err := restart(); err != nil {
+				return err
+			}
+			_, _, err = r.leader(ctx)
+			return err
+		})
+	})
+}
+
+// trials runs each trial on a whole and calm cluster, and publishes them as one row.
+func (r *run) trials(ctx context.Context, name string, try func(l *load, g *gapTrials, trial int, leader Node, term uint64) (*tally, error)) error {
+	l := r.startLoad(ctx, r.Pace)
+	defer l.stop()
+	var g gapTrials
+	_, firstTerm, err := r.leader(ctx)
+	for trial := 0; trial < r.Trials && err == nil; trial++ {
+		sleep(ctx, r.Pause)
+		leader, term, leaderErr := r.leader(ctx)
+		if leaderErr != nil {
+			return leaderErr
+		}
+		t, tryErr := try(l, &g, trial, leader, term)
+		if tryErr != nil {
+			return tryErr
+		}
+		g.add(t)
+		r.tell("%s %d/%d: longest wait %v", name, trial+1, r.Trials, t.save.worst().Round(100*time.Microsecond))
+		_, term, err = r.leader(ctx)
+		g.terms = int64(term - firstTerm)
+	}
+	if err == nil {
+		r.publish(g.row(name, r.Trials))
+	}
+	return err
+}
+
+func (r *run) saveGap(ctx context.Context, g *gapTrials, since time.Time, first <-chan save) error {
+	select {
+	case saved := <-first:
+		g.saved.add(time.Since(since))
+		r.showEverywhere(ctx, g, since, saved)
+		return nil
+	case <-ctx.Done():
+		return errors.New("nothing was saved after the fault")
+	}
+}
+
+// showEverywhere adds the time until the last reader has listed a change. Readers that never do are
+// counted apart, since a fault from outside may have taken them too.
+func (r *run) showEverywhere(ctx context.Context, g *gapTrials, since time.Time, saved save) {
+	var shown samples
+	var showing sync.WaitGroup
+	for _, reader := range r.readers {
+		showing.Go(func() {
+			if r.show(ctx, reader, saved) == nil {
+				shown.add(time.Since(since))
+			}
+		})
+	}
+	showing.Wait()
+	atomic.AddInt64(&g.unanswered, int64(len(r.readers)-shown.count()))
+	if shown.count() > 0 {
+		g.visible.add(shown.worst())
+	}
+}
+
+func (r *run) maintenanceGap(ctx context.Context, g *gapTrials, since time.Time) error {
+	if r.canaries == nil {
+		return nil
+	}
+	if err := r.canaries.erase(ctx); err != nil {
+		return err
+	}
+	g.maintenance.add(time.Since(since))
+	return nil
+}
+
+// watchGaps measures each change of term that something else causes, until watching ends. The
+// fault's time is not known, so a gap runs from the schedule of the last change that the old term
+// saved, which is earlier.
+func (l *load) watchGaps(ctx, watching context.Context, term uint64) *gapTrials {
+	var g gapTrials
+	var measuring sync.WaitGroup
+	defer measuring.Wait()
+	for {
+		select {
+		case <-watching.Done():
+			return &g
+		case saved := <-l.awaitSave(term):
+			gap := time.Since(saved.lastOfOldTerm)
+			l.tell("term %d saved a change at %s, after a gap of %v", saved.Term, time.Now().UTC().Format("15:04:05.000"), gap.Round(time.Millisecond))
+			g.saved.add(gap)
+			term = saved.Term
+			measuring.Go(func() { l.showEverywhere(ctx, &g, saved.lastOfOldTerm, saved) })
+			// A delete that never lands shows in the stream's figures too.
+			measuring.Go(func() { _ = l.maintenanceGap(ctx, &g, saved.lastOfOldTerm) })
+		}
+	}
+}
+
+func (g *gapTrials) add(t *tally) {
+	g.longestWait.add(t.save.worst())
+	g.changes += int64(t.save.count())
+	g.retried += t.retried.Load()
+	g.failed += t.failed.Load()
+}
+
+func (g *gapTrials) addGapsTo(row *Row) {
+	row.spread("saved", &g.saved)
+	row.spread("save_gap", &g.visible)
+	row.spread("maintenance_gap", &g.maintenance)
+	row.trouble("readers_silent", g.unanswered)
+}
+
+func (g *gapTrials) row(name string, trials int) Row {
+	row := Row{Scenario: name}
+	row.count("trials", int64(trials))
+	g.addGapsTo(&row)
+	row.spread("longest_wait", &g.longestWait)
+	row.count("terms", g.terms)
+	row.count("changes", g.changes)
+	row.count("retried", g.retried)
+	row.count("failed", g.failed)
+	return row
+}

@@ -1,0 +1,80 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// scenario is one named measurement.
+type scenario struct {
+	name string
+	// group is the name of the table that it is a row of, if any.
+	group string
+	run   func(*run, context.Context) error
+	// fault is set if the cluster must be started with that fault in mind.
+	fault Fault
+	// alone is set if it leaves the cluster unfit for another scenario.
+	alone bool
+}
+
+var allScenarios = []scenario{
+	gapScenario(Crash), gapScenario(Freeze), gapScenario(Transfer), gapScenario(Terminate),
+	{name: "rolling", group: "gaps", run: (*run).rolling},
+	gapScenario(Partition), gapScenario(StallDisk), gapScenario(ThrottleBucket), gapScenario(CutBucket),
+
+	{name: "steady", group: "scale", run: (*run).steady},
+	{name: "listing", group: "scale", run: (*run).listing},
+	{name: "cold", group: "scale", run: (*run).cold},
+	{name: "restart", group: "scale", run: (*run).restart},
+	{name: "churn", group: "scale", run: (*run).churn},
+	{name: "swap", group: "scale", run: (*run).swap},
+	{name: "expiry", group: "scale", run: (*run).expiry},
+
+	{name: "ladder", run: (*run).ladder},
+	{name: "fleet", run: (*run).fleet, alone: true},
+	{name: "soak", run: (*run).soak, alone: true},
+}
+
+var defaultScenarios = []string{"steady", string(Crash), string(Freeze), string(Transfer), "cold"}
+
+func gapScenario(fault Fault) scenario {
+	s := scenario{name: string(fault), group: "gaps", run: func(r *run, ctx context.Context) error { return r.gaps(ctx, fault) }}
+	if fault.interposes() {
+		s.fault = fault
+	}
+	return s
+}
+
+func (s scenario) sharesClusterWith(o scenario) bool {
+	return s.fault == o.fault && !s.alone && !o.alone
+}
+
+// ScenarioHelp describes the scenarios, for the ${scenarios} in the help text of [Options].
+func ScenarioHelp() string {
+	groups := map[string][]string{}
+	for _, s := range allScenarios {
+		groups[s.group] = append(groups[s.group], s.name)
+	}
+	list := func(names []string) string { return strings.Join(names, ", ") }
+	return fmt.Sprintf("Any of gaps (or its parts: %s), scale (%s), %s. The default is %s.",
+		list(groups["gaps"]), list(groups["scale"]), list(groups[""]), list(defaultScenarios))
+}
+
+func scenariosNamed(names []string) ([]scenario, error) {
+	if len(names) == 0 {
+		names = defaultScenarios
+	}
+	var chosen []scenario
+	for _, name := range names {
+		matches := slices.DeleteFunc(slices.Clone(allScenarios), func(s scenario) bool {
+			return !strings.EqualFold(name, s.name) && !strings.EqualFold(name, s.group)
+		})
+		if name == "" || len(matches) == 0 {
+			return nil, fmt.Errorf("there is no scenario %q. %s", name, ScenarioHelp())
+		}
+		chosen = append(chosen, matches...)
+	}
+	return chosen, nil
+}

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/internal/bench"
+	"github.com/tidewell-grid/keelson/internal/identity"
+)
+
+type benchCommand struct {
+	bench.Options `embed:""`
+
+	URL      []string `placeholder:"URL" xor:"binary,dir,flags" help:"Measure the running cluster that has these nodes. The run leaves tables named bench_* in it."`
+	Binary   string   `type:"existingfile" xor:"binary" help:"Start the nodes from this keelson program instead of the running one."`
+	Dir      string   `type:"existingdir" xor:"dir" help:"Keep the data and logs of each cluster in a new directory here."`
+	NodeFlag []string `sep:"none" xor:"flags" placeholder:"FLAG" help:"Give every node this flag, as in --node-flag=--id-horizon=1m."`
+	access
+}
+
+func (c *benchCommand) Run(ctx context.Context, console *Console) error {
+	var system bench.System = bench.Local{Binary: c.Binary, Dir: c.Dir, Flags: c.NodeFlag}
+	if len(c.URL) > 0 {
+		given := bench.Given{URLs: c.URL, Access: bench.Access{Token: strings.TrimSpace(c.Token)}}
+		if c.Credentials != "" {
+			credentials, err := identity.Load(c.Credentials)
+			if err != nil {
+				return usageError("--credentials: %w", err)
+			}
+			given.TLS = credentials.ClientTLS()
+		}
+		system = given
+	}
+	report, err := bench.Run(ctx, system, c.Options, console.Err)
+	return errors.Join(err, json.NewEncoder(console.Out).Encode(report))
+}
