@@ -1,0 +1,224 @@
+package state_test
+
+import (
+	"errors"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/catalog"
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+var minute = model.Span{Min: statetest.TrafficStart, Max: statetest.TrafficStart + 60e9}
+
+func mustSave(t testing.TB, o state.Outcome) {
+	if err := o.Err(); err != nil {
+		t.Helper()
+		t.Fatal(err)
+	}
+}
+
+func mustRefuse(t *testing.T, o state.Outcome, reason model.Reason, cause string) {
+	t.Helper()
+	if o.Refusal == nil || o.Refusal.Reason != reason || !strings.Contains(o.Refusal.Message, cause) {
+		t.Fatalf("got %v, want a refusal as %s that says %q", o.Err(), reason, cause)
+	}
+}
+
+func files(f ...model.File) []model.File { return f }
+
+func listAll(v *state.View, table string) []model.File {
+	return slices.Collect(v.Files(model.Selection{Table: table, Span: model.AllTime()}))
+}
+
+func TestRetryAppliesOnceEvenAfterItsFileIsGone(t *testing.T) {
+	l := statetest.New(t)
+	f := l.File("t", "0", minute)
+	data := l.Encode(model.Change{Add: files(f)})
+	first := l.Apply(data)
+	l.Commit(nil, files(f))
+	l.Term++
+	if again := l.Apply(data); again != first || len(listAll(l.State.View(), "t")) != 0 {
+		t.Fatalf("the retry got %+v, the first attempt %+v", again, first)
+	}
+}
+
+func TestSameIDWithAnotherBodyIsRefused(t *testing.T) {
+	l := statetest.New(t)
+	id := l.ID()
+	data := l.Encode(model.Change{ID: id, Add: l.Traffic(1)})
+	first := l.Apply(data)
+	mustRefuse(t, l.Apply(l.Encode(model.Change{ID: id, Add: l.Traffic(1)})), model.Invalid, "another body")
+	if again := l.Apply(data); again != first {
+		t.Fatalf("the first answer %+v became %+v", first, again)
+	}
+}
+
+func TestRefusalIsFinal(t *testing.T) {
+	l := statetest.New(t)
+	f := l.File("t", "0", minute)
+	tooSoon := l.Encode(model.Change{Remove: files(f)})
+	ahead := l.Encode(model.Change{ID: l.IDAt(l.Now.Add(state.MaxAhead + time.Second)), Add: l.Traffic(1)})
+	first := l.Apply(tooSoon)
+	mustRefuse(t, first, model.Conflict, "not live")
+	mustRefuse(t, l.Apply(ahead), model.Invalid, "ahead of the cluster's clock")
+
+	l.Commit(files(f), nil)
+	l.Pass(time.Minute)
+	if again := l.Apply(tooSoon); !reflect.DeepEqual(again, first) {
+		t.Fatalf("a second copy got %+v", again)
+	}
+	mustRefuse(t, l.Apply(ahead), model.Invalid, "ahead of the cluster's clock")
+}
+
+func TestExpiredIDIsNotARefusal(t *testing.T) {
+	l := statetest.New(t)
+	data := l.Encode(model.Change{Add: l.Traffic(1)})
+	first := l.Apply(data)
+	if l.Pass(state.DefaultHorizon - time.Second); l.Apply(data) != first {
+		t.Fatal("the answer was forgotten before the horizon")
+	}
+	l.Pass(2 * time.Second)
+	o := state.OutcomeFromProto(l.Apply(data).Proto())
+	if o.Refusal != nil || !errors.Is(o.Err(), model.ErrOutcomeExpired) {
+		t.Fatalf("got %+v", o)
+	}
+	if v := l.State.View(); v.RememberedIDs() != 0 || v.Catalog().Len() != 1 {
+		t.Fatalf("%d ids and %d files remain", v.RememberedIDs(), v.Catalog().Len())
+	}
+}
+
+func TestKeyIsNeverUsedTwice(t *testing.T) {
+	l := statetest.New(t)
+	f := l.File("t", "0", minute)
+	l.Commit(files(f), nil)
+	l.Commit(nil, files(f))
+	f.Table = "other"
+	mustRefuse(t, l.Apply(l.Encode(model.Change{Add: files(f)})), model.Conflict, "has been used")
+	l.Pass(state.DefaultHorizon + time.Second)
+	mustRefuse(t, l.Apply(l.Encode(model.Change{Add: files(f)})), model.Invalid, "before the id horizon")
+
+	// A longer horizon must not bring forgotten ids back.
+	l.Apply(state.EncodeClock(l.Now, 0, state.Settings{Horizon: 24 * time.Hour}))
+	mustRefuse(t, l.Apply(l.Encode(model.Change{Add: files(f)})), model.Invalid, "before the id horizon")
+}
+
+func TestChangeIsRefusedWhole(t *testing.T) {
+	l := statetest.New(t)
+	live, added := l.File("t", "0", minute), l.File("t", "0", minute)
+	l.Commit(files(live), nil)
+	before := listAll(l.State.View(), "t")
+	mustRefuse(t, l.Apply(l.Encode(model.Change{Add: files(added), Remove: files(live, l.File("t", "0", minute))})), model.Conflict, "not live")
+	if after := listAll(l.State.View(), "t"); !reflect.DeepEqual(after, before) || len(l.State.Edits()) > 0 {
+		t.Fatalf("a refused change left %+v", after)
+	}
+	l.Commit(files(added), files(live)) // and spent no file id
+}
+
+func TestChangesWaitForTheClusterToForm(t *testing.T) {
+	l := statetest.New(t)
+	members := l.State.View().Roster()
+	members.Formed, members.ExpectWriters = false, 3
+	l.State = state.New(members)
+	l.Pass(time.Second)
+	mustRefuse(t, l.Apply(l.Encode(model.Change{Add: l.Traffic(1)})), model.Precondition, "not formed")
+	if now := l.State.View().Clock().Now; now != 0 {
+		t.Fatalf("the founder alone set destructive time to %d", now)
+	}
+}
+
+func TestDestructiveTime(t *testing.T) {
+	l := statetest.New(t)
+	start := l.Now
+	tick := func(wall, elapsed time.Duration) []byte {
+		return state.EncodeClock(start.Add(wall), elapsed, state.Settings{})
+	}
+	const year = 365 * 24 * time.Hour
+	for _, step := range []struct {
+		name string
+		data []byte
+		want time.Duration
+	}{
+		{"follows the wall", tick(time.Second, time.Second), time.Second},
+		{"a jump counts twice the time spent", tick(year, time.Second), 3 * time.Second},
+		{"never goes back", tick(-year, time.Second), 3 * time.Second},
+		{"an outage counts nothing", tick(time.Hour, 0), 3 * time.Second},
+		{"negative time counts nothing", tick(time.Hour, -time.Hour), 3 * time.Second},
+		{"jumps as far as the operator says", state.EncodeConfirmClock(l.ID(), start.Add(time.Minute)), time.Minute},
+		{"but not past the voters", state.EncodeConfirmClock(l.ID(), start.Add(year)), time.Hour},
+		{"does not overflow", tick(2*time.Hour, math.MaxInt64), 2 * time.Hour},
+	} {
+		mustSave(t, l.Apply(step.data))
+		if got := time.Duration(l.State.View().Clock().Now - start.UnixNano()); got != step.want {
+			t.Fatalf("%s: at %v, want %v", step.name, got, step.want)
+		}
+	}
+}
+
+func TestPagesAreOfOneView(t *testing.T) {
+	l := statetest.New(t)
+	l.Fill(5000)
+	view := l.State.View()
+	want := listAll(view, "table-000")
+	var got []model.File
+	for cursor, more := (catalog.Cursor{}), true; more; {
+		var page []model.File
+		page, cursor, more = view.List(model.Selection{Table: "table-000", Span: model.AllTime()}, cursor, 100)
+		got = append(got, page...)
+		l.Commit(l.Traffic(500), want[len(want)-len(got):][:1])
+	}
+	if len(want) < 500 || !reflect.DeepEqual(got, want) {
+		t.Fatalf("the pages hold %d files, the view %d", len(got), len(want))
+	}
+}
+
+func TestOnlyTheRosterReconfigures(t *testing.T) {
+	l := statetest.New(t)
+	for _, data := range [][]byte{nil, l.Encode(model.Change{Add: l.Traffic(1)}), state.EncodeClock(l.Now, 0, state.Settings{})} {
+		if o := l.State.Apply(state.Entry{Index: l.State.Position().Index + 1, Term: 2, Data: data, Reconfigures: true}); o.Refusal == nil {
+			t.Fatalf("%q was not vetoed", data)
+		}
+	}
+}
+
+func TestNewerFormatHalts(t *testing.T) {
+	data, _ := proto.Marshal(&logpb.Command{Version: state.Version + 1})
+	if o := statetest.New(t).Apply(data); o.Halt == nil || o.Refusal != nil {
+		t.Fatalf("got %+v", o)
+	}
+}
+
+// Whatever the data, two replicas agree, and a command that is not applied edits no file.
+func FuzzApply(f *testing.F) {
+	prepare := func(t testing.TB) (*statetest.Log, []model.File) {
+		l := statetest.New(t)
+		live := l.Traffic(3)
+		l.Commit(live, nil)
+		return l, live
+	}
+	l, live := prepare(f)
+	f.Add(l.Encode(model.Change{Add: l.Traffic(2), Remove: live[:2]}), state.EncodeClock(l.Now, time.Second, state.Settings{}))
+	f.Add(state.EncodeConfirmClock(l.ID(), l.Now), state.EncodeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Dismiss{Dismiss: 1}}))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		a, _ := prepare(t)
+		b, _ := prepare(t)
+		for _, data := range [][]byte{first, second, first} {
+			outcome := a.Apply(data)
+			if !reflect.DeepEqual(outcome, b.Apply(data)) || a.State.View().Hash() != b.State.View().Hash() {
+				t.Fatal("the replicas disagree")
+			}
+			if outcome.Err() != nil && len(a.State.Edits()) > 0 {
+				t.Fatalf("files changed despite %v", outcome.Err())
+			}
+		}
+	})
+}
