@@ -1,0 +1,86 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// executor is the engine's model.Executor.
+type executor struct {
+	catalog    catalog
+	cores      cores
+	frameBytes int
+}
+
+func newExecutor(c catalog) *executor { return &executor{c, quarterOfCores(), frameBytes} }
+
+func (*executor) Owns(file model.File) bool { return owns(file) }
+
+func (*executor) Key(table, _ string, id model.ID) string { return objectKey(table, id) }
+
+func (e *executor) Pick(now time.Time, candidates []model.File) []model.File {
+	if len(candidates) == 0 {
+		return nil
+	}
+	return pickMerge(now, e.catalog.Policy(candidates[0].Table).Cutoff, candidates)
+}
+
+// Rollup summarises each series apart, so that a query by tags finds the same in either table.
+func (e *executor) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
+	return onCore(ctx, e.cores, func() (model.Output, error) {
+		rollup := points.NewRollup(task.Window)
+		s := scan{open: openerOf(objects), files: task.Inputs, span: task.Span, frameBytes: e.frameBytes, visit: rollup.Add}
+		if err := s.run(ctx); err != nil {
+			return model.Output{}, err
+		}
+		frame := rollup.Finish()
+		return outputOf(parquetfile.Encode(parquetfile.SchemaOf(frame), frame))
+	})
+}
+
+// Rewrite stores each row's version, so the output ranks among other files as its inputs did.
+func (e *executor) Rewrite(ctx context.Context, objects model.Objects, inputs []model.File) (model.Output, error) {
+	return onCore(ctx, e.cores, func() (model.Output, error) {
+		schema, opened, err := openAll(ctx, objects, inputs)
+		if err != nil {
+			return model.Output{}, err
+		}
+		writer, err := parquetfile.NewWriter(schema)
+		if err != nil {
+			return model.Output{}, err
+		}
+		s := scan{open: opened, files: inputs, span: model.AllTime(), frameBytes: e.frameBytes, visit: writer.Write}
+		if err := s.run(ctx); err != nil {
+			return model.Output{}, err
+		}
+		return outputOf(writer.Finish())
+	})
+}
+
+// openAll returns the schema of a rewrite, and an opener that does not fetch the files again.
+func openAll(ctx context.Context, objects model.Objects, files []model.File) (parquetfile.Schema, opener, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	schema, readers := parquetfile.RewriteSchema(), map[model.ID]*parquetfile.Reader{}
+	next := openAhead(ctx, openerOf(objects), files)
+	for _, file := range files {
+		reader, err := next()
+		if err != nil {
+			return nil, nil, err
+		}
+		schema.Include(reader)
+		readers[file.ID] = reader
+	}
+	return schema, func(_ context.Context, file model.File) (*parquetfile.Reader, error) { return readers[file.ID], nil }, nil
+}
+
+func outputOf(object parquetfile.Object, err error) (model.Output, error) {
+	if err != nil || object.Rows == 0 {
+		return model.Output{}, err
+	}
+	return model.Output{Body: object.Body, Span: object.Span, Rows: object.Rows, Meta: []byte(ownMeta)}, nil
+}

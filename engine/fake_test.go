@@ -1,0 +1,193 @@
+package engine
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// fakeNode is a catalog and a bucket in memory, with the engine's three services on top.
+type fakeNode struct {
+	ingest   *ingest
+	queries  *queries
+	executor *executor
+
+	policy     model.Policy
+	overloaded bool
+	// onCommit and onUpload stand between the engine and the real effect, if they are set.
+	onCommit func(change model.Change, apply func()) error
+	onUpload func(apply func()) error
+
+	mu      sync.Mutex
+	index   uint64
+	applied map[model.ID]bool
+	files   []model.File
+	objects map[string][]byte
+	fetched int64
+}
+
+func newFakeNode() *fakeNode {
+	n := &fakeNode{policy: model.Policy{Cutoff: math.MinInt64}, applied: map[model.ID]bool{}, objects: map[string][]byte{}}
+	n.ingest, n.queries, n.executor = newIngest(n, n), newQueries(n, n), newExecutor(n)
+	return n
+}
+
+func (n *fakeNode) Policy(string) model.Policy { return n.policy }
+func (n *fakeNode) Overloaded() bool           { return n.overloaded }
+
+func (n *fakeNode) Commit(_ context.Context, change model.Change) (model.Position, error) {
+	if err := change.Validate(); err != nil {
+		return model.Position{}, err
+	}
+	if n.onCommit != nil {
+		return model.Position{}, n.onCommit(change, func() { n.apply(change) })
+	}
+	n.apply(change)
+	return model.Position{}, nil
+}
+
+func (n *fakeNode) apply(change model.Change) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.applied[change.ID] {
+		return
+	}
+	n.applied[change.ID] = true
+	n.index++
+	for _, gone := range change.Remove {
+		n.files = slices.DeleteFunc(n.files, func(f model.File) bool { return f.ID == gone.ID })
+	}
+	for _, file := range change.Add {
+		file.Index = n.index
+		n.files = append(n.files, file)
+	}
+}
+
+func (n *fakeNode) List(_ context.Context, sel model.Selection, _ model.Freshness) (model.Listing, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	files := slices.DeleteFunc(slices.Clone(n.files), func(f model.File) bool {
+		return f.Table != sel.Table || !f.Span.Overlaps(sel.Span)
+	})
+	return model.Listing{Files: files, Read: model.Read{Position: model.Position{Index: n.index, Term: 1}}}, nil
+}
+
+func (n *fakeNode) filesOf(table string, span model.Span) []model.File {
+	listing, _ := n.List(context.Background(), model.Selection{Table: table, Span: span}, model.Freshness{})
+	return listing.Files
+}
+
+func (n *fakeNode) Upload(_ context.Context, key string, body []byte) error {
+	if n.onUpload != nil {
+		return n.onUpload(func() { n.put(key, body) })
+	}
+	n.put(key, body)
+	return nil
+}
+
+func (n *fakeNode) put(key string, body []byte) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.objects[key] != nil {
+		panic("the key " + key + " was written twice")
+	}
+	n.objects[key] = body
+}
+
+func (n *fakeNode) GetRange(_ context.Context, key string, offset, length int64) ([]byte, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	body, ok := n.objects[key]
+	if !ok {
+		return nil, model.ErrNoObject
+	}
+	n.fetched += length
+	return body[offset:min(offset+length, int64(len(body)))], nil
+}
+
+// land swaps an executor's output for some files.
+func (n *fakeNode) land(table string, output model.Output, replaced []model.File) {
+	change := model.Change{ID: model.NewID(), Remove: replaced}
+	if output.Body != nil {
+		id := model.NewID()
+		change.Add = []model.File{{
+			ID: id, Key: n.executor.Key(table, "", id), Table: table,
+			Span: output.Span, Rows: output.Rows, Bytes: uint64(len(output.Body)), Meta: output.Meta,
+		}}
+		n.put(change.Add[0].Key, output.Body)
+	}
+	n.apply(change)
+}
+
+func (n *fakeNode) post(text string) *httptest.ResponseRecorder {
+	return n.serve(httptest.NewRequest(http.MethodPost, "/api/v2/write", strings.NewReader(text)))
+}
+
+func (n *fakeNode) serve(request *http.Request) *httptest.ResponseRecorder {
+	reply := httptest.NewRecorder()
+	n.ingest.ServeHTTP(reply, request)
+	return reply
+}
+
+func (n *fakeNode) query(request *api.QueryRequest) ([]*api.Row, error) {
+	response, err := n.queries.Query(context.Background(), connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg.Rows, nil
+}
+
+// failer is what testing.T and rapid.T share.
+type failer interface {
+	Helper()
+	Fatalf(string, ...any)
+}
+
+func (n *fakeNode) mustWrite(t failer, text string) {
+	t.Helper()
+	if reply := n.post(text); reply.Code != http.StatusNoContent {
+		t.Fatalf("writing %.200q: %d %s", text, reply.Code, reply.Body)
+	}
+}
+
+// total returns the one row of a query over all time, or an empty row.
+func (n *fakeNode) total(t failer, table, field string) *api.Row {
+	t.Helper()
+	rows, err := n.query(&api.QueryRequest{Table: table, Field: field})
+	if err != nil {
+		t.Fatalf("querying %s of %s: %v", field, table, err)
+	}
+	return append(rows, &api.Row{})[0]
+}
+
+func (n *fakeNode) mustRewrite(t failer, files []model.File) {
+	t.Helper()
+	output, err := n.executor.Rewrite(context.Background(), n, files)
+	if err != nil {
+		t.Fatalf("rewriting: %v", err)
+	}
+	n.land(files[0].Table, output, files)
+}
+
+// mustRollUp replaces all of one table with the rollup of another.
+func (n *fakeNode) mustRollUp(t failer, task model.RollupTask) {
+	t.Helper()
+	task.Inputs = n.filesOf(task.Table, task.Span)
+	output, err := n.executor.Rollup(context.Background(), n, task)
+	if err != nil {
+		t.Fatalf("rolling up: %v", err)
+	}
+	if output.Body != nil && !task.Span.Covers(output.Span) {
+		t.Fatalf("the rollup of %v spans %v", task.Span, output.Span)
+	}
+	n.land(task.Into, output, n.filesOf(task.Into, model.AllTime()))
+}

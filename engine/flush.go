@@ -1,0 +1,161 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// flushTimeout ends a flush before InfluxDB's clients give up on it, which is after 20 s.
+	flushTimeout = 15 * time.Second
+	retryPause   = 50 * time.Millisecond
+
+	uploadAttempts  = 3
+	parallelUploads = 32
+
+	// filesPerFlush is shared among a flush's tables, each of which may have minFilesPerTable.
+	filesPerFlush    = 2048
+	minFilesPerTable = 4
+	// maxFileSlots bounds rows times columns, which is what encoding costs however few are filled.
+	maxFileSlots = 1 << 27
+)
+
+// flusher saves writes: it uploads their points, then commits all of the files as one change.
+// It never deletes an object. One that was not committed is left to Keelson's orphan sweep.
+type flusher struct {
+	catalog catalog
+	objects uploader
+	cores   cores
+}
+
+func (f *flusher) flush(writes []write) {
+	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
+	defer cancel()
+	f.saveApart(ctx, writes)
+}
+
+// saveApart answers the writes. If they are refused for what they hold, it halves them until the
+// ones at fault stand alone.
+func (f *flusher) saveApart(ctx context.Context, writes []write) {
+	err := f.save(ctx, writes)
+	refusal, refused := errors.AsType[*model.Refusal](err)
+	if refused && len(writes) > 1 && (refusal.Reason == model.Invalid || refusal.Reason == model.Precondition) {
+		var first sync.WaitGroup
+		first.Go(func() { f.saveApart(ctx, writes[:len(writes)/2]) })
+		f.saveApart(ctx, writes[len(writes)/2:])
+		first.Wait()
+		return
+	}
+	for _, w := range writes {
+		w.done <- err
+	}
+}
+
+// save returns a *model.Refusal only if none of the points can ever appear.
+func (f *flusher) save(ctx context.Context, writes []write) error {
+	objects, err := onCore(ctx, f.cores, func() ([]tableObject, error) { return f.encode(writes) })
+	if err != nil {
+		return fmt.Errorf("nothing was written: %w", err)
+	}
+	files := make([]model.File, len(objects))
+	uploads, uploading := errgroup.WithContext(ctx)
+	uploads.SetLimit(parallelUploads)
+	for i, object := range objects {
+		uploads.Go(func() (err error) {
+			files[i], err = f.upload(uploading, object)
+			return err
+		})
+	}
+	if err := uploads.Wait(); err != nil {
+		return fmt.Errorf("nothing was written: uploading to the bucket: %w", err)
+	}
+	return f.commit(ctx, model.Change{ID: model.NewID(), Add: files})
+}
+
+type tableObject struct {
+	table string
+	parquetfile.Object
+}
+
+// encode returns files that share no point, as files that will have one log index must.
+func (f *flusher) encode(writes []write) (objects []tableObject, err error) {
+	tables := map[string][]*points.Frame{}
+	for _, w := range writes {
+		for table, frame := range w.tables {
+			tables[table] = append(tables[table], frame)
+		}
+	}
+	limit := max(minFilesPerTable, filesPerFlush/len(tables))
+	for table, frames := range tables {
+		for _, frame := range cut(frames, f.catalog.Policy(table).Window, limit) {
+			object, err := encodeFresh(frame)
+			if err != nil {
+				return nil, fmt.Errorf("table %q: %w", table, err)
+			}
+			objects = append(objects, tableObject{table, object})
+		}
+	}
+	return objects, nil
+}
+
+func encodeFresh(frame *points.Frame) (parquetfile.Object, error) {
+	frame.DropOverwritten()
+	schema := parquetfile.SchemaOf(frame)
+	if columns := len(schema) - 1; columns > points.MaxColumns || columns*len(frame.Rows) > maxFileSlots {
+		return parquetfile.Object{}, model.Refuse(model.Invalid,
+			"%d lines with %d tags and fields are over the limit of %d tags and fields, or of %d times the lines",
+			len(frame.Rows), columns, points.MaxColumns, maxFileSlots)
+	}
+	return parquetfile.Encode(schema, frame)
+}
+
+// upload takes a fresh key for each attempt, since a failed one may still land and keys are written once.
+func (f *flusher) upload(ctx context.Context, object tableObject) (model.File, error) {
+	for attempt := 1; ; attempt++ {
+		id := model.NewID()
+		file := model.File{
+			ID: id, Key: objectKey(object.table, id), Table: object.table,
+			Span: object.Span, Rows: object.Rows, Bytes: uint64(len(object.Body)), Meta: []byte(ownMeta),
+		}
+		err := f.objects.Upload(ctx, file.Key, object.Body)
+		if err == nil || attempt == uploadAttempts || !pause(ctx, time.Duration(attempt)*retryPause) {
+			return file, err
+		}
+	}
+}
+
+// commit repeats the change for as long as its outcome is unknown. A refusal that follows an
+// unknown outcome speaks only of its own attempt, so it is not passed on as a refusal.
+func (f *flusher) commit(ctx context.Context, change model.Change) error {
+	for attempt := 1; ; attempt++ {
+		_, err := f.catalog.Commit(ctx, change)
+		_, refused := errors.AsType[*model.Refusal](err)
+		switch {
+		case err == nil:
+			return nil
+		case refused && attempt == 1:
+			return fmt.Errorf("nothing was written: %w", err)
+		case refused || !pause(ctx, retryPause):
+			return errors.New("the points may or may not have been saved, and writing them again is safe: " + err.Error())
+		}
+	}
+}
+
+// pause reports whether it waited the whole time.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,190 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/influxdata/line-protocol/v2/lineprotocol"
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// maxBodyBytes bounds one request, both before and after it is decompressed.
+	maxBodyBytes = 32 << 20
+	// bufferBytes bounds the line protocol that a writer has taken and not yet answered.
+	bufferBytes = 128 << 20
+	// requestBytes is what a request is charged beyond its body, which bounds their number too.
+	requestBytes = 8 << 10
+	// bodyTimeout keeps a stalled client from holding on to the buffer.
+	bodyTimeout = time.Minute
+)
+
+var (
+	errTooLarge   = fmt.Errorf("the body is over %d MiB: split it into several requests", maxBodyBytes>>20)
+	errBufferFull = model.Refuse(model.Overloaded, "this writer's buffer of unsaved points is full")
+)
+
+var precisions = map[string]lineprotocol.Precision{
+	"": lineprotocol.Nanosecond, "ns": lineprotocol.Nanosecond, "us": lineprotocol.Microsecond,
+	"ms": lineprotocol.Millisecond, "s": lineprotocol.Second,
+}
+
+// ingest serves InfluxDB's write endpoint. A request is saved whole or not at all.
+type ingest struct {
+	catalog catalog
+	buffer  *semaphore.Weighted
+	cores   cores
+	queue   *flushQueue
+}
+
+func newIngest(c catalog, objects uploader) *ingest {
+	cores := quarterOfCores()
+	return &ingest{c, semaphore.NewWeighted(bufferBytes), cores, newFlushQueue((&flusher{c, objects, cores}).flush)}
+}
+
+func (in *ingest) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // fails only on a closed connection
+	if err := in.write(r); err != nil {
+		// A client that is still sending would see a reset connection in place of the answer.
+		_, _ = io.CopyN(io.Discard, r.Body, maxBodyBytes)
+		writeError(w, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
+func (in *ingest) write(r *http.Request) error {
+	precision, ok := precisions[strings.ToLower(r.URL.Query().Get("precision"))]
+	if !ok {
+		return model.Refuse(model.Invalid, "precision %.20q is not one of ns, us, ms and s", r.URL.Query().Get("precision"))
+	}
+	if in.catalog.Overloaded() {
+		return model.Refuse(model.Overloaded, "this writer is overloaded")
+	}
+	body := chargedBuffer{budget: in.buffer}
+	defer body.release()
+	if err := body.readFrom(r); err != nil {
+		return err
+	}
+	parser := points.Parser{Precision: precision, Now: time.Now(), Admit: in.admit}
+	tables, err := onCore(context.WithoutCancel(r.Context()), in.cores, func() (map[string]*points.Frame, error) {
+		return parser.Parse(body.text.Bytes())
+	})
+	if err != nil || len(tables) == 0 {
+		return err
+	}
+	// The wait outlasts a client that has left, because its points still take memory.
+	return in.queue.save(tables, body.text.Len())
+}
+
+// admit judges expiry for each request by itself. The catalog judges whole files, so there an
+// expired point would pass or fail by the company that it was flushed in.
+func (in *ingest) admit(table string) (earliest int64, err error) {
+	return in.catalog.Policy(table).Cutoff, model.ValidateTable(table)
+}
+
+// chargedBuffer holds a body, and charges a budget for it as it arrives.
+type chargedBuffer struct {
+	budget  *semaphore.Weighted
+	charged int64
+	text    bytes.Buffer
+}
+
+func (b *chargedBuffer) readFrom(r *http.Request) (err error) {
+	if r.ContentLength > maxBodyBytes {
+		return errTooLarge
+	}
+	if err := b.charge(requestBytes); err != nil {
+		return err
+	}
+	var body io.Reader = http.MaxBytesReader(nil, r.Body, maxBodyBytes)
+	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
+	case "", "identity":
+	case "gzip":
+		body, err = gzip.NewReader(body)
+	default:
+		return model.Refuse(model.Invalid, "Content-Encoding %.20q is neither gzip nor identity", encoding)
+	}
+	if err == nil {
+		_, err = io.Copy(b, body)
+	}
+	if _, over := errors.AsType[*http.MaxBytesError](err); over {
+		return errTooLarge
+	}
+	if err == nil || errors.Is(err, errTooLarge) || errors.Is(err, errBufferFull) {
+		return err
+	}
+	return model.Refuse(model.Invalid, "reading the body: %v", err)
+}
+
+func (b *chargedBuffer) Write(p []byte) (int, error) {
+	if b.text.Len()+len(p) > maxBodyBytes {
+		return 0, errTooLarge
+	}
+	if err := b.charge(int64(len(p))); err != nil {
+		return 0, err
+	}
+	return b.text.Write(p)
+}
+
+func (b *chargedBuffer) charge(bytes int64) error {
+	if !b.budget.TryAcquire(bytes) {
+		return errBufferFull
+	}
+	b.charged += bytes
+	return nil
+}
+
+func (b *chargedBuffer) release() { b.budget.Release(b.charged) }
+
+// influxError is the body of InfluxDB's errors. Its official clients drop, without telling the
+// caller, an error that says "unable to parse" or "partial write", so no message here does.
+type influxError struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Line    int    `json:"line,omitempty"`
+}
+
+// writeError answers 429 or 503 if a retry may succeed. Only a 503 can leave the outcome unknown.
+func writeError(w http.ResponseWriter, err error) {
+	status, reply := http.StatusServiceUnavailable, influxError{Code: "unavailable", Message: err.Error()}
+	var reason model.Reason
+	if refusal, ok := errors.AsType[*model.Refusal](err); ok {
+		reason = refusal.Reason
+	}
+	if line, ok := errors.AsType[*points.LineError](err); ok {
+		reason, reply.Line = model.Invalid, line.Line
+		reply.Message += "; nothing was written"
+	}
+	switch {
+	case errors.Is(err, errTooLarge):
+		status, reply.Code = http.StatusRequestEntityTooLarge, "request too large"
+	case errors.Is(err, points.ErrExpired), reason == model.Precondition:
+		status, reply.Code = http.StatusUnprocessableEntity, "unprocessable entity"
+	case reason == model.Invalid:
+		status, reply.Code = http.StatusBadRequest, "invalid"
+	case reason == model.Overloaded:
+		status, reply.Code = http.StatusTooManyRequests, "too many requests"
+	}
+	if status >= http.StatusTooManyRequests {
+		w.Header().Set("Retry-After", "1")
+	}
+	writeJSON(w, status, reply)
+}
+
+func writeJSON(w http.ResponseWriter, status int, reply any) {
+	w.Header().Set("Content-Type", "application/json; charset=utf-8")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(reply) // fails only if the client has left
+}

@@ -1,0 +1,161 @@
+// Package parquetfile stores points as Parquet that other tools read as an ordinary table: a
+// "time" column, a column for each tag and a column for each field.
+//
+// A row group is sorted by series and time, and holds each point once. The footer's "keelson" key
+// gives the format version and says which columns are tags.
+package parquetfile
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+)
+
+// FormatVersion is the only layout that this package reads and writes.
+const FormatVersion = 1
+
+const footerKey = "keelson"
+
+// layout is the value of footerKey.
+type layout struct {
+	Version int      `json:"version"`
+	Columns []column `json:"columns"`
+}
+
+// column is a leaf of the Parquet schema: a tag, one kind of a field's values, or a part of a Row.
+type column struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+}
+
+const (
+	timeRole = "time"
+	// versionRole is found only in rewritten files. The rows of others have the file's log index.
+	versionRole = "version"
+	tagRole     = "tag"
+)
+
+// fieldRole is how one kind of cell is stored.
+type fieldRole struct {
+	name   string
+	suffix string
+	node   parquet.Node
+	value  func(bits uint64) parquet.Value
+}
+
+var fieldRoles = [...]fieldRole{
+	points.Float:    {"float", "", parquet.Leaf(parquet.DoubleType), doubleValue},
+	points.Integer:  {"integer", "", parquet.Int(64), integerValue},
+	points.Unsigned: {"unsigned", "", parquet.Uint(64), integerValue},
+	points.Boolean:  {"boolean", "", parquet.Leaf(parquet.BooleanType), booleanValue},
+	points.Text:     {"string", "", parquet.String(), nil},
+	points.Count:    {"count", "_count", parquet.Int(64), integerValue},
+	points.Sum:      {"sum", "_sum", parquet.Leaf(parquet.DoubleType), doubleValue},
+	points.Min:      {"min", "_min", parquet.Leaf(parquet.DoubleType), doubleValue},
+	points.Max:      {"max", "_max", parquet.Leaf(parquet.DoubleType), doubleValue},
+}
+
+func doubleValue(bits uint64) parquet.Value  { return parquet.DoubleValue(math.Float64frombits(bits)) }
+func integerValue(bits uint64) parquet.Value { return parquet.Int64Value(int64(bits)) }
+func booleanValue(bits uint64) parquet.Value { return parquet.BooleanValue(bits != 0) }
+
+// kind returns the kind of a field's column, and zero for any other column.
+func (c column) kind() points.Kind {
+	return points.Kind(max(0, slices.IndexFunc(fieldRoles[:], func(r fieldRole) bool { return r.name == c.Role })))
+}
+
+// rank puts the time first, then the tags, the fields and the version.
+func (c column) rank() int {
+	switch c.Role {
+	case timeRole:
+		return 0
+	case tagRole:
+		return 1
+	case versionRole:
+		return 3
+	}
+	return 2
+}
+
+func (c column) node() parquet.Node {
+	switch c.Role {
+	case timeRole:
+		return parquet.Encoded(parquet.Timestamp(parquet.Nanosecond), &parquet.DeltaBinaryPacked)
+	case versionRole:
+		return parquet.Encoded(parquet.Int(64), &parquet.DeltaBinaryPacked)
+	case tagRole:
+		return parquet.Optional(parquet.Encoded(parquet.String(), &parquet.RLEDictionary))
+	}
+	return parquet.Optional(fieldRoles[c.kind()].node)
+}
+
+// Schema is the set of columns of a file to be written.
+type Schema map[column]bool
+
+// SchemaOf returns the columns that the frame's points need when they are first saved.
+func SchemaOf(frame *points.Frame) Schema {
+	schema := Schema{{"time", timeRole}: true}
+	tags := map[string]bool{}
+	for _, row := range frame.Rows {
+		for name := range row.Series.Tags() {
+			if !tags[name] {
+				tags[name], schema[column{name, tagRole}] = true, true
+			}
+		}
+	}
+	for name, field := range frame.Fields {
+		var seen [len(fieldRoles)]bool
+		for _, cell := range field.Cells {
+			if !seen[cell.Kind] {
+				seen[cell.Kind], schema[column{name, fieldRoles[cell.Kind].name}] = true, true
+			}
+		}
+	}
+	return schema
+}
+
+// RewriteSchema returns the columns that every rewritten file has, which keep its rows' versions.
+func RewriteSchema() Schema {
+	return Schema{{"time", timeRole}: true, {"_version", versionRole}: true}
+}
+
+// Include adds the columns of a file.
+func (s Schema) Include(file *Reader) {
+	for _, c := range file.columns {
+		s[c] = true
+	}
+}
+
+func (s Schema) sorted() []column {
+	return slices.SortedFunc(maps.Keys(s), func(a, b column) int {
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.Name, b.Name), cmp.Compare(a.kind(), b.kind()))
+	})
+}
+
+// parquetSchema names each column after its tag or field. If that name is taken, as when a field
+// holds two kinds, the role is appended: "power::integer".
+func parquetSchema(columns []column) *parquet.Schema {
+	root := orderedGroup{Group: parquet.Group{}}
+	for _, c := range columns {
+		name := c.Name + fieldRoles[c.kind()].suffix
+		for root.Group[name] != nil {
+			name += "::" + c.Role
+		}
+		root.Group[name] = c.node()
+		root.fields = append(root.fields, parquet.Group{name: root.Group[name]}.Fields()...)
+	}
+	return parquet.NewSchema("points", root)
+}
+
+// orderedGroup keeps its fields in the order given, where parquet.Group sorts them by name.
+type orderedGroup struct {
+	parquet.Group
+	fields []parquet.Field
+}
+
+func (g orderedGroup) Fields() []parquet.Field { return g.fields }

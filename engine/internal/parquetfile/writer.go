@@ -1,0 +1,144 @@
+package parquetfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"unsafe"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// maxColumns leaves room to roll up, and to merge, tables of points.MaxColumns.
+	maxColumns = 16 * points.MaxColumns
+	// valuesPerWrite lets the library end a page near its intended size.
+	valuesPerWrite = 1024
+	pageBytes      = 64 << 10
+)
+
+// Object is an encoded file. One with no rows is not to be stored.
+type Object struct {
+	Body []byte
+	Rows uint64
+	Span model.Span
+}
+
+// Writer encodes one file in memory.
+type Writer struct {
+	columns []column
+	body    bytes.Buffer
+	parquet *parquet.GenericWriter[any]
+	object  Object
+	values  []parquet.Value
+}
+
+// NewWriter starts a file.
+func NewWriter(schema Schema) (*Writer, error) {
+	if len(schema) > maxColumns {
+		return nil, fmt.Errorf("a file may have at most %d columns, not %d", maxColumns, len(schema))
+	}
+	w := &Writer{columns: schema.sorted(), object: Object{Span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}}
+	footer, err := json.Marshal(layout{FormatVersion, w.columns})
+	if err != nil {
+		return nil, err
+	}
+	w.parquet = parquet.NewGenericWriter[any](&w.body, parquetSchema(w.columns),
+		parquet.KeyValueMetadata(footerKey, string(footer)),
+		parquet.Compression(&parquet.Snappy),
+		parquet.DataPageStatistics(false),
+		parquet.PageBufferSize(pageBytes),
+		parquet.WriteBufferSize(-1))
+	return w, nil
+}
+
+// Encode returns a file of one row group.
+func Encode(schema Schema, frame *points.Frame) (Object, error) {
+	w, err := NewWriter(schema)
+	if err != nil {
+		return Object{}, err
+	}
+	if err := w.Write(frame); err != nil {
+		return Object{}, err
+	}
+	return w.Finish()
+}
+
+// Write adds a row group. The frame must hold each point once, and fit the schema.
+func (w *Writer) Write(frame *points.Frame) error {
+	rows, positions := frame.Sorted()
+	if len(rows) == 0 {
+		return nil
+	}
+	w.object.Rows += uint64(len(rows))
+	for _, row := range rows {
+		w.object.Span = model.Span{Min: min(w.object.Span.Min, row.Time), Max: max(w.object.Span.Max, row.Time)}
+	}
+	w.values = slices.Grow(w.values[:0], len(rows))[:len(rows)]
+	for i, c := range w.columns {
+		clear(w.values) // to nulls
+		if kind := c.kind(); kind != 0 {
+			fillFromCells(w.values, frame.Fields[c.Name], kind, positions)
+		} else {
+			fillFromRows(w.values, rows, c)
+		}
+		for values := range slices.Chunk(w.values, valuesPerWrite) {
+			if _, err := w.parquet.ColumnWriters()[i].WriteRowValues(values); err != nil {
+				return err
+			}
+		}
+	}
+	return w.parquet.Flush()
+}
+
+// Finish ends the file.
+func (w *Writer) Finish() (Object, error) {
+	err := w.parquet.Close()
+	w.object.Body = w.body.Bytes()
+	return w.object, err
+}
+
+func fillFromRows(values []parquet.Value, rows []points.Row, c column) {
+	for i, row := range rows {
+		switch {
+		case c.Role == timeRole:
+			values[i] = parquet.Int64Value(row.Time)
+		case c.Role == versionRole:
+			values[i] = integerValue(row.Version)
+		case i > 0 && row.Series == rows[i-1].Series:
+			values[i] = values[i-1]
+		default:
+			if tag := row.Series.Tag(c.Name); tag != "" {
+				values[i] = present(textValue(tag))
+			}
+		}
+	}
+}
+
+func fillFromCells(values []parquet.Value, field *points.Field, kind points.Kind, positions []uint32) {
+	if field == nil {
+		return
+	}
+	for _, cell := range field.Cells {
+		switch {
+		case cell.Kind != kind:
+		case kind == points.Text:
+			values[positions[cell.Row]] = present(textValue(field.Texts[cell.Bits]))
+		default:
+			values[positions[cell.Row]] = present(fieldRoles[kind].value(cell.Bits))
+		}
+	}
+}
+
+// textValue does not copy the text, which the library only reads.
+func textValue(text string) parquet.Value {
+	return parquet.ByteArrayValue(unsafe.Slice(unsafe.StringData(text), len(text)))
+}
+
+// present marks a value of an optional column as not null.
+func present(value parquet.Value) parquet.Value { return value.Level(0, 1, 0) }

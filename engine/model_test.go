@@ -1,0 +1,187 @@
+package engine
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"pgregory.net/rapid"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The domain is tiny, so that most writes overwrite a point and most files overlap.
+var (
+	anyTime  = rapid.Int64Range(-8, 15)
+	anyTag   = rapid.SampledFrom([]string{"", "x", "y"})
+	anyField = rapid.SampledFrom([]string{"f", "a", "f_sum"}) // "a" is also a tag
+)
+
+type point struct {
+	a, b, field string
+	time        int64
+}
+
+func (p point) carries(tags map[string]string) bool {
+	a, hasA := tags["a"]
+	b, hasB := tags["b"]
+	return (!hasA || a == p.a) && (!hasB || b == p.b)
+}
+
+// twin drives the engine beside a map from each point to its last value. NaN stands for a string.
+type twin struct {
+	*fakeNode
+	values map[point]float64
+}
+
+func TestEngineAgreesWithAMapOfPoints(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		w := twin{newFakeNode(), map[point]float64{}}
+		w.policy.Window = rapid.SampledFrom([]time.Duration{0, 4}).Draw(t, "window")
+		// Small frames make every scan settle and split.
+		w.queries.frameBytes = rapid.SampledFrom([]int{50, 300, frameBytes}).Draw(t, "frameBytes")
+		w.executor.frameBytes = w.queries.frameBytes
+		t.Repeat(map[string]func(*rapid.T){
+			"write": w.write, "write more": w.write, "delete": w.delete, "expire": w.expire,
+			"rewrite": w.rewrite, "roll up": w.rollUp, "": w.check,
+		})
+	})
+}
+
+// write flushes a few requests together.
+func (w twin) write(t *rapid.T) {
+	var writes []write
+	for range rapid.IntRange(1, 3).Draw(t, "requests") {
+		var text strings.Builder
+		for range rapid.IntRange(1, 12).Draw(t, "lines") {
+			text.WriteString(w.line(t))
+		}
+		writes = append(writes, parsed(t, text.String()))
+	}
+	(&flusher{w, w, quarterOfCores()}).flush(writes)
+	for _, written := range writes {
+		if err := <-written.done; err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func (w twin) line(t *rapid.T) string {
+	p := point{a: anyTag.Draw(t, "a"), b: anyTag.Draw(t, "b"), time: anyTime.Draw(t, "time")}
+	tags := slices.DeleteFunc([]string{",a=" + p.a, ",b=" + p.b}, func(tag string) bool { return strings.HasSuffix(tag, "=") })
+	var fields []string
+	for _, p.field = range rapid.SliceOfN(anyField, 1, 3).Draw(t, "fields") {
+		n := rapid.Float64Range(-99, 99).Draw(t, "value")
+		whole := math.Round(n)
+		spellings := map[string]float64{
+			fmt.Sprint(whole / 4): whole / 4, fmt.Sprintf("%di", int(whole)): whole,
+			fmt.Sprintf("%du", int(math.Abs(whole))): math.Abs(whole), "true": 1, "F": 0, `"text"`: math.NaN(), `""`: math.NaN(),
+		}
+		spelling := rapid.SampledFrom(slices.Sorted(maps.Keys(spellings))).Draw(t, "kind")
+		fields, w.values[p] = append(fields, p.field+"="+spelling), spellings[spelling]
+	}
+	return fmt.Sprintf("raw%s %s %d\n", strings.Join(rapid.Permutation(tags).Draw(t, "tags"), ""), strings.Join(fields, ","), p.time)
+}
+
+func drawSpan(t *rapid.T) model.Span {
+	a, b := anyTime.Draw(t, "from"), anyTime.Draw(t, "to")
+	return model.Span{Min: min(a, b), Max: max(a, b)}
+}
+
+func drawTags(t *rapid.T) map[string]string {
+	return rapid.MapOf(rapid.SampledFrom([]string{"a", "b"}), anyTag).Draw(t, "tags")
+}
+
+func (w twin) delete(t *rapid.T) {
+	d := model.Delete{Span: drawSpan(t), Tags: drawTags(t)}
+	for i := range w.files {
+		w.files[i].PendingDeletes = append(w.files[i].PendingDeletes, d)
+	}
+	w.forget(d.Span, d.Tags)
+}
+
+// expire drops one file as retention would, which hides its span in the files that stay.
+func (w twin) expire(t *rapid.T) {
+	dropped := w.someFiles(t)[0]
+	w.land("raw", model.Output{}, []model.File{dropped})
+	for i := range w.files {
+		w.files[i].Expired = append(w.files[i].Expired, dropped.Span)
+	}
+	w.forget(dropped.Span, nil)
+}
+
+func (w twin) forget(span model.Span, tags map[string]string) {
+	maps.DeleteFunc(w.values, func(p point, _ float64) bool { return span.Min <= p.time && p.time <= span.Max && p.carries(tags) })
+}
+
+// someFiles need not be neighbours in time or in the log.
+func (w twin) someFiles(t *rapid.T) []model.File {
+	files := w.filesOf("raw", model.AllTime())
+	if len(files) == 0 {
+		t.Skip("no files")
+	}
+	return rapid.Permutation(files).Draw(t, "files")[:rapid.IntRange(1, len(files)).Draw(t, "count")]
+}
+
+func (w twin) rewrite(t *rapid.T) { w.mustRewrite(t, w.someFiles(t)) }
+
+func (w twin) rollUp(t *rapid.T) {
+	span := model.Span{Min: -8, Max: 7}
+	w.mustRollUp(t, model.RollupTask{Table: "raw", Into: "fine", Window: 2, Span: span})
+	if files := w.filesOf("fine", span); len(files) > 0 && rapid.Bool().Draw(t, "compact") {
+		w.mustRewrite(t, files)
+	}
+	w.mustRollUp(t, model.RollupTask{Table: "fine", Into: "coarse", Window: 4, Span: span})
+	w.compare(t, "fine", span, 2)
+	w.compare(t, "coarse", span, 8)
+}
+
+func (w twin) check(t *rapid.T) {
+	w.compare(t, "raw", model.Span{Min: -8, Max: 15}, 1)
+	w.compare(t, "raw", drawSpan(t), rapid.Int64Range(1, 9).Draw(t, "every"))
+}
+
+func (w twin) compare(t *rapid.T, table string, span model.Span, every int64) {
+	field, tags := anyField.Draw(t, "field"), drawTags(t)
+	rows, err := w.query(&api.QueryRequest{
+		Table: table, Field: field, Tags: tags,
+		MinTime: api.TimeOf(span.Min), MaxTime: api.TimeOf(span.Max), Every: durationpb.New(time.Duration(every)),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := map[int64][4]float64{}
+	for _, row := range rows {
+		got[row.Time.AsTime().UnixNano()] = [4]float64{float64(row.Count), row.Sum, row.Min, row.Max}
+	}
+	if want := w.expect(field, tags, span, every); !maps.Equal(got, want) || len(rows) != len(want) {
+		t.Fatalf("%s of %s:\n got %v\nwant %v", field, table, got, want)
+	}
+}
+
+func (w twin) expect(field string, tags map[string]string, span model.Span, every int64) map[int64][4]float64 {
+	windows := map[int64][]float64{}
+	for p, value := range w.values {
+		if p.field == field && p.carries(tags) && span.Min <= p.time && p.time <= span.Max {
+			start := int64(math.Floor(float64(p.time)/float64(every))) * every
+			windows[start] = append(windows[start], value)
+		}
+	}
+	rows := map[int64][4]float64{}
+	for start, values := range windows {
+		row := [4]float64{float64(len(values))}
+		numbers := slices.DeleteFunc(values, math.IsNaN)
+		for _, number := range numbers {
+			row[1], row[2], row[3] = row[1]+number, slices.Min(numbers), slices.Max(numbers)
+		}
+		rows[start] = row
+	}
+	return rows
+}

@@ -1,0 +1,196 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The limits of queries.
+const (
+	maxQueries    = 256 // running or waiting on one node
+	maxQueryFiles = 200_000
+	maxQueryRows  = 200_000
+)
+
+// The reasons for which a query fails whole rather than give part of an answer.
+const (
+	// ObjectGone says that a listed file is not in the bucket, as on a reader that is staler than
+	// the delete grace.
+	ObjectGone model.Reason = "object_gone"
+	// ForeignFile says that the range holds a file that the engine did not write and cannot read.
+	ForeignFile model.Reason = "foreign_file"
+)
+
+// queries is the QueryService.
+type queries struct {
+	catalog    catalog
+	open       opener
+	admitted   *semaphore.Weighted
+	cores      cores
+	frameBytes int
+}
+
+func newQueries(c catalog, objects model.Objects) *queries {
+	return &queries{c, openerOf(objects), semaphore.NewWeighted(maxQueries), quarterOfCores(), frameBytes}
+}
+
+type query struct {
+	selection model.Selection
+	freshness model.Freshness
+	field     string
+	tags      map[string]string
+	// every is zero for one row in all.
+	every time.Duration
+}
+
+// Query implements api.QueryServiceHandler.
+func (s *queries) Query(ctx context.Context, request *connect.Request[api.QueryRequest]) (*connect.Response[api.QueryResponse], error) {
+	response, err := s.serve(ctx, request.Msg)
+	if errors.Is(err, model.ErrNoObject) {
+		err = model.Refuse(ObjectGone, "an object is gone from the bucket, so the query has no whole answer: %v", err)
+	}
+	if err != nil {
+		return nil, api.ErrorOf(err)
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *queries) serve(ctx context.Context, request *api.QueryRequest) (*api.QueryResponse, error) {
+	q, err := parseQuery(request)
+	if err != nil {
+		return nil, err
+	}
+	if !s.admitted.TryAcquire(1) {
+		return nil, model.Refuse(model.Overloaded, "this node already has %d queries", maxQueries)
+	}
+	defer s.admitted.Release(1)
+	response, err := s.answer(ctx, q)
+	if errors.Is(err, model.ErrNoObject) {
+		return s.answer(ctx, q) // a newer listing may name the file's successor
+	}
+	return response, err
+}
+
+func parseQuery(request *api.QueryRequest) (q query, err error) {
+	q = query{field: request.Field, tags: request.Tags, every: request.Every.AsDuration()}
+	q.selection.Table = request.Table
+	if err := model.ValidateTable(request.Table); err != nil {
+		return q, err
+	}
+	if q.field == "" {
+		return q, model.Refuse(model.Invalid, "field is empty")
+	}
+	if q.every < 0 {
+		return q, model.Refuse(model.Invalid, "every is negative")
+	}
+	if q.selection.Span, err = api.ParseSpan(request.MinTime, request.MaxTime); err != nil {
+		return q, err
+	}
+	q.freshness, err = api.ParseFreshness(request)
+	return q, err
+}
+
+func (s *queries) answer(ctx context.Context, q query) (*api.QueryResponse, error) {
+	// A listing of one instant waits for minIndex, so that the wait does not hold a core.
+	if q.freshness.MinIndex > 0 {
+		if _, err := s.catalog.List(ctx, model.Selection{Table: q.selection.Table}, model.Freshness{MinIndex: q.freshness.MinIndex}); err != nil {
+			return nil, err
+		}
+	}
+	return onCore(ctx, s.cores, func() (*api.QueryResponse, error) { return s.read(ctx, q) })
+}
+
+func (s *queries) read(ctx context.Context, q query) (*api.QueryResponse, error) {
+	listing, err := s.catalog.List(ctx, q.selection, q.freshness)
+	if err != nil {
+		return nil, err
+	}
+	listed := time.Now()
+	if err := readable(listing.Files); err != nil {
+		return nil, err
+	}
+	result := aggregate{every: q.every, earliest: math.MaxInt64, windows: map[int64]*points.Summary{}}
+	reading := scan{
+		open: s.open, files: listing.Files, span: q.selection.Span,
+		field: q.field, tags: q.tags, frameBytes: s.frameBytes, visit: result.add,
+	}
+	if err := reading.run(ctx); err != nil {
+		return nil, err
+	}
+	label, err := aged(listing.Read, time.Since(listed), q.freshness)
+	return &api.QueryResponse{Rows: result.rows(), Read: api.ReadOf(label)}, err
+}
+
+func readable(files []model.File) error {
+	if len(files) > maxQueryFiles {
+		return model.Refuse(model.Invalid, "the query reads %d files, and the limit is %d: narrow its time range or query a rollup", len(files), maxQueryFiles)
+	}
+	if i := slices.IndexFunc(files, func(f model.File) bool { return !owns(f) }); i >= 0 {
+		return model.Refuse(ForeignFile, "the query's range holds %s, which the built-in engine did not write and cannot read", files[i].Key)
+	}
+	return nil
+}
+
+// aged adds the time spent reading to a listing's staleness, so that the label is true of the answer.
+func aged(label model.Read, reading time.Duration, demand model.Freshness) (model.Read, error) {
+	if label.Linearizable || label.Staleness == model.UnknownStaleness {
+		return label, nil
+	}
+	label.Staleness += reading
+	if demand.MaxStaleness != nil && label.Staleness > *demand.MaxStaleness {
+		return label, model.Refuse(model.Stale, "after %v of reading the answer is up to %v stale, and maxStaleness is %v", reading, label.Staleness, *demand.MaxStaleness)
+	}
+	return label, nil
+}
+
+// aggregate builds the rows of an answer.
+type aggregate struct {
+	every    time.Duration
+	earliest int64
+	windows  map[int64]*points.Summary
+}
+
+func (a *aggregate) add(frame *points.Frame) error {
+	for _, field := range frame.Fields {
+		for _, cell := range field.Cells {
+			var start int64
+			if at := frame.Rows[cell.Row].Time; a.every > 0 {
+				start = points.WindowStart(at, a.every)
+			} else {
+				a.earliest = min(a.earliest, at)
+			}
+			summary := a.windows[start]
+			if summary == nil {
+				if len(a.windows) == maxQueryRows {
+					return model.Refuse(model.Invalid, "the answer has over %d rows: narrow the time range or raise every", maxQueryRows)
+				}
+				summary = new(points.Summary)
+				a.windows[start] = summary
+			}
+			summary.Add(cell)
+		}
+	}
+	return nil
+}
+
+func (a *aggregate) rows() (rows []*api.Row) {
+	for _, start := range slices.Sorted(maps.Keys(a.windows)) {
+		s := a.windows[start]
+		if a.every == 0 {
+			start = a.earliest
+		}
+		rows = append(rows, &api.Row{Time: api.TimeOf(start), Count: s.Count, Sum: s.Sum, Min: s.Min, Max: s.Max})
+	}
+	return rows
+}

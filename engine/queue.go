@@ -1,0 +1,76 @@
+package engine
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+)
+
+const (
+	// A flush makes a file for each of its tables, and earns a pause for each before the next one
+	// starts. An idle writer thus saves at once, and a busy one makes about 50 files a second.
+	pausePerTable = 20 * time.Millisecond
+	maxPause      = 500 * time.Millisecond
+	// flushBytes of line protocol are flushed without waiting out the pause.
+	flushBytes = 16 << 20
+)
+
+// write is one request's points, by table.
+type write struct {
+	tables map[string]*points.Frame
+	done   chan error
+}
+
+// flushQueue groups the writes that arrive close together. Flushes may overlap and land in any
+// order: none of their writes has been answered, so no client can tell which came first.
+type flushQueue struct {
+	flush func([]write)
+
+	mu      sync.Mutex
+	pausing bool
+	writes  []write
+	bytes   int
+	tables  map[string]bool
+}
+
+func newFlushQueue(flush func([]write)) *flushQueue {
+	return &flushQueue{flush: flush, tables: map[string]bool{}}
+}
+
+// save returns the outcome of the flush that takes the write.
+func (q *flushQueue) save(tables map[string]*points.Frame, bytes int) error {
+	w := write{tables, make(chan error, 1)}
+	q.mu.Lock()
+	q.writes, q.bytes = append(q.writes, w), q.bytes+bytes
+	for table := range tables {
+		q.tables[table] = true
+	}
+	if !q.pausing {
+		q.startAndPause()
+	} else if q.bytes >= flushBytes || len(q.tables) >= points.MaxTables {
+		q.start()
+	}
+	q.mu.Unlock()
+	return <-w.done
+}
+
+// startAndPause needs the lock.
+func (q *flushQueue) startAndPause() {
+	if q.pausing = len(q.writes) > 0; !q.pausing {
+		return
+	}
+	time.AfterFunc(min(time.Duration(len(q.tables))*pausePerTable, maxPause), func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.startAndPause()
+	})
+	q.start()
+}
+
+// start needs the lock.
+func (q *flushQueue) start() {
+	go q.flush(q.writes)
+	q.writes, q.bytes = nil, 0
+	clear(q.tables)
+}

@@ -1,0 +1,207 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/maphash"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// frameBytes is how much a scan decodes before it hands points on.
+	frameBytes = 16 << 20
+	// readAhead is how many files a scan opens ahead of need, to hide the bucket's latency.
+	readAhead = 32
+	// maxSplits ends the halving of a pass when single rows are what fills the memory.
+	maxSplits = 16
+)
+
+// scan yields each visible point of some files once, in bounded memory and on one core. Queries,
+// rollups and rewrites all read through it, so they cannot disagree.
+//
+// Only rows of the same time can overwrite each other. The scan therefore sweeps through time: it
+// decodes row groups in order of their first time, and the rows before the next group's are final.
+// If too many rows overlap to hold, it drops half of them by hash and sweeps again for that half.
+type scan struct {
+	open  opener
+	files []model.File
+	span  model.Span
+	// field is empty for every field.
+	field      string
+	tags       map[string]string
+	frameBytes int
+	// visit must not keep the frame.
+	visit func(*points.Frame) error
+
+	seed    maphash.Seed
+	passes  []pass
+	decoder parquetfile.Decoder
+	// held has the rows that are not yet final. The others are spare memory.
+	held, final, rest points.Frame
+}
+
+// pass is one sweep, over the points in span whose hash ends in the given bits.
+type pass struct {
+	span   model.Span
+	splits uint
+	bits   uint64
+}
+
+// rowGroup is a part of a file that a sweep has yet to decode.
+type rowGroup struct {
+	file   *model.File
+	reader *parquetfile.Reader
+	number int
+	first  int64
+}
+
+func (s *scan) run(ctx context.Context) error {
+	s.seed, s.passes = maphash.MakeSeed(), []pass{{span: s.span}}
+	for len(s.passes) > 0 {
+		p := s.passes[0]
+		s.passes = s.passes[1:]
+		if err := s.sweep(ctx, &p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *scan) sweep(ctx context.Context, p *pass) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	files := slices.DeleteFunc(slices.Clone(s.files), func(f model.File) bool { return !f.Span.Overlaps(p.span) })
+	slices.SortFunc(files, func(a, b model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
+	nextReader := openAhead(ctx, s.open, files)
+	var groups []rowGroup // in order of first time
+	for limit := s.frameBytes; len(files)+len(groups) > 0; {
+		if len(groups) == 0 || len(files) > 0 && files[0].Span.Min < groups[0].first {
+			reader, err := nextReader()
+			if err != nil {
+				return err
+			}
+			groups, files = withGroupsOf(groups, &files[0], reader, p.span), files[1:]
+			continue
+		}
+		if s.held.Size() >= limit {
+			if err := s.settle(p, groups[0].first); err != nil {
+				return err
+			}
+			limit = max(s.frameBytes, 2*s.held.Size())
+		}
+		if err := s.decode(ctx, p, groups[0]); err != nil {
+			return err
+		}
+		groups = slices.Delete(groups, 0, 1)
+	}
+	defer s.held.Reset()
+	s.held.DropOverwritten()
+	return s.visit(&s.held)
+}
+
+func withGroupsOf(groups []rowGroup, file *model.File, reader *parquetfile.Reader, within model.Span) []rowGroup {
+	for number, span := range reader.Spans() {
+		if span.Overlaps(within) {
+			at, _ := slices.BinarySearchFunc(groups, span.Min, func(g rowGroup, t int64) int { return cmp.Compare(g.first, t) })
+			groups = slices.Insert(groups, at, rowGroup{file, reader, number, span.Min})
+		}
+	}
+	return groups
+}
+
+func (s *scan) decode(ctx context.Context, p *pass, g rowGroup) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	filter := parquetfile.Filter{Field: s.field, Version: g.file.Index, Keep: func(row points.Row) bool {
+		return s.inPass(p, row) && row.Series.Carries(s.tags) && !hidden(g.file, row)
+	}}
+	if err := s.decoder.Decode(ctx, g.reader, g.number, filter, &s.held); err != nil {
+		return fmt.Errorf("reading %s: %w", g.file.Key, err)
+	}
+	return nil
+}
+
+// settle hands on the rows before a time, which no row group that is still to come can hold.
+func (s *scan) settle(p *pass, before int64) error {
+	s.held.DropOverwritten()
+	s.final.Reset()
+	s.sift(func(row points.Row) *points.Frame {
+		if row.Time < before {
+			return &s.final
+		}
+		return &s.rest
+	})
+	if s.held.Size() > 2*s.frameBytes && p.splits < maxSplits {
+		s.split(p, before)
+	}
+	return s.visit(&s.final)
+}
+
+// split leaves half of the pass's points, from a time on, to a later pass.
+func (s *scan) split(p *pass, from int64) {
+	p.span.Min = max(p.span.Min, from)
+	s.passes = append(s.passes, pass{p.span, p.splits + 1, p.bits | 1<<p.splits})
+	p.splits++
+	s.sift(func(row points.Row) *points.Frame {
+		if s.inPass(p, row) {
+			return &s.rest
+		}
+		return nil
+	})
+}
+
+// sift scatters the held rows, and goes on holding those that were sent to s.rest.
+func (s *scan) sift(target func(points.Row) *points.Frame) {
+	s.rest.Reset()
+	s.held.Scatter(target)
+	s.held, s.rest = s.rest, s.held
+}
+
+// inPass hashes the series by its text, as its identity in memory need not last from pass to pass.
+func (s *scan) inPass(p *pass, row points.Row) bool {
+	if within := holds(p.span, row.Time); !within || p.splits == 0 {
+		return within
+	}
+	hash := maphash.String(s.seed, row.Series.Key()) ^ maphash.Comparable(s.seed, row.Time)
+	return hash&(1<<p.splits-1) == p.bits
+}
+
+// hidden reports whether a delete or retention has taken the row from the file.
+func hidden(file *model.File, row points.Row) bool {
+	for i := range file.PendingDeletes {
+		if d := &file.PendingDeletes[i]; holds(d.Span, row.Time) && row.Series.Carries(d.Tags) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(file.Expired, func(span model.Span) bool { return holds(span, row.Time) })
+}
+
+func holds(span model.Span, time int64) bool { return span.Min <= time && time <= span.Max }
+
+// openAhead returns a function that opens the files in turn.
+func openAhead(ctx context.Context, open opener, files []model.File) (next func() (*parquetfile.Reader, error)) {
+	type opened struct {
+		reader *parquetfile.Reader
+		err    error
+	}
+	var started []chan opened
+	return func() (*parquetfile.Reader, error) {
+		for ; len(files) > 0 && len(started) < readAhead; files = files[1:] {
+			file, result := files[0], make(chan opened, 1)
+			started = append(started, result)
+			go func() {
+				reader, err := open(ctx, file)
+				result <- opened{reader, err}
+			}()
+		}
+		result := <-started[0]
+		started = started[1:]
+		return result.reader, result.err
+	}
+}
