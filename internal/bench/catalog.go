@@ -148,6 +148,7 @@ func (l *load) swapTable(ctx context.Context, table string, turn int, took *samp
 	merged := historyFile(rand.New(rand.NewPCG(l.Seed, 3)), table, 0, 1, l.began)
 	sleep(ctx, l.Pause)
 	return l.during(func() error {
+		leadIn(ctx)
 		began := time.Now()
 		at, _, err := l.commit(ctx, model.Change{ID: newID(), Add: []model.File{merged}, Remove: files}, turn, bulkPatience)
 		if err != nil {

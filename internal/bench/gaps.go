@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,10 @@ import (
 
 // aftermath is how long a fault stays in force once service is back, to show a relapse.
 const aftermath = 200 * time.Millisecond
+
+// leadIn passes between the start of a tally and a fault, so that the tally holds the changes that
+// the fault catches in flight. It varies, so that faults do not keep step with heartbeats.
+func leadIn(ctx context.Context) { sleep(ctx, 100*time.Millisecond+rand.N(100*time.Millisecond)) }
 
 // gapTrials collects the trials of one kind of fault.
 type gapTrials struct {
@@ -31,6 +36,7 @@ func (r *run) gaps(ctx context.Context, fault Fault) error {
 			ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 			defer cancel()
 			var errs [2]error
+			leadIn(ctx)
 			since := time.Now()
 			measure := func(afterTerm uint64) {
 				first := l.awaitSave(afterTerm)
@@ -61,6 +67,7 @@ func (r *run) gaps(ctx context.Context, fault Fault) error {
 func (r *run) rolling(ctx context.Context) error {
 	return r.trials(ctx, "rolling", func(l *load, _ *gapTrials, trial int, _ Node, _ uint64) (*tally, error) {
 		return l.during(func() error {
+			leadIn(ctx)
 			restart, err := r.cluster.Inject(ctx, Terminate, r.writers[trial%len(r.writers)])
 			if err != nil {
 				return err
