@@ -26,18 +26,20 @@ func (c *Catalog) Begin(index uint64) {
 // Edits returns what has changed since Begin. The next Begin overwrites it.
 func (c *Catalog) Edits() Edits { return c.edits }
 
-// Add adds a valid file that is not live, at the index given to Begin.
-func (c *Catalog) Add(f *model.File) {
-	encode(&c.scratch, f, c.files.Stamp)
-	c.files.Insert(c.scratch)
-	c.edits = c.edits.with(added, c.scratch)
-}
-
-// Remove removes the file that Lookup finds by the table, id and start of f, if there is one.
-func (c *Catalog) Remove(f *model.File) {
-	c.scratch.Key = appendKey(c.scratch.Key[:0], f.Table, f.ID, f.Span)
-	if record, ok := c.files.Delete(c.scratch.Key); ok {
-		c.edits = c.edits.with(removed, record)
+// Swap removes the files that Lookup finds for those in remove. It adds files that are valid and
+// not live, at the index given to Begin.
+func (c *Catalog) Swap(add, remove []model.File) {
+	for i := range remove {
+		f := &remove[i]
+		c.scratch.Key = appendKey(c.scratch.Key[:0], f.Table, f.ID, f.Span)
+		if record, ok := c.files.Delete(c.scratch.Key); ok {
+			c.edits = c.edits.with(removed, record)
+		}
+	}
+	for i := range add {
+		encode(&c.scratch, &add[i], c.files.Stamp)
+		c.files.Insert(c.scratch)
+		c.edits = c.edits.with(added, c.scratch)
 	}
 }
 

@@ -71,12 +71,12 @@ func TestCatalogMatchesNaiveModel(t *testing.T) {
 					if found, _ := c.Current().Lookup(f.Table, f.ID, f.Span); !reflect.DeepEqual(found, f) {
 						t.Fatalf("Lookup = %+v, want %+v", found, f)
 					}
-					c.Remove(&f)
+					c.Swap(nil, []model.File{f})
 					remove = append(remove, f)
 				}
 				for range count.Draw(t, "added") {
 					f := anyFile(random)
-					c.Add(&f)
+					c.Swap([]model.File{f}, nil)
 					f.Index = index
 					add, live = append(add, f), append(live, f)
 				}
@@ -143,7 +143,7 @@ func TestLongFilesDoNotWidenListings(t *testing.T) {
 		if i%1000 == 0 {
 			f.Span.Max = math.MaxInt64
 		}
-		c.Add(&f)
+		c.Swap([]model.File{f}, nil)
 	}
 	q := Query{Selection: model.Selection{Table: "a", Span: model.Span{Min: 49_900 * minute, Max: 49_960*minute - 1}}}
 	read := 0

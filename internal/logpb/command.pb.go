@@ -33,6 +33,7 @@ type Command struct {
 	//	*Command_Tick
 	//	*Command_ConfirmClock
 	//	*Command_Roster
+	//	*Command_Jobs
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -125,6 +126,15 @@ func (x *Command) GetRoster() *RosterCommand {
 	return nil
 }
 
+func (x *Command) GetJobs() *JobsCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Jobs); ok {
+			return x.Jobs
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -145,6 +155,10 @@ type Command_Roster struct {
 	Roster *RosterCommand `protobuf:"bytes,6,opt,name=roster,proto3,oneof"`
 }
 
+type Command_Jobs struct {
+	Jobs *JobsCommand `protobuf:"bytes,7,opt,name=jobs,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Kind() {}
 
 func (*Command_Tick) isCommand_Kind() {}
@@ -152,6 +166,8 @@ func (*Command_Tick) isCommand_Kind() {}
 func (*Command_ConfirmClock) isCommand_Kind() {}
 
 func (*Command_Roster) isCommand_Kind() {}
+
+func (*Command_Jobs) isCommand_Kind() {}
 
 // Tick carries the leader's view of time, in nanoseconds.
 type Tick struct {
@@ -444,14 +460,15 @@ var File_keelson_log_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/catalog.proto\x1a\x1bkeelson/log/v1/roster.proto\"\x97\x02\n" +
+	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/catalog.proto\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xca\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x120\n" +
 	"\x06commit\x18\x03 \x01(\v2\x16.keelson.log.v1.CommitH\x00R\x06commit\x12*\n" +
 	"\x04tick\x18\x04 \x01(\v2\x14.keelson.log.v1.TickH\x00R\x04tick\x12C\n" +
 	"\rconfirm_clock\x18\x05 \x01(\v2\x1c.keelson.log.v1.ConfirmClockH\x00R\fconfirmClock\x127\n" +
-	"\x06roster\x18\x06 \x01(\v2\x1d.keelson.log.v1.RosterCommandH\x00R\x06rosterB\x06\n" +
+	"\x06roster\x18\x06 \x01(\v2\x1d.keelson.log.v1.RosterCommandH\x00R\x06roster\x121\n" +
+	"\x04jobs\x18\a \x01(\v2\x1b.keelson.log.v1.JobsCommandH\x00R\x04jobsB\x06\n" +
 	"\x04kind\"d\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x18\n" +
@@ -496,19 +513,21 @@ var file_keelson_log_v1_command_proto_goTypes = []any{
 	(*Summary)(nil),       // 4: keelson.log.v1.Summary
 	(*Commit)(nil),        // 5: keelson.log.v1.Commit
 	(*RosterCommand)(nil), // 6: keelson.log.v1.RosterCommand
-	(*Roster)(nil),        // 7: keelson.log.v1.Roster
+	(*JobsCommand)(nil),   // 7: keelson.log.v1.JobsCommand
+	(*Roster)(nil),        // 8: keelson.log.v1.Roster
 }
 var file_keelson_log_v1_command_proto_depIdxs = []int32{
 	5, // 0: keelson.log.v1.Command.commit:type_name -> keelson.log.v1.Commit
 	1, // 1: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
 	2, // 2: keelson.log.v1.Command.confirm_clock:type_name -> keelson.log.v1.ConfirmClock
 	6, // 3: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
-	7, // 4: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 4: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
+	8, // 5: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_command_proto_init() }
@@ -517,12 +536,14 @@ func file_keelson_log_v1_command_proto_init() {
 		return
 	}
 	file_keelson_log_v1_catalog_proto_init()
+	file_keelson_log_v1_jobs_proto_init()
 	file_keelson_log_v1_roster_proto_init()
 	file_keelson_log_v1_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_Tick)(nil),
 		(*Command_ConfirmClock)(nil),
 		(*Command_Roster)(nil),
+		(*Command_Jobs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

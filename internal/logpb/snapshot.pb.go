@@ -26,8 +26,9 @@ type Manifest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Summary *Summary               `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
 	// The hash of the state, which is checked after loading.
-	Hash          uint64     `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Packs         []*Pack    `protobuf:"bytes,3,rep,name=packs,proto3" json:"packs,omitempty"`
+	Hash  uint64  `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Packs []*Pack `protobuf:"bytes,3,rep,name=packs,proto3" json:"packs,omitempty"`
+	// The packed maps, each as the block and then the edits of every run. Last, the parts of the jobs.
 	Sections      []*Section `protobuf:"bytes,4,rep,name=sections,proto3" json:"sections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -153,7 +154,7 @@ func (x *Pack) GetChecksum() uint64 {
 	return 0
 }
 
-// Section lists the parts of one map in order, as columns: for each run its block, then its edits.
+// Section lists parts in order, as columns.
 type Section struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 bytes for each part that is not empty.

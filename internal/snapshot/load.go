@@ -23,13 +23,17 @@ func (m *Manifest) Load(ctx context.Context, width int, fetch Fetch) (*state.Sta
 	if err != nil {
 		return nil, err
 	}
-	maps := make([]*packed.Map, len(sections))
-	for i, parts := range sections {
-		if maps[i], err = loadMap(parts, m.Position().Index); err != nil {
+	maps := make([]*packed.Map, len(sections)-1)
+	for i := range maps {
+		if maps[i], err = loadMap(sections[i], m.Position().Index); err != nil {
 			return nil, damaged("section %d: %v", i, err)
 		}
 	}
-	s, err := state.Load(m.summary, maps)
+	var jobParts [][]byte
+	for _, part := range sections[len(maps)] {
+		jobParts = append(jobParts, part.Data)
+	}
+	s, err := state.Load(m.summary, maps, jobParts)
 	if err != nil {
 		return nil, damaged("%v", err)
 	}

@@ -119,6 +119,9 @@ func ParseManifest(data []byte) (*Manifest, error) {
 	if body := data[headerBytes:]; len(body) != int(length) || xxhash.Sum64(body) != checksum || proto.Unmarshal(body, &p) != nil {
 		return nil, damaged("the manifest fails its checksum")
 	}
+	if len(p.Sections) == 0 {
+		return nil, damaged("the manifest has no sections")
+	}
 	for _, pack := range p.Packs {
 		if pack.Bytes > maxPackBytes {
 			return nil, damaged("pack %q claims %d bytes", pack.Name, pack.Bytes)

@@ -75,7 +75,7 @@ func sectionsOf(view *state.View) (sections [][]packed.Part) {
 		}
 		sections = append(sections, parts)
 	}
-	return sections
+	return append(sections, view.JobParts())
 }
 
 type planner struct {

@@ -88,6 +88,16 @@ func idOf(b []byte) (id model.ID) {
 	return id
 }
 
+// EncodeJobs returns a maintenance command, or an Invalid refusal. The id is that of a client's
+// request, or zero for a command that is fenced by its term instead.
+func EncodeJobs(id model.ID, cmd *logpb.JobsCommand) ([]byte, error) {
+	command := &logpb.Command{Kind: &logpb.Command_Jobs{Jobs: cmd}}
+	if !id.IsZero() {
+		command.Id = id[:]
+	}
+	return encode(command)
+}
+
 // EncodeRoster returns the command for a change to the roster. Its text must be valid UTF-8.
 func EncodeRoster(cmd *logpb.RosterCommand) []byte {
 	return mustEncode(&logpb.Command{Kind: &logpb.Command_Roster{Roster: cmd}})

@@ -1,6 +1,11 @@
 package state
 
 import (
+	"iter"
+
+	"github.com/tidewell-grid/keelson/internal/catalog"
+	"github.com/tidewell-grid/keelson/internal/jobs"
+	"github.com/tidewell-grid/keelson/internal/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -23,17 +28,42 @@ func (s *State) commit(change model.Change) error {
 		live.PendingDeletes = named.PendingDeletes
 		change.Remove[i] = live
 	}
-	s.swap(change.Add, change.Remove)
+	if err := s.jobs.Admit(change.Add, change.Remove, jobs.Clock(s.clock)); err != nil {
+		return err
+	}
+	for i := range change.Add {
+		s.ids.use(change.Add[i].ID)
+	}
+	s.catalog.Swap(change.Add, change.Remove)
+	s.jobs.Record(change.Add, change.Remove, s.position, jobs.Clock(s.clock))
 	return nil
 }
 
-// swap edits the catalog. The ids of the added files must be unused.
-func (s *State) swap(add, remove []model.File) {
-	for i := range remove {
-		s.catalog.Remove(&remove[i])
+func (s *State) applyJobs(cmd *logpb.JobsCommand) error {
+	return s.jobs.Apply(cmd, jobs.Env{At: s.position, Clock: jobs.Clock(s.clock), Catalog: jobFiles{s}})
+}
+
+// jobFiles is the catalog as a maintenance command sees it.
+type jobFiles struct{ s *State }
+
+func (j jobFiles) Files(selection model.Selection) iter.Seq[model.File] {
+	return j.s.catalog.Freeze().Files(catalog.Query{Selection: selection})
+}
+
+func (j jobFiles) Lookup(table string, id model.ID, span model.Span) (model.File, bool) {
+	return j.s.catalog.Current().Lookup(table, id, span)
+}
+
+func (j jobFiles) Extent(table string) (model.Span, bool) {
+	return j.s.catalog.Current().Extent(table)
+}
+
+func (j jobFiles) Swap(add, remove []model.File) { j.s.catalog.Swap(add, remove) }
+
+func (j jobFiles) Spend(id model.ID) error {
+	err := j.s.checkUnused(id)
+	if err == nil {
+		j.s.ids.use(id)
 	}
-	for i := range add {
-		s.catalog.Add(&add[i])
-		s.ids.use(add[i].ID)
-	}
+	return err
 }

@@ -9,13 +9,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/catalog"
+	"github.com/tidewell-grid/keelson/internal/jobs"
 	"github.com/tidewell-grid/keelson/internal/logpb"
 	"github.com/tidewell-grid/keelson/internal/packed"
 	"github.com/tidewell-grid/keelson/internal/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Summary returns the small part of the state. With Maps, it is all that Load needs.
+// Summary returns the small part of the state. With Maps and JobParts, it is all that Load needs.
 func (v *View) Summary() *logpb.Summary {
 	return &logpb.Summary{
 		Index: v.position.Index, Term: v.position.Term, Roster: v.roster.Proto(),
@@ -26,7 +27,21 @@ func (v *View) Summary() *logpb.Summary {
 // Maps returns the large parts of the state.
 func (v *View) Maps() []packed.View { return []packed.View{v.catalog.Records(), v.ids} }
 
-// Hash covers the whole state, and is equal on all replicas at one position. It reads no files.
+// JobParts returns the stored form of the jobs.
+func (v *View) JobParts() (parts []packed.Part) {
+	for _, part := range v.jobs.Parts() {
+		data := part.Encode()
+		if part.Name == "" {
+			parts = append(parts, packed.Part{Digest: packed.DigestOf(data), Data: data})
+		} else {
+			parts = append(parts, packed.Part{Digest: packed.DigestOf([]byte(part.Name)), Data: data})
+		}
+	}
+	return parts
+}
+
+// Hash covers the whole state, and is equal on all replicas at one position. It reads no files,
+// but takes a millisecond or so.
 func (v *View) Hash() uint64 {
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(v.Summary())
 	if err != nil {
@@ -35,14 +50,17 @@ func (v *View) Hash() uint64 {
 	for _, m := range v.Maps() {
 		data = binary.LittleEndian.AppendUint64(data, m.Hash())
 	}
+	for _, part := range v.JobParts() {
+		data = append(data, part.Digest[:]...)
+	}
 	return xxhash.Sum64(data)
 }
 
-// Load rebuilds a state from its summary and its maps, which it keeps. It refuses a roster in which
-// anyone but a writer votes.
-func Load(summary *logpb.Summary, maps []*packed.Map) (*State, error) {
-	if len(maps) < 2 {
-		return nil, fmt.Errorf("the state has only %d maps", len(maps))
+// Load rebuilds a state from its stored form, which it keeps. It refuses a roster in which anyone
+// but a writer votes.
+func Load(summary *logpb.Summary, maps []*packed.Map, jobParts [][]byte) (*State, error) {
+	if len(maps) != 2 {
+		return nil, fmt.Errorf("the state has %d maps, not 2", len(maps))
 	}
 	members, err := roster.FromProto(summary.GetRoster())
 	if err != nil {
@@ -51,11 +69,16 @@ func Load(summary *logpb.Summary, maps []*packed.Map) (*State, error) {
 	if min(summary.GetWall(), summary.GetNow(), summary.GetHorizon()) < 0 {
 		return nil, fmt.Errorf("the clock is before 1970")
 	}
+	maintenance, err := jobs.Load(jobParts)
+	if err != nil {
+		return nil, err
+	}
 	return &State{
 		position: model.Position{Index: summary.GetIndex(), Term: summary.GetTerm()},
 		roster:   members,
 		clock:    Clock{summary.GetWall(), summary.GetNow(), summary.GetHorizon(), time.Duration(summary.GetGrace())},
 		catalog:  catalog.New(maps[0]),
 		ids:      memory{maps[1]},
+		jobs:     maintenance,
 	}, nil
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/catalog"
+	"github.com/tidewell-grid/keelson/internal/jobs"
 	"github.com/tidewell-grid/keelson/internal/logpb"
 	"github.com/tidewell-grid/keelson/internal/packed"
 	"github.com/tidewell-grid/keelson/internal/roster"
@@ -32,6 +33,7 @@ type State struct {
 	clock    Clock
 	catalog  *catalog.Catalog
 	ids      memory
+	jobs     *jobs.State
 }
 
 // New returns the state of a new cluster, at index 1 and term 1.
@@ -41,6 +43,7 @@ func New(r roster.Roster) *State {
 		roster:   r,
 		catalog:  catalog.New(&packed.Map{}),
 		ids:      memory{&packed.Map{}},
+		jobs:     jobs.New(),
 	}
 }
 
@@ -83,6 +86,8 @@ func (s *State) applyOwn(cmd *logpb.Command, reconfigures bool) (err error) {
 		s.ids.forgetBefore(s.clock.Horizon)
 	case *logpb.Command_Roster:
 		s.roster, err = s.roster.Apply(kind.Roster, s.position, reconfigures)
+	case *logpb.Command_Jobs:
+		err = s.applyJobs(kind.Jobs)
 	default:
 		err = model.Refuse(model.Invalid, "the command is unknown, or needs an id")
 	}
@@ -96,6 +101,8 @@ func (s *State) applyRequest(id model.ID, cmd *logpb.Command) (err error) {
 		err = s.commit(changeOf(id, kind.Commit))
 	case *logpb.Command_ConfirmClock:
 		s.clock = s.clock.confirm(kind.ConfirmClock.GetWall())
+	case *logpb.Command_Jobs:
+		err = s.applyJobs(kind.Jobs)
 	default:
 		err = model.Refuse(model.Invalid, "the command is unknown, or takes no id")
 	}

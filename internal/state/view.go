@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/tidewell-grid/keelson/internal/catalog"
+	"github.com/tidewell-grid/keelson/internal/jobs"
 	"github.com/tidewell-grid/keelson/internal/packed"
 	"github.com/tidewell-grid/keelson/internal/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -17,11 +18,12 @@ type View struct {
 	clock    Clock
 	catalog  catalog.View
 	ids      packed.View
+	jobs     *jobs.View
 }
 
 // View returns the present state, in constant time.
 func (s *State) View() *View {
-	return &View{s.position, s.roster, s.clock, s.catalog.Freeze(), s.ids.records.Freeze()}
+	return &View{s.position, s.roster, s.clock, s.catalog.Freeze(), s.ids.records.Freeze(), s.jobs.Freeze()}
 }
 
 // Position returns the place of the last entry applied.
@@ -35,6 +37,9 @@ func (v *View) Clock() Clock { return v.clock }
 
 // Catalog returns the files, without their pending deletes.
 func (v *View) Catalog() catalog.View { return v.catalog }
+
+// Jobs returns the state of maintenance.
+func (v *View) Jobs() *jobs.View { return v.jobs }
 
 // RememberedIDs returns the number of ids in memory.
 func (v *View) RememberedIDs() int { return v.ids.Len() }
@@ -66,5 +71,12 @@ func (v *View) List(selection model.Selection, after catalog.Cursor, limit int) 
 }
 
 func (v *View) query(q catalog.Query) iter.Seq[model.File] {
-	return v.catalog.Files(q)
+	return func(yield func(model.File) bool) {
+		annotator := v.jobs.Annotator(q.Table)
+		for f := range v.catalog.Files(q) {
+			if annotator.Annotate(&f); !yield(f) {
+				return
+			}
+		}
+	}
 }
