@@ -35,6 +35,7 @@ type commands struct {
 	Query    queryCommand    `cmd:"" group:"Operate" help:"Aggregate a field of a table."`
 
 	Bench benchCommand `cmd:"" group:"Check" help:"Measure service gaps, latency and scale, checking every answer."`
+	Chaos chaosCommand `cmd:"" group:"Check" help:"Inject faults under load, and check every promise."`
 
 	Completion completionCommand `cmd:"" help:"Print the script that completes commands in a shell."`
 	Version    kong.VersionFlag  `help:"Print the version."`

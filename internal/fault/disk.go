@@ -21,6 +21,9 @@ type Disk struct {
 	mu      sync.Mutex
 	state   DiskState
 	changed chan struct{} // nil unless a call is stalled
+
+	dir      string
+	unsynced unsynced
 }
 
 // Set changes the disk's state, also for the calls that are stalled.

@@ -32,16 +32,20 @@ type (
 	}
 )
 
-// Start starts the command, in place of cmd.Start, with its disk calls subject to d. It needs
-// Linux 5.19 and no privileges.
+// Start starts the command, in place of cmd.Start, with its disk calls subject to d and its
+// data in dir. It needs Linux 5.19 and no privileges.
 //
 // A seccomp filter belongs to a thread and passes to its children. So one thread takes the
 // filter and starts the process, and the kernel then asks us about each of the process's calls.
-func (d *Disk) Start(cmd *exec.Cmd) error {
+func (d *Disk) Start(cmd *exec.Cmd, dir string) error {
+	d.dir = dir
+	if err := d.unsynced.reset(dir); err != nil {
+		return err
+	}
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // never unlocked: the thread ends with this goroutine
-		listener, err := trap(unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_FALLOCATE)
+		listener, err := trap(unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_FALLOCATE, unix.SYS_PWRITE64)
 		if err != nil {
 			started <- fmt.Errorf("intercept disk calls: %w", err)
 			return
@@ -101,8 +105,12 @@ func (d *Disk) supervise(listener int) {
 			continue // the caller was interrupted or killed
 		}
 		answers.Go(func() {
-			answer := response{id: n.id, errno: -int32(d.admit())}
+			answer := response{id: n.id}
+			if n.call != unix.SYS_PWRITE64 {
+				answer.errno = -int32(d.admit())
+			}
 			if answer.errno == 0 {
+				d.unsynced.note(n)
 				answer.flags = unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE
 			}
 			ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&answer))

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -45,7 +46,7 @@ func startChild(t *testing.T, disk *Disk) child {
 	c.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	c.commands, _ = c.StdinPipe()
 	output, _ := c.StdoutPipe()
-	if err := disk.Start(c.Cmd); err != nil {
+	if err := disk.Start(c.Cmd, filepath.Dir(c.path)); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(c.kill)
@@ -88,5 +89,23 @@ func TestDiskSlowsFailsAndStallsSyncs(t *testing.T) {
 	disk.Set(DiskState{})
 	if answer := <-c.answers; answer != "<nil>" {
 		t.Errorf("a released sync answered %q", answer)
+	}
+}
+
+func TestPowerLossKeepsOnlyWhatWasSynced(t *testing.T) {
+	var disk Disk
+	c := startChild(t, &disk)
+	for _, command := range []string{"append aaaa", "overwrite bb", "sync", "overwrite ccc", "append dddd"} {
+		if answer := c.do(command); answer != "<nil>" {
+			t.Fatal(answer)
+		}
+	}
+	c.kill()
+	if err := disk.LoseUnsynced(); err != nil {
+		t.Fatal(err)
+	}
+	// A torn write keeps a part of its start.
+	if left := must(os.ReadFile(c.path)); !regexp.MustCompile(`^(bb|cb|cc)aad{0,3}$`).Match(left) {
+		t.Fatalf("the file holds %q", left)
 	}
 }

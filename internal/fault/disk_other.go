@@ -8,4 +8,9 @@ import "os/exec"
 const DiskFaults = false
 
 // Start starts the command on an ordinary disk.
-func (d *Disk) Start(cmd *exec.Cmd) error { return cmd.Start() }
+func (d *Disk) Start(cmd *exec.Cmd, _ string) error { return cmd.Start() }
+
+// LoseUnsynced loses nothing.
+func (d *Disk) LoseUnsynced() error { return nil }
+
+type unsynced struct{}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// revivalPoll is how often the front of a dead node looks for its return.
+	// revivalPoll is how often the front of a dead node looks for its return, at first.
 	revivalPoll = 5 * time.Millisecond
 	// A link holds at most chunksInFlight reads of chunkSize before it pushes back.
 	chunkSize, chunksInFlight = 32 << 10, 256
@@ -59,7 +59,12 @@ func (f *front) accept(listener net.Listener) {
 
 // awaitRevival listens again once the node does. It returns nil if the network was closed.
 func (f *front) awaitRevival() net.Listener {
-	for ; f.network.ctx.Err() == nil; time.Sleep(revivalPoll) {
+	for died := time.Now(); ; {
+		select {
+		case <-f.network.ctx.Done():
+			return nil
+		case <-time.After(min(revivalPoll+time.Since(died)/100, time.Second)):
+		}
 		if !f.alive() {
 			continue
 		}
@@ -67,7 +72,6 @@ func (f *front) awaitRevival() net.Listener {
 			return listener
 		}
 	}
-	return nil
 }
 
 func (f *front) alive() bool {

@@ -41,7 +41,7 @@ func Attach(config *local.Config, layers Layers) *Rig {
 			if cmd.Args[1] == "bucket" {
 				return cmd.Start()
 			}
-			return r.Disk(p.Name).Start(cmd)
+			return r.Disk(p.Name).Start(cmd, p.Data)
 		}
 	}
 	return r

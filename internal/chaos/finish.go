@@ -1,0 +1,242 @@
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/chaos/promise"
+	"github.com/tidewell-grid/keelson/internal/local"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// surveySpan is how much of a raw table one closing query reads.
+const surveySpan = 20 * time.Second
+
+var linearizable = model.Freshness{Linearizable: true}
+
+// Report is the result of a run.
+type Report struct {
+	Seed    uint64  `json:"seed"`
+	Seconds float64 `json:"seconds"`
+	// Faults and Operations are counts by kind.
+	FaultCount int            `json:"faultCount"`
+	Faults     map[string]int `json:"faults"`
+	Operations map[string]int `json:"operations"`
+	Terms      int            `json:"terms"`
+	// WorstGapMs is the longest time without a new save while a majority was up and connected.
+	WorstGapMs int64             `json:"worstGapMs"`
+	Verdicts   []promise.Verdict `json:"verdicts"`
+	// Failure says why the run ended early.
+	Failure string `json:"failure,omitempty"`
+	// Evidence is the file that holds the record of a run that failed.
+	Evidence string `json:"evidence,omitempty"`
+}
+
+// Err describes each broken promise. It is nil if the run came to its end and kept them all.
+func (r Report) Err() error {
+	var errs []error
+	if r.Failure != "" {
+		errs = append(errs, errors.New(r.Failure))
+	}
+	for _, v := range r.Verdicts {
+		if v.Violations > 0 {
+			errs = append(errs, fmt.Errorf("broken %d times: %s\n  %s", v.Violations, v.Promise, strings.Join(v.Examples, "\n  ")))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// Finish stops the load, waits for the cluster to catch up, reads everything back, closes the
+// stage and checks the record. All faults must have ended.
+func (s *Stage) Finish() Report {
+	s.AwaitReady(s.core...)
+	s.stopLoad()
+	s.record(func(h *promise.History) { h.Load.End = time.Now() })
+	s.clients.Wait()
+	s.say("the load has stopped; waiting for maintenance to catch up")
+	s.Await("maintenance has caught up", s.survey)
+	for _, n := range s.core {
+		s.Await(n.Name+" answers", func(ctx context.Context) error { return s.readBack(ctx, n) })
+	}
+	failure := s.Err()
+	s.Close()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := &s.history
+	h.Roles = map[string]model.Role{}
+	for _, n := range s.Nodes() {
+		h.Roles[n.Name] = n.Role
+	}
+	report := summarize(h)
+	report.Seed, report.Terms = s.config.Seed, s.seen.terms
+	if failure != nil {
+		report.Failure = failure.Error()
+	}
+	if path := filepath.Join(s.config.Dir, "history.json"); report.Err() != nil && saveHistory(h, path) == nil {
+		report.Evidence = path
+	}
+	return report
+}
+
+// survey records the final state of the engine's tables, and says what maintenance still owes.
+func (s *Stage) survey(ctx context.Context) error {
+	s.Sleep(rollupWindow / 4)
+	n := s.anyNode(model.Reader, model.Writer)
+	var final promise.Final
+	before, err := s.engineFiles(ctx, n)
+	if err != nil {
+		return err
+	}
+	if final.Objects, err = s.objects(ctx); err != nil {
+		return err
+	}
+	after, err := s.engineFiles(ctx, n)
+	if err != nil {
+		return err
+	}
+	for id, f := range after {
+		if _, both := before[id]; both {
+			final.Live = append(final.Live, f)
+		}
+	}
+	for _, into := range rollups {
+		q, err := s.query(ctx, n, into, s.writtenSpan(), rollupWindow, linearizable)
+		if err != nil {
+			return err
+		}
+		final.Rollups = append(final.Rollups, q)
+	}
+	s.record(func(h *promise.History) { h.Final = final; err = promise.CaughtUp(h) })
+	return err
+}
+
+// writtenSpan covers all that the load wrote.
+func (s *Stage) writtenSpan() model.Span {
+	load := s.history.Load // no longer changes
+	return model.Span{Min: load.Start.Add(-maxLateness - rollupWindow).UnixNano(), Max: load.End.Add(rollupWindow).UnixNano()}
+}
+
+func (s *Stage) engineFiles(ctx context.Context, n *local.Node) (map[model.ID]model.File, error) {
+	all := map[model.ID]model.File{}
+	for _, table := range engineTables() {
+		_, listed, err := s.list(ctx, n, table, linearizable, 0)
+		if err != nil {
+			return nil, err
+		}
+		files, err := api.ParseFiles("files", listed)
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range files {
+			all[f.ID] = f
+		}
+	}
+	return all, nil
+}
+
+// objects lists the bucket, past the proxies.
+func (s *Stage) objects(ctx context.Context) (keys []string, err error) {
+	store, err := bucket.Open(ctx, bucket.Config{
+		URL: s.Store.Location(), Endpoint: s.Store.URL,
+		Credentials: bucket.Credentials{AccessKeyID: s.Store.AccessKey, SecretAccessKey: s.Store.SecretKey},
+	})
+	if err != nil {
+		return nil, err
+	}
+	for after, more := "", true; more; {
+		var page []bucket.Object
+		if page, more, err = store.List(ctx, "", after); err != nil {
+			return nil, err
+		}
+		for _, object := range page {
+			keys, after = append(keys, object.Key), object.Key
+		}
+	}
+	return keys, nil
+}
+
+// readBack records a node's own copy of every ledger and run, and a reader's of every point.
+func (s *Stage) readBack(ctx context.Context, n *local.Node) error {
+	for _, table := range ledgers {
+		l, _, err := s.list(ctx, n, table, linearizable, 0)
+		if err != nil {
+			return err
+		}
+		s.record(func(h *promise.History) { h.Final.Listings = append(h.Final.Listings, l) })
+	}
+	for span := s.writtenSpan(); n.Role == model.Reader && span.Min <= span.Max; span.Min += int64(surveySpan) {
+		for table := range rollups {
+			part := model.Span{Min: span.Min, Max: span.Min + int64(surveySpan) - 1}
+			if _, err := s.query(ctx, n, table, part, resolution, linearizable); err != nil {
+				return err
+			}
+		}
+	}
+	return s.observeRuns(ctx, n)
+}
+
+func summarize(h *promise.History) Report {
+	r := Report{
+		Seconds: h.Load.End.Sub(h.Load.Start).Round(time.Second).Seconds(), Verdicts: promise.Check(h),
+		FaultCount: len(h.Faults), Faults: map[string]int{}, Operations: countOperations(h),
+	}
+	for _, f := range h.Faults {
+		r.Faults[f.Kind]++
+	}
+	for _, gap := range h.Gaps() {
+		r.WorstGapMs = max(r.WorstGapMs, gap.End.Sub(gap.Start).Milliseconds())
+	}
+	return r
+}
+
+func countOperations(h *promise.History) map[string]int {
+	counts := map[string]int{"deletes": len(h.Deletes), "bucket writes": len(h.Calls)}
+	outcome := map[bool]string{true: "answered", false: "failed"}
+	for _, c := range h.Changes {
+		for _, a := range c.Attempts {
+			counts["commits "+string(a.Outcome)]++
+		}
+	}
+	for _, w := range h.Writes {
+		counts["writes "+string(w.Outcome)]++
+	}
+	for _, l := range h.Listings {
+		counts["listings "+outcome[l.Error == ""]]++
+	}
+	for _, q := range h.Queries {
+		counts["queries "+outcome[q.Error == ""]]++
+	}
+	for _, w := range h.Watches {
+		counts["watch events"] += len(w.Events)
+	}
+	for _, r := range h.Runs {
+		counts[r.Kind+" runs"]++
+	}
+	for _, c := range h.Calls {
+		if strings.HasPrefix(c.Node, string(model.Compactor)) && c.Size > 0 && !strings.HasPrefix(c.Key, "_keelson/") {
+			counts["compactor uploads"]++
+		}
+		if c.Status == http.StatusPreconditionFailed && (c.Output || c.Key == promise.HeadKey) {
+			counts["fenced writes"]++
+		}
+	}
+	return counts
+}
+
+func saveHistory(h *promise.History, path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(file).Encode(h), file.Close())
+}
