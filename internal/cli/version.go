@@ -6,11 +6,14 @@ import (
 	"runtime/debug"
 )
 
-// version is what the Go toolchain stamped into the binary: a tag, or a commit and its time.
-func version() string {
-	release := "(unknown)"
+// release is what the Go toolchain stamped into the binary: a tag, or a commit and its time.
+func release() string {
 	if info, ok := debug.ReadBuildInfo(); ok {
-		release = info.Main.Version
+		return info.Main.Version
 	}
-	return fmt.Sprintf("keelson %s %s %s/%s", release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return "(unknown)"
+}
+
+func version() string {
+	return fmt.Sprintf("keelson %s %s %s/%s", release(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

@@ -1,0 +1,40 @@
+# What the pods of every role share.
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: any
+spec:
+  template:
+    spec:
+      # Service links would add KEELSON_* variables of their own.
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 65532
+        seccompProfile: {type: RuntimeDefault}
+      containers:
+        - name: keelson
+          args: [serve, --credentials=/etc/keelson/credentials]
+          envFrom:
+            - configMapRef: {name: keelson}
+          ports:
+            - {name: https, containerPort: 7401}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/keelson}
+            - {name: credentials, mountPath: /etc/keelson/credentials, readOnly: true}
+          readinessProbe:
+            httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            periodSeconds: 2
+          # A node that is only slow must not be restarted: the lead leaves it by itself.
+          livenessProbe:
+            httpGet: {path: /livez, port: https, scheme: HTTPS}
+            timeoutSeconds: 10
+            failureThreshold: 12
+          # Lets the services drop the pod before it stops listening.
+          lifecycle:
+            preStop:
+              sleep: {seconds: 3}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
