@@ -24,6 +24,9 @@ type commands struct {
 	Dev    devCommand    `cmd:"" group:"Run" help:"Run a whole cluster on this machine, with sample data."`
 	Bucket bucketCommand `cmd:"" group:"Run" help:"Run the local S3 server."`
 
+	Init  initCommand  `cmd:"" group:"Secure" help:"Make a cluster's authority, and a credential for each role."`
+	Issue issueCommand `cmd:"" group:"Secure" help:"Issue a token or a certificate, or renew one."`
+
 	Status   statusCommand   `cmd:"" group:"Operate" help:"Show who leads, who votes, who lags and what is stuck."`
 	Transfer transferCommand `cmd:"" group:"Operate" help:"Hand the lead to another writer."`
 	Member   memberCommand   `cmd:"" group:"Operate" help:"List, check, replace and remove members."`

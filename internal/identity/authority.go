@@ -21,12 +21,13 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// Two of the directories that Init makes. The others are named for the roles.
 const (
-	// AuthorityDir and AdminDir are two of the directories that Init makes. The others are named
-	// for the roles.
 	AuthorityDir = "authority"
 	AdminDir     = "admin"
+)
 
+const (
 	authorityLifetime = 10 * 365 * 24 * time.Hour
 	// backdate lets a machine whose clock is behind accept a new certificate.
 	backdate = 24 * time.Hour
@@ -55,6 +56,7 @@ func Init(dir string, hosts []string, validFor time.Duration) error {
 	if err != nil {
 		return err
 	}
+	// Bad arguments fail the first of these, before anything is written.
 	for _, h := range holders {
 		if err := a.Issue(filepath.Join(dir, h.Name), h, hosts, validFor); err != nil {
 			return err
@@ -101,7 +103,8 @@ func OpenAuthority(dir string) (*Authority, error) {
 	return &Authority{cert: pair.Leaf, key: key, trusted: trusted}, nil
 }
 
-// Issue writes a credential directory for h. It renews one that is there, but only for the same role.
+// Issue writes a credential directory for h. It renews one that is there, but only for the same role,
+// and keeps its hosts unless others are given.
 func (a *Authority) Issue(dir string, h Holder, hosts []string, validFor time.Duration) error {
 	notAfter, err := a.expiry(h, validFor)
 	if err != nil {
@@ -113,14 +116,21 @@ func (a *Authority) Issue(dir string, h Holder, hosts []string, validFor time.Du
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if h.Role != "" {
-		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-		if err := addHosts(template, append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)); err != nil {
-			return err
+	if err := addHosts(template, append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)); err != nil {
+		return err
+	}
+	if old, err := tls.LoadX509KeyPair(filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile)); err == nil {
+		if was, _ := holderOf(old.Leaf); was.Role != h.Role || was.Name == "" {
+			return fmt.Errorf("%s holds a certificate of another kind, for %q", dir, old.Leaf.Subject)
+		}
+		if len(hosts) == 0 {
+			template.DNSNames, template.IPAddresses = old.Leaf.DNSNames, old.Leaf.IPAddresses
 		}
 	}
-	if old, err := Load(dir); err == nil && old.Holder().Role != h.Role {
-		return fmt.Errorf("%s holds a credential of another kind, for %q", dir, old.Holder().Name)
+	if h.Role != "" {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	} else {
+		template.DNSNames, template.IPAddresses = nil, nil // a client is never a server
 	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {

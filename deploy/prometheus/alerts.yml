@@ -1,0 +1,97 @@
+# Alert rules for Keelson. They expect all nodes of one cluster to be scraped under one job.
+# `keelson status` explains whatever fires.
+#
+# Facts about the cluster are taken from the nodes that are current, so that one stale reader raises
+# KeelsonNodeStale and nothing else. When no node is current, as with no leader, all of them count.
+groups:
+  - name: keelson
+    rules:
+      - record: instance:keelson_witness
+        expr: |
+          (keelson_staleness_seconds < 30)
+          or (keelson_staleness_seconds unless on (job) (keelson_staleness_seconds < 30))
+
+      - alert: KeelsonAbsent
+        expr: absent(keelson_term)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No Keelson node is being scraped, so no other alert can fire.
+
+      - alert: KeelsonNoLeader
+        expr: max by (job) (keelson_has_leader) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No writer leads. Changes and maintenance are refused.
+
+      - alert: KeelsonMaintenanceLate
+        expr: max by (job, kind, table) (keelson_maintenance_late_seconds and on (job, instance) instance:keelson_witness) > 300
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The {{ $labels.kind }} of {{ $labels.table }} is {{ $value | humanizeDuration }} late.
+
+      - alert: KeelsonHalted
+        expr: max by (job) (keelson_problems{kind="halted"} and on (job, instance) instance:keelson_witness) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The cluster is behind the bucket's fence and refuses all changes until it is restored.
+
+      - alert: KeelsonNoWriterToSpare
+        expr: (keelson_failure_tolerance < 1) and (keelson_is_leader == 1) and (keelson_voters > 2)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: One more writer failure loses the majority.
+
+      - alert: KeelsonWriterDown
+        expr: max by (job) (keelson_problems{kind="writer_down"} and on (job, instance) (keelson_is_leader == 1)) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The leader does not hear from {{ $value }} of the voters.
+
+      - alert: KeelsonWriterSick
+        expr: keelson_writer_strain >= 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is too strained to lead: {{ $labels.source }}."
+
+      - alert: KeelsonElectionsRepeat
+        expr: max by (job) (delta(keelson_term[15m]) and on (job, instance) (keelson_ready offset 15m == 1)) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: There were over 10 terms in 15 minutes.
+
+      - alert: KeelsonNodeStale
+        expr: (keelson_staleness_seconds > 30) and on (job) (keelson_is_leader == 1)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is cut off from a cluster that has a leader."
+
+      - alert: KeelsonNeedsAttention
+        expr: |
+          max by (job, kind) (
+            keelson_problems{kind=~"job_parked|collection_late|sweep_held|clock_behind"}
+            and on (job, instance) instance:keelson_witness
+          ) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Maintenance needs a person: {{ $labels.kind }}."
+
+      - alert: KeelsonFencedWrites
+        expr: increase(keelson_fenced_writes_total[1h]) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.instance }} kept working after its term had ended. The fence stopped it."
+
+      - alert: KeelsonCredentials
+        expr: sum by (job) (keelson_problems{kind="credentials"} > bool 0) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Nodes whose certificate expires within 14 days or cannot be reloaded: {{ $value }}."

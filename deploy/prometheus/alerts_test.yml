@@ -1,0 +1,83 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - name: a healthy cluster with one cut-off reader raises only that reader
+    interval: 1m
+    input_series:
+      - {series: 'keelson_term{job="k", instance="w1"}', values: 4x30}
+      - {series: 'keelson_ready{job="k", instance="w1"}', values: 1x30}
+      - {series: 'keelson_has_leader{job="k", instance="w1"}', values: 1x30}
+      - {series: 'keelson_is_leader{job="k", instance="w1"}', values: 1x30}
+      - {series: 'keelson_voters{job="k", instance="w1"}', values: 5x30}
+      - {series: 'keelson_failure_tolerance{job="k", instance="w1"}', values: 2x30}
+      - {series: 'keelson_staleness_seconds{job="k", instance="w1"}', values: 0.01x30}
+      - {series: 'keelson_writer_strain{job="k", instance="w1", source="disk"}', values: 0.4x30}
+      - {series: 'keelson_fenced_writes_total{job="k", instance="w1"}', values: 0x30}
+      - {series: 'keelson_maintenance_late_seconds{job="k", instance="w1", kind="rollup", table="wind"}', values: 2x30}
+      - {series: 'keelson_has_leader{job="k", instance="r1"}', values: 0x30}
+      - {series: 'keelson_is_leader{job="k", instance="r1"}', values: 0x30}
+      - {series: 'keelson_failure_tolerance{job="k", instance="r1"}', values: -3x30}
+      - {series: 'keelson_staleness_seconds{job="k", instance="r1"}', values: 60+60x30}
+      - {series: 'keelson_maintenance_late_seconds{job="k", instance="r1", kind="rollup", table="wind"}', values: 0+60x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS)
+        eval_time: 25m
+        exp_samples: [{labels: '{alertname="KeelsonNodeStale", instance="r1"}', value: 1}]
+
+  - name: with every writer gone, a reader alone raises the alarm
+    interval: 1m
+    input_series:
+      - {series: 'keelson_has_leader{job="k", instance="r1"}', values: 0x30}
+      - {series: 'keelson_staleness_seconds{job="k", instance="r1"}', values: 0+60x30}
+      - {series: 'keelson_maintenance_late_seconds{job="k", instance="r1", kind="rollup", table="wind"}', values: 0+60x30}
+    alert_rule_test:
+      - alertname: KeelsonNoLeader
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: k, severity: page}
+            exp_annotations: {summary: No writer leads. Changes and maintenance are refused.}
+      - {alertname: KeelsonMaintenanceLate, eval_time: 8m}
+      - alertname: KeelsonMaintenanceLate
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: k, kind: rollup, table: wind, severity: page}
+            exp_annotations: {summary: The rollup of wind is 12m 0s late.}
+      - {alertname: KeelsonNodeStale, eval_time: 12m}
+
+  - name: nothing is scraped
+    interval: 1m
+    input_series: []
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="KeelsonAbsent"}', value: 1}]
+
+  - name: each trouble of a running cluster has its alert
+    interval: 1m
+    input_series:
+      - {series: 'keelson_term{job="k", instance="w1"}', values: 4+1x30}
+      - {series: 'keelson_ready{job="k", instance="w1"}', values: 1x30}
+      - {series: 'keelson_is_leader{job="k", instance="w1"}', values: 1x30}
+      - {series: 'keelson_voters{job="k", instance="w1"}', values: 3x30}
+      - {series: 'keelson_failure_tolerance{job="k", instance="w1"}', values: 0x30}
+      - {series: 'keelson_staleness_seconds{job="k", instance="w1"}', values: 0.01x30}
+      - {series: 'keelson_writer_strain{job="k", instance="w1", source="bucket"}', values: 3x30}
+      - {series: 'keelson_fenced_writes_total{job="k", instance="w1"}', values: 0x10 1x20}
+      - {series: 'keelson_problems{job="k", instance="w1", kind="writer_down"}', values: 1x30}
+      - {series: 'keelson_problems{job="k", instance="w1", kind="halted"}', values: 1x30}
+      - {series: 'keelson_problems{job="k", instance="w1", kind="job_parked"}', values: 2x30}
+      - {series: 'keelson_problems{job="k", instance="w1", kind="credentials"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="KeelsonHalted"}', value: 1}
+          - {labels: '{alertname="KeelsonNoWriterToSpare"}', value: 1}
+          - {labels: '{alertname="KeelsonWriterDown"}', value: 1}
+          - {labels: '{alertname="KeelsonWriterSick"}', value: 1}
+          - {labels: '{alertname="KeelsonElectionsRepeat"}', value: 1}
+          - {labels: '{alertname="KeelsonNeedsAttention"}', value: 1}
+          - {labels: '{alertname="KeelsonFencedWrites"}', value: 1}
+          - {labels: '{alertname="KeelsonCredentials"}', value: 1}

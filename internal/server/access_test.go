@@ -1,0 +1,144 @@
+package server
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/identity"
+	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestAWebPageCannotDriveALoopbackNode(t *testing.T) {
+	r := start(t)
+	commit := func(host string, header http.Header) *http.Request {
+		req := r.request(api.CatalogServiceCommitProcedure, strings.NewReader(protojson.Format(api.CommitRequestOf(adding("wind", 1)))))
+		req.Host = host
+		maps.Copy(req.Header, header)
+		return req
+	}
+	for _, req := range []*http.Request{
+		commit("localhost:7401", http.Header{"Sec-Fetch-Site": {"cross-site"}}),
+		commit("localhost:7401", http.Header{"Sec-Fetch-Site": {"same-site"}, "Origin": {"http://localhost:3000"}}),
+		commit("localhost:7401", http.Header{"Origin": {"http://page.example"}}), // an old browser
+		commit("localhost:7401", http.Header{"Origin": {"null"}}),
+		commit("page.example:7401", http.Header{"Sec-Fetch-Site": {"same-origin"}, "Origin": {"http://page.example:7401"}}), // DNS rebinding
+		commit("127.0.0.1.page.example", nil),
+		commit("0.0.0.0:7401", nil),
+	} {
+		r.expect(http.DefaultClient, req, http.StatusForbidden, refusedDetail)
+	}
+	if n := r.replica.View().Catalog().Len(); n != 0 {
+		t.Errorf("%d files were added", n)
+	}
+	for _, host := range []string{"LocalHost:7401", "127.0.0.1:7401", "[::1]:7401"} {
+		r.expect(http.DefaultClient, commit(host, http.Header{"Sec-Fetch-Site": {"same-origin"}}), http.StatusOK)
+	}
+}
+
+// secured is a rig with TLS, and the directory that identity.Init made for it.
+type secured struct {
+	*rig
+	dir       string
+	authority *identity.Authority
+	// plain verifies the host name, as any outside program would, and has no certificate.
+	plain *http.Client
+}
+
+func startSecured(t *testing.T) secured {
+	dir := t.TempDir()
+	if err := identity.Init(dir, nil, 365*24*time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	credentials, err := identity.Load(filepath.Join(dir, "writer"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := secured{rig: startWith(t, roster.Found("test", 1, founder, 1), credentials), dir: dir}
+	s.authority, err = identity.OpenAuthority(filepath.Join(dir, identity.AuthorityDir))
+	s.check(err)
+	ca, err := os.ReadFile(filepath.Join(dir, "writer", identity.CAFile))
+	s.check(err)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(ca)
+	s.plain = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
+	return s
+}
+
+func (s secured) token(right model.Right) string {
+	token, err := s.authority.Token(identity.Holder{Name: "has-" + string(right), Rights: []model.Right{right}}, time.Hour)
+	s.check(err)
+	return token
+}
+
+func TestEachRouteDemandsItsRight(t *testing.T) {
+	s := startSecured(t)
+	for path, needs := range map[string]model.Right{
+		"/": model.ReadRight, "/page/status.js": model.ReadRight, "/metrics": model.ReadRight,
+		api.CatalogServiceListFilesProcedure:          model.ReadRight,
+		api.CatalogServiceListTablesProcedure:         model.ReadRight,
+		api.ClusterServiceGetStatusProcedure:          model.ReadRight,
+		api.CatalogServiceCommitProcedure:             model.IngestRight,
+		api.CatalogServiceCommitBatchProcedure:        model.IngestRight,
+		api.ClusterServiceTransferLeadershipProcedure: model.AdminRight,
+		api.ClusterServiceRemoveMemberProcedure:       model.AdminRight,
+	} {
+		for _, has := range []model.Right{"", model.ReadRight, model.IngestRight, model.AdminRight} {
+			req := s.request(path, nil)
+			if strings.HasPrefix(path, "/keelson.v1.") {
+				req = s.request(path, strings.NewReader("{}"))
+			}
+			if has != "" {
+				req.Header.Set("Authorization", "Token "+s.token(has))
+			}
+			res, err := s.plain.Do(req)
+			s.check(err)
+			res.Body.Close()
+			unknown, denied := res.StatusCode == http.StatusUnauthorized, res.StatusCode == http.StatusForbidden
+			if unknown != (has == "") || denied != (has != "" && has != needs && has != model.AdminRight) {
+				t.Errorf("%s with the right %q: status %d", path, has, res.StatusCode)
+			}
+		}
+	}
+	s.expect(s.plain, s.request("/livez", nil), http.StatusOK)
+	s.expect(s.plain, s.request("/readyz", nil), http.StatusOK)
+}
+
+func TestOnlyAnAdministratorRemovesFiles(t *testing.T) {
+	s := startSecured(t)
+	ingest := s.client(client.Config{TLS: s.plain.Transport.(*http.Transport).TLSClientConfig, Token: s.token(model.IngestRight)})
+	change := adding("wind", 1)
+	_, err := ingest.Commit(t.Context(), change)
+	s.check(err)
+
+	removal := model.Change{ID: model.NewID(), Remove: change.Add}
+	_, err = ingest.Commit(t.Context(), removal)
+	s.expectRefusal(err, model.Denied)
+	_, err = s.client(client.Config{Credentials: filepath.Join(s.dir, "reader")}).Commit(t.Context(), removal)
+	s.expectRefusal(err, model.Denied)
+	_, err = s.client(client.Config{Credentials: filepath.Join(s.dir, identity.AdminDir)}).Commit(t.Context(), removal)
+	s.check(err)
+}
+
+func TestRevokingReachesAnOpenConnection(t *testing.T) {
+	s := startSecured(t)
+	admin := s.client(client.Config{Credentials: filepath.Join(s.dir, identity.AdminDir)})
+	_, err := admin.Tables(t.Context())
+	s.check(err)
+	s.check(os.WriteFile(filepath.Join(s.dir, "writer", identity.RevokedFile), []byte("admin\n"), 0o600))
+	for deadline := time.Now().Add(time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		_, err = admin.Tables(t.Context())
+	}
+	s.expectRefusal(err, model.Unauthenticated)
+}

@@ -1,0 +1,194 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/identity"
+	"github.com/tidewell-grid/keelson/internal/replica"
+	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// solo is the consensus of a cluster of one writer: it applies each command at once, on the real
+// state machine. A test changes its news to play a follower or a node that is cut off.
+type solo struct {
+	replica *replica.Replica
+
+	mu       sync.Mutex
+	news     roster.Status
+	cutOff   bool
+	failure  error  // of every proposal
+	proposed func() // runs before each
+}
+
+func (c *solo) change(edit func(*solo)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	edit(c)
+}
+
+func (c *solo) Propose(_ context.Context, command []byte) (state.Outcome, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.proposed != nil {
+		c.proposed()
+	}
+	if c.failure != nil {
+		return state.Outcome{}, c.failure
+	}
+	return c.replica.Apply([]state.Entry{{Index: c.replica.Position().Index + 1, Term: 1, Data: command}})[0], nil
+}
+
+func (c *solo) ReadIndex(context.Context) (uint64, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.cutOff {
+		return 0, model.Refuse(model.NoMajority, "no leader")
+	}
+	return c.replica.Position().Index, nil
+}
+
+func (c *solo) Status() roster.Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.news
+}
+
+func (*solo) Transfer(context.Context, string) (uint64, error) { return 1, nil }
+
+func (*solo) Remove(_ context.Context, name string) (uint64, error) {
+	return 0, model.Refuse(model.NotFound, "no member is named %q", name)
+}
+
+// rig is a Server on a loopback port.
+type rig struct {
+	*Server
+	t    testing.TB
+	solo *solo
+	url  string
+	// halt stops the server gracefully, and waits until it has stopped.
+	halt func()
+}
+
+var founder = roster.Member{ID: 1, Name: "writer-1", Role: model.Writer, Address: "127.0.0.1:1", Seat: roster.Voter}
+
+func start(t testing.TB) *rig { return startWith(t, roster.Found("test", 1, founder, 1), nil) }
+
+func startWith(t testing.TB, members roster.Roster, credentials *identity.Credentials) *rig {
+	t.Helper()
+	c := &solo{replica: replica.New(), news: roster.Status{
+		Self: founder, Term: 1, Leader: founder.Name, Leading: true, Reports: map[uint64]roster.Report{founder.ID: {Live: true}},
+	}}
+	c.replica.Restore(state.New(members))
+	r := &rig{t: t, solo: c, Server: New(Config{Replica: c.replica, Consensus: c, Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})}
+	_, err := c.Propose(t.Context(), state.EncodeClock(time.Now(), 0, state.Settings{}))
+	r.check(err)
+
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	r.check(err)
+	if r.url = "http://" + l.Addr().String(); credentials != nil {
+		r.url = "https://" + l.Addr().String()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := r.Serve(ctx, l, func() {}); err != nil {
+			t.Error(err)
+		}
+	})
+	r.halt = func() { cancel(); serving.Wait() }
+	t.Cleanup(r.halt)
+	return r
+}
+
+func (r *rig) check(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) client(cfg client.Config) *client.Client {
+	r.t.Helper()
+	cfg.URLs = []string{r.url}
+	c, err := client.New(cfg)
+	r.check(err)
+	r.t.Cleanup(c.Close)
+	return c
+}
+
+func (r *rig) catalog() api.CatalogServiceClient {
+	return api.NewCatalogServiceClient(http.DefaultClient, r.url)
+}
+
+// add commits n new files to a table.
+func (r *rig) add(table string, n int) ([]model.File, model.Position) {
+	r.t.Helper()
+	change := adding(table, n)
+	at, err := r.Commit(r.t.Context(), change)
+	r.check(err)
+	return change.Add, at
+}
+
+func adding(table string, n int) model.Change {
+	change := model.Change{ID: model.NewID()}
+	for i := range int64(n) {
+		id := model.NewID()
+		change.Add = append(change.Add, model.File{ID: id, Key: fmt.Sprintf("data/%s.bin", id), Table: table, Span: model.Span{Min: i, Max: i}})
+	}
+	return change
+}
+
+func everything(table string) model.Selection {
+	return model.Selection{Table: table, Span: model.AllTime()}
+}
+
+// request makes a request with a JSON body, or a GET if there is none.
+func (r *rig) request(path string, body io.Reader) *http.Request {
+	method := http.MethodPost
+	if body == nil {
+		method = http.MethodGet
+	}
+	req, err := http.NewRequestWithContext(r.t.Context(), method, r.url+path, body)
+	r.check(err)
+	req.Header.Set("Content-Type", "application/json")
+	return req
+}
+
+// expect sends a request, and demands its status and some phrases of its answer.
+func (r *rig) expect(c *http.Client, req *http.Request, status int, phrases ...string) string {
+	r.t.Helper()
+	res, err := c.Do(req)
+	r.check(err)
+	defer res.Body.Close()
+	body, err := io.ReadAll(res.Body)
+	r.check(err)
+	for _, phrase := range phrases {
+		if !strings.Contains(string(body), phrase) {
+			r.t.Errorf("%s: the answer lacks %q: %.2000s", req.URL.Path, phrase, body)
+		}
+	}
+	if res.StatusCode != status {
+		r.t.Errorf("%s: status %d, want %d: %.2000s", req.URL.Path, res.StatusCode, status, body)
+	}
+	return string(body)
+}
+
+func (r *rig) expectRefusal(err error, reason model.Reason) {
+	r.t.Helper()
+	if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != reason {
+		r.t.Errorf("got %v (%+v), want a refusal for %q", err, refusal, reason)
+	}
+}

@@ -1,0 +1,165 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestAReadClaimsOnlyWhatWasConfirmed(t *testing.T) {
+	const minute, unknown = time.Minute, model.UnknownStaleness
+	within := func(limit time.Duration) model.Freshness { return model.Freshness{MaxStaleness: &limit} }
+	for _, c := range []struct {
+		name            string
+		leading, cutOff bool
+		confirmedAgo    time.Duration
+		fresh           model.Freshness
+		linearizable    bool
+		refusal         model.Reason
+	}{
+		{name: "a leader always confirms", leading: true, confirmedAgo: minute, linearizable: true},
+		{name: "a cut-off leader falls back", leading: true, cutOff: true, confirmedAgo: minute},
+		{name: "a cut-off leader does not pretend", leading: true, cutOff: true, confirmedAgo: minute, fresh: model.Freshness{Linearizable: true}, refusal: model.NoMajority},
+		{name: "a learner answers by itself", confirmedAgo: minute},
+		{name: "a learner confirms on demand", confirmedAgo: minute, fresh: model.Freshness{Linearizable: true}, linearizable: true},
+		{name: "a learner confirms to meet a limit", confirmedAgo: 10 * minute, fresh: within(minute), linearizable: true},
+		{name: "a cut-off learner meets a loose limit", cutOff: true, confirmedAgo: minute, fresh: within(10 * minute)},
+		{name: "a cut-off learner fails a tight limit", cutOff: true, confirmedAgo: minute, fresh: within(minute / 2), refusal: model.Stale},
+		{name: "an unknown bound is served", cutOff: true, confirmedAgo: unknown},
+		{name: "an unknown bound fails any limit", cutOff: true, confirmedAgo: unknown, fresh: within(unknown), refusal: model.Stale},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := start(t)
+			_, at := r.add("wind", 1)
+			if c.confirmedAgo != unknown {
+				r.replica.Confirm(at.Index, time.Now().Add(-c.confirmedAgo))
+			}
+			r.solo.change(func(s *solo) { s.news.Leading, s.cutOff = c.leading, c.cutOff })
+			listing, err := r.client(client.Config{}).List(t.Context(), everything("wind"), c.fresh)
+			if c.refusal != "" {
+				r.expectRefusal(err, c.refusal)
+				return
+			}
+			r.check(err)
+			read := listing.Read
+			if len(listing.Files) != 1 || read.Position != at || read.Linearizable != c.linearizable || (read.Staleness >= c.confirmedAgo) == c.linearizable {
+				t.Errorf("got %d files labeled %+v", len(listing.Files), read)
+			}
+			r.expect(http.DefaultClient, r.request("/readyz", nil), http.StatusOK)
+		})
+	}
+}
+
+func TestMinIndexWaits(t *testing.T) {
+	r := start(t)
+	next := model.Freshness{MinIndex: r.replica.Position().Index + 1}
+	brief, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	_, _, err := r.Read(brief, next)
+	r.expectRefusal(err, model.Stale)
+
+	time.AfterFunc(20*time.Millisecond, func() { r.add("wind", 1) })
+	view, read, err := r.Read(t.Context(), next)
+	r.check(err)
+	if read.Index != next.MinIndex || view.Catalog().Len() != 1 {
+		t.Errorf("read %d files at %+v", view.Catalog().Len(), read)
+	}
+}
+
+func (r *rig) page(table, token string) (*api.ListFilesResponse, error) {
+	res, err := r.catalog().ListFiles(r.t.Context(), connect.NewRequest(&api.ListFilesRequest{Table: table, PageSize: 4, PageToken: token}))
+	if err != nil {
+		return nil, err
+	}
+	return res.Msg, nil
+}
+
+func TestAllPagesAreOfOneIndex(t *testing.T) {
+	r := start(t)
+	files, at := r.add("wind", 10)
+	var listed []*api.File
+	var staleness time.Duration
+	for token := ""; ; {
+		page, err := r.page("wind", token)
+		r.check(err)
+		read := page.Read.Model()
+		if read.Index != at.Index || read.Staleness <= staleness {
+			t.Errorf("a page is labeled %+v, after one of index %d and staleness %v", read, at.Index, staleness)
+		}
+		if listed, staleness = append(listed, page.Files...), read.Staleness; token == "" {
+			_, err = r.Commit(t.Context(), model.Change{ID: model.NewID(), Add: adding("wind", 10).Add, Remove: files})
+			r.check(err)
+		} else if again, err := r.page("wind", token); err != nil || again.Files[0].Id != page.Files[0].Id {
+			t.Errorf("asking for a page again gave %v, %v", again, err)
+		}
+		if token = page.NextPageToken; token == "" {
+			break
+		}
+	}
+	if len(listed) != len(files) {
+		t.Fatalf("listed %d files of %d", len(listed), len(files))
+	}
+	for i, f := range files {
+		if listed[i].Id != f.ID.String() {
+			t.Errorf("file %d is %s, want %s", i, listed[i].Id, f.ID)
+		}
+	}
+}
+
+func TestOpenListingsAreBounded(t *testing.T) {
+	r := start(t)
+	r.add("wind", 5)
+	first, err := r.page("wind", "")
+	r.check(err)
+	_, err = r.page("solar", first.NextPageToken)
+	r.expectRefusal(err, model.Invalid)
+	_, err = r.page("wind", "nonsense")
+	r.expectRefusal(err, model.Invalid)
+
+	for range maxListings {
+		r.listings.finish(r.listings.keep(listing{}))
+	}
+	if _, err = r.page("wind", first.NextPageToken); err != nil {
+		t.Errorf("finished listings pushed an open one out: %v", err)
+	}
+	for range maxListings {
+		r.listings.keep(listing{})
+	}
+	_, err = r.page("wind", first.NextPageToken)
+	r.expectRefusal(err, model.OutOfRange)
+	if n := len(r.listings.open); n != maxListings {
+		t.Errorf("%d listings are held", n)
+	}
+}
+
+func TestWatchHasNoGapAndEndsWhenTheNodeStops(t *testing.T) {
+	r := start(t)
+	_, first := r.add("wind", 2)
+	want, stopped := first.Index, false
+	for event, err := range r.client(client.Config{}).Watch(t.Context(), "wind", 0) {
+		if stopped {
+			r.expectRefusal(err, model.Unreachable)
+			return
+		}
+		r.check(err)
+		if event.Index != want || len(event.Add) != 2 {
+			t.Fatalf("got %+v, want two files at index %d", event, want)
+		}
+		if stopped = want > first.Index+20; stopped {
+			r.halt()
+			continue
+		}
+		r.add("solar", 1)
+		_, at := r.add("wind", 2)
+		want = at.Index
+	}
+	t.Error("the watch ended with no error")
+}
