@@ -1,0 +1,154 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/peer"
+	"github.com/tidewell-grid/keelson/internal/peerpb"
+	"github.com/tidewell-grid/keelson/internal/roster"
+)
+
+// A link to a peer is two one-way connections, so that heartbeats and votes never queue behind data.
+const (
+	controlLane = "control"
+	dataLane    = "data"
+)
+
+const (
+	laneCapacity      = 2048
+	redialInterval    = 40 * time.Millisecond
+	keepaliveInterval = 250 * time.Millisecond
+	// laneTimeout replaces a connection that has died silently, whose TCP would back off for minutes.
+	laneTimeout = 2 * time.Second
+	linkIdle    = 10 * time.Second
+)
+
+// links are the outgoing connections. Only the loop's goroutine calls its methods.
+type links struct {
+	endpoint peer.Endpoint
+	logger   *slog.Logger
+	open     map[linkKey]*link
+}
+
+type linkKey struct {
+	id      uint64
+	address string
+}
+
+type link struct {
+	control, data chan proto.Message
+	used          bool
+	close         context.CancelFunc
+}
+
+// send drops the message if its lane is full. Raft sends again what matters.
+func (ls *links) send(ctx context.Context, to roster.Member, m proto.Message) {
+	key := linkKey{to.ID, to.Address}
+	l := ls.open[key]
+	if l == nil {
+		ctx, cancel := context.WithCancel(ctx)
+		l = &link{control: make(chan proto.Message, laneCapacity), data: make(chan proto.Message, laneCapacity), close: cancel}
+		ls.open[key] = l
+		go ls.keepLane(ctx, to, controlLane, l.control)
+		go ls.keepLane(ctx, to, dataLane, l.data)
+	}
+	l.used = true
+	lane := l.control
+	if carriesData(m) {
+		lane = l.data
+	}
+	select {
+	case lane <- m:
+	default:
+	}
+}
+
+func carriesData(message proto.Message) bool {
+	switch m := message.(type) {
+	case *raftpb.Message:
+		return m.GetType() == raftpb.MsgApp
+	case *peerpb.Forward, *peerpb.Answers:
+		return true
+	}
+	return false
+}
+
+// closeIdle closes the links that have carried nothing since the last call.
+func (ls *links) closeIdle() {
+	for key, l := range ls.open {
+		if !l.used {
+			l.close()
+			delete(ls.open, key)
+		}
+		l.used = false
+	}
+}
+
+func (ls *links) keepLane(ctx context.Context, to roster.Member, lane string, queue chan proto.Message) {
+	var reported string
+	for ctx.Err() == nil {
+		conn, err := ls.endpoint.Dial(ctx, to, lane)
+		if err == nil {
+			pump(ctx, conn, queue)
+		} else if rejection, ok := errors.AsType[*peer.Rejection](err); ok && lane == controlLane && rejection.Reason != reported {
+			reported = rejection.Reason
+			ls.logger.Warn("a peer rejects this node", "peer", to.Name, "reason", reported)
+		}
+		pause(ctx, redialInterval)
+		for len(queue) > 0 {
+			<-queue
+		}
+	}
+}
+
+// pump writes the queue to conn until either fails.
+func pump(ctx context.Context, conn *peer.Conn, queue <-chan proto.Message) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, conn.Close)
+	conn.ReadTimeout = laneTimeout
+	go func() {
+		defer cancel()
+		for {
+			if _, err := conn.Receive(); err != nil {
+				return
+			}
+		}
+	}()
+	for {
+		select {
+		case m := <-queue:
+			if conn.Send(m) != nil || len(queue) == 0 && conn.Flush() != nil {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// keepAlive answers an incoming lane until it closes.
+func keepAlive(ctx context.Context, conn *peer.Conn) {
+	defer conn.Close()
+	for pause(ctx, keepaliveInterval) && conn.Send(&peerpb.Keepalive{}) == nil {
+		if conn.Flush() != nil {
+			return
+		}
+	}
+}
+
+// pause waits, and reports whether ctx is still alive.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

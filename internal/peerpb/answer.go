@@ -1,0 +1,34 @@
+// Package peerpb holds the messages that nodes send to each other.
+package peerpb
+
+import (
+	"errors"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// NewAnswer returns the wire form of a request's result.
+func NewAnswer(seq uint64, at model.Position, err error) *Answer {
+	a := &Answer{Seq: seq, Index: at.Index, Term: at.Term, Expired: errors.Is(err, model.ErrOutcomeExpired)}
+	if err != nil {
+		a.Error = err.Error()
+	}
+	if refusal, ok := errors.AsType[*model.Refusal](err); ok {
+		a.Reason = string(refusal.Reason)
+	}
+	return a
+}
+
+// Result is the inverse of NewAnswer.
+func (a *Answer) Result() (model.Position, error) {
+	at := model.Position{Index: a.GetIndex(), Term: a.GetTerm()}
+	switch {
+	case a.GetExpired():
+		return at, model.ErrOutcomeExpired
+	case a.GetReason() != "":
+		return at, &model.Refusal{Reason: model.Reason(a.GetReason()), Message: a.GetError()}
+	case a.GetError() != "":
+		return at, errors.New(a.GetError())
+	}
+	return at, nil
+}

@@ -1,0 +1,73 @@
+package voter
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const refetchAfter = 200 * time.Millisecond
+
+// catchUp fetches the whole state when the leader's log no longer reaches this node.
+type catchUp struct {
+	// busy holds from the start of a fetch until its result is durable or dropped.
+	busy     bool
+	attempts int
+	retryAt  time.Duration
+	// hint is the leader's newest word that a snapshot is needed.
+	hint *raftpb.Message
+	// fetched is set only while Raft decides whether to restore it.
+	fetched *state.State
+}
+
+func (c *Core) receiveSnapshot(leader *contact, m *raftpb.Message) {
+	index := m.GetSnapshot().GetMetadata().GetIndex()
+	if m.GetTerm() < c.term() {
+		return
+	}
+	if index <= c.hard.GetCommit() {
+		c.step(m) // Raft restores nothing, and tells the leader where this log stands.
+		return
+	}
+	u := &c.catchUp
+	u.hint = m
+	if u.busy || c.awake < u.retryAt {
+		return
+	}
+	// Followers come first, to spare the leader. Each failure moves on to the next source.
+	var sources []*contact
+	for _, p := range c.contacts.all {
+		if p != leader && p.Role == model.Writer && c.live(p.ID) && p.pulse.GetLeader() == leader.ID && p.pulse.GetEligible() {
+			sources = append(sources, p)
+		}
+	}
+	sources = append(sources, leader)
+	source := sources[u.attempts%len(sources)]
+	u.busy = true
+	c.Logger.Info("fetching a snapshot", "from", source.Name, "index", index)
+	c.World.Fetch(source.Member, index)
+}
+
+// Fetched answers World.Fetch. Any committed state will do, so it is given to Raft as the leader's.
+func (c *Core) Fetched(s *state.State, err error) {
+	u := &c.catchUp
+	if err != nil {
+		c.Logger.Warn("fetching a snapshot failed", "error", err)
+		u.busy, u.attempts, u.retryAt = false, u.attempts+1, c.awake+refetchAfter
+		return
+	}
+	view := s.View()
+	if view.Position().Term <= u.hint.GetTerm() {
+		u.fetched = s
+		c.step(&raftpb.Message{
+			Type: raftpb.MsgSnap.Enum(), From: u.hint.From, To: u.hint.To, Term: u.hint.Term,
+			Snapshot: snapshotAt(view.Position(), view.Roster()),
+		})
+		c.drain()
+	}
+	n := len(c.disk.pending)
+	u.fetched, u.attempts, u.busy = nil, 0, n > 0 && c.disk.pending[n-1].restored == s
+}

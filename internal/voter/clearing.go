@@ -1,0 +1,213 @@
+package voter
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/tidewell-grid/keelson/internal/peerpb"
+	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// witnessAfter is how long a writer waits for its peers before it turns to the bucket.
+	witnessAfter    = 2 * time.Second
+	testifyInterval = 500 * time.Millisecond
+)
+
+// clearing decides when a restarted writer may take part in Raft again.
+//
+// A restored copy of a disk looks healthy from inside, so every restart is assumed to have lost
+// acknowledgements and votes. Peers' answers bound what those can have been:
+//
+//   - A lost acknowledgement that has counted is in some answer's log, so the writer votes only for
+//     logs as new as the floor. One that has yet to count is held by a leader. That leader must
+//     answer too, or be shut out by the answering peers moving past its term.
+//   - A lost vote is in a term at most one above the highest answered, because nobody stands in
+//     term t+1 before a majority is in term t (see considerVote). Those terms are barred.
+//
+// With too few answers it falls back on the witnesses, which cannot tell a copy made since the last
+// probe from the real disk. spec/ holds the model of these rules.
+type clearing struct {
+	restarted, cleared bool
+	// highest is the highest term in the first sufficient set of answers; zero until then.
+	highest uint64
+	// barred is the last term in which this node casts no vote, not even for itself.
+	barred uint64
+	floor  model.Position
+
+	testimony   *Testimony
+	nextTestify time.Duration
+
+	firstObjection, lastObjection time.Duration
+}
+
+// Testimony is what the witnesses in the bucket say, once this disk has passed its own.
+type Testimony struct {
+	// Term and Commit are the newest in any witness.
+	Term   uint64
+	Commit model.Position
+}
+
+// Testified answers World.Testify.
+func (c *Core) Testified(t Testimony) { c.clearing.testimony = &t }
+
+// fence returns the term that leaderless peers are asked to adopt, or zero.
+func (cl *clearing) fence() uint64 {
+	if cl.cleared || cl.highest == 0 {
+		return 0
+	}
+	return cl.highest + 1
+}
+
+// answer returns the peer's pulse if it was made after this process started.
+func (c *Core) answer(id uint64) *peerpb.Pulse {
+	if p := c.contacts.byID[id]; p != nil && p.Role == model.Writer && p.pulse.GetYourBoot() == c.Boot {
+		return p.pulse
+	}
+	return nil
+}
+
+// takesPartWith reports whether Raft may hear from a peer. After a restart a writer must have
+// answered first, so that what it saw this node acknowledge has been checked.
+func (c *Core) takesPartWith(p *contact) bool {
+	return c.clearing.cleared && (!c.clearing.restarted || p.Role != model.Writer || c.answer(p.ID) != nil)
+}
+
+// checkAcknowledged stops a node whose disk is behind what its leader saw it acknowledge.
+func (c *Core) checkAcknowledged(from *contact) {
+	pulse := c.answer(from.ID)
+	match := model.Position{Index: pulse.GetYourMatch().GetIndex(), Term: pulse.GetYourMatch().GetTerm()}
+	if pulse.GetLeader() == from.ID && pulse.GetTerm() >= c.term() && c.log.lacks(match) {
+		c.stop(fmt.Errorf("%w: %s saw it acknowledge entry %d, which it lacks", ErrStartOver, from.Name, match.Index))
+	}
+}
+
+// helpClear shuts out a silent leader for a restarted peer, if this node has none either.
+func (c *Core) helpClear(pulse *peerpb.Pulse) {
+	if c.clearing.cleared && c.lead == raft.None {
+		c.adoptTerm(pulse.GetFence())
+	}
+}
+
+// answers summarizes the peers' answers.
+type answers struct {
+	// voters is the newest configuration that anyone knows.
+	voters roster.Voters
+	term   uint64
+	// led is set if the leader of term answered.
+	led bool
+	// last is the newest log, and liveLast the newest among peers that are still present.
+	last, liveLast model.Position
+}
+
+func (c *Core) answers() answers {
+	a, reconfigured := answers{voters: c.voters, term: max(c.term(), 1)}, c.roster.Reconfigured
+	for _, p := range c.contacts.all {
+		pulse := c.answer(p.ID)
+		if pulse == nil {
+			continue
+		}
+		if pulse.GetReconfigured() > reconfigured || len(a.voters.New) == 0 {
+			a.voters, reconfigured = roster.Voters{New: pulse.GetVoters(), Old: pulse.GetOldVoters()}, pulse.GetReconfigured()
+		}
+		if pulse.GetTerm() > a.term {
+			a.term, a.led = pulse.GetTerm(), false
+		}
+		a.led = a.led || pulse.GetTerm() == a.term && pulse.GetLeader() == p.ID
+		a.last = newest(a.last, lastOf(pulse))
+		if c.present(p) {
+			a.liveLast = newest(a.liveLast, lastOf(pulse))
+		}
+	}
+	return a
+}
+
+// suffice reports whether the answers from terms above the given one meet, in a trustworthy peer,
+// every majority that this node was part of. An uncleared peer may itself be an old copy, but at
+// most a minority of the disks are, this one included.
+func (c *Core) suffice(voters roster.Voters, above uint64) bool {
+	return voters.Each(func(half []uint64) bool {
+		answered := func(id uint64) bool { return c.answer(id).GetTerm() > above }
+		silent := roster.Count(half, func(id uint64) bool { return id != c.Self.ID && !answered(id) })
+		suspect := roster.Count(half, func(id uint64) bool { return id == c.Self.ID || answered(id) && !c.answer(id).GetCleared() })
+		majority := roster.Majority(len(half))
+		return silent+min(suspect, max(1, len(half)-majority)) < majority
+	})
+}
+
+func (c *Core) allAnswered(voters roster.Voters) bool {
+	return voters.Each(func(half []uint64) bool {
+		return !slices.ContainsFunc(half, func(id uint64) bool { return id != c.Self.ID && c.answer(id) == nil })
+	})
+}
+
+func (c *Core) tickClearing() {
+	cl := &c.clearing
+	if cl.cleared && cl.barred <= c.term() && !newer(cl.floor, c.last) {
+		return
+	}
+	a := c.answers()
+	if !cl.cleared {
+		c.clearByPeers(a)
+	}
+	if cl.cleared && cl.barred > a.term && c.allAnswered(a.voters) {
+		cl.barred = a.term // Nobody stands in the next term, so no lost vote waits there.
+	}
+	alone := len(a.voters.New) == 1 && !a.voters.Joint() && a.voters.Has(c.Self.ID)
+	stuck := !cl.cleared || newer(cl.floor, c.last)
+	if stuck && (alone || c.leaderSilence() >= witnessAfter) {
+		c.clearByWitnesses(a)
+	}
+}
+
+func (c *Core) clearByPeers(a answers) {
+	cl := &c.clearing
+	if !c.suffice(a.voters, 0) {
+		return
+	}
+	if cl.highest == 0 {
+		cl.highest = a.term
+	}
+	if a.led || c.allAnswered(a.voters) || c.suffice(a.voters, cl.highest) {
+		c.clear("peers", a.term, a.last)
+		cl.barred = max(a.term, cl.highest+1)
+	}
+}
+
+// clearByWitnesses also lowers a floor that was set by an uncommitted entry of a peer that has since
+// gone, which would otherwise keep the remaining majority from ever electing.
+func (c *Core) clearByWitnesses(a answers) {
+	cl := &c.clearing
+	if c.awake >= cl.nextTestify {
+		cl.nextTestify = c.awake + testifyInterval
+		c.World.Testify()
+	}
+	if cl.testimony == nil {
+		return
+	}
+	floor := newest(cl.testimony.Commit, a.liveLast)
+	if !cl.cleared {
+		c.clear("witnesses", max(a.term, cl.testimony.Term), floor)
+	} else if newer(cl.floor, floor) {
+		cl.floor = floor
+	}
+	cl.testimony = nil
+}
+
+func (c *Core) clear(by string, term uint64, floor model.Position) {
+	c.clearing.cleared, c.clearing.barred, c.clearing.floor = true, term, floor
+	c.adoptTerm(term)
+	c.contacts.pulseSoon()
+	c.Logger.Info("cleared to take part", "by", by, "term", term)
+}
+
+func newest(a, b model.Position) model.Position {
+	if newer(b, a) {
+		return b
+	}
+	return a
+}

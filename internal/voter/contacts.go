@@ -1,0 +1,104 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/peerpb"
+	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// liveWindow is how recently a peer must have spoken to count as present.
+	liveWindow = 500 * time.Millisecond
+	// forgetAfter is when a silent stranger is forgotten.
+	forgetAfter = time.Minute
+)
+
+// contact is what this node knows of a peer, member or not.
+type contact struct {
+	roster.Member
+	// boot is the one process of this id whose messages are taken.
+	boot      uint64
+	connected bool
+	heard     time.Duration
+	// pulse is the newest from that process, and pulsed is when it came.
+	pulse  *peerpb.Pulse
+	pulsed time.Duration
+	// answers wait to be sent to it.
+	answers []*peerpb.Answer
+}
+
+type contacts struct {
+	// all is in a fixed order, which keeps the Core deterministic.
+	all       []*contact
+	byID      map[uint64]*contact
+	nextPulse time.Duration
+}
+
+func (cs *contacts) pulseSoon() { cs.nextPulse = 0 }
+
+// Introduce tells the Core of a peer that it may not have heard from.
+func (c *Core) Introduce(m roster.Member) {
+	if m.ID == c.Self.ID {
+		return
+	}
+	p := c.contacts.byID[m.ID]
+	if p == nil {
+		p = &contact{heard: c.awake}
+		c.contacts.all, c.contacts.byID[m.ID] = append(c.contacts.all, p), p
+	}
+	if p.boot == 0 {
+		p.Member = m
+	}
+}
+
+// honour returns the sender's contact, or nil if its messages must be dropped: it claims a member's
+// id under another role, or it is a second process with an id whose first is still alive.
+func (c *Core) honour(from Sender) *contact {
+	if m, ok := c.roster.Member(from.ID); from.ID == c.Self.ID || ok && m.Role != from.Role {
+		return nil
+	}
+	c.Introduce(from.Member)
+	p := c.contacts.byID[from.ID]
+	if p.boot != from.Boot {
+		if c.present(p) {
+			c.World.Send(from.Member, &peerpb.Pulse{Objection: peerpb.Objection_OBJECTION_DUPLICATE})
+			return nil
+		}
+		*p = contact{Member: from.Member, boot: from.Boot}
+		c.contacts.pulseSoon()
+	}
+	p.connected, p.heard = true, c.awake
+	return p
+}
+
+// Disconnected reports that a peer closed its connection, as it does when its process ends.
+func (c *Core) Disconnected(from Sender) {
+	if p := c.contacts.byID[from.ID]; p != nil && p.boot == from.Boot {
+		p.connected = false
+	}
+}
+
+func (c *Core) present(p *contact) bool { return p.connected && c.awake-p.heard < liveWindow }
+
+// live reports whether the node with this id is present and takes part in Raft.
+func (c *Core) live(id uint64) bool {
+	if id == c.Self.ID {
+		return c.clearing.cleared
+	}
+	p := c.contacts.byID[id]
+	return p != nil && c.present(p) && (p.pulse.GetCleared() || p.Role != model.Writer)
+}
+
+func (c *Core) forgetStrangers() {
+	c.contacts.all = slices.DeleteFunc(c.contacts.all, func(p *contact) bool {
+		_, member := c.roster.Member(p.ID)
+		forget := !member && c.awake-p.heard > forgetAfter
+		if forget {
+			delete(c.contacts.byID, p.ID)
+		}
+		return forget
+	})
+}

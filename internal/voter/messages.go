@@ -1,0 +1,86 @@
+package voter
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// maySend is the allow-list of Raft messages by the sender's role. The library checks no sender: it
+// would follow a stranger, take a proposal from an old term, or adopt a reader's higher term.
+func (c *Core) maySend(role model.Role, m *raftpb.Message) bool {
+	switch m.GetType() {
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		return m.GetTerm() != 0 && (role == model.Writer || m.GetTerm() <= c.term())
+	case raftpb.MsgReadIndex:
+		return m.GetTerm() == 0 && len(m.GetEntries()) == 1
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgReadIndexResp, raftpb.MsgTimeoutNow,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		return m.GetTerm() != 0 && role == model.Writer
+	}
+	return false
+}
+
+func (c *Core) receiveRaft(from *contact, m *raftpb.Message) {
+	if m.GetFrom() != from.ID || m.GetTo() != c.Self.ID || !c.maySend(from.Role, m) || !c.takesPartWith(from) {
+		return
+	}
+	switch m.GetType() {
+	case raftpb.MsgHeartbeat:
+		// A heartbeat never names more than this node has acknowledged.
+		if m.GetTerm() >= c.term() && m.GetCommit() > c.last.Index {
+			c.stop(fmt.Errorf("%w: %s saw it acknowledge entry %d, which it lacks", ErrStartOver, from.Name, m.GetCommit()))
+			return
+		}
+		c.heardLeader(m)
+	case raftpb.MsgApp:
+		c.heardLeader(m)
+	case raftpb.MsgSnap:
+		c.receiveSnapshot(from, m)
+		return
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if !c.considerVote(from, m) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if !c.acceptHandover(m) {
+			return
+		}
+	case raftpb.MsgReadIndex:
+		if c.tenure == nil || !c.mayConfirmReads() {
+			return
+		}
+	}
+	c.step(m)
+}
+
+// step passes a message to Raft, which refuses only a response from a node that has left.
+func (c *Core) step(m *raftpb.Message) { _ = c.raft.Step(m) }
+
+// adoptTerm makes this node a follower of nobody in term, if that is higher than its own.
+func (c *Core) adoptTerm(term uint64) {
+	if term > c.raft.BasicStatus().GetTerm() {
+		c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	}
+}
+
+func (c *Core) sendRaft(m *raftpb.Message) {
+	switch m.GetType() {
+	case raftpb.MsgPreVote:
+		if !c.mayStand() {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		m.Context = c.handoverNote()
+	case raftpb.MsgSnap:
+		// The message is only a hint. Raft repeats it each heartbeat until the peer has caught up,
+		// so losing it, or the peer, leaves nothing to clean up.
+		c.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	}
+	if to := c.contacts.byID[m.GetTo()]; to != nil {
+		c.World.Send(to.Member, m)
+	}
+}

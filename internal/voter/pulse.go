@@ -1,0 +1,130 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tidewell-grid/keelson/internal/peerpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	pulseInterval        = 50 * time.Millisecond
+	learnerPulseInterval = 400 * time.Millisecond
+	// A peer that lags may object to a process that has rightly taken over, but not for this long.
+	objectionPatience = 3 * time.Second
+)
+
+func (c *Core) tickPulses() {
+	if c.awake < c.contacts.nextPulse {
+		return
+	}
+	c.contacts.nextPulse = c.awake + pulseInterval
+	if c.Self.Role != model.Writer {
+		c.contacts.nextPulse = c.awake + learnerPulseInterval
+	}
+	c.forgetStrangers()
+	matches := c.matches()
+	for _, p := range c.contacts.all {
+		_, retired := c.roster.Retirement(p.ID)
+		if p.Role == model.Writer && (!retired || c.present(p)) {
+			c.World.Send(p.Member, c.pulseFor(p, matches[p.ID]))
+		}
+	}
+}
+
+// matches returns, on a leader, the last index that each peer has acknowledged.
+func (c *Core) matches() map[uint64]uint64 {
+	if c.tenure == nil {
+		return nil
+	}
+	matches := map[uint64]uint64{}
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) { matches[id] = pr.Match })
+	return matches
+}
+
+func (c *Core) pulseFor(to *contact, match uint64) *peerpb.Pulse {
+	held := c.health.held
+	matchTerm, _ := c.log.Term(match) // zero, which matches any term, if it is trimmed or not yet durable
+	if match > c.hard.GetCommit() {
+		matchTerm = 0 // the durable log may still hold an entry that is being overwritten
+	}
+	return &peerpb.Pulse{
+		Term:         c.disk.term,
+		Leader:       c.leaderInDurableTerm(),
+		Last:         &peerpb.Position{Index: c.last.Index, Term: c.last.Term},
+		Applied:      c.applied.Index,
+		Staleness:    int64(c.staleness()),
+		Wall:         c.wall.UnixNano(),
+		Health:       &peerpb.Health{Cpu: held.CPU, Disk: held.Disk, Bucket: held.Bucket, Load: held.Load},
+		ProbedAgo:    int64(c.awake - c.health.probed),
+		Eligible:     c.eligible(),
+		Leaving:      c.leaving,
+		Voters:       c.voters.New,
+		OldVoters:    c.voters.Old,
+		Reconfigured: c.roster.Reconfigured,
+		Cleared:      c.clearing.cleared,
+		Fence:        c.clearing.fence(),
+		YourBoot:     to.boot,
+		YourMatch:    &peerpb.Position{Index: match, Term: matchTerm},
+		Objection:    c.objectionTo(to),
+	}
+}
+
+func (c *Core) leaderInDurableTerm() uint64 {
+	if c.disk.term != c.term() {
+		return raft.None
+	}
+	return c.lead
+}
+
+func (c *Core) objectionTo(p *contact) peerpb.Objection {
+	if retired, ok := c.roster.Retirement(p.ID); ok {
+		if retired.Replaced {
+			return peerpb.Objection_OBJECTION_REPLACED
+		}
+		return peerpb.Objection_OBJECTION_REMOVED
+	}
+	if c.tenure != nil && c.nameTaken(p) {
+		return peerpb.Objection_OBJECTION_NAME_TAKEN
+	}
+	return peerpb.Objection_OBJECTION_NONE
+}
+
+func (c *Core) receivePulse(from *contact, pulse *peerpb.Pulse) {
+	if from.Role == model.Writer && pulse.GetObjection() != peerpb.Objection_OBJECTION_NONE {
+		c.heedObjection(from, pulse.GetObjection())
+		return
+	}
+	from.pulse, from.pulsed = pulse, c.awake
+	if from.Role == model.Writer {
+		c.checkAcknowledged(from)
+		c.helpClear(pulse)
+	}
+}
+
+func (c *Core) heedObjection(from *contact, objection peerpb.Objection) {
+	cl := &c.clearing
+	if cl.lastObjection == 0 || c.awake-cl.lastObjection > 2*liveWindow {
+		cl.firstObjection = c.awake
+	}
+	cl.lastObjection = c.awake
+	switch persistent := c.awake-cl.firstObjection > objectionPatience; {
+	case objection == peerpb.Objection_OBJECTION_REPLACED:
+		c.stop(fmt.Errorf("%w: another directory has replaced it", ErrStartOver))
+	case objection == peerpb.Objection_OBJECTION_REMOVED:
+		c.stop(errors.New("an operator removed this writer; to join again, start it with an empty directory"))
+	case objection == peerpb.Objection_OBJECTION_DUPLICATE && persistent:
+		c.stop(fmt.Errorf("%s hears another process running on a copy of this directory", from.Name))
+	case objection == peerpb.Objection_OBJECTION_NAME_TAKEN && persistent:
+		c.stop(fmt.Errorf("the name %s belongs to another member", c.Self.Name))
+	}
+}
+
+func lastOf(pulse *peerpb.Pulse) model.Position {
+	return model.Position{Index: pulse.GetLast().GetIndex(), Term: pulse.GetLast().GetTerm()}
+}

@@ -1,0 +1,112 @@
+package voter
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/internal/state"
+)
+
+const clockInterval = 250 * time.Millisecond
+
+// tenure is the state of a leader. It lasts one term.
+type tenure struct {
+	began time.Duration
+	// opened is set once the term's first clock reading is in the log. Changes wait behind it,
+	// because their ids are judged against that clock.
+	opened     bool
+	clockedAt  time.Duration
+	clockIndex uint64
+
+	// placed holds the requests in the log, by index.
+	placed []*request
+	// rosterIndex is the last entry that may change the roster; no other is proposed until it applies.
+	rosterIndex   uint64
+	nextReconcile time.Duration
+
+	handover     *handover
+	nextHandover time.Duration
+}
+
+func (c *Core) beginTenure() {
+	c.tenure = &tenure{began: c.awake, clockedAt: c.awake, rosterIndex: c.last.Index}
+	c.Logger.Info("leading", "term", c.term(), "reason", c.election.reason)
+}
+
+func (c *Core) endTenure() {
+	c.Logger.Info("no longer leading", "term", c.term())
+	placed := c.tenure.placed
+	c.tenure = nil
+	c.health.gate = outage{}
+	c.requeue(placed)
+}
+
+// govern does what only a leader does.
+func (c *Core) govern() {
+	if !c.voters.Quorum(c.live) {
+		return
+	}
+	c.keepTime()
+	c.steerHandover()
+	c.reconcile()
+}
+
+// accepting reports whether an entry appended now is likely to commit. Holding a change back, where
+// it can still be refused, is better than leaving it in doubt.
+func (c *Core) accepting() bool { return c.tenure.opened && c.formed() && c.voters.Quorum(c.live) }
+
+// propose appends entries to the log in one message, and reports whether Raft took them.
+func (c *Core) propose(entries ...*raftpb.Entry) bool {
+	if c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.Self.ID, Entries: entries}) != nil {
+		return false
+	}
+	c.last.Index += uint64(len(entries))
+	return true
+}
+
+// keepTime puts the majority's clock into the log, and at first the reason for the new term.
+func (c *Core) keepTime() {
+	t := c.tenure
+	if t.opened && (c.awake < t.clockedAt+clockInterval || c.applied.Index < t.clockIndex) {
+		return
+	}
+	entries := []*raftpb.Entry{{Data: state.EncodeClock(c.majorityClock(), c.awake-t.clockedAt, c.Settings)}}
+	if !t.opened {
+		reign := roster.Reign{Leader: c.Self.Name, Reason: c.election.reason, ForHealth: c.election.forHealth, Since: c.wall}
+		cmd := &logpb.RosterCommand{Change: &logpb.RosterCommand_Reign{Reign: reign.Proto()}}
+		entries = append(entries, &raftpb.Entry{Data: state.EncodeRoster(cmd)})
+	}
+	if c.propose(entries...) {
+		t.opened, t.clockedAt, t.clockIndex = true, c.awake, c.last.Index
+	}
+}
+
+// majorityClock returns the latest time that a majority of the voters' clocks has reached. A
+// majority must be live.
+func (c *Core) majorityClock() time.Time {
+	var readings []int64
+	for _, id := range c.voters.New {
+		if id == c.Self.ID {
+			readings = append(readings, c.wall.UnixNano())
+		} else if c.live(id) {
+			readings = append(readings, c.contacts.byID[id].pulse.GetWall())
+		}
+	}
+	slices.SortFunc(readings, func(a, b int64) int { return cmp.Compare(b, a) })
+	return time.Unix(0, readings[roster.Majority(len(c.voters.New))-1])
+}
+
+// Lead returns the term that this node leads, once it has applied an entry of that term; else zero.
+func (c *Core) Lead() uint64 {
+	if c.appliedOwnEntry() && c.formed() {
+		return c.term()
+	}
+	return 0
+}
+
+func (c *Core) appliedOwnEntry() bool { return c.tenure != nil && c.applied.Term == c.term() }
