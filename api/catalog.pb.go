@@ -40,7 +40,9 @@ type File struct {
 	// In listings: the deletes that a read of this file must honour.
 	PendingDeletes []*PendingDelete `protobuf:"bytes,10,rep,name=pending_deletes,json=pendingDeletes,proto3" json:"pending_deletes,omitempty"`
 	// In listings: the log index at which the file was added.
-	Index         uint64 `protobuf:"varint,11,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,11,opt,name=index,proto3" json:"index,omitempty"`
+	// In listings: the time ranges in which retention has expired this file's rows.
+	Expired       []*Span `protobuf:"bytes,12,rep,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,66 @@ func (x *File) GetIndex() uint64 {
 	return 0
 }
 
+func (x *File) GetExpired() []*Span {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
+// Span is a time range that includes both ends.
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MinTime       *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_keelson_v1_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Span) GetMinTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MinTime
+	}
+	return nil
+}
+
+func (x *Span) GetMaxTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MaxTime
+	}
+	return nil
+}
+
 // PendingDelete hides the rows in a time range that carry all of the tags.
 type PendingDelete struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -166,7 +228,7 @@ type PendingDelete struct {
 
 func (x *PendingDelete) Reset() {
 	*x = PendingDelete{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[1]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +240,7 @@ func (x *PendingDelete) String() string {
 func (*PendingDelete) ProtoMessage() {}
 
 func (x *PendingDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[1]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +253,7 @@ func (x *PendingDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDelete.ProtoReflect.Descriptor instead.
 func (*PendingDelete) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{1}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PendingDelete) GetId() string {
@@ -246,7 +308,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[2]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +320,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[2]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +333,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{2}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Read) GetIndex() uint64 {
@@ -320,7 +382,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[3]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +394,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[3]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +407,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Refused) GetReason() string {
@@ -368,7 +430,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[4]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +442,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[4]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +455,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommitRequest) GetId() string {
@@ -427,7 +489,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[5]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +501,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[5]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +514,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitResponse) GetIndex() uint64 {
@@ -478,7 +540,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[6]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +552,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[6]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +565,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitBatchRequest) GetChanges() []*CommitRequest {
@@ -523,7 +585,7 @@ type CommitBatchResponse struct {
 
 func (x *CommitBatchResponse) Reset() {
 	*x = CommitBatchResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +597,7 @@ func (x *CommitBatchResponse) String() string {
 func (*CommitBatchResponse) ProtoMessage() {}
 
 func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +610,7 @@ func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchResponse.ProtoReflect.Descriptor instead.
 func (*CommitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitBatchResponse) GetResults() []*CommitResult {
@@ -573,7 +635,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +647,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +660,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitResult) GetIndex() uint64 {
@@ -656,7 +718,7 @@ type ListFilesRequest struct {
 
 func (x *ListFilesRequest) Reset() {
 	*x = ListFilesRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +730,7 @@ func (x *ListFilesRequest) String() string {
 func (*ListFilesRequest) ProtoMessage() {}
 
 func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +743,7 @@ func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListFilesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListFilesRequest) GetTable() string {
@@ -758,7 +820,7 @@ type ListFilesResponse struct {
 
 func (x *ListFilesResponse) Reset() {
 	*x = ListFilesResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +832,7 @@ func (x *ListFilesResponse) String() string {
 func (*ListFilesResponse) ProtoMessage() {}
 
 func (x *ListFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +845,7 @@ func (x *ListFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesResponse.ProtoReflect.Descriptor instead.
 func (*ListFilesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListFilesResponse) GetFiles() []*File {
@@ -815,7 +877,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +889,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +902,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 type ListTablesResponse struct {
@@ -853,7 +915,7 @@ type ListTablesResponse struct {
 
 func (x *ListTablesResponse) Reset() {
 	*x = ListTablesResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +927,7 @@ func (x *ListTablesResponse) String() string {
 func (*ListTablesResponse) ProtoMessage() {}
 
 func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +940,7 @@ func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListTablesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListTablesResponse) GetTables() []string {
@@ -905,7 +967,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +979,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +992,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchRequest) GetTable() string {
@@ -958,7 +1020,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1032,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1045,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchResponse) GetIndex() uint64 {
@@ -1012,7 +1074,7 @@ var File_keelson_v1_catalog_proto protoreflect.FileDescriptor
 const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18keelson/v1/catalog.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xda\x02\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x86\x03\n" +
 	"\x04File\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -1025,7 +1087,11 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x04meta\x18\t \x01(\fR\x04meta\x12B\n" +
 	"\x0fpending_deletes\x18\n" +
 	" \x03(\v2\x19.keelson.v1.PendingDeleteR\x0ependingDeletes\x12\x14\n" +
-	"\x05index\x18\v \x01(\x04R\x05index\"\x95\x02\n" +
+	"\x05index\x18\v \x01(\x04R\x05index\x12*\n" +
+	"\aexpired\x18\f \x03(\v2\x10.keelson.v1.SpanR\aexpired\"t\n" +
+	"\x04Span\x125\n" +
+	"\bmin_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
+	"\bmax_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"\x95\x02\n" +
 	"\rPendingDelete\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\bmin_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
@@ -1108,63 +1174,67 @@ func file_keelson_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_catalog_proto_rawDescData
 }
 
-var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_keelson_v1_catalog_proto_goTypes = []any{
 	(*File)(nil),                  // 0: keelson.v1.File
-	(*PendingDelete)(nil),         // 1: keelson.v1.PendingDelete
-	(*Read)(nil),                  // 2: keelson.v1.Read
-	(*Refused)(nil),               // 3: keelson.v1.Refused
-	(*CommitRequest)(nil),         // 4: keelson.v1.CommitRequest
-	(*CommitResponse)(nil),        // 5: keelson.v1.CommitResponse
-	(*CommitBatchRequest)(nil),    // 6: keelson.v1.CommitBatchRequest
-	(*CommitBatchResponse)(nil),   // 7: keelson.v1.CommitBatchResponse
-	(*CommitResult)(nil),          // 8: keelson.v1.CommitResult
-	(*ListFilesRequest)(nil),      // 9: keelson.v1.ListFilesRequest
-	(*ListFilesResponse)(nil),     // 10: keelson.v1.ListFilesResponse
-	(*ListTablesRequest)(nil),     // 11: keelson.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),    // 12: keelson.v1.ListTablesResponse
-	(*WatchRequest)(nil),          // 13: keelson.v1.WatchRequest
-	(*WatchResponse)(nil),         // 14: keelson.v1.WatchResponse
-	nil,                           // 15: keelson.v1.PendingDelete.TagsEntry
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
+	(*Span)(nil),                  // 1: keelson.v1.Span
+	(*PendingDelete)(nil),         // 2: keelson.v1.PendingDelete
+	(*Read)(nil),                  // 3: keelson.v1.Read
+	(*Refused)(nil),               // 4: keelson.v1.Refused
+	(*CommitRequest)(nil),         // 5: keelson.v1.CommitRequest
+	(*CommitResponse)(nil),        // 6: keelson.v1.CommitResponse
+	(*CommitBatchRequest)(nil),    // 7: keelson.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),   // 8: keelson.v1.CommitBatchResponse
+	(*CommitResult)(nil),          // 9: keelson.v1.CommitResult
+	(*ListFilesRequest)(nil),      // 10: keelson.v1.ListFilesRequest
+	(*ListFilesResponse)(nil),     // 11: keelson.v1.ListFilesResponse
+	(*ListTablesRequest)(nil),     // 12: keelson.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),    // 13: keelson.v1.ListTablesResponse
+	(*WatchRequest)(nil),          // 14: keelson.v1.WatchRequest
+	(*WatchResponse)(nil),         // 15: keelson.v1.WatchResponse
+	nil,                           // 16: keelson.v1.PendingDelete.TagsEntry
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
 }
 var file_keelson_v1_catalog_proto_depIdxs = []int32{
-	16, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
-	16, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
-	1,  // 2: keelson.v1.File.pending_deletes:type_name -> keelson.v1.PendingDelete
-	16, // 3: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
-	16, // 4: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
-	15, // 5: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
-	17, // 6: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
-	0,  // 7: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
-	0,  // 8: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
-	4,  // 9: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
-	8,  // 10: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
-	3,  // 11: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
-	16, // 12: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
-	16, // 13: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
-	17, // 14: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
-	0,  // 15: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
-	2,  // 16: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
-	2,  // 17: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
-	0,  // 18: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
-	0,  // 19: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
-	4,  // 20: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
-	6,  // 21: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
-	9,  // 22: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
-	11, // 23: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	13, // 24: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
-	5,  // 25: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
-	7,  // 26: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
-	10, // 27: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
-	12, // 28: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	14, // 29: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
-	25, // [25:30] is the sub-list for method output_type
-	20, // [20:25] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
+	17, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
+	2,  // 2: keelson.v1.File.pending_deletes:type_name -> keelson.v1.PendingDelete
+	1,  // 3: keelson.v1.File.expired:type_name -> keelson.v1.Span
+	17, // 4: keelson.v1.Span.min_time:type_name -> google.protobuf.Timestamp
+	17, // 5: keelson.v1.Span.max_time:type_name -> google.protobuf.Timestamp
+	17, // 6: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
+	17, // 7: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
+	16, // 8: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
+	18, // 9: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
+	0,  // 10: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
+	0,  // 11: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
+	5,  // 12: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
+	9,  // 13: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
+	4,  // 14: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
+	17, // 15: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
+	17, // 16: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
+	18, // 17: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
+	0,  // 18: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
+	3,  // 19: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
+	3,  // 20: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
+	0,  // 21: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
+	0,  // 22: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
+	5,  // 23: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
+	7,  // 24: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
+	10, // 25: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
+	12, // 26: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	14, // 27: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
+	6,  // 28: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
+	8,  // 29: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
+	11, // 30: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
+	13, // 31: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 32: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
+	28, // [28:33] is the sub-list for method output_type
+	23, // [23:28] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_catalog_proto_init() }
@@ -1172,14 +1242,14 @@ func file_keelson_v1_catalog_proto_init() {
 	if File_keelson_v1_catalog_proto != nil {
 		return
 	}
-	file_keelson_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}
+	file_keelson_v1_catalog_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_catalog_proto_rawDesc), len(file_keelson_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -18,6 +18,9 @@ func FilesOf(files []model.File) []*File {
 				Id: d.ID.String(), MinTime: TimeOf(d.Span.Min), MaxTime: TimeOf(d.Span.Max), Tags: d.Tags, Index: d.Index,
 			})
 		}
+		for _, span := range f.Expired {
+			out[i].Expired = append(out[i].Expired, &Span{MinTime: TimeOf(span.Min), MaxTime: TimeOf(span.Max)})
+		}
 	}
 	return out
 }
@@ -56,6 +59,13 @@ func (f *File) Model() (model.File, error) {
 			return model.File{}, err
 		}
 		file.PendingDeletes = append(file.PendingDeletes, d)
+	}
+	for _, expired := range f.Expired {
+		span, err := ParseSpan(expired.MinTime, expired.MaxTime)
+		if err != nil {
+			return model.File{}, err
+		}
+		file.Expired = append(file.Expired, span)
 	}
 	return file, nil
 }

@@ -40,8 +40,8 @@ func (c cluster) path(names ...string) string {
 	return filepath.Join(append([]string{c.dir}, names...)...)
 }
 func (c cluster) load(holder string) *Credentials { return must(Load(c.path(holder))) }
-func (c cluster) read(holder, file string) string {
-	return string(must(os.ReadFile(c.path(holder, file))))
+func (c cluster) writers(file string) string {
+	return string(must(os.ReadFile(c.path("writer", file))))
 }
 
 func (c cluster) write(holder, file, content string) {
@@ -165,9 +165,9 @@ func TestReloadKeepsTheLastGoodVersion(t *testing.T) {
 		return dialled.PeerCertificates[0].NotAfter
 	}
 
-	c.write("reader", KeyFile, c.read("writer", KeyFile))
+	c.write("reader", KeyFile, c.writers(KeyFile))
 	c.expect(node.Reload(), "does not match")
-	c.write("reader", CertFile, c.read("writer", CertFile))
+	c.write("reader", CertFile, c.writers(CertFile))
 	c.expect(node.Reload(), "a role never changes")
 	c.expect(node.Problem(), "a role never changes")
 	if got := served(); !got.Equal(old) || node.Holder().Role != model.Reader {
@@ -184,7 +184,7 @@ func TestReloadKeepsTheLastGoodVersion(t *testing.T) {
 
 func TestChangingTheAuthority(t *testing.T) {
 	c, next := newCluster(t), newCluster(t)
-	node, both := c.load("writer"), next.read("writer", CAFile)+c.read("writer", CAFile)
+	node, both := c.load("writer"), next.writers(CAFile)+c.writers(CAFile)
 	_, oldLink, err := handshake(c.load("reader").ClientTLS(), node.ServerTLS())
 	c.expect(err, "")
 
@@ -196,7 +196,7 @@ func TestChangingTheAuthority(t *testing.T) {
 	must(node.Role(&oldLink))
 
 	for _, file := range []string{CAFile, CertFile, KeyFile} {
-		c.write("writer", file, next.read("writer", file))
+		c.write("writer", file, next.writers(file))
 	}
 	c.expect(node.Reload(), "")
 	_, err = node.Role(&oldLink)

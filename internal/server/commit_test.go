@@ -149,8 +149,10 @@ func TestStoppingAnswersWhatWasAccepted(t *testing.T) {
 	}
 }
 
+// BenchmarkCommit measures the client and the server together, without consensus.
 func BenchmarkCommit(b *testing.B) {
 	r := start(b)
+	r.solo.change(func(s *solo) { s.discard = true })
 	c := r.client(client.Config{})
 	h2c := &http.Transport{Protocols: new(http.Protocols)}
 	h2c.Protocols.SetUnencryptedHTTP2(true)

@@ -30,6 +30,7 @@ type solo struct {
 	news     roster.Status
 	cutOff   bool
 	failure  error  // of every proposal
+	discard  bool   // answers without applying
 	proposed func() // runs before each
 }
 
@@ -45,7 +46,7 @@ func (c *solo) Propose(_ context.Context, command []byte) (state.Outcome, error)
 	if c.proposed != nil {
 		c.proposed()
 	}
-	if c.failure != nil {
+	if c.failure != nil || c.discard {
 		return state.Outcome{}, c.failure
 	}
 	return c.replica.Apply([]state.Entry{{Index: c.replica.Position().Index + 1, Term: 1, Data: command}})[0], nil
@@ -168,7 +169,7 @@ func (r *rig) request(path string, body io.Reader) *http.Request {
 }
 
 // expect sends a request, and demands its status and some phrases of its answer.
-func (r *rig) expect(c *http.Client, req *http.Request, status int, phrases ...string) string {
+func (r *rig) expect(c *http.Client, req *http.Request, status int, phrases ...string) {
 	r.t.Helper()
 	res, err := c.Do(req)
 	r.check(err)
@@ -183,7 +184,6 @@ func (r *rig) expect(c *http.Client, req *http.Request, status int, phrases ...s
 	if res.StatusCode != status {
 		r.t.Errorf("%s: status %d, want %d: %.2000s", req.URL.Path, res.StatusCode, status, body)
 	}
-	return string(body)
 }
 
 func (r *rig) expectRefusal(err error, reason model.Reason) {

@@ -15,7 +15,7 @@ const (
 	maxStreams     = 8192
 	headerTimeout  = 10 * time.Second
 	idleTimeout    = 5 * time.Minute
-	// A client that neither answers pings nor reads is dropped, and with it its watches.
+	// A client that does not answer pings is dropped, and with it its watches.
 	deadClientTimeout = 30 * time.Second
 
 	// linger is how long a stopping node keeps its connections, closing each after its next answer.
@@ -36,7 +36,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) err
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreams, SendPingTimeout: deadClientTimeout, WriteByteTimeout: deadClientTimeout,
+			MaxConcurrentStreams: maxStreams, SendPingTimeout: deadClientTimeout,
 		},
 	}
 	httpServer.Protocols.SetHTTP1(true)

@@ -1,0 +1,40 @@
+package api_test
+
+import (
+	"math"
+	"reflect"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestAChangeSurvivesJSON(t *testing.T) {
+	file := model.File{
+		ID: model.NewID(), Key: "k", Table: "wind", Shard: "7", Span: model.AllTime(), Rows: math.MaxUint64, Bytes: 2, Meta: []byte{0xff}, Index: 9,
+		PendingDeletes: []model.Delete{{ID: model.NewID(), Index: 10, Span: model.Span{Min: -1, Max: 1}, Tags: map[string]string{"turbine": "t1"}}},
+		Expired:        []model.Span{{Min: math.MinInt64, Max: -1}},
+	}
+	want := model.Change{ID: model.NewID(), Add: []model.File{file}, Remove: []model.File{file}}
+	var received api.CommitRequest
+	if err := protojson.Unmarshal([]byte(protojson.Format(api.CommitRequestOf(want))), &received); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := received.Model(); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v\nwant %+v", got, err, want)
+	}
+}
+
+func TestBoundsBeyondNanosecondsLeaveASpanOpen(t *testing.T) {
+	year := func(y int) *timestamppb.Timestamp { return timestamppb.New(time.Date(y, 1, 1, 0, 0, 0, 0, time.UTC)) }
+	if span, err := api.ParseSpan(year(1), year(9999)); err != nil || span != model.AllTime() {
+		t.Errorf("got %v, %v", span, err)
+	}
+	if _, err := api.ParseSpan(year(2027), year(2026)); api.RefusalIn(err) == nil {
+		t.Errorf("a backward span gave %v", err)
+	}
+}
