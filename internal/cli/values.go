@@ -13,16 +13,17 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// valueMappers makes every time.Duration and time.Time flag read as people type them.
+// valueMappers makes every duration, time and path read as people type them.
 func valueMappers() []kong.Option {
 	return []kong.Option{
-		mapValue(parseDuration),
-		mapValue(func(text string) (time.Time, error) { return parseTime(text, time.Now()) }),
+		kong.TypeMapper(reflect.TypeFor[time.Duration](), mapper(parseDuration)),
+		kong.TypeMapper(reflect.TypeFor[time.Time](), mapper(func(text string) (time.Time, error) { return parseTime(text, time.Now()) })),
+		kong.NamedMapper("path", mapper(parsePath)),
 	}
 }
 
-func mapValue[T any](parse func(string) (T, error)) kong.Option {
-	return kong.TypeMapper(reflect.TypeFor[T](), kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+func mapper[T any](parse func(string) (T, error)) kong.MapperFunc {
+	return func(ctx *kong.DecodeContext, target reflect.Value) error {
 		var text string
 		if err := ctx.Scan.PopValueInto("value", &text); err != nil {
 			return err
@@ -30,7 +31,15 @@ func mapValue[T any](parse func(string) (T, error)) kong.Option {
 		value, err := parse(strings.TrimSpace(text))
 		target.Set(reflect.ValueOf(value))
 		return err
-	}))
+	}
+}
+
+// parsePath keeps an empty path empty, where kong would take it for the working directory.
+func parsePath(text string) (string, error) {
+	if text == "" {
+		return "", nil
+	}
+	return kong.ExpandPath(text), nil
 }
 
 const day = 24 * time.Hour

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tidewell-grid/keelson/api"
+)
+
+// scriptedNode gives the answers that a real cluster gives only rarely, or at great size.
+type scriptedNode struct {
+	api.UnimplementedClusterServiceHandler
+	api.UnimplementedMaintenanceServiceHandler
+	status    *api.GetStatusResponse
+	deleteErr error
+
+	mu      sync.Mutex
+	deletes []*api.DeleteRequest
+}
+
+func (n *scriptedNode) GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
+	return connect.NewResponse(n.status), nil
+}
+
+func (n *scriptedNode) Delete(_ context.Context, r *connect.Request[api.DeleteRequest]) (*connect.Response[api.DeleteResponse], error) {
+	if r.Msg.DryRun {
+		return connect.NewResponse(&api.DeleteResponse{Impact: &api.Impact{Files: 9, TableFiles: 10, Large: true}}), nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.deletes = append(n.deletes, r.Msg)
+	return connect.NewResponse(&api.DeleteResponse{Index: 7}), n.deleteErr
+}
+
+// keelson runs a command at a terminal on which the user types an answer.
+func (n *scriptedNode) keelson(t *testing.T, typed string, args ...string) (code int, output string) {
+	mux := http.NewServeMux()
+	mux.Handle(api.NewClusterServiceHandler(n))
+	mux.Handle(api.NewMaintenanceServiceHandler(n))
+	server := httptest.NewUnstartedServer(mux)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	defer server.Close()
+	t.Setenv("KEELSON_URL", server.Listener.Addr().String())
+	t.Setenv("KEELSON_CREDENTIALS", "")
+	var out strings.Builder
+	code = Run(t.Context(), args, &Console{In: strings.NewReader(typed), Out: &out, Err: &out, Interactive: true})
+	return code, out.String()
+}
+
+var deleteWind = []string{"delete", "wind", "--from", "2027-01-01", "--to", "now"}
+
+func TestALargeDeleteNeedsTheTablesName(t *testing.T) {
+	for typed, want := range map[string]int{"wind\n": 1, "wind\r\n": 1, "y\n": 0, "\n": 0, "": 0} {
+		n := &scriptedNode{}
+		if code, out := n.keelson(t, typed, deleteWind...); len(n.deletes) != want || code != 1-want {
+			t.Errorf("typing %q: %d deletes and exit code %d:\n%s", typed, len(n.deletes), code, out)
+		}
+	}
+}
+
+func TestAnUnknownOutcomeNamesTheIDToRetryWith(t *testing.T) {
+	n := &scriptedNode{deleteErr: connect.NewError(connect.CodeInternal, errors.New("the link broke"))}
+	code, out := n.keelson(t, "wind\n", deleteWind...)
+	if code != exitFailed || strings.Contains(out, "nothing was changed") || !strings.Contains(out, "--id "+n.deletes[0].Id) {
+		t.Errorf("exit code %d:\n%s", code, out)
+	}
+}
+
+func TestAWrongCommandLineSendsNothing(t *testing.T) {
+	for cause, extra := range map[string][]string{
+		"KEY=VALUE":    {"--tag", "turbine"},
+		"given twice":  {"--tag", "turbine=a", "--tag", "turbine=b"},
+		"unknown flag": {"--tags", "turbine=a"},
+		"not a time":   {"--from", "01/02/2027"},
+		"is not like":  {"--url", "ftp://host"},
+	} {
+		n := &scriptedNode{}
+		if code, out := n.keelson(t, "wind\n", append(deleteWind, extra...)...); code != exitUsage || !strings.Contains(out, cause) || len(n.deletes) > 0 {
+			t.Errorf("%q: exit code %d:\n%s", extra, code, out)
+		}
+	}
+}
+
+func TestTheStatusOfALargeClusterFitsOneScreenAndShowsTheWorst(t *testing.T) {
+	status := &api.GetStatusResponse{
+		Name: "writer-1", Leader: "writer-1", Term: 4, Work: &api.ListJobsResponse{},
+		Terms:    []*api.Term{{Term: 4, Leader: "writer-1", Reason: "sick: disk", Since: timestamppb.Now()}},
+		Problems: []*api.Problem{{Kind: "job_parked", Message: "a job is parked\x1b[2J"}},
+	}
+	for i := range 7 {
+		status.Members = append(status.Members, &api.Member{Name: fmt.Sprint("writer-", i), Role: "writer", Voter: true, Report: &api.Report{Live: true}})
+	}
+	for i := range 400 {
+		status.Members = append(status.Members, &api.Member{Name: fmt.Sprint("reader-", i), Role: "reader", Report: &api.Report{Live: i != 123, Lag: uint64(i)}})
+		status.Policies = append(status.Policies, &api.Policy{Kind: "retention", Table: fmt.Sprint("table-", i), Late: durationpb.New(time.Duration(i%300) * time.Second)})
+		status.Work.Jobs = append(status.Work.Jobs, &api.Job{StuckOn: fmt.Sprint("cause-", i), Attempts: uint32(i % 200), Since: timestamppb.Now()})
+	}
+	code, out := (&scriptedNode{status: status}).keelson(t, "", "status")
+	if code != exitAttention || strings.Count(out, "\n") > 40 || strings.Contains(out, "\x1b") {
+		t.Errorf("exit code %d:\n%s", code, out)
+	}
+	for _, worst := range []string{"sick: disk", "reader-123", "reader-399", "table-299", "cause-199", "a job is parked"} {
+		if !strings.Contains(out, worst) {
+			t.Errorf("%q is not shown:\n%s", worst, out)
+		}
+	}
+}
