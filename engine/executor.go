@@ -11,12 +11,14 @@ import (
 
 // executor is the engine's model.Executor.
 type executor struct {
-	catalog    catalog
-	cores      cores
-	frameBytes int
+	catalog         catalog
+	cores           cores
+	rollup, rewrite scanMemory
 }
 
-func newExecutor(c catalog) *executor { return &executor{c, quarterOfCores(), frameBytes} }
+func newExecutor(c catalog) *executor {
+	return &executor{c, quarterOfCores(), readMemory, rewriteMemory}
+}
 
 func (*executor) Owns(file model.File) bool { return owns(file) }
 
@@ -33,7 +35,7 @@ func (e *executor) Pick(now time.Time, candidates []model.File) []model.File {
 func (e *executor) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
 	return onCore(ctx, e.cores, func() (model.Output, error) {
 		rollup := points.NewRollup(task.Window)
-		s := scan{open: openerOf(objects), files: task.Inputs, span: task.Span, frameBytes: e.frameBytes, visit: rollup.Add}
+		s := scan{open: openerOf(objects), files: task.Inputs, span: task.Span, memory: e.rollup, visit: rollup.Add}
 		if err := s.run(ctx); err != nil {
 			return model.Output{}, err
 		}
@@ -53,7 +55,7 @@ func (e *executor) Rewrite(ctx context.Context, objects model.Objects, inputs []
 		if err != nil {
 			return model.Output{}, err
 		}
-		s := scan{open: opened, files: inputs, span: model.AllTime(), frameBytes: e.frameBytes, visit: writer.Write}
+		s := scan{open: opened, files: inputs, span: model.AllTime(), memory: e.rewrite, visit: writer.Write}
 		if err := s.run(ctx); err != nil {
 			return model.Output{}, err
 		}

@@ -46,8 +46,8 @@ func TestEngineAgreesWithAMapOfPoints(t *testing.T) {
 		w := twin{newFakeNode(), map[point]float64{}}
 		w.policy.Window = rapid.SampledFrom([]time.Duration{0, 4}).Draw(t, "window")
 		// Small frames make every scan settle and split.
-		w.queries.frameBytes = rapid.SampledFrom([]int{50, 300, frameBytes}).Draw(t, "frameBytes")
-		w.executor.frameBytes = w.queries.frameBytes
+		memory := rapid.SampledFrom([]scanMemory{{50, 150}, {300, 600}, readMemory}).Draw(t, "memory")
+		w.queries.memory, w.executor.rollup, w.executor.rewrite = memory, memory, memory
 		t.Repeat(map[string]func(*rapid.T){
 			"write": w.write, "write more": w.write, "delete": w.delete, "expire": w.expire,
 			"rewrite": w.rewrite, "roll up": w.rollUp, "": w.check,

@@ -34,15 +34,15 @@ const (
 
 // queries is the QueryService.
 type queries struct {
-	catalog    catalog
-	open       opener
-	admitted   *semaphore.Weighted
-	cores      cores
-	frameBytes int
+	catalog  catalog
+	open     opener
+	admitted *semaphore.Weighted
+	cores    cores
+	memory   scanMemory
 }
 
 func newQueries(c catalog, objects model.Objects) *queries {
-	return &queries{c, openerOf(objects), semaphore.NewWeighted(maxQueries), quarterOfCores(), frameBytes}
+	return &queries{c, openerOf(objects), semaphore.NewWeighted(maxQueries), quarterOfCores(), readMemory}
 }
 
 type query struct {
@@ -123,7 +123,7 @@ func (s *queries) read(ctx context.Context, q query) (*api.QueryResponse, error)
 	result := aggregate{every: q.every, earliest: math.MaxInt64, windows: map[int64]*points.Summary{}}
 	reading := scan{
 		open: s.open, files: listing.Files, span: q.selection.Span,
-		field: q.field, tags: q.tags, frameBytes: s.frameBytes, visit: result.add,
+		field: q.field, tags: q.tags, memory: s.memory, visit: result.add,
 	}
 	if err := reading.run(ctx); err != nil {
 		return nil, err

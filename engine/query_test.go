@@ -95,7 +95,7 @@ func TestScanHoldsLittleEvenWhenEveryFileOverlaps(t *testing.T) {
 	writeSeries(t, n, 60, 100)
 	const limit = 20_000 // the rows take over 500,000
 	rows, largest := 0, 0
-	s := scan{open: openerOf(n), files: n.files, span: model.AllTime(), frameBytes: limit, visit: func(frame *points.Frame) error {
+	s := scan{open: openerOf(n), files: n.files, span: model.AllTime(), memory: scanMemory{limit, 2 * limit}, visit: func(frame *points.Frame) error {
 		rows, largest = rows+len(frame.Rows), max(largest, frame.Size())
 		return nil
 	}}
@@ -107,7 +107,7 @@ func TestScanHoldsLittleEvenWhenEveryFileOverlaps(t *testing.T) {
 func TestNarrowQueryFetchesLittleOfALargeFile(t *testing.T) {
 	t.Parallel()
 	n := newFakeNode()
-	n.policy.Window, n.executor.frameBytes = 5000, 1<<20
+	n.policy.Window, n.executor.rewrite = 5000, readMemory
 	writeSeries(t, n, 2, 100_000)
 	n.mustRewrite(t, n.filesOf("m", model.AllTime()))
 	n.fetched = 0

@@ -13,12 +13,25 @@ import (
 )
 
 const (
-	// frameBytes is how much a scan decodes before it hands points on.
-	frameBytes = 16 << 20
 	// readAhead is how many files a scan opens ahead of need, to hide the bucket's latency.
 	readAhead = 32
 	// maxSplits ends the halving of a pass when single rows are what fills the memory.
 	maxSplits = 16
+)
+
+// scanMemory sizes a scan's frames, in bytes.
+type scanMemory struct {
+	// frame is how much is decoded before points are handed on.
+	frame int
+	// overlap is how much may stay behind then.
+	overlap int
+}
+
+var (
+	// Small frames stay in the processor's cache.
+	readMemory = scanMemory{frame: 1 << 20, overlap: 32 << 20}
+	// Each frame of a rewrite becomes a row group, which takes a request for each column to read.
+	rewriteMemory = scanMemory{frame: 16 << 20, overlap: 32 << 20}
 )
 
 // scan yields each visible point of some files once, in bounded memory and on one core. Queries,
@@ -32,9 +45,9 @@ type scan struct {
 	files []model.File
 	span  model.Span
 	// field is empty for every field.
-	field      string
-	tags       map[string]string
-	frameBytes int
+	field  string
+	tags   map[string]string
+	memory scanMemory
 	// visit must not keep the frame.
 	visit func(*points.Frame) error
 
@@ -79,7 +92,7 @@ func (s *scan) sweep(ctx context.Context, p *pass) error {
 	slices.SortFunc(files, func(a, b model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
 	nextReader := openAhead(ctx, s.open, files)
 	var groups []rowGroup // in order of first time
-	for limit := s.frameBytes; len(files)+len(groups) > 0; {
+	for limit := s.memory.frame; len(files)+len(groups) > 0; {
 		if len(groups) == 0 || len(files) > 0 && files[0].Span.Min < groups[0].first {
 			reader, err := nextReader()
 			if err != nil {
@@ -92,7 +105,7 @@ func (s *scan) sweep(ctx context.Context, p *pass) error {
 			if err := s.settle(p, groups[0].first); err != nil {
 				return err
 			}
-			limit = max(s.frameBytes, 2*s.held.Size())
+			limit = max(s.memory.frame, 2*s.held.Size())
 		}
 		if err := s.decode(ctx, p, groups[0]); err != nil {
 			return err
@@ -137,7 +150,7 @@ func (s *scan) settle(p *pass, before int64) error {
 		}
 		return &s.rest
 	})
-	if s.held.Size() > 2*s.frameBytes && p.splits < maxSplits {
+	if s.held.Size() > s.memory.overlap && p.splits < maxSplits {
 		s.split(p, before)
 	}
 	return s.visit(&s.final)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // Kind says how to read a cell. A field may hold several kinds, since no schema is shared between
@@ -189,10 +190,14 @@ func (f *Frame) DropOverwritten() {
 	}
 }
 
+var rowMaps = sync.Pool{New: func() any { return map[Row]uint32{} }}
+
 // firstRows returns, for each row, the first row of the same series and time.
 func (f *Frame) firstRows() (first []uint32, repeated bool) {
 	first = make([]uint32, len(f.Rows))
-	seen := make(map[Row]uint32, len(f.Rows))
+	seen := rowMaps.Get().(map[Row]uint32)
+	defer rowMaps.Put(seen)
+	defer clear(seen)
 	for i, row := range f.Rows {
 		row.Version = 0
 		earlier, ok := seen[row]
