@@ -31,6 +31,7 @@ var conformance = map[string]func(*testing.T, bucket.Store){
 	"AwkwardKeys":                awkwardKeys,
 	"DeleteTouchesOnlyItsKeys":   deleteTouchesOnlyItsKeys,
 	"PagesCoverEveryKeyOnce":     pagesCoverEveryKeyOnce,
+	"ListingResumesFromAnyKey":   listingResumesFromAnyKey,
 	"BadArgumentsChangeNothing":  badArgumentsChangeNothing,
 	"ProbePassesAndPassesAnew":   probePassesAndPassesAnew,
 	"ListingHasSizeAndWriteTime": listingHasSizeAndWriteTime,
@@ -280,6 +281,26 @@ func pagesCoverEveryKeyOnce(t *testing.T, store bucket.Store) {
 	wantKeys(t, store, "t/1/", "u")
 	wantError(t, store.Delete(t.Context(), keys[:bucket.MaxBatch]), nil)
 	wantKeys(t, store, "t/", keys[5], keys[bucket.MaxBatch:]...) // after a key that has gone
+}
+
+// Stores disagree on whether "t-1m/x" sorts before "t/x". A sweep needs only that each keeps to its order.
+func listingResumesFromAnyKey(t *testing.T, store bucket.Store) {
+	keys := []string{"t-1m/s/1", "t-1m/s/2", "t.x/1", "t/s-1/1", "t/s/1", "t/s/2", "t0/1", "t_1m/s/1"}
+	for _, key := range keys {
+		create(t, store, key, key)
+	}
+	page, _, err := store.List(t.Context(), "", "")
+	wantError(t, err, nil)
+	var listed []string
+	for _, object := range page {
+		listed = append(listed, object.Key)
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(listed)), keys) {
+		t.Fatalf("listed %q", listed)
+	}
+	for i, key := range listed {
+		wantKeys(t, store, "", key, listed[i+1:]...)
+	}
 }
 
 func listingHasSizeAndWriteTime(t *testing.T, store bucket.Store) {

@@ -140,8 +140,11 @@ func (s *S3) List(ctx context.Context, prefix, after string) ([]Object, bool, er
 		// Without this, one foreign key that XML cannot carry would spoil its whole page.
 		EncodingType: types.EncodingTypeUrl,
 	}
-	if after != "" {
+	// SeaweedFS forgets the prefix when it is asked to start outside it.
+	if after != "" && strings.HasPrefix(after, prefix) {
 		in.StartAfter = s.absolute(after)
+	} else if after > prefix {
+		return nil, false, nil
 	}
 	// S3 may send an empty page that is not the last, as it does over a run of delete markers.
 	for pages := s3.NewListObjectsV2Paginator(s.client, in); pages.HasMorePages(); {

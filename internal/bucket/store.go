@@ -49,6 +49,7 @@ type Store interface {
 	// Delete removes up to MaxBatch keys, not atomically. A key that is absent counts as removed.
 	Delete(ctx context.Context, keys []string) error
 	// List returns, in order, one page of the keys that have the prefix and sort behind after.
-	// A page may be short, but is not empty when there is more.
+	// A page may be short, but is not empty when there is more. The order is the store's own (by
+	// bytes on S3, by directory on SeaweedFS), so continue only from the last key of a page.
 	List(ctx context.Context, prefix, after string) (page []Object, more bool, err error)
 }

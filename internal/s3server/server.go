@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -78,6 +79,11 @@ func (s *Server) Close() error { return s.close() }
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	deadline, connection := time.Now().Add(transferTimeout), http.NewResponseController(w)
 	_, _ = connection.SetReadDeadline(deadline), connection.SetWriteDeadline(deadline)
+	// net/http sends no 100 Continue for an empty body. S3 does, and without it the AWS CLI misreads
+	// the next reply on the connection and hangs for a minute.
+	if r.ContentLength == 0 && strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
+		w.WriteHeader(http.StatusContinue)
+	}
 	err := s.serve(w, r)
 	if err == nil {
 		return

@@ -13,6 +13,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/internal/bucket"
 )
@@ -36,6 +37,7 @@ func SeaweedFS(t testing.TB) bucket.Config {
 	ports := freePorts(t, 8)
 	for i, service := range []string{"s3", "master", "volume", "filer"} {
 		args = append(args, fmt.Sprintf("-%s.port=%d", service, ports[2*i]), fmt.Sprintf("-%s.port.grpc=%d", service, ports[2*i+1]))
+		t.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", service, ports[2*i+1])) }) // no flag moves it
 	}
 	cfg := configFor(fmt.Sprintf("http://127.0.0.1:%d", ports[0]))
 	output, err := os.Create(filepath.Join(dir, "weed.log"))
@@ -52,10 +54,14 @@ func SeaweedFS(t testing.TB) bucket.Config {
 	if err := server.Start(); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
+	t.Cleanup(func() {
+		_, _ = server.Process.Kill(), server.Wait()
+		if log, _ := os.ReadFile(output.Name()); t.Failed() {
+			t.Logf("SeaweedFS's log starts:\n%.20000s", log)
+		}
+	})
 	if err := awaitWritable(t, cfg); err != nil {
-		log, _ := os.ReadFile(output.Name())
-		t.Fatalf("SeaweedFS did not start: %v\n%s", err, log)
+		t.Fatalf("SeaweedFS did not start: %v", err)
 	}
 	return cfg
 }
@@ -72,8 +78,8 @@ func freePorts(t testing.TB, n int) (ports []int) {
 	return ports
 }
 
-// awaitWritable creates the bucket and waits for a write, since SeaweedFS listens long before it
-// has a volume to write to.
+// awaitWritable creates the bucket and waits until SeaweedFS has settled. After its first
+// successful write it may still stall for 20 s and answer 500 to the writes that overlap the stall.
 func awaitWritable(t testing.TB, cfg bucket.Config) error {
 	ctx, cancel := context.WithTimeout(t.Context(), seaweedStartTimeout)
 	defer cancel()
@@ -82,15 +88,29 @@ func awaitWritable(t testing.TB, cfg bucket.Config) error {
 		BaseEndpoint: &cfg.Endpoint, UsePathStyle: true, Region: "us-east-1", RetryMaxAttempts: 1,
 		Credentials: credentials.NewStaticCredentialsProvider(cfg.Credentials.AccessKeyID, cfg.Credentials.SecretAccessKey, ""),
 	})
-	for {
+	for clean := 0; clean < 5; time.Sleep(200 * time.Millisecond) {
 		_, bucketErr := client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(bucketName)})
-		_, err := store.Create(ctx, "ready", make([]byte, 64<<10))
-		if err == nil || errors.Is(err, bucket.ErrPrecondition) {
-			return store.Delete(ctx, []string{"ready"})
-		}
-		if ctx.Err() != nil {
+		switch err := writeBurst(ctx, store); {
+		case err == nil:
+			clean++
+		case ctx.Err() != nil:
 			return errors.Join(bucketErr, err)
+		default:
+			clean = 0
 		}
-		time.Sleep(200 * time.Millisecond)
 	}
+	return nil
+}
+
+func writeBurst(ctx context.Context, store bucket.Store) error {
+	var group errgroup.Group
+	keys := make([]string, 8)
+	for i := range keys {
+		keys[i] = fmt.Sprint("ready-", i)
+		group.Go(func() error {
+			_, err := store.Create(ctx, keys[i], []byte("ready"))
+			return err
+		})
+	}
+	return errors.Join(group.Wait(), store.Delete(ctx, keys))
 }
