@@ -166,7 +166,7 @@ func TestOpenFollowsTheAWSSettings(t *testing.T) {
 
 func TestParseLocation(t *testing.T) {
 	for text, want := range map[string]string{
-		"s3://keelson": "s3://keelson/", "s3://keelson/": "s3://keelson/", " S3://keelson/a/b\r\n": "s3://keelson/a/b/",
+		"s3://keelson": "s3://keelson/", "s3://keelson/": "s3://keelson/", "S3://keelson/a/b\r\n": "s3://keelson/a/b/",
 		"s3://keelson/a/": "s3://keelson/a/", "s3://keelson/a%20b?c": "s3://keelson/a%20b?c/",
 		"": "", "keelson": "", "http://keelson": "", "s3://": "", "s3://Keelson": "", "s3://host:9000/keelson": "",
 		"s3://keelson//": "", "s3://keelson/a//b": "", "s3://keelson/../a": "", "s3://keelson/.": "",

@@ -3,6 +3,7 @@ package s3server
 import (
 	"bufio"
 	"crypto/sha256"
+	"errors"
 	"hash"
 	"io"
 	"net/http"
@@ -86,7 +87,7 @@ func (c *chunkReader) readTrailers() error {
 	var signature string
 	for range maxTrailerLines {
 		line, err := c.readLine()
-		if err == io.EOF && line == "" {
+		if errors.Is(err, io.EOF) && line == "" {
 			if c.signer != nil && signed.Len() > 0 {
 				if err := c.signer.checkTrailer(signature, signed.String()); err != nil {
 					return err
