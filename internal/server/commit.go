@@ -19,8 +19,7 @@ func (s *Server) Commit(ctx context.Context, change model.Change) (model.Positio
 	if err != nil {
 		return model.Position{}, err
 	}
-	outcome, err := s.propose(ctx, command)
-	return outcome.Position, err
+	return s.propose(ctx, command)
 }
 
 // catalogService is the CatalogService over the Server's own methods, which have the same names.

@@ -40,16 +40,17 @@ func (c *solo) change(edit func(*solo)) {
 	edit(c)
 }
 
-func (c *solo) Propose(_ context.Context, command []byte) (state.Outcome, error) {
+func (c *solo) Propose(_ context.Context, command []byte) (model.Position, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.proposed != nil {
 		c.proposed()
 	}
 	if c.failure != nil || c.discard {
-		return state.Outcome{}, c.failure
+		return model.Position{}, c.failure
 	}
-	return c.replica.Apply([]state.Entry{{Index: c.replica.Position().Index + 1, Term: 1, Data: command}})[0], nil
+	outcome := c.replica.Apply([]state.Entry{{Index: c.replica.Position().Index + 1, Term: 1, Data: command}})[0]
+	return outcome.Position, outcome.Err()
 }
 
 func (c *solo) ReadIndex(context.Context) (uint64, error) {

@@ -16,14 +16,13 @@ import (
 	"github.com/tidewell-grid/keelson/internal/identity"
 	"github.com/tidewell-grid/keelson/internal/replica"
 	"github.com/tidewell-grid/keelson/internal/roster"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // Consensus is the node's part in the cluster, as a voter or a learner. A *model.Refusal from any
 // of its methods means that nothing was applied.
 type Consensus interface {
-	Propose(ctx context.Context, command []byte) (state.Outcome, error)
+	Propose(ctx context.Context, command []byte) (model.Position, error)
 	// ReadIndex returns an index at or above every change saved before the call.
 	ReadIndex(ctx context.Context) (uint64, error)
 	Transfer(ctx context.Context, to string) (term uint64, err error)
@@ -129,12 +128,9 @@ func answerProbe(w http.ResponseWriter, failure string) {
 }
 
 // propose saves a command, or returns why it was not saved.
-func (s *Server) propose(ctx context.Context, command []byte) (state.Outcome, error) {
+func (s *Server) propose(ctx context.Context, command []byte) (model.Position, error) {
 	began := time.Now()
-	outcome, err := s.consensus.Propose(ctx, command)
-	if err == nil {
-		err = outcome.Err()
-	}
+	at, err := s.consensus.Propose(ctx, command)
 	s.metrics.countChange(began, err)
-	return outcome, err
+	return at, err
 }

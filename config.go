@@ -1,0 +1,113 @@
+package keelson
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/identity"
+	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/internal/server"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Config describes a node. Name, Role, Listen, Dir and Bucket are required.
+type Config struct {
+	// Name is unique within the cluster.
+	Name string
+	Role model.Role
+	// Listen is the one host and port for clients and peers. Port 0 takes a free one. Without
+	// Credentials the host must be loopback.
+	Listen string
+	// Advertise is where peers reach the node. The default is Listen, with this machine's name
+	// in place of a wildcard.
+	Advertise string
+	// Dir is the node's data directory.
+	Dir string
+	// Bucket is s3://BUCKET/PREFIX. Its credentials come from the usual AWS_* settings.
+	Bucket string
+	// S3Endpoint is the URL of a store other than Amazon S3.
+	S3Endpoint string
+	// Credentials is the directory that `keelson init` made for Role. It turns on TLS and access
+	// control, and is read again when it changes.
+	Credentials string
+
+	// ExpectWriters is how many writers must vote before a new cluster takes changes. The default is 3.
+	ExpectWriters int
+	// DeleteGrace is how long an object outlives its file, and so the longest that a query may run.
+	// IDHorizon is how long an id stays usable. Both default to 15 minutes; the leader's apply.
+	DeleteGrace, IDHorizon time.Duration
+
+	// Load reports how busy the database is. At 1 or more a writer counts as sick, and hands the lead
+	// to a healthy one. It is called often and must not block.
+	Load func() float64
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// Version is shown in the status and the metrics.
+	Version string
+}
+
+const defaultWriters = 3
+
+func (c Config) withDefaults() Config {
+	c.ExpectWriters = cmp.Or(c.ExpectWriters, defaultWriters)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.Load == nil {
+		c.Load = func() float64 { return 0 }
+	}
+	return c
+}
+
+func (c Config) validate() error {
+	host, _, err := net.SplitHostPort(c.Listen)
+	switch {
+	case err != nil:
+		return fmt.Errorf("the listen address %q is not HOST:PORT", c.Listen)
+	case c.Credentials == "" && !server.IsLoopback(host):
+		return fmt.Errorf("refusing to listen on %s without credentials: listen on 127.0.0.1, or make credentials with `keelson init`", c.Listen)
+	case c.Dir == "":
+		return errors.New("no data directory is given")
+	case c.DeleteGrace < 0 || c.IDHorizon < 0:
+		return errors.New("the delete grace and the id horizon cannot be negative")
+	}
+	if c.Advertise != "" {
+		if host, port, err := net.SplitHostPort(c.Advertise); err != nil || isWildcard(host) || port == "0" {
+			return fmt.Errorf("the advertised address %q is not a HOST:PORT that a peer can dial", c.Advertise)
+		}
+	}
+	return roster.Member{ID: 1, Name: c.Name, Role: c.Role, Address: cmp.Or(c.Advertise, c.Listen)}.Validate()
+}
+
+// loadCredentials returns nil if there are none.
+func (c Config) loadCredentials() (*identity.Credentials, error) {
+	if c.Credentials == "" {
+		return nil, nil
+	}
+	credentials, err := identity.Load(c.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	if role := credentials.Holder().Role; role != c.Role {
+		return nil, fmt.Errorf("%s holds a %s's credential, and this node is a %s", c.Credentials, cmp.Or(role, "client"), c.Role)
+	}
+	return credentials, nil
+}
+
+// address returns where peers reach a node that has bound this port.
+func (c Config) address(port int) (string, error) {
+	if c.Advertise != "" {
+		return c.Advertise, nil
+	}
+	host, _, err := net.SplitHostPort(c.Listen)
+	if isWildcard(host) {
+		host, err = os.Hostname()
+	}
+	return net.JoinHostPort(host, strconv.Itoa(port)), err
+}
+
+func isWildcard(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }

@@ -1,0 +1,98 @@
+// Package keelson runs a node of a Keelson cluster inside a Go database.
+//
+// A database opens a [Node], mounts its own handlers on it, and runs it with a [model.Executor] for
+// its file format. It then uploads files with [Objects.Upload], registers them with [Node.Commit]
+// and finds them with [Node.List]. Keelson decides where and when retention, rollups, deletes and
+// compaction run, and does all of their writing.
+//
+// A program that only talks to a cluster needs package client instead.
+package keelson
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"math"
+	"net/http"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/internal/jobs"
+	"github.com/tidewell-grid/keelson/internal/server"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Name returns the node's name.
+func (n *Node) Name() string { return n.config.Name }
+
+// Role returns the node's role.
+func (n *Node) Role() model.Role { return n.config.Role }
+
+// URL returns where clients reach the node.
+func (n *Node) URL() string {
+	if n.config.Credentials != "" {
+		return "https://" + n.config.Advertise
+	}
+	return "http://" + n.config.Advertise
+}
+
+// Commit adds and removes files atomically, on any node. It returns nil once the change is saved,
+// and a *model.Refusal if this attempt was certainly not applied. After any other error, commit the
+// same change again to learn its outcome, and leave its objects alone: the sweep removes them if
+// they were never registered.
+func (n *Node) Commit(ctx context.Context, change model.Change) (model.Position, error) {
+	return n.server.Commit(ctx, change)
+}
+
+// List returns the live files of a selection from the node's own copy of the catalog, by their
+// first instant. Without demands in fresh it answers even when there is no leader.
+func (n *Node) List(ctx context.Context, selection model.Selection, fresh model.Freshness) (model.Listing, error) {
+	view, read, err := n.server.Select(ctx, selection, fresh)
+	if err != nil {
+		return model.Listing{}, err
+	}
+	return model.Listing{Files: slices.Collect(view.Files(selection)), Read: read}, nil
+}
+
+// Watch yields every change to a table after the given index, in order. It ends with an error: a
+// refusal with model.OutOfRange means that the node does not reach back that far, so list again and
+// watch from the listing's index.
+func (n *Node) Watch(ctx context.Context, table string, afterIndex uint64) iter.Seq2[model.Event, error] {
+	return func(yield func(model.Event, error) bool) {
+		enough := errors.New("the caller has stopped")
+		err := n.server.Watch(ctx, table, afterIndex, func(events []model.Event) error {
+			for _, event := range events {
+				if !yield(event, nil) {
+					return enough
+				}
+			}
+			return nil
+		})
+		if !errors.Is(err, enough) {
+			yield(model.Event{}, err)
+		}
+	}
+}
+
+// Policy returns what a write to the table must respect, by the node's own copy of the state.
+func (n *Node) Policy(table string) model.Policy {
+	policy := model.Policy{Cutoff: math.MinInt64}
+	if view := n.replica.View(); view != nil {
+		policy.Cutoff, policy.Window = view.Jobs().Bounds(table, jobs.Clock(view.Clock()))
+	}
+	return policy
+}
+
+// Overloaded reports that consensus is close to starving. A database should then turn ingest away.
+func (n *Node) Overloaded() bool { return n.consensus.Overloaded() }
+
+// Handle serves an http.ServeMux pattern on the node's address, to callers that have the right.
+// A Connect service mounted here is listed by gRPC reflection. Call Handle before Run.
+func (n *Node) Handle(pattern string, right model.Right, handler http.Handler) {
+	n.server.Handle(pattern, right, handler)
+}
+
+// HandlerOptions makes a database's own Connect service behave as Keelson's do: requests are
+// bounded and read strictly, and a *model.Refusal gets its code and the Refused detail.
+func HandlerOptions() connect.HandlerOption { return server.HandlerOptions() }

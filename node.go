@@ -1,0 +1,111 @@
+package keelson
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/consensus"
+	"github.com/tidewell-grid/keelson/internal/identity"
+	"github.com/tidewell-grid/keelson/internal/peer"
+	"github.com/tidewell-grid/keelson/internal/replica"
+	"github.com/tidewell-grid/keelson/internal/server"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// handOverTimeout bounds a stopping writer's attempt to pass the lead on.
+const handOverTimeout = 3 * time.Second
+
+// Node is one member of a cluster. Its methods are safe for concurrent use.
+type Node struct {
+	config    Config
+	listener  net.Listener
+	store     bucket.Store
+	probed    bool // the store has been seen to honour conditional writes
+	replica   *replica.Replica
+	consensus *consensus.Node
+	server    *server.Server
+}
+
+// Open checks the configuration and the bucket, binds the address and opens the data directory.
+// Nothing is served until Run, which is also what releases them.
+func Open(ctx context.Context, config Config) (*Node, error) {
+	config = config.withDefaults()
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	credentials, err := config.loadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{config: config, replica: replica.New()}
+	if n.store, err = bucket.Open(ctx, bucket.Config{URL: config.Bucket, Endpoint: config.S3Endpoint}); err != nil {
+		return nil, err
+	}
+	if n.listener, err = net.Listen("tcp", config.Listen); err != nil {
+		return nil, err
+	}
+	if err := n.assemble(ctx, credentials); err != nil {
+		n.listener.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+func (n *Node) assemble(ctx context.Context, credentials *identity.Credentials) (err error) {
+	c := &n.config
+	if c.Advertise, err = c.address(n.listener.Addr().(*net.TCPAddr).Port); err != nil {
+		return err
+	}
+	if err := n.probeAtStart(ctx); err != nil {
+		return err
+	}
+	var peers peer.Credentials
+	if credentials != nil {
+		peers = credentials
+	}
+	n.consensus, err = consensus.Open(ctx, consensus.Config{
+		Name: c.Name, Role: c.Role, Address: c.Advertise, Dir: c.Dir, ExpectWriters: c.ExpectWriters,
+		Settings: state.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace},
+		Bucket:   n.store, Replica: n.replica, Credentials: peers, Load: c.Load, Logger: c.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.server = server.New(server.Config{
+		Version: c.Version, Replica: n.replica, Consensus: n.consensus, Credentials: credentials, Logger: c.Logger,
+	})
+	n.server.HandlePeers(peer.PathPrefix, n.consensus.Handler())
+	return nil
+}
+
+// Run joins or founds the cluster and serves until ctx ends. It then hands over the lead, answers
+// the requests that it has accepted, and returns nil. Commit and List work until it returns.
+//
+// The executor reads the database's files for rollups, deletes and compaction.
+func (n *Node) Run(ctx context.Context, executor model.Executor) error {
+	n.config.Logger.Info("serving", "role", n.config.Role, "url", n.URL(), "bucket", n.config.Bucket)
+	group, ctx := errgroup.WithContext(ctx)
+	// Consensus outlives the server, whose last requests still need it.
+	member, leave := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error { return n.consensus.Run(member) })
+	group.Go(func() error {
+		defer leave()
+		return n.server.Serve(ctx, n.listener, func() { n.handOver(member) })
+	})
+	group.Go(func() error { return n.maintain(ctx, executor) })
+	return group.Wait()
+}
+
+func (n *Node) handOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+	defer cancel()
+	if err := n.consensus.Resign(ctx); err != nil {
+		n.config.Logger.Warn("stopping without a successor", "error", err)
+	}
+}
+
