@@ -27,9 +27,10 @@ type Command struct {
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Set when a client caused the command. Its first answer is remembered, and final.
 	Id []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// A client's change to the catalog, as package state encodes it. Such a command has no kind.
+	Change []byte `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
-	//	*Command_Commit
 	//	*Command_Tick
 	//	*Command_ConfirmClock
 	//	*Command_Roster
@@ -83,18 +84,16 @@ func (x *Command) GetId() []byte {
 	return nil
 }
 
-func (x *Command) GetKind() isCommand_Kind {
+func (x *Command) GetChange() []byte {
 	if x != nil {
-		return x.Kind
+		return x.Change
 	}
 	return nil
 }
 
-func (x *Command) GetCommit() *Commit {
+func (x *Command) GetKind() isCommand_Kind {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Commit); ok {
-			return x.Commit
-		}
+		return x.Kind
 	}
 	return nil
 }
@@ -139,10 +138,6 @@ type isCommand_Kind interface {
 	isCommand_Kind()
 }
 
-type Command_Commit struct {
-	Commit *Commit `protobuf:"bytes,3,opt,name=commit,proto3,oneof"`
-}
-
 type Command_Tick struct {
 	Tick *Tick `protobuf:"bytes,4,opt,name=tick,proto3,oneof"`
 }
@@ -158,8 +153,6 @@ type Command_Roster struct {
 type Command_Jobs struct {
 	Jobs *JobsCommand `protobuf:"bytes,7,opt,name=jobs,proto3,oneof"`
 }
-
-func (*Command_Commit) isCommand_Kind() {}
 
 func (*Command_Tick) isCommand_Kind() {}
 
@@ -460,11 +453,11 @@ var File_keelson_log_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/catalog.proto\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xca\x02\n" +
+	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xb0\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\x120\n" +
-	"\x06commit\x18\x03 \x01(\v2\x16.keelson.log.v1.CommitH\x00R\x06commit\x12*\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
+	"\x06change\x18\x03 \x01(\fR\x06change\x12*\n" +
 	"\x04tick\x18\x04 \x01(\v2\x14.keelson.log.v1.TickH\x00R\x04tick\x12C\n" +
 	"\rconfirm_clock\x18\x05 \x01(\v2\x1c.keelson.log.v1.ConfirmClockH\x00R\fconfirmClock\x127\n" +
 	"\x06roster\x18\x06 \x01(\v2\x1d.keelson.log.v1.RosterCommandH\x00R\x06roster\x121\n" +
@@ -511,23 +504,21 @@ var file_keelson_log_v1_command_proto_goTypes = []any{
 	(*ConfirmClock)(nil),  // 2: keelson.log.v1.ConfirmClock
 	(*Outcome)(nil),       // 3: keelson.log.v1.Outcome
 	(*Summary)(nil),       // 4: keelson.log.v1.Summary
-	(*Commit)(nil),        // 5: keelson.log.v1.Commit
-	(*RosterCommand)(nil), // 6: keelson.log.v1.RosterCommand
-	(*JobsCommand)(nil),   // 7: keelson.log.v1.JobsCommand
-	(*Roster)(nil),        // 8: keelson.log.v1.Roster
+	(*RosterCommand)(nil), // 5: keelson.log.v1.RosterCommand
+	(*JobsCommand)(nil),   // 6: keelson.log.v1.JobsCommand
+	(*Roster)(nil),        // 7: keelson.log.v1.Roster
 }
 var file_keelson_log_v1_command_proto_depIdxs = []int32{
-	5, // 0: keelson.log.v1.Command.commit:type_name -> keelson.log.v1.Commit
-	1, // 1: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
-	2, // 2: keelson.log.v1.Command.confirm_clock:type_name -> keelson.log.v1.ConfirmClock
-	6, // 3: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
-	7, // 4: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
-	8, // 5: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
+	2, // 1: keelson.log.v1.Command.confirm_clock:type_name -> keelson.log.v1.ConfirmClock
+	5, // 2: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
+	6, // 3: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
+	7, // 4: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_command_proto_init() }
@@ -535,11 +526,9 @@ func file_keelson_log_v1_command_proto_init() {
 	if File_keelson_log_v1_command_proto != nil {
 		return
 	}
-	file_keelson_log_v1_catalog_proto_init()
 	file_keelson_log_v1_jobs_proto_init()
 	file_keelson_log_v1_roster_proto_init()
 	file_keelson_log_v1_command_proto_msgTypes[0].OneofWrappers = []any{
-		(*Command_Commit)(nil),
 		(*Command_Tick)(nil),
 		(*Command_ConfirmClock)(nil),
 		(*Command_Roster)(nil),

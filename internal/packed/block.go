@@ -3,7 +3,6 @@ package packed
 import (
 	"bytes"
 	"encoding/binary"
-	"sort"
 	"sync"
 )
 
@@ -52,10 +51,23 @@ func (b *block) search(key []byte) (int, bool) {
 		}
 		return b.records, false
 	}
-	return sort.Find(b.records, func(slot int) int {
-		suffix, _ := cutField(b.item(slot)[2:])
-		return bytes.Compare(wanted, suffix)
-	})
+	if bytes.Compare(b.suffix(b.records-1), wanted) < 0 {
+		return b.records, false // most new keys are the greatest
+	}
+	low, high := 0, b.records-1
+	for low < high {
+		if middle := (low + high) / 2; bytes.Compare(b.suffix(middle), wanted) < 0 {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, bytes.Equal(b.suffix(low), wanted)
+}
+
+func (b *block) suffix(slot int) []byte {
+	suffix, _ := cutField(b.data[order.Uint32(b.data[blockHeader+4*slot:])+2:])
+	return suffix
 }
 
 // openBlock wraps data whose header and first record are sound.

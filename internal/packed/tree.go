@@ -62,7 +62,10 @@ func rootOf(epoch uint64, level []*node) *node {
 
 // child returns the position of the child that holds key.
 func (n *node) child(key []byte) int {
-	low, high := 1, len(n.lows)
+	low, high := 1, len(n.lows)-1
+	if high == 0 || bytes.Compare(n.lows[high], key) <= 0 {
+		return high // most new keys are the greatest
+	}
 	for low < high {
 		if middle := (low + high) / 2; bytes.Compare(n.lows[middle], key) <= 0 {
 			low = middle + 1

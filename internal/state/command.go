@@ -44,40 +44,7 @@ func EncodeCommit(change model.Change) ([]byte, error) {
 	if err := change.Validate(); err != nil {
 		return nil, err
 	}
-	commit := &logpb.Commit{}
-	for i := range change.Add {
-		f := &change.Add[i]
-		commit.Add = append(commit.Add, &logpb.Addition{
-			Id: f.ID[:], Table: f.Table, MinTime: f.Span.Min, MaxTime: f.Span.Max,
-			Key: f.Key, Shard: f.Shard, Rows: f.Rows, Bytes: f.Bytes, Meta: f.Meta,
-		})
-	}
-	for i := range change.Remove {
-		f := &change.Remove[i]
-		removal := &logpb.Removal{Id: f.ID[:], Table: f.Table, MinTime: f.Span.Min, MaxTime: f.Span.Max}
-		for j := range f.PendingDeletes {
-			removal.AppliedDeletes = append(removal.AppliedDeletes, f.PendingDeletes[j].ID[:])
-		}
-		commit.Remove = append(commit.Remove, removal)
-	}
-	return encode(&logpb.Command{Id: change.ID[:], Kind: &logpb.Command_Commit{Commit: commit}})
-}
-
-func changeOf(id model.ID, commit *logpb.Commit) model.Change {
-	change := model.Change{ID: id, Add: make([]model.File, len(commit.GetAdd())), Remove: make([]model.File, len(commit.GetRemove()))}
-	for i, f := range commit.GetAdd() {
-		change.Add[i] = model.File{
-			ID: idOf(f.Id), Table: f.Table, Span: model.Span{Min: f.MinTime, Max: f.MaxTime},
-			Key: f.Key, Shard: f.Shard, Rows: f.Rows, Bytes: f.Bytes, Meta: f.Meta,
-		}
-	}
-	for i, f := range commit.GetRemove() {
-		change.Remove[i] = model.File{ID: idOf(f.Id), Table: f.Table, Span: model.Span{Min: f.MinTime, Max: f.MaxTime}}
-		for _, applied := range f.AppliedDeletes {
-			change.Remove[i].PendingDeletes = append(change.Remove[i].PendingDeletes, model.Delete{ID: idOf(applied)})
-		}
-	}
-	return change
+	return encode(&logpb.Command{Id: change.ID[:], Change: encodeChange(change)})
 }
 
 // idOf returns the zero id, which is never valid, for bytes of the wrong length.

@@ -10,7 +10,12 @@ import (
 )
 
 // commit applies a client's change, whole or not at all.
-func (s *State) commit(change model.Change) error {
+func (s *State) commit(id model.ID, data []byte) error {
+	add, remove, ok := decodeChange(data, s.scratch[:])
+	if !ok {
+		return model.Refuse(model.Invalid, "the change is malformed")
+	}
+	change := model.Change{ID: id, Add: add, Remove: remove}
 	if err := change.Validate(); err != nil {
 		return err
 	}

@@ -34,6 +34,9 @@ type State struct {
 	catalog  *catalog.Catalog
 	ids      memory
 	jobs     *jobs.State
+
+	// scratch saves an allocation for all but large changes.
+	scratch [64]model.File
 }
 
 // New returns the state of a new cluster, at index 1 and term 1.
@@ -97,8 +100,8 @@ func (s *State) applyOwn(cmd *logpb.Command, reconfigures bool) (err error) {
 // applyRequest applies a command that a client caused.
 func (s *State) applyRequest(id model.ID, cmd *logpb.Command) (err error) {
 	switch kind := cmd.Kind.(type) {
-	case *logpb.Command_Commit:
-		err = s.commit(changeOf(id, kind.Commit))
+	case nil:
+		err = s.commit(id, cmd.Change)
 	case *logpb.Command_ConfirmClock:
 		s.clock = s.clock.confirm(kind.ConfirmClock.GetWall())
 	case *logpb.Command_Jobs:

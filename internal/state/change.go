@@ -1,0 +1,109 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A change is encoded by hand, because every replica decodes every one, and generated code would
+// make seven allocations a file. Numbers are uvarints, and text follows its length.
+//
+//	change    number of additions, number of removals, additions, removals
+//	identity  id, table, minTime as 8 bytes, maxTime - minTime
+//	addition  identity, key, shard, rows, bytes, meta
+//	removal   identity, number of pending deletes, their ids
+//
+// A removal has no key: what is deleted is always what the catalog holds.
+const minFileBytes = len(model.ID{}) + 1 + 8 + 1 + 1
+
+func encodeChange(c model.Change) []byte {
+	data := make([]byte, 0, 128*len(c.Add)+64*len(c.Remove))
+	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(len(c.Add))), uint64(len(c.Remove)))
+	for i := range c.Add {
+		f := &c.Add[i]
+		data = appendText(appendText(appendIdentity(data, f), f.Key), f.Shard)
+		data = appendText(binary.AppendUvarint(binary.AppendUvarint(data, f.Rows), f.Bytes), f.Meta)
+	}
+	for i := range c.Remove {
+		f := &c.Remove[i]
+		data = binary.AppendUvarint(appendIdentity(data, f), uint64(len(f.PendingDeletes)))
+		for _, d := range f.PendingDeletes {
+			data = append(data, d.ID[:]...)
+		}
+	}
+	return data
+}
+
+func appendIdentity(data []byte, f *model.File) []byte {
+	data = binary.LittleEndian.AppendUint64(appendText(append(data, f.ID[:]...), f.Table), uint64(f.Span.Min))
+	return binary.AppendUvarint(data, uint64(f.Span.Max-f.Span.Min))
+}
+
+func appendText[T string | []byte](data []byte, text T) []byte {
+	return append(binary.AppendUvarint(data, uint64(len(text))), text...)
+}
+
+// decodeChange undoes encodeChange, and reports whether data was well formed. It puts the files in
+// buffer if they fit.
+func decodeChange(data []byte, buffer []model.File) (add, remove []model.File, ok bool) {
+	d := decoder{data: data, text: string(data)}
+	added, removed := d.count(minFileBytes), d.count(minFileBytes)
+	files := slices.Grow(buffer[:0], added+removed)[:added+removed]
+	for i := range files {
+		f := &files[i]
+		*f = model.File{ID: d.id(), Table: d.string()}
+		f.Span.Min = int64(binary.LittleEndian.Uint64(d.fixed(8)))
+		f.Span.Max = f.Span.Min + int64(d.number())
+		if i < added {
+			f.Key, f.Shard, f.Rows, f.Bytes, f.Meta = d.string(), d.string(), d.number(), d.number(), d.fixed(d.count(1))
+			continue
+		}
+		for range d.count(len(model.ID{})) {
+			f.PendingDeletes = append(f.PendingDeletes, model.Delete{ID: d.id()})
+		}
+	}
+	return files[:added], files[added:], !d.failed && d.at == len(data)
+}
+
+// decoder reads fields. Once one is malformed, the rest are nonsense.
+type decoder struct {
+	data   []byte
+	text   string // a copy of data, of which strings are slices
+	at     int
+	failed bool
+}
+
+func (d *decoder) number() uint64 {
+	n, width := binary.Uvarint(d.data[d.at:])
+	d.at, d.failed = d.at+max(0, width), d.failed || width <= 0
+	return n
+}
+
+// count reads a number of items, which must fit in what is left.
+func (d *decoder) count(itemBytes int) int {
+	n := d.number()
+	if left := uint64(len(d.data) - d.at); n > left || n*uint64(itemBytes) > left {
+		d.failed = true
+		return 0
+	}
+	return int(n)
+}
+
+func (d *decoder) fixed(length int) []byte {
+	if length > len(d.data)-d.at {
+		d.failed = true
+		return make([]byte, length)
+	}
+	d.at += length
+	return d.data[d.at-length : d.at]
+}
+
+func (d *decoder) id() model.ID { return model.ID(d.fixed(len(model.ID{}))) }
+
+func (d *decoder) string() string {
+	length := d.count(1)
+	d.at += length
+	return d.text[d.at-length : d.at]
+}
