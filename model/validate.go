@@ -143,9 +143,12 @@ func validateText(field, text string, limit int) error {
 	if len(text) > limit {
 		return Refuse(Invalid, "%s has %d bytes; the limit is %d", field, len(text), limit)
 	}
-	for _, r := range text {
+	plain := 0
+	for plain < len(text) && text[plain]-' ' <= '~'-' ' {
+		plain++
+	}
+	for _, r := range text[plain:] {
 		switch {
-		case ' ' <= r && r <= '~':
 		case r == utf8.RuneError && !utf8.ValidString(text):
 			return Refuse(Invalid, "%s %q is not valid UTF-8", field, text)
 		case unicode.IsControl(r), r == '\uFEFF', r == '\uFFFE', r == '\uFFFF':

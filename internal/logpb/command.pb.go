@@ -278,84 +278,6 @@ func (x *ConfirmClock) GetWall() int64 {
 	return 0
 }
 
-// Outcome is the answer to a command.
-type Outcome struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// Set if the command was refused.
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	Message       string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
-	Expired       bool   `protobuf:"varint,5,opt,name=expired,proto3" json:"expired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Outcome) Reset() {
-	*x = Outcome{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Outcome) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Outcome) ProtoMessage() {}
-
-func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
-func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Outcome) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *Outcome) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Outcome) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
-func (x *Outcome) GetMessage() string {
-	if x != nil {
-		return x.Message
-	}
-	return ""
-}
-
-func (x *Outcome) GetExpired() bool {
-	if x != nil {
-		return x.Expired
-	}
-	return false
-}
-
 // Summary is the small part of the replicated state.
 type Summary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -372,7 +294,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +306,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +319,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Summary) GetIndex() uint64 {
@@ -469,13 +391,7 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12\x14\n" +
 	"\x05grace\x18\x04 \x01(\x03R\x05grace\"\"\n" +
 	"\fConfirmClock\x12\x12\n" +
-	"\x04wall\x18\x01 \x01(\x03R\x04wall\"\x7f\n" +
-	"\aOutcome\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\x12\x18\n" +
-	"\aexpired\x18\x05 \x01(\bR\aexpired\"\xb9\x01\n" +
+	"\x04wall\x18\x01 \x01(\x03R\x04wall\"\xb9\x01\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
@@ -497,23 +413,22 @@ func file_keelson_log_v1_command_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_command_proto_rawDescData
 }
 
-var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_keelson_log_v1_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: keelson.log.v1.Command
 	(*Tick)(nil),          // 1: keelson.log.v1.Tick
 	(*ConfirmClock)(nil),  // 2: keelson.log.v1.ConfirmClock
-	(*Outcome)(nil),       // 3: keelson.log.v1.Outcome
-	(*Summary)(nil),       // 4: keelson.log.v1.Summary
-	(*RosterCommand)(nil), // 5: keelson.log.v1.RosterCommand
-	(*JobsCommand)(nil),   // 6: keelson.log.v1.JobsCommand
-	(*Roster)(nil),        // 7: keelson.log.v1.Roster
+	(*Summary)(nil),       // 3: keelson.log.v1.Summary
+	(*RosterCommand)(nil), // 4: keelson.log.v1.RosterCommand
+	(*JobsCommand)(nil),   // 5: keelson.log.v1.JobsCommand
+	(*Roster)(nil),        // 6: keelson.log.v1.Roster
 }
 var file_keelson_log_v1_command_proto_depIdxs = []int32{
 	1, // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
 	2, // 1: keelson.log.v1.Command.confirm_clock:type_name -> keelson.log.v1.ConfirmClock
-	5, // 2: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
-	6, // 3: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
-	7, // 4: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
+	4, // 2: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
+	5, // 3: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
+	6, // 4: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -540,7 +455,7 @@ func file_keelson_log_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_command_proto_rawDesc), len(file_keelson_log_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

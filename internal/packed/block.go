@@ -29,9 +29,11 @@ var order = binary.LittleEndian
 
 // item returns a record or, behind the records, a label.
 func (b *block) item(i int) []byte {
-	offsets := b.data[blockHeader+4*i:]
-	return b.data[order.Uint32(offsets):order.Uint32(offsets[4:]):order.Uint32(offsets[4:])]
+	end := b.offset(i + 1)
+	return b.data[b.offset(i):end:end]
 }
+
+func (b *block) offset(i int) int { return int(order.Uint32(b.data[blockHeader+4*i:])) }
 
 func (b *block) label(number int) []byte { return b.item(b.records + number) }
 
@@ -66,14 +68,14 @@ func (b *block) search(key []byte) (int, bool) {
 }
 
 func (b *block) suffix(slot int) []byte {
-	suffix, _ := cutField(b.data[order.Uint32(b.data[blockHeader+4*slot:])+2:])
+	suffix, _ := cutField(b.data[b.offset(slot)+2:])
 	return suffix
 }
 
 // openBlock wraps data whose header and first record are sound.
 func openBlock(data []byte) *block {
 	b := &block{data: data, records: int(order.Uint16(data)), labels: int(order.Uint16(data[2:]))}
-	b.prefix = data[order.Uint32(data[blockHeader+4*(b.records+b.labels):]):]
+	b.prefix = data[b.offset(b.records+b.labels):]
 	suffix, _, _ := b.record(0)
 	b.low = append(append(make([]byte, 0, len(b.prefix)+len(suffix)), b.prefix...), suffix...)
 	return b

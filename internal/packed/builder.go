@@ -1,8 +1,8 @@
 package packed
 
 import (
+	"bytes"
 	"encoding/binary"
-	"slices"
 	"sync"
 )
 
@@ -24,17 +24,13 @@ func blockOf(record Record) *block {
 	b := builders.Get().(*builder)
 	defer builders.Put(b)
 	b.start(record.Key, record.Key, 0)
-	b.add(nil, record.Key, b.number(record.Label), record.Value)
+	b.add(nil, record.Key, b.number(bytes.Clone(record.Label)), record.Value)
 	return b.finish()
 }
 
 // start begins a block with the given first and last keys.
 func (b *builder) start(first, last []byte, sourceLabels int) {
-	shared := 0
-	for shared < min(len(first), len(last)) && first[shared] == last[shared] {
-		shared++
-	}
-	b.prefix = append(b.prefix[:0], first[:shared]...)
+	b.prefix = append(b.prefix[:0], commonPrefix(first, last)...)
 	b.renumbered = append(b.renumbered[:0], make([]int, sourceLabels)...)
 }
 
@@ -52,13 +48,31 @@ func (b *builder) number(label []byte) int {
 	return number
 }
 
-// copy adds the record in a slot of the source block.
-func (b *builder) copy(source *block, slot int) {
-	suffix, label, value := source.record(slot)
+// copy adds the records in the slots of the source block from first up to end.
+func (b *builder) copy(source *block, first, end int) {
+	if len(source.prefix) != len(b.prefix) {
+		for slot := first; slot < end; slot++ {
+			suffix, label, value := source.record(slot)
+			b.add(source.prefix, suffix, b.renumber(source, label), value)
+		}
+		return
+	}
+	start := len(b.records)
+	shift := start - source.offset(first)
+	b.records = append(b.records, source.data[source.offset(first):source.offset(end)]...)
+	for slot := first; slot < end; slot++ {
+		label := b.records[start:]
+		order.PutUint16(label, uint16(b.renumber(source, int(order.Uint16(label)))))
+		start = source.offset(slot+1) + shift
+		b.ends = append(b.ends, uint32(start))
+	}
+}
+
+func (b *builder) renumber(source *block, label int) int {
 	if b.renumbered[label] == 0 {
 		b.renumbered[label] = 1 + b.number(source.label(label))
 	}
-	b.add(source.prefix, suffix, b.renumbered[label]-1, value)
+	return b.renumbered[label] - 1
 }
 
 // add adds the record whose key is head followed by suffix.
@@ -89,7 +103,7 @@ func (b *builder) finish() *block {
 		b.records = append(b.records, label...)
 		header = order.AppendUint32(header, uint32(start+len(b.records)))
 	}
-	data := slices.Concat(header, b.records, b.prefix)
+	data := bytes.Join([][]byte{header, b.records, b.prefix}, nil) // which does not clear memory first
 
 	clear(b.numbers)
 	clear(b.labels)

@@ -10,6 +10,10 @@ type Range struct {
 	Since uint64
 }
 
+func (r Range) holds(key []byte) bool {
+	return (r.From == nil || bytes.Compare(key, r.From) >= 0) && !r.endsBy(key)
+}
+
 func (r Range) endsBy(key []byte) bool { return r.To != nil && bytes.Compare(key, r.To) >= 0 }
 
 // Iterator walks a view in key order. The map must not change meanwhile, unless the view is frozen.

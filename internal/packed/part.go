@@ -95,7 +95,7 @@ func blockIsSound(data []byte) bool {
 		return false
 	}
 	for i := range items + 1 {
-		offset := int(order.Uint32(data[blockHeader+4*i:]))
+		offset := b.offset(i)
 		if offset < previous || offset > len(data) {
 			return false
 		}
@@ -126,7 +126,7 @@ func (l *Run) replay(edits []byte) bool {
 	for i, bits := range dead {
 		r.dead[i/8] |= uint64(bits) << (i % 8 * 8)
 	}
-	r.tail = make([]byte, 0, len(tail))
+	r.marks, r.tail = []uint32{}, make([]byte, 0, len(tail))
 	for len(tail) > 0 {
 		var fields [3][]byte
 		for i := range fields {

@@ -2,7 +2,6 @@ package packed
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -25,7 +24,7 @@ type run struct {
 	block *block
 	// The tail only grows, so copies of a run share it and each reads up to its own length.
 	// tail holds the key, label and value of each record as fields. marks holds, for each, its
-	// offset above one byte of its key's hash.
+	// offset above two bytes of its key's hash.
 	tail  []byte
 	marks []uint32
 	dead  slotSet
@@ -40,13 +39,17 @@ func (s *slotSet) has(slot int) bool { return s[slot>>6]>>(slot&63)&1 != 0 }
 func (r *run) slots() int { return r.block.records + len(r.marks) }
 
 func (r *run) append(record Record, keyHash uint64) {
-	r.marks = append(r.marks, uint32(len(r.tail))<<8|uint32(byte(keyHash)))
+	if r.marks == nil {
+		size := len(record.Key) + len(record.Label) + len(record.Value) + 3
+		r.marks, r.tail = make([]uint32, 0, 16), make([]byte, 0, 16*size)
+	}
+	r.marks = append(r.marks, uint32(len(r.tail))<<16|uint32(uint16(keyHash)))
 	r.tail = appendField(appendField(appendField(r.tail, record.Key), record.Label), record.Value)
 }
 
 // tailKey returns the key in a slot of the tail, and what follows it.
 func (r *run) tailKey(slot int) (key, rest []byte) {
-	return cutField(r.tail[r.marks[slot-r.block.records]>>8:])
+	return cutField(r.tail[r.marks[slot-r.block.records]>>16:])
 }
 
 func (r *run) content(slot int) (label, value []byte) {
@@ -63,8 +66,9 @@ func (r *run) content(slot int) (label, value []byte) {
 // find returns the slot of the live record with the key.
 func (r *run) find(key []byte, keyHash uint64) (int, bool) {
 	for i, mark := range r.marks {
-		if slot := r.block.records + i; byte(mark) == byte(keyHash) && !r.dead.has(slot) {
-			if found, _ := r.tailKey(slot); bytes.Equal(found, key) {
+		if uint16(mark) == uint16(keyHash) {
+			slot := r.block.records + i
+			if found, _ := r.tailKey(slot); !r.dead.has(slot) && bytes.Equal(found, key) {
 				return slot, true
 			}
 		}
@@ -81,43 +85,6 @@ func (r *run) tailIsFull(hash uint64) bool {
 
 func (r *run) isSparse(hash uint64) bool {
 	return r.count == 0 || r.count < r.slots()/2 && hash>>58 == 0
-}
-
-// sorted appends the slots of the live records within a range, in key order.
-func (r *run) sorted(dst []uint16, within Range) []uint16 {
-	type entry struct {
-		key  []byte
-		slot uint16
-	}
-	tail := make([]entry, 0, maxTailRecords)
-	for slot := r.block.records; slot < r.slots(); slot++ {
-		if key, _ := r.tailKey(slot); !r.dead.has(slot) && bytes.Compare(key, within.From) >= 0 && !within.endsBy(key) {
-			tail = append(tail, entry{key, uint16(slot)})
-		}
-	}
-	slices.SortFunc(tail, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
-
-	next, _ := r.block.search(within.From)
-	last := r.block.records
-	if within.To != nil {
-		last, _ = r.block.search(within.To)
-	}
-	takeBlockUpTo := func(end int) {
-		for ; next < end; next++ {
-			if !r.dead.has(next) {
-				dst = append(dst, uint16(next))
-			}
-		}
-	}
-	for _, e := range tail {
-		if next < last {
-			end, _ := r.block.search(e.key)
-			takeBlockUpTo(end)
-		}
-		dst = append(dst, e.slot)
-	}
-	takeBlockUpTo(last)
-	return dst
 }
 
 // repack returns the live records as runs with no edits.
@@ -145,14 +112,19 @@ func (r *run) pack(slots []uint16) *block {
 	b := builders.Get().(*builder)
 	defer builders.Put(b)
 	b.start(r.read(int(slots[0]), nil).Key, r.read(int(slots[len(slots)-1]), nil).Key, r.block.labels)
-	for _, slot := range slots {
-		if slot := int(slot); slot < r.block.records {
-			b.copy(r.block, slot)
+	for len(slots) > 0 {
+		slot, count := int(slots[0]), 1
+		if slot < r.block.records {
+			for count < min(len(slots), r.block.records-slot) && int(slots[count]) == slot+count {
+				count++
+			}
+			b.copy(r.block, slot, slot+count)
 		} else {
 			key, _ := r.tailKey(slot)
 			label, value := r.content(slot)
 			b.add(nil, key, b.number(label), value)
 		}
+		slots = slots[count:]
 	}
 	return b.finish()
 }

@@ -45,15 +45,16 @@ func appendText[T string | []byte](data []byte, text T) []byte {
 	return append(binary.AppendUvarint(data, uint64(len(text))), text...)
 }
 
-// decodeChange undoes encodeChange, and reports whether data was well formed. It puts the files in
-// buffer if they fit.
-func decodeChange(data []byte, buffer []model.File) (add, remove []model.File, ok bool) {
-	d := decoder{data: data, text: string(data)}
+// change undoes encodeChange, and reports whether data was well formed. The next call overwrites
+// the files.
+func (d *decoder) change(data []byte) (add, remove []model.File, ok bool) {
+	clear(d.files)
+	*d = decoder{data: data, text: string(data), files: d.files[:0]}
 	added, removed := d.count(minFileBytes), d.count(minFileBytes)
-	files := slices.Grow(buffer[:0], added+removed)[:added+removed]
-	for i := range files {
-		f := &files[i]
-		*f = model.File{ID: d.id(), Table: d.string()}
+	d.files = slices.Grow(d.files, added+removed)[:added+removed]
+	for i := range d.files {
+		f := &d.files[i]
+		f.ID, f.Table = d.id(), d.string()
 		f.Span.Min = int64(binary.LittleEndian.Uint64(d.fixed(8)))
 		f.Span.Max = f.Span.Min + int64(d.number())
 		if i < added {
@@ -64,7 +65,7 @@ func decodeChange(data []byte, buffer []model.File) (add, remove []model.File, o
 			f.PendingDeletes = append(f.PendingDeletes, model.Delete{ID: d.id()})
 		}
 	}
-	return files[:added], files[added:], !d.failed && d.at == len(data)
+	return d.files[:added], d.files[added:], !d.failed && d.at == len(data)
 }
 
 // decoder reads fields. Once one is malformed, the rest are nonsense.
@@ -73,6 +74,7 @@ type decoder struct {
 	text   string // a copy of data, of which strings are slices
 	at     int
 	failed bool
+	files  []model.File
 }
 
 func (d *decoder) number() uint64 {

@@ -11,7 +11,7 @@ import (
 
 // commit applies a client's change, whole or not at all.
 func (s *State) commit(id model.ID, data []byte) error {
-	add, remove, ok := decodeChange(data, s.scratch[:])
+	add, remove, ok := s.decoder.change(data)
 	if !ok {
 		return model.Refuse(model.Invalid, "the change is malformed")
 	}

@@ -2,9 +2,7 @@ package state
 
 import (
 	"errors"
-	"strings"
 
-	"github.com/tidewell-grid/keelson/internal/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -41,24 +39,6 @@ func (s *State) outcome(err error) Outcome {
 		if refusal, ok := errors.AsType[*model.Refusal](err); ok {
 			o.Refusal.Reason = refusal.Reason
 		}
-	}
-	return o
-}
-
-// Proto returns the wire form of the outcome. A node that halts knows no outcome.
-func (o Outcome) Proto() *logpb.Outcome {
-	p := &logpb.Outcome{Index: o.Index, Term: o.Term, Expired: o.Expired || o.Halt != nil}
-	if o.Refusal != nil {
-		p.Reason, p.Message = string(o.Refusal.Reason), strings.ToValidUTF8(o.Refusal.Message, "\uFFFD")
-	}
-	return p
-}
-
-// OutcomeFromProto undoes Proto.
-func OutcomeFromProto(p *logpb.Outcome) Outcome {
-	o := Outcome{Position: model.Position{Index: p.GetIndex(), Term: p.GetTerm()}, Expired: p.GetExpired()}
-	if p.GetReason() != "" {
-		o.Refusal = &model.Refusal{Reason: model.Reason(p.Reason), Message: p.Message}
 	}
 	return o
 }

@@ -35,8 +35,7 @@ type State struct {
 	ids      memory
 	jobs     *jobs.State
 
-	// scratch saves an allocation for all but large changes.
-	scratch [64]model.File
+	decoder decoder
 }
 
 // New returns the state of a new cluster, at index 1 and term 1.
@@ -56,8 +55,8 @@ func (s *State) Position() model.Position { return s.position }
 // Edits returns what the last entry did to the catalog. The next Apply overwrites it.
 func (s *State) Edits() catalog.Edits { return s.catalog.Edits() }
 
-// Apply applies the next entry. It accepts any data, keeps none of it, and never takes time in
-// proportion to the catalog.
+// Apply applies the next entry. It accepts any data, and never takes time in proportion
+// to the catalog.
 func (s *State) Apply(e Entry) Outcome {
 	s.position = model.Position{Index: e.Index, Term: e.Term}
 	s.catalog.Begin(e.Index)

@@ -88,7 +88,7 @@ func TestExpiredIDIsNotARefusal(t *testing.T) {
 		t.Fatal("the answer was forgotten before the horizon")
 	}
 	l.Pass(2 * time.Second)
-	o := state.OutcomeFromProto(l.Apply(data).Proto())
+	o := l.Apply(data)
 	if o.Refusal != nil || !errors.Is(o.Err(), model.ErrOutcomeExpired) {
 		t.Fatalf("got %+v", o)
 	}

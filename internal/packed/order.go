@@ -1,0 +1,82 @@
+package packed
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+)
+
+// sorted appends the slots of the live records within a range, in key order.
+func (r *run) sorted(dst []uint16, within Range) []uint16 {
+	next, _ := r.block.search(within.From)
+	last := r.block.records
+	if within.To != nil {
+		last, _ = r.block.search(within.To)
+	}
+	takeBlockUpTo := func(end int) {
+		for ; next < end; next++ {
+			if !r.dead.has(next) {
+				dst = append(dst, uint16(next))
+			}
+		}
+	}
+	for _, ranked := range r.sortedTail(make([]uint64, 0, maxTailRecords), within) {
+		slot := r.slotOf(ranked)
+		if next < last {
+			key, _ := r.tailKey(slot)
+			end, _ := r.block.search(key)
+			takeBlockUpTo(end)
+		}
+		dst = append(dst, uint16(slot))
+	}
+	takeBlockUpTo(last)
+	return dst
+}
+
+// sortedTail appends a number for each live record of the tail within a range, in key order. A
+// number is the first seven bytes in which the keys can differ, above the record's place in the
+// tail, so most of the sorting compares integers.
+func (r *run) sortedTail(ranks []uint64, within Range) []uint64 {
+	var prefix []byte
+	for i := range r.marks {
+		slot := r.block.records + i
+		if key, _ := r.tailKey(slot); !r.dead.has(slot) && within.holds(key) {
+			if ranks = append(ranks, uint64(i)); len(ranks) == 1 {
+				prefix = key
+			}
+			prefix = commonPrefix(prefix, key)
+		}
+	}
+	keyOf := func(ranked uint64) []byte {
+		key, _ := r.tailKey(r.slotOf(ranked))
+		return key[len(prefix):]
+	}
+	for i := range ranks {
+		var head [8]byte
+		copy(head[:7], keyOf(ranks[i]))
+		ranks[i] |= binary.BigEndian.Uint64(head[:])
+	}
+	slices.Sort(ranks)
+	for start, end := 0, 0; start < len(ranks); start = end {
+		for end < len(ranks) && ranks[end]>>8 == ranks[start]>>8 {
+			end++
+		}
+		if end-start > 1 {
+			slices.SortFunc(ranks[start:end], func(a, b uint64) int { return bytes.Compare(keyOf(a), keyOf(b)) })
+		}
+	}
+	return ranks
+}
+
+func (r *run) slotOf(ranked uint64) int { return r.block.records + int(byte(ranked)) }
+
+func commonPrefix(a, b []byte) []byte {
+	if bytes.HasPrefix(b, a) {
+		return a
+	}
+	shared := 0
+	for shared < len(b) && a[shared] == b[shared] {
+		shared++
+	}
+	return a[:shared]
+}
