@@ -7,7 +7,6 @@
 package engine
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"runtime"
@@ -30,11 +29,7 @@ type uploader interface {
 	Upload(ctx context.Context, key string, body []byte) error
 }
 
-// ownMeta marks the engine's files in the catalog. The format's version is in the file instead:
-// a file of an unknown version must fail a rollup, not be left out of it as foreign.
-const ownMeta = "kpq"
-
-func owns(file model.File) bool { return bytes.Equal(file.Meta, []byte(ownMeta)) }
+func owns(file model.File) bool { return string(file.Meta) == parquetfile.Meta }
 
 // objectKey names a data file. The id makes it unique; the folder only helps people.
 func objectKey(table string, id model.ID) string {

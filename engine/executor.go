@@ -40,7 +40,7 @@ func (e *executor) Rollup(ctx context.Context, objects model.Objects, task model
 			return model.Output{}, err
 		}
 		frame := rollup.Finish()
-		return outputOf(parquetfile.Encode(parquetfile.SchemaOf(frame), frame))
+		return parquetfile.Encode(parquetfile.SchemaOf(frame), frame)
 	})
 }
 
@@ -59,7 +59,7 @@ func (e *executor) Rewrite(ctx context.Context, objects model.Objects, inputs []
 		if err := s.run(ctx); err != nil {
 			return model.Output{}, err
 		}
-		return outputOf(writer.Finish())
+		return writer.Finish()
 	})
 }
 
@@ -78,11 +78,4 @@ func openAll(ctx context.Context, objects model.Objects, files []model.File) (pa
 		readers[file.ID] = reader
 	}
 	return schema, func(_ context.Context, file model.File) (*parquetfile.Reader, error) { return readers[file.ID], nil }, nil
-}
-
-func outputOf(object parquetfile.Object, err error) (model.Output, error) {
-	if err != nil || object.Rows == 0 {
-		return model.Output{}, err
-	}
-	return model.Output{Body: object.Body, Span: object.Span, Rows: object.Rows, Meta: []byte(ownMeta)}, nil
 }

@@ -119,10 +119,7 @@ func (n *fakeNode) land(table string, output model.Output, replaced []model.File
 	change := model.Change{ID: model.NewID(), Remove: replaced}
 	if output.Body != nil {
 		id := model.NewID()
-		change.Add = []model.File{{
-			ID: id, Key: n.executor.Key(table, "", id), Table: table,
-			Span: output.Span, Rows: output.Rows, Bytes: uint64(len(output.Body)), Meta: output.Meta,
-		}}
+		change.Add = []model.File{output.File(id, n.executor.Key(table, "", id), table)}
 		n.put(change.Add[0].Key, output.Body)
 	}
 	n.apply(change)

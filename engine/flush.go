@@ -83,7 +83,7 @@ func (f *flusher) save(ctx context.Context, writes []write) error {
 
 type tableObject struct {
 	table string
-	parquetfile.Object
+	model.Output
 }
 
 // encode returns files that share no point, as files that will have one log index must.
@@ -107,11 +107,11 @@ func (f *flusher) encode(writes []write) (objects []tableObject, err error) {
 	return objects, nil
 }
 
-func encodeFresh(frame *points.Frame) (parquetfile.Object, error) {
+func encodeFresh(frame *points.Frame) (model.Output, error) {
 	frame.DropOverwritten()
 	schema := parquetfile.SchemaOf(frame)
 	if columns := len(schema) - 1; columns > points.MaxColumns || columns*len(frame.Rows) > maxFileSlots {
-		return parquetfile.Object{}, model.Refuse(model.Invalid,
+		return model.Output{}, model.Refuse(model.Invalid,
 			"%d lines with %d tags and fields are over the limit of %d tags and fields, or of %d times the lines",
 			len(frame.Rows), columns, points.MaxColumns, maxFileSlots)
 	}
@@ -122,10 +122,7 @@ func encodeFresh(frame *points.Frame) (parquetfile.Object, error) {
 func (f *flusher) upload(ctx context.Context, object tableObject) (model.File, error) {
 	for attempt := 1; ; attempt++ {
 		id := model.NewID()
-		file := model.File{
-			ID: id, Key: objectKey(object.table, id), Table: object.table,
-			Span: object.Span, Rows: object.Rows, Bytes: uint64(len(object.Body)), Meta: []byte(ownMeta),
-		}
+		file := object.File(id, objectKey(object.table, id), object.table)
 		err := f.objects.Upload(ctx, file.Key, object.Body)
 		if err == nil || attempt == uploadAttempts || !pause(ctx, time.Duration(attempt)*retryPause) {
 			return file, err

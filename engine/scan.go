@@ -132,7 +132,7 @@ func (s *scan) decode(ctx context.Context, p *pass, g rowGroup) error {
 		return err
 	}
 	filter := parquetfile.Filter{Field: s.field, Version: g.file.Index, Keep: func(row points.Row) bool {
-		return s.inPass(p, row) && row.Series.Carries(s.tags) && !hidden(g.file, row)
+		return s.inPass(p, row) && model.Carries(s.tags, row.Series.Tag) && !g.file.Hides(row.Time, row.Series.Tag)
 	}}
 	if err := s.decoder.Decode(ctx, g.reader, g.number, filter, &s.held); err != nil {
 		return fmt.Errorf("reading %s: %w", g.file.Key, err)
@@ -178,24 +178,12 @@ func (s *scan) sift(target func(points.Row) *points.Frame) {
 
 // inPass hashes the series by its text, as its identity in memory need not last from pass to pass.
 func (s *scan) inPass(p *pass, row points.Row) bool {
-	if within := holds(p.span, row.Time); !within || p.splits == 0 {
+	if within := p.span.Holds(row.Time); !within || p.splits == 0 {
 		return within
 	}
 	hash := maphash.String(s.seed, row.Series.Key()) ^ maphash.Comparable(s.seed, row.Time)
 	return hash&(1<<p.splits-1) == p.bits
 }
-
-// hidden reports whether a delete or retention has taken the row from the file.
-func hidden(file *model.File, row points.Row) bool {
-	for i := range file.PendingDeletes {
-		if d := &file.PendingDeletes[i]; holds(d.Span, row.Time) && row.Series.Carries(d.Tags) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(file.Expired, func(span model.Span) bool { return holds(span, row.Time) })
-}
-
-func holds(span model.Span, time int64) bool { return span.Min <= time && time <= span.Max }
 
 // openAhead returns a function that opens the files in turn.
 func openAhead(ctx context.Context, open opener, files []model.File) (next func() (*parquetfile.Reader, error)) {

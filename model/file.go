@@ -4,6 +4,7 @@ package model
 
 import (
 	"math"
+	"slices"
 
 	"github.com/oklog/ulid/v2"
 )
@@ -19,6 +20,9 @@ func AllTime() Span { return Span{math.MinInt64, math.MaxInt64} }
 
 // Overlaps reports whether the two spans share an instant.
 func (s Span) Overlaps(o Span) bool { return s.Min <= o.Max && o.Min <= s.Max }
+
+// Holds reports whether the instant is within the span.
+func (s Span) Holds(time int64) bool { return s.Min <= time && time <= s.Max }
 
 // Covers reports whether s holds all of o.
 func (s Span) Covers(o Span) bool { return s.Min <= o.Min && o.Max <= s.Max }
@@ -43,6 +47,27 @@ type File struct {
 	// Expired holds the spans in which retention has dropped other files. Reads must hide this
 	// file's rows there, or a value that a dropped file overrode would return. Listings set it.
 	Expired []Span
+}
+
+// Hides reports whether a pending delete or an expiry has taken a row from the file. The function
+// returns the value of one of the row's tags, or "" if the row lacks it.
+func (f *File) Hides(time int64, tag func(key string) string) bool {
+	for i := range f.PendingDeletes {
+		if d := &f.PendingDeletes[i]; d.Span.Holds(time) && Carries(d.Tags, tag) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(f.Expired, func(span Span) bool { return span.Holds(time) })
+}
+
+// Carries reports whether a row has all of the wanted tags. An empty value asks that a tag be absent.
+func Carries(wanted map[string]string, tag func(key string) string) bool {
+	for key, value := range wanted {
+		if tag(key) != value {
+			return false
+		}
+	}
+	return true
 }
 
 // Delete hides the rows within Span that carry all of Tags.

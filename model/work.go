@@ -58,3 +58,8 @@ type Output struct {
 	Rows uint64
 	Meta []byte
 }
+
+// File describes the output once it has been uploaded.
+func (o Output) File(id ID, key, table string) File {
+	return File{ID: id, Key: key, Table: table, Span: o.Span, Rows: o.Rows, Bytes: uint64(len(o.Body)), Meta: o.Meta}
+}

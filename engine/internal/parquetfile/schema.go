@@ -19,6 +19,10 @@ import (
 // FormatVersion is the only layout that this package reads and writes.
 const FormatVersion = 1
 
+// Meta marks these files in the catalog. It leaves out the version on purpose: a file of an unknown
+// version must fail a rollup, not be left out of it as another database's.
+const Meta = "kpq"
+
 const footerKey = "keelson"
 
 // layout is the value of footerKey.

@@ -22,19 +22,12 @@ const (
 	pageBytes      = 64 << 10
 )
 
-// Object is an encoded file. One with no rows is not to be stored.
-type Object struct {
-	Body []byte
-	Rows uint64
-	Span model.Span
-}
-
 // Writer encodes one file in memory.
 type Writer struct {
 	columns []column
 	body    bytes.Buffer
 	parquet *parquet.GenericWriter[any]
-	object  Object
+	output  model.Output
 	values  []parquet.Value
 }
 
@@ -43,7 +36,7 @@ func NewWriter(schema Schema) (*Writer, error) {
 	if len(schema) > maxColumns {
 		return nil, fmt.Errorf("a file may have at most %d columns, not %d", maxColumns, len(schema))
 	}
-	w := &Writer{columns: schema.sorted(), object: Object{Span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}}
+	w := &Writer{columns: schema.sorted(), output: model.Output{Meta: []byte(Meta), Span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}}
 	footer, err := json.Marshal(layout{FormatVersion, w.columns})
 	if err != nil {
 		return nil, err
@@ -58,13 +51,13 @@ func NewWriter(schema Schema) (*Writer, error) {
 }
 
 // Encode returns a file of one row group.
-func Encode(schema Schema, frame *points.Frame) (Object, error) {
+func Encode(schema Schema, frame *points.Frame) (model.Output, error) {
 	w, err := NewWriter(schema)
 	if err != nil {
-		return Object{}, err
+		return model.Output{}, err
 	}
 	if err := w.Write(frame); err != nil {
-		return Object{}, err
+		return model.Output{}, err
 	}
 	return w.Finish()
 }
@@ -75,9 +68,9 @@ func (w *Writer) Write(frame *points.Frame) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	w.object.Rows += uint64(len(rows))
+	w.output.Rows += uint64(len(rows))
 	for _, row := range rows {
-		w.object.Span = model.Span{Min: min(w.object.Span.Min, row.Time), Max: max(w.object.Span.Max, row.Time)}
+		w.output.Span = model.Span{Min: min(w.output.Span.Min, row.Time), Max: max(w.output.Span.Max, row.Time)}
 	}
 	w.values = slices.Grow(w.values[:0], len(rows))[:len(rows)]
 	for i, c := range w.columns {
@@ -96,11 +89,13 @@ func (w *Writer) Write(frame *points.Frame) error {
 	return w.parquet.Flush()
 }
 
-// Finish ends the file.
-func (w *Writer) Finish() (Object, error) {
-	err := w.parquet.Close()
-	w.object.Body = w.body.Bytes()
-	return w.object, err
+// Finish ends the file. One that would have no rows has no body.
+func (w *Writer) Finish() (model.Output, error) {
+	if err := w.parquet.Close(); err != nil || w.output.Rows == 0 {
+		return model.Output{}, err
+	}
+	w.output.Body = w.body.Bytes()
+	return w.output, nil
 }
 
 func fillFromRows(values []parquet.Value, rows []points.Row, c column) {

@@ -50,16 +50,5 @@ func (s Series) Tag(name string) string {
 	return ""
 }
 
-// Carries reports whether the series has all of the tags. As in InfluxDB, an empty value asks
-// that the tag be absent.
-func (s Series) Carries(tags map[string]string) bool {
-	for name, value := range tags {
-		if s.Tag(name) != value {
-			return false
-		}
-	}
-	return true
-}
-
 // Key returns a string that identifies the series and sorts it by its tags.
 func (s Series) Key() string { return s.key.Value() }
