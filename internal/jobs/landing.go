@@ -14,6 +14,10 @@ func (s *State) end(end *logpb.JobEnd, env Env) error {
 	if job == nil {
 		return model.Refuse(model.Fenced, "the job is not open")
 	}
+	if end.Unsealed {
+		s.setBack(job, end.Failure, env)
+		return nil
+	}
 	if end.Result != nil {
 		if err := s.land(job, end.Result, env); err != nil {
 			return err
@@ -23,7 +27,7 @@ func (s *State) end(end *logpb.JobEnd, env Env) error {
 	s.open = without(s.open, func(open *logpb.Job) bool { return open == job })
 	switch {
 	case end.Failure != "":
-		s.setBack(job, end.Failure, env.Clock)
+		s.setBack(job, end.Failure, env)
 	case end.Result != nil:
 		s.clearSetbacks(job, env.Clock)
 	}

@@ -25,7 +25,7 @@ func ValidateOrder(order *logpb.Order) error {
 	switch action := order.GetAction().(type) {
 	case nil:
 		return model.Refuse(model.Invalid, "unknown order")
-	case *logpb.Order_Retry, *logpb.Order_HoldSweep, *logpb.Order_BeginEpoch:
+	case *logpb.Order_Retry, *logpb.Order_HoldSweep:
 		return nil
 	case *logpb.Order_Set:
 		err = validatePolicy(action.Set)
@@ -78,8 +78,6 @@ func (s *State) obey(order *logpb.Order, env Env) error {
 		err = s.retry(action.Retry)
 	case *logpb.Order_HoldSweep:
 		s.holdSweep(action.HoldSweep)
-	case *logpb.Order_BeginEpoch:
-		err = s.beginEpoch(action.BeginEpoch)
 	}
 	if err == nil {
 		order.Index, order.At = env.At.Index, env.Clock.Wall
@@ -156,16 +154,5 @@ func (s *State) checkPolicy(job *logpb.Job) error {
 	if policy := s.Table(job.Table).Policy(job.Kind); policy == nil || policy.Index != job.Cause || policy.Paused {
 		return model.Refuse(model.Conflict, "the %s of table %q has changed since index %d", KindName(job.Kind), job.Table, job.Cause)
 	}
-	return nil
-}
-
-// beginEpoch accepts a history that has been rolled back. It holds the sweep, because the objects
-// that the lost history saved now look like orphans.
-func (s *State) beginEpoch(epoch uint64) error {
-	if epoch <= s.epoch {
-		return model.Refuse(model.Conflict, "the cluster is already in epoch %d", s.epoch)
-	}
-	s.epoch, s.halt, s.gated = epoch, "", false
-	s.holdSweep(true)
 	return nil
 }

@@ -32,6 +32,12 @@ func NextAttempt(b *logpb.Setback) int64 {
 	return plus(b.At, int64(min(firstBackoff<<min(b.Attempts-1, 16), maxBackoff)))
 }
 
+// BacksOff reports whether failed work must wait. A new term tries it at once, since the fault may
+// have been the old leader's.
+func BacksOff(b *logpb.Setback, term uint64, clock Clock) bool {
+	return b.Term == term && b.At <= clock.Wall && clock.Wall < NextAttempt(b)
+}
+
 // Setbacks yields the jobs that failed and whose work has not landed since.
 func (v *View) Setbacks(clock Clock) iter.Seq[*logpb.Setback] {
 	return func(yield func(*logpb.Setback) bool) {
@@ -46,8 +52,7 @@ func (v *View) Setbacks(clock Clock) iter.Seq[*logpb.Setback] {
 func lapsed(b *logpb.Setback, clock Clock) bool { return plus(b.At, int64(setbackLife)) < clock.Wall }
 
 // Obstacles returns the jobs of one kind and table that a new job must not collide with: those that
-// are open, and those that failed and are not due again. A new term tries each of the latter at
-// once, since the fault may have been the old leader's.
+// are open, and those that failed and back off.
 func (v *View) Obstacles(kind Kind, table string, term uint64, clock Clock) []*logpb.Job {
 	var obstacles []*logpb.Job
 	for _, job := range v.open {
@@ -56,15 +61,16 @@ func (v *View) Obstacles(kind Kind, table string, term uint64, clock Clock) []*l
 		}
 	}
 	for _, b := range v.setbacks {
-		if b.Job.Kind == kind && b.Job.Table == table && b.Job.Term == term && clock.Wall < NextAttempt(b) {
+		if b.Job.Kind == kind && b.Job.Table == table && BacksOff(b, term, clock) {
 			obstacles = append(obstacles, b.Job)
 		}
 	}
 	return obstacles
 }
 
-func (s *State) setBack(job *logpb.Job, failure string, clock Clock) {
-	setback := &logpb.Setback{Job: job, Attempts: 1, Failure: Brief(failure), At: clock.Wall}
+func (s *State) setBack(job *logpb.Job, failure string, env Env) {
+	clock := env.Clock
+	setback := &logpb.Setback{Job: job, Attempts: 1, Failure: Brief(failure), At: clock.Wall, Term: env.At.Term}
 	for earlier := range s.Setbacks(clock) {
 		if Collide(earlier.Job, job) {
 			setback.Attempts = max(setback.Attempts, earlier.Attempts+1)

@@ -92,7 +92,6 @@ type View struct {
 	setbacks []*logpb.Setback
 	tenures  []*logpb.Tenure
 	sweep    *logpb.Sweep
-	epoch    uint64
 	gated    bool
 	halt     string
 
@@ -122,7 +121,7 @@ func (s *State) Freeze() *View {
 
 // Apply takes ownership of a command and applies it. After an error, nothing has changed.
 func (s *State) Apply(command *logpb.JobsCommand, env Env) error {
-	if err := s.halted(); err != nil && command.GetOrder().GetBeginEpoch() == 0 {
+	if err := s.halted(); err != nil {
 		return err
 	}
 	switch change := command.GetChange().(type) {
@@ -154,8 +153,12 @@ func (v *View) halted() error {
 	return model.Refuse(model.Precondition, "the cluster is halted until it is restored: %s", v.halt)
 }
 
-// Epoch rises with each restore.
-func (v *View) Epoch() uint64 { return v.epoch }
+// BeginEpoch accepts a history that an operator has restored, in a new epoch of the roster. It
+// holds the sweep, because the objects that the lost history saved now look like orphans.
+func (s *State) BeginEpoch() {
+	s.halt, s.gated = "", false
+	s.holdSweep(true)
+}
 
 // checkTerm refuses a command that reached the log in a later term than the one that decided it.
 func checkTerm(term uint64, env Env) error {

@@ -229,11 +229,10 @@ type Order struct {
 	//	*Order_Delete
 	//	*Order_Retry
 	//	*Order_HoldSweep
-	//	*Order_BeginEpoch
 	Action isOrder_Action `protobuf_oneof:"action"`
 	// Set at apply.
-	Index         uint64 `protobuf:"varint,12,opt,name=index,proto3" json:"index,omitempty"`
-	At            int64  `protobuf:"varint,13,opt,name=at,proto3" json:"at,omitempty"`
+	Index         uint64 `protobuf:"varint,11,opt,name=index,proto3" json:"index,omitempty"`
+	At            int64  `protobuf:"varint,12,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,15 +358,6 @@ func (x *Order) GetHoldSweep() bool {
 	return false
 }
 
-func (x *Order) GetBeginEpoch() uint64 {
-	if x != nil {
-		if x, ok := x.Action.(*Order_BeginEpoch); ok {
-			return x.BeginEpoch
-		}
-	}
-	return 0
-}
-
 func (x *Order) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
@@ -415,11 +405,6 @@ type Order_HoldSweep struct {
 	HoldSweep bool `protobuf:"varint,10,opt,name=hold_sweep,json=holdSweep,proto3,oneof"`
 }
 
-type Order_BeginEpoch struct {
-	// Follows a restore. It must exceed the epoch in the bucket's head.
-	BeginEpoch uint64 `protobuf:"varint,11,opt,name=begin_epoch,json=beginEpoch,proto3,oneof"`
-}
-
 func (*Order_Set) isOrder_Action() {}
 
 func (*Order_Clear) isOrder_Action() {}
@@ -433,8 +418,6 @@ func (*Order_Delete) isOrder_Action() {}
 func (*Order_Retry) isOrder_Action() {}
 
 func (*Order_HoldSweep) isOrder_Action() {}
-
-func (*Order_BeginEpoch) isOrder_Action() {}
 
 // Policy is a retention, which has keep, or a rollup, which has into, window and delay.
 type Policy struct {
@@ -893,10 +876,12 @@ func (x *Job) GetLeaseEnd() int64 {
 
 // JobEnd closes a job. With a result it lands; with a failure it is tried again later.
 type JobEnd struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Result        *JobResult             `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	Failure       string                 `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Result  *JobResult             `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Failure string                 `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Only records the failure: the job stays open, because its keys could not be sealed.
+	Unsealed      bool `protobuf:"varint,4,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +935,13 @@ func (x *JobEnd) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *JobEnd) GetUnsealed() bool {
+	if x != nil {
+		return x.Unsealed
+	}
+	return false
 }
 
 type JobResult struct {
@@ -1081,6 +1073,7 @@ type Setback struct {
 	Attempts      uint32                 `protobuf:"varint,2,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Failure       string                 `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	At            int64                  `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
+	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1139,6 +1132,13 @@ func (x *Setback) GetFailure() string {
 func (x *Setback) GetAt() int64 {
 	if x != nil {
 		return x.At
+	}
+	return 0
+}
+
+func (x *Setback) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1407,10 +1407,9 @@ type JobsState struct {
 	Setbacks      []*Setback             `protobuf:"bytes,3,rep,name=setbacks,proto3" json:"setbacks,omitempty"`
 	Tenures       []*Tenure              `protobuf:"bytes,4,rep,name=tenures,proto3" json:"tenures,omitempty"`
 	Sweep         *Sweep                 `protobuf:"bytes,5,opt,name=sweep,proto3" json:"sweep,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Gated         bool                   `protobuf:"varint,7,opt,name=gated,proto3" json:"gated,omitempty"`
-	Halt          string                 `protobuf:"bytes,8,opt,name=halt,proto3" json:"halt,omitempty"`
-	Tapes         []*JobsState_Tape      `protobuf:"bytes,9,rep,name=tapes,proto3" json:"tapes,omitempty"`
+	Gated         bool                   `protobuf:"varint,6,opt,name=gated,proto3" json:"gated,omitempty"`
+	Halt          string                 `protobuf:"bytes,7,opt,name=halt,proto3" json:"halt,omitempty"`
+	Tapes         []*JobsState_Tape      `protobuf:"bytes,8,rep,name=tapes,proto3" json:"tapes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1478,13 +1477,6 @@ func (x *JobsState) GetSweep() *Sweep {
 		return x.Sweep
 	}
 	return nil
-}
-
-func (x *JobsState) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
 }
 
 func (x *JobsState) GetGated() bool {
@@ -1999,7 +1991,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xdc\x03\n" +
+	"\x06change\"\xb9\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -2012,11 +2004,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05retry\x18\t \x01(\fH\x00R\x05retry\x12\x1f\n" +
 	"\n" +
 	"hold_sweep\x18\n" +
-	" \x01(\bH\x00R\tholdSweep\x12!\n" +
-	"\vbegin_epoch\x18\v \x01(\x04H\x00R\n" +
-	"beginEpoch\x12\x14\n" +
-	"\x05index\x18\f \x01(\x04R\x05index\x12\x0e\n" +
-	"\x02at\x18\r \x01(\x03R\x02atB\b\n" +
+	" \x01(\bH\x00R\tholdSweep\x12\x14\n" +
+	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
+	"\x02at\x18\f \x01(\x03R\x02atB\b\n" +
 	"\x06actionB\v\n" +
 	"\t_if_index\"\xc9\x01\n" +
 	"\x06Policy\x12+\n" +
@@ -2066,11 +2056,12 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x02at\x18\r \x01(\x03R\x02at\x12\x1f\n" +
 	"\vinput_index\x18\x0e \x01(\x04R\n" +
 	"inputIndex\x12\x1b\n" +
-	"\tlease_end\x18\x0f \x01(\x03R\bleaseEnd\"e\n" +
+	"\tlease_end\x18\x0f \x01(\x03R\bleaseEnd\"\x81\x01\n" +
 	"\x06JobEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.keelson.log.v1.JobResultR\x06result\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure\"\xfd\x04\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\x12\x1a\n" +
+	"\bunsealed\x18\x04 \x01(\bR\bunsealed\"\xfd\x04\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x01 \x01(\x04R\treadIndex\x12\x1f\n" +
@@ -2098,12 +2089,13 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04meta\x18\a \x01(\fR\x04metaB\n" +
 	"\n" +
-	"\b_foreign\"v\n" +
+	"\b_foreign\"\x8a\x01\n" +
 	"\aSetback\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.keelson.log.v1.JobR\x03job\x12\x1a\n" +
 	"\battempts\x18\x02 \x01(\rR\battempts\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\"\x99\x02\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\"\x99\x02\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12+\n" +
@@ -2126,17 +2118,16 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04held\x18\x01 \x01(\bR\x04held\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x03R\x04next\x12\x18\n" +
-	"\afounded\x18\x04 \x01(\x03R\afounded\"\xa2\x03\n" +
+	"\afounded\x18\x04 \x01(\x03R\afounded\"\x8c\x03\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
 	"\bsetbacks\x18\x03 \x03(\v2\x17.keelson.log.v1.SetbackR\bsetbacks\x120\n" +
 	"\atenures\x18\x04 \x03(\v2\x16.keelson.log.v1.TenureR\atenures\x12+\n" +
 	"\x05sweep\x18\x05 \x01(\v2\x15.keelson.log.v1.SweepR\x05sweep\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05gated\x18\a \x01(\bR\x05gated\x12\x12\n" +
-	"\x04halt\x18\b \x01(\tR\x04halt\x124\n" +
-	"\x05tapes\x18\t \x03(\v2\x1e.keelson.log.v1.JobsState.TapeR\x05tapes\x1a.\n" +
+	"\x05gated\x18\x06 \x01(\bR\x05gated\x12\x12\n" +
+	"\x04halt\x18\a \x01(\tR\x04halt\x124\n" +
+	"\x05tapes\x18\b \x03(\v2\x1e.keelson.log.v1.JobsState.TapeR\x05tapes\x1a.\n" +
 	"\x04Tape\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"\xce\x03\n" +
@@ -2260,7 +2251,6 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*Order_Delete)(nil),
 		(*Order_Retry)(nil),
 		(*Order_HoldSweep)(nil),
-		(*Order_BeginEpoch)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[3].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[7].OneofWrappers = []any{}

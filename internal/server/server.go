@@ -77,6 +77,7 @@ func New(cfg Config) *Server {
 	options := HandlerOptions()
 	s.handleService(api.NewCatalogServiceHandler(catalogService{s}, options))
 	s.handleService(api.NewClusterServiceHandler(s, options))
+	s.handleService(api.NewMaintenanceServiceHandler(maintenanceService{s}, options))
 
 	reflector := grpcreflect.NewReflector(grpcreflect.NamerFunc(func() []string { return s.services }))
 	path, handler := grpcreflect.NewHandlerV1(reflector, readLimit)

@@ -13,6 +13,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// statusRuns is the number of runs that a status shows.
+const statusRuns = 100
+
 // status is all that this node knows of the cluster. It waits for nothing, so it works with no
 // leader. GetStatus, the status page and the metrics all show this one value.
 func (s *Server) status() *api.GetStatusResponse {
@@ -27,6 +30,8 @@ func (s *Server) status() *api.GetStatusResponse {
 		r := view.Roster()
 		status.Cluster, status.Epoch, status.Files = r.Cluster, r.Epoch, uint64(view.Catalog().Len())
 		status.Members, status.Terms = membersOf(r, news.Reports), termsOf(r.Reigns)
+		status.Policies, status.Work = policiesOf(view, "", now), jobsOf(view, "", now)
+		status.Runs = runsOf(view, &api.ListRunsRequest{Latest: statusRuns})
 	}
 	status.Problems = append(problemsOf(status), s.credentialProblems(now)...)
 	return status

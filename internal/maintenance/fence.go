@@ -1,0 +1,149 @@
+package maintenance
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/bucket"
+)
+
+const (
+	// minPatience is how long a call on the head may take before the health check hears of it.
+	// Patience doubles with each call that outlasts it, so a bucket that is slow for all still works.
+	minPatience = 750 * time.Millisecond
+	maxPatience = 30 * time.Second
+
+	firstRetry = 20 * time.Millisecond
+	lastRetry  = time.Second
+)
+
+// errHeadMissing stops maintenance: without the head, nothing shows that this log is the latest.
+var errHeadMissing = errors.New(HeadKey + " has been deleted; put it back, or restore the cluster")
+
+// fence is one term's hold on the head.
+type fence struct {
+	Deps
+	term  Term
+	nonce uint64
+
+	// turn guards the rest. Whoever has it swaps for all who wait, so one swap gates many jobs.
+	turn Semaphore
+	// fresh is set while etag, which is empty for no head, is the last that was seen and checked.
+	fresh    bool
+	etag     string
+	passed   uint64
+	attempts uint64
+	patience time.Duration
+}
+
+func newFence(deps Deps, term Term) *fence {
+	return &fence{Deps: deps, term: term, nonce: random(deps.Runtime), turn: deps.Runtime.NewSemaphore(1), patience: minPatience}
+}
+
+// inspect returns once it has found a head that this leader may swap. It precedes the first intent,
+// which could otherwise hide a rollback.
+func (f *fence) inspect(ctx context.Context) error {
+	return f.persist(ctx, func() bool { return f.fresh })
+}
+
+// pass returns once the head has named the intent at index, or a later one of this term. It fails
+// only with errOvertaken, or when ctx ends.
+func (f *fence) pass(ctx context.Context, index uint64) error {
+	return f.persist(ctx, func() bool { return f.passed >= index })
+}
+
+func (f *fence) persist(ctx context.Context, done func() bool) error {
+	if err := f.turn.Acquire(ctx); err != nil {
+		return err
+	}
+	defer f.turn.Release()
+	for failures := 0; !done(); {
+		err := f.step(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case errors.Is(err, errOvertaken):
+			f.countFenced()
+			return err
+		case err == nil:
+			continue
+		}
+		// A lost race is the bucket at work. Only one that keeps being lost is a fault.
+		if raced := errors.Is(err, bucket.ErrPrecondition) || errors.Is(err, bucket.ErrConflict); !raced || failures > 2 {
+			f.Logger.Warn("the maintenance gate failed", "error", err)
+			f.term.ReportGate(err)
+			_ = f.Runtime.Sleep(ctx, min(firstRetry<<min(failures, 8), lastRetry)) // the next step sees ctx end
+		}
+		failures++
+	}
+	return nil
+}
+
+// step makes one call: it swaps a head that it has checked, and otherwise reads it.
+func (f *fence) step(ctx context.Context) (err error) {
+	ctx, cancel := f.Runtime.WithTimeout(ctx, f.patience)
+	defer cancel()
+	start := f.Runtime.Now()
+	if f.fresh {
+		err = f.swap(ctx)
+	} else {
+		err = f.read(ctx)
+	}
+	f.fresh = err == nil
+	f.patience = min(max(2*f.Runtime.Now().Sub(start), f.patience*3/4, minPatience), maxPatience)
+	return err
+}
+
+// read is the only source of an ETag that this leader did not make itself. Taking one without the
+// check would remove the fence.
+func (f *fence) read(ctx context.Context) error {
+	head, etag, err := ReadHead(ctx, f.Bucket)
+	view := f.Replica.View()
+	switch {
+	case errors.Is(err, bucket.ErrNotFound) && (f.etag != "" || view.Jobs().Gated()):
+		return errHeadMissing
+	case errors.Is(err, bucket.ErrNotFound):
+		return nil
+	case err != nil:
+		return err
+	}
+	if err := head.check(f.term.Term(), view); err != nil {
+		return err
+	}
+	f.etag = etag
+	if head.Term == f.term.Term() && head.Nonce == f.nonce {
+		f.passed = head.Index // a swap whose reply was lost
+	}
+	return nil
+}
+
+// swap names this term's latest intent. If its outcome is unknown, it may land at any time until
+// another swap replaces the same ETag, and is right whenever it does.
+func (f *fence) swap(ctx context.Context) (err error) {
+	view := f.Replica.View()
+	f.attempts++
+	head := Head{
+		Format: headFormat, Cluster: view.Roster().Cluster, Epoch: view.Roster().Epoch,
+		Term: f.term.Term(), Nonce: f.nonce, Attempt: f.attempts, Node: f.Node,
+	}
+	head.Index, _ = view.Jobs().LatestIntent(head.Term, head.Nonce) // whoever waits has committed one
+	body, err := json.Marshal(head)
+	if err != nil {
+		return err
+	}
+	var etag string
+	if f.etag == "" {
+		etag, err = f.Bucket.Create(ctx, HeadKey, body)
+	} else {
+		etag, err = f.Bucket.Swap(ctx, HeadKey, body, f.etag)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", HeadKey, err)
+	}
+	f.etag, f.passed = etag, head.Index
+	f.term.ReportGate(nil)
+	return nil
+}

@@ -1,0 +1,70 @@
+package maintenance
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// HeadKey names the one object through which every leader's maintenance passes.
+	HeadKey = model.OwnPrefix + "head"
+
+	headFormat = 1
+)
+
+// Head names the latest intent that passed the gate. It changes only by If-Match, and is never
+// deleted. No two swaps have the same body, because an ETag may be a hash of the body, and a
+// repeated one would let a late request through.
+type Head struct {
+	Format  int    `json:"format"`
+	Cluster string `json:"cluster"`
+	Epoch   uint64 `json:"epoch"`
+	Term    uint64 `json:"term"`
+	Nonce   uint64 `json:"nonce,string"`
+	Index   uint64 `json:"index"`
+	// Attempt counts the swaps that were sent under this nonce.
+	Attempt uint64 `json:"attempt"`
+	Node    string `json:"node"`
+}
+
+// ReadHead returns the head and its ETag, or bucket.ErrNotFound.
+func ReadHead(ctx context.Context, store bucket.Store) (head Head, etag string, err error) {
+	body, etag, err := store.Get(ctx, HeadKey)
+	if err != nil {
+		return head, "", fmt.Errorf("read %s: %w", HeadKey, err)
+	}
+	if err := json.Unmarshal(body, &head); err != nil {
+		return head, "", fmt.Errorf("%s is damaged: %w", HeadKey, err)
+	}
+	if head.Format != headFormat {
+		return head, "", fmt.Errorf("%s has format %d, and this build reads only format %d", HeadKey, head.Format, headFormat)
+	}
+	return head, etag, nil
+}
+
+// errOvertaken says that the head comes from a future which this leader does not know. Either a
+// later leader wrote it, or this cluster's log has been rolled back.
+var errOvertaken = errors.New("the bucket is ahead of this log")
+
+// check returns errOvertaken unless a leader of the given term and state may swap the head.
+func (h Head) check(term uint64, view *state.View) error {
+	switch roster := view.Roster(); {
+	case h.Epoch < roster.Epoch:
+		return nil
+	case h.Cluster != roster.Cluster:
+		return fmt.Errorf("%w: %s belongs to cluster %s", errOvertaken, HeadKey, h.Cluster)
+	case h.Epoch > roster.Epoch:
+		return fmt.Errorf("%w: %s is in epoch %d, and the log in epoch %d", errOvertaken, HeadKey, h.Epoch, roster.Epoch)
+	case h.Term > term:
+		return fmt.Errorf("%w: %s is in term %d, and the log in term %d", errOvertaken, HeadKey, h.Term, term)
+	case !view.Jobs().HasIntent(h.Term, h.Nonce, h.Index):
+		return fmt.Errorf("%w: the log lacks the intent at index %d of term %d, which %s names", errOvertaken, h.Index, h.Term, HeadKey)
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+// Package maintenance carries out retention, rollups, deletes, garbage collection and the orphan
+// sweep on the leading writer, and compaction on compactors.
+//
+// Every job of a leader takes the same four steps (see leader.carryOut):
+//
+//  1. Intend: commit the job, with the fresh keys it will write or the dead keys it will delete.
+//  2. Gate: swap the head object. A higher term there ends this leader's maintenance.
+//  3. Act: create the reserved keys, or delete the dead ones.
+//  4. Land: commit the result. This is the only point at which a job takes effect.
+//
+// S3 cannot tie one key to another, so a leader may pause between gate and act and wake in a later
+// term. Its successor therefore seals each key that an open job reserved, with an empty object, and
+// the late write gets 412. A late delete needs no fence: its keys can never be live again.
+//
+// The code is blocking and straight-line, and reaches time, concurrency and randomness only through
+// Runtime, so that a simulator can run it deterministically.
+package maintenance
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Deps is the node that maintenance runs on.
+type Deps struct {
+	Node    string
+	Replica Replica
+	Bucket  bucket.Store
+	// Executor is nil on a node that can read no file.
+	Executor model.Executor
+	Runtime  Runtime
+	Logger   *slog.Logger
+	// Fenced, unless it is nil, is called whenever the bucket or the log refuses a write because
+	// its job or term has ended.
+	Fenced func()
+}
+
+// Replica is the node's copy of the state.
+type Replica interface {
+	View() *state.View
+	WaitApplied(ctx context.Context, index uint64) error
+}
+
+// Log commits commands. After any error but a *model.Refusal, the outcome is unknown.
+type Log interface {
+	Propose(ctx context.Context, command []byte) (model.Position, error)
+}
+
+// Term is one term of a leader that has applied an entry of it. Propose never commits in another.
+type Term interface {
+	Log
+	Term() uint64
+	// ReportGate tells the health check how the latest write to the bucket went.
+	ReportGate(error)
+}
+
+// Runtime is time, concurrency and randomness.
+type Runtime interface {
+	Now() time.Time
+	// Sleep returns the context's error if it ends first.
+	Sleep(ctx context.Context, d time.Duration) error
+	WithTimeout(ctx context.Context, d time.Duration) (context.Context, context.CancelFunc)
+	NewGroup() Group
+	// NewSemaphore returns a semaphore with all of its permits free.
+	NewSemaphore(permits int) Semaphore
+	// Reader yields random bytes and never fails.
+	io.Reader
+}
+
+// Group runs functions concurrently. One that is running may start others.
+type Group interface {
+	Go(func())
+	Wait()
+}
+
+// Semaphore hands out a fixed number of permits.
+type Semaphore interface {
+	Acquire(ctx context.Context) error
+	// Release does nothing if every permit is free, so one permit also serves as a signal.
+	Release()
+}

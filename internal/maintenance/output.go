@@ -1,0 +1,76 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/bucket"
+)
+
+const (
+	// createAttempts bounds the writes of one object. Each waits twice as long as the one before.
+	createAttempts = 4
+	// minUploadRate, in bytes a second, stretches the patience for a large object.
+	minUploadRate = 4 << 20
+)
+
+var errSealed = errors.New("the key has been sealed")
+
+// upload creates a reserved key. Only its job writes content there, so after an attempt with an
+// unknown outcome, an object that has content is that attempt's, and an empty one is a seal.
+func (w *worker) upload(ctx context.Context, o object) error {
+	doubt, err := w.create(ctx, o)
+	if errors.Is(err, bucket.ErrPrecondition) {
+		if err = errSealed; doubt {
+			err = w.checkContent(ctx, o.key)
+		}
+	}
+	if errors.Is(err, errSealed) {
+		w.countFenced()
+	}
+	if err != nil {
+		return fmt.Errorf("upload %s: %w", o.key, err)
+	}
+	return nil
+}
+
+func (w *worker) checkContent(ctx context.Context, key string) error {
+	ctx, cancel := w.Runtime.WithTimeout(ctx, maxPatience)
+	defer cancel()
+	start, err := w.Bucket.GetRange(ctx, key, 0, 1)
+	if errors.Is(err, bucket.ErrRange) || err == nil && len(start) == 0 {
+		return errSealed
+	}
+	return err
+}
+
+// seal makes the bucket refuse every later write of a key. An object that is already there does
+// that just as well, and must be left alone: its job may have landed after all.
+func (w *worker) seal(ctx context.Context, key string) error {
+	if _, err := w.create(ctx, object{key: key}); err != nil && !errors.Is(err, bucket.ErrPrecondition) {
+		return fmt.Errorf("seal %s: %w", key, err)
+	}
+	return nil
+}
+
+// create writes until the bucket answers yes or 412. It reports whether an attempt before that
+// answer may have been applied.
+func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
+	patience := 2*minPatience + time.Duration(len(o.body))*time.Second/minUploadRate
+	for attempt := range createAttempts {
+		call, cancel := w.Runtime.WithTimeout(ctx, patience<<attempt)
+		_, err = w.Bucket.Create(call, o.key, o.body)
+		cancel()
+		if err == nil || errors.Is(err, bucket.ErrPrecondition) || ctx.Err() != nil {
+			break
+		}
+		if !errors.Is(err, bucket.ErrConflict) {
+			doubt = true
+			w.report(err)
+			_ = w.Runtime.Sleep(ctx, firstRetry<<attempt) // the next attempt sees ctx end
+		}
+	}
+	return doubt, err
+}

@@ -1,0 +1,167 @@
+package maintenance
+
+import (
+	"context"
+	"encoding/binary"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/jobs"
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// SealLife is how long a seal stays. No state is kept for it: it is an empty object, and its
+	// id gives its age. A write that arrives later still, from a process paused that long, makes an
+	// orphan, since its job is closed and its id is spent.
+	SealLife = 30 * 24 * time.Hour
+
+	// sweepPages bounds the pages that one job lists.
+	sweepPages = 100
+	// sweepPace is the rest after a pass for each object and file that it read.
+	sweepPace = time.Millisecond
+	// foundingSlack allows for a bucket whose clock is behind the writers'.
+	foundingSlack = time.Minute
+)
+
+// sweepPass is what a leader remembers between the jobs of one pass over the bucket.
+type sweepPass struct {
+	known *knownFiles
+	read  int
+}
+
+// sweep lists the next part of the bucket, and condemns the orphans in it.
+func (l *leader) sweep(ctx context.Context, _ string, _ *lane) time.Duration {
+	if len(l.obstacles(l.Replica.View(), jobs.Sweep, "")) == 0 {
+		_ = l.do(ctx, l.newJob(jobs.Sweep, "", model.Span{}, 0), l.prepareSweep) // the next turn tries again
+	}
+	return time.Second
+}
+
+func (l *leader) prepareSweep(ctx context.Context, view *state.View, _ *logpb.Job) effects {
+	result := &logpb.JobResult{Cursor: view.Jobs().Sweep().Cursor}
+	if result.Cursor == "" {
+		l.sweeping = sweepPass{}
+	}
+	for range sweepPages {
+		more, err := l.sweepPage(ctx, view, result)
+		if err != nil {
+			return effects{failure: err}
+		}
+		if !more {
+			clock := view.Clock()
+			result.Cursor, result.Next = "", clock.Now+max((clock.Now-clock.Horizon)/2, int64(l.sweeping.read)*int64(sweepPace))
+			l.sweeping = sweepPass{}
+		}
+		if !more || len(result.Orphans)+bucket.MaxBatch > jobs.MaxFiles {
+			break
+		}
+	}
+	return effects{result: result}
+}
+
+func (l *leader) sweepPage(ctx context.Context, view *state.View, result *logpb.JobResult) (more bool, err error) {
+	page, more, err := l.list(ctx, "", result.Cursor)
+	if err != nil {
+		return false, err
+	}
+	l.sweeping.read += len(page)
+	guests := make(map[string]bool)
+	for _, o := range page {
+		result.Cursor = o.Key
+		if !suspect(o, view) {
+			continue
+		}
+		if l.sweeping.known == nil {
+			l.sweeping.known = newKnownFiles(view, random(l.Runtime))
+			l.sweeping.read += len(l.sweeping.known.hashes)
+		}
+		if !l.sweeping.known.rulesOut(o.Key) {
+			continue
+		}
+		guest, err := l.inOtherCluster(ctx, path.Dir(o.Key), guests)
+		if err != nil {
+			return false, err
+		}
+		if !guest {
+			result.Orphans = append(result.Orphans, o.Key)
+		}
+	}
+	return more, nil
+}
+
+func (l *leader) list(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
+	ctx, cancel := l.Runtime.WithTimeout(ctx, maxPatience)
+	defer cancel()
+	return l.Bucket.List(ctx, prefix, after)
+}
+
+// suspect reports whether an object is this cluster's, can no longer be registered, and is not a
+// seal that must stay.
+func suspect(o bucket.Object, view *state.View) bool {
+	id, err := model.KeyID(o.Key)
+	return err == nil && view.Jobs().Barred(o.Key, clockOf(view)) &&
+		o.Modified.After(time.Unix(0, view.Jobs().Sweep().Founded).Add(-foundingSlack)) &&
+		(o.Size > 0 || id.Timestamp().Add(SealLife).Before(time.Unix(0, view.Clock().Now)))
+}
+
+// inOtherCluster reports whether a folder lies within the prefix of another cluster, whose live
+// files would look like orphans here.
+func (l *leader) inOtherCluster(ctx context.Context, dir string, seen map[string]bool) (guest bool, err error) {
+	guest, found := seen[dir]
+	if found || dir == "." {
+		return guest, nil
+	}
+	if guest, err = l.inOtherCluster(ctx, path.Dir(dir), seen); err == nil && !guest {
+		var own []bucket.Object
+		own, _, err = l.list(ctx, dir+"/"+model.OwnPrefix, "")
+		guest = len(own) > 0
+	}
+	seen[dir] = guest
+	return guest, err
+}
+
+// knownFiles is the files that were live or in grace in one view, as four bytes of a hash each. A
+// collision spares an orphan until the next pass, which has another seed.
+type knownFiles struct {
+	jobs   *jobs.View
+	clock  jobs.Clock
+	seed   uint64
+	hashes []uint32
+}
+
+func newKnownFiles(view *state.View, seed uint64) *knownFiles {
+	k := &knownFiles{jobs: view.Jobs(), clock: clockOf(view), seed: seed}
+	k.hashes = make([]uint32, 0, uint64(view.Catalog().Len())+k.jobs.TombstoneCount())
+	for id := range view.Catalog().IDs() {
+		k.hashes = append(k.hashes, k.hash(id))
+	}
+	for tombstone := range k.jobs.Tombstones() {
+		if id, err := model.KeyID(tombstone.Key); err == nil {
+			k.hashes = append(k.hashes, k.hash(id))
+		}
+	}
+	slices.Sort(k.hashes)
+	return k
+}
+
+func (k *knownFiles) hash(id model.ID) uint32 {
+	var input [24]byte
+	copy(input[:], id[:])
+	binary.LittleEndian.PutUint64(input[len(id):], k.seed)
+	return uint32(xxhash.Sum64(input[:]))
+}
+
+// rulesOut reports whether a key was both unknown and barred in the same view. Then it can never be
+// live. Age alone would prove nothing: a writer may be paused between its upload and its commit.
+func (k *knownFiles) rulesOut(key string) bool {
+	id, _ := model.KeyID(key) // a barred key has one
+	_, known := slices.BinarySearch(k.hashes, k.hash(id))
+	return !known && k.jobs.Barred(key, k.clock)
+}

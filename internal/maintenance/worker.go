@@ -1,0 +1,226 @@
+package maintenance
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/oklog/ulid/v2"
+
+	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/jobs"
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// worker is what leaders and compactors have in common: the steps of a job after its gate.
+type worker struct {
+	Deps
+	log Log
+	// report hears how a write to the bucket went.
+	report func(error)
+	// resent is set if the log may commit a command twice, as it does across a change of leader.
+	resent bool
+}
+
+// effects is what a job has prepared, by reading alone.
+type effects struct {
+	// result is nil if there is nothing to land.
+	result  *logpb.JobResult
+	uploads []object
+	deletes []string
+	// failure is recorded even if part of the work lands.
+	failure error
+}
+
+type object struct {
+	key  string
+	body []byte
+}
+
+// addOutput arranges for what an executor made, if anything, to be uploaded and registered.
+func (e *effects) addOutput(key, shard string, output model.Output) {
+	if len(output.Body) == 0 {
+		return
+	}
+	e.uploads = append(e.uploads, object{key, output.Body})
+	e.result.Outputs = append(e.result.Outputs, &logpb.JobResult_Output{
+		Key: key, Shard: shard, MinTime: output.Span.Min, MaxTime: output.Span.Max,
+		Rows: output.Rows, Bytes: uint64(len(output.Body)), Meta: output.Meta,
+	})
+}
+
+// errNotLanded ends a job that has no result and has not failed: its plan is out of date.
+var errNotLanded = errors.New("the job is no longer needed as it was planned")
+
+// finish acts and lands, or else closes the job. It returns nil if the result has landed.
+func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
+	if e.result == nil {
+		w.close(ctx, job, e.failure)
+		return errors.Join(errNotLanded, e.failure)
+	}
+	if err := w.act(ctx, e); err != nil {
+		if job.Kind == jobs.Collection && errors.Is(err, bucket.ErrThrottled) {
+			w.close(ctx, job, nil) // pacing, and no fault of these keys
+		} else {
+			w.abandon(ctx, job, err)
+		}
+		return err
+	}
+	err := w.end(ctx, job, &logpb.JobEnd{Result: e.result}, e.failure)
+	refusal, refused := errors.AsType[*model.Refusal](err)
+	switch {
+	case !refused:
+		// If the outcome is unknown, the outputs may be live. The leader settles a job left open.
+	case refusal.Reason == model.Fenced:
+		w.countFenced()
+	case refusal.Reason == model.Conflict || refusal.Reason == model.NoMajority:
+		w.close(ctx, job, nil)
+	default:
+		w.close(ctx, job, err)
+	}
+	return err
+}
+
+func (w *worker) act(ctx context.Context, e effects) error {
+	batches := slices.Collect(slices.Chunk(e.deletes, bucket.MaxBatch))
+	return errors.Join(
+		each(w.Runtime, e.uploads, func(_ int, o object) error { return w.upload(ctx, o) }),
+		each(w.Runtime, batches, func(_ int, keys []string) error {
+			ctx, cancel := w.Runtime.WithTimeout(ctx, maxPatience)
+			defer cancel()
+			return w.Bucket.Delete(ctx, keys)
+		}),
+	)
+}
+
+// abandon closes a job whose writes may be under way, here or on another node.
+func (w *worker) abandon(ctx context.Context, job *logpb.Job, failure error) {
+	err := each(w.Runtime, job.Outputs, func(_ int, key string) error { return w.seal(ctx, key) })
+	if err != nil {
+		_ = w.end(ctx, job, &logpb.JobEnd{Unsealed: true}, errors.Join(failure, err)) // it stays open either way
+		return
+	}
+	w.close(ctx, job, failure)
+}
+
+// close ends a job that can no longer write. If that fails, the leader settles it later.
+func (w *worker) close(ctx context.Context, job *logpb.Job, failure error) {
+	_ = w.end(ctx, job, &logpb.JobEnd{}, failure)
+}
+
+func (w *worker) end(ctx context.Context, job *logpb.Job, end *logpb.JobEnd, failure error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	end.Id = job.Id
+	if failure != nil {
+		end.Failure = jobs.Brief(failure.Error())
+		w.Logger.Warn("a maintenance job failed", "kind", jobs.KindName(job.Kind), "table", job.Table, "from", jobs.FormatTime(job.MinTime), "error", failure)
+	}
+	_, err := w.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: end}})
+	return err
+}
+
+// commit returns a view that holds the command.
+func (w *worker) commit(ctx context.Context, command *logpb.JobsCommand) (*state.View, error) {
+	var id model.ID
+	if w.resent {
+		id = w.newID()
+	}
+	data, err := state.EncodeJobs(id, command)
+	if err != nil {
+		return nil, err
+	}
+	at, err := w.log.Propose(ctx, data)
+	if err != nil {
+		return nil, err
+	}
+	err = w.Replica.WaitApplied(ctx, at.Index)
+	return w.Replica.View(), err
+}
+
+// newID takes its time from the log, so that a node with a wrong clock makes ids that are accepted.
+func (w *worker) newID() model.ID {
+	return ulid.MustNew(ulid.Timestamp(time.Unix(0, w.Replica.View().Clock().Wall)), w.Runtime)
+}
+
+func (w *worker) newJob(kind jobs.Kind, table string, span model.Span, cause uint64) *logpb.Job {
+	return &logpb.Job{Id: w.newID().Bytes(), Kind: kind, Node: w.Node, Table: table, MinTime: span.Min, MaxTime: span.Max, Cause: cause}
+}
+
+// reserve adds a fresh key to a job that is not open yet.
+func (w *worker) reserve(job *logpb.Job, table, shard string) {
+	job.Outputs = append(job.Outputs, w.Executor.Key(table, shard, w.newID()))
+}
+
+func (d Deps) owns(file model.File) bool { return d.Executor != nil && d.Executor.Owns(file) }
+
+func (d Deps) countFenced() {
+	if d.Fenced != nil {
+		d.Fenced()
+	}
+}
+
+// execute calls an executor, which may hang or panic on one file without stopping other work.
+func (w *worker) execute(ctx context.Context, limit time.Duration, call func(context.Context, model.Objects) (model.Output, error)) (output model.Output, err error) {
+	ctx, cancel := w.Runtime.WithTimeout(ctx, limit)
+	defer cancel()
+	defer func() {
+		if problem := recover(); problem != nil {
+			err = fmt.Errorf("the executor panicked: %v", problem)
+		}
+	}()
+	return call(ctx, objects{w.Bucket})
+}
+
+// objects is the bucket without its writes.
+type objects struct{ store bucket.Store }
+
+func (o objects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	data, err := o.store.GetRange(ctx, key, offset, length)
+	if errors.Is(err, bucket.ErrNotFound) {
+		err = fmt.Errorf("%s: %w", key, model.ErrNoObject)
+	}
+	return data, err
+}
+
+// each calls do for all items at once.
+func each[T any](runtime Runtime, items []T, do func(int, T) error) error {
+	errs := make([]error, len(items))
+	group := runtime.NewGroup()
+	for i, item := range items {
+		group.Go(func() { errs[i] = do(i, item) })
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}
+
+func random(runtime Runtime) uint64 {
+	var b [8]byte
+	_, _ = runtime.Read(b[:]) // never fails
+	return binary.LittleEndian.Uint64(b[:])
+}
+
+// await returns the first view, from the present one on, that is ready.
+func await(ctx context.Context, replica Replica, ready func(*state.View) bool) (*state.View, error) {
+	for next := uint64(0); ; {
+		if err := replica.WaitApplied(ctx, next); err != nil {
+			return nil, err
+		}
+		view := replica.View()
+		if ready(view) {
+			return view, nil
+		}
+		next = view.Position().Index + 1
+	}
+}
+
+func clockOf(view *state.View) jobs.Clock { return jobs.Clock(view.Clock()) }
+
+// started reports whether the cluster has formed and its clock runs.
+func started(view *state.View) bool { return view.Clock().Now != 0 }
