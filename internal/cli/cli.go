@@ -22,6 +22,7 @@ import (
 // SIGINT or SIGTERM, and a *Console. If it embeds remote, it may take a *session.
 type commands struct {
 	Dev    devCommand    `cmd:"" group:"Run" help:"Run a whole cluster on this machine, with sample data."`
+	Serve  serveCommand  `cmd:"" group:"Run" help:"Run one node."`
 	Bucket bucketCommand `cmd:"" group:"Run" help:"Run the local S3 server."`
 
 	Init  initCommand  `cmd:"" group:"Secure" help:"Make a cluster's authority, and a credential for each role."`

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"strings"
+
+	"github.com/tidewell-grid/keelson"
+	"github.com/tidewell-grid/keelson/engine"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+type serveCommand struct {
+	Role          string `required:"" env:"KEELSON_ROLE" placeholder:"ROLE" help:"writer, reader or compactor. A data directory keeps its role for good."`
+	Name          string `env:"KEELSON_NAME" help:"Unique within the cluster. The default is the host's name."`
+	Listen        string `required:"" env:"KEELSON_LISTEN" placeholder:"HOST:PORT" help:"The one address for clients and peers. Off loopback it needs --credentials."`
+	Advertise     string `env:"KEELSON_ADVERTISE" placeholder:"HOST:PORT" help:"Where peers reach this node. The default is --listen, with the host's name for a wildcard."`
+	Data          string `required:"" env:"KEELSON_DATA" type:"path" placeholder:"DIR" help:"The data directory."`
+	Bucket        string `required:"" env:"KEELSON_BUCKET" placeholder:"s3://BUCKET/PREFIX" help:"The cluster's place in object storage. Keys come from the usual AWS_* settings."`
+	S3Endpoint    string `name:"s3-endpoint" env:"KEELSON_S3_ENDPOINT" placeholder:"URL" help:"A store other than Amazon S3."`
+	Credentials   string `env:"KEELSON_CREDENTIALS" type:"path" placeholder:"DIR" help:"The directory that keelson init made for this role. It turns on TLS and access control."`
+	ExpectWriters int    `env:"KEELSON_EXPECT_WRITERS" default:"3" help:"How many writers must vote before a new cluster takes changes."`
+	lifetimes
+	logging
+}
+
+func (c *serveCommand) Run(ctx context.Context, console *Console) (err error) {
+	if c.Name == "" {
+		if c.Name, err = os.Hostname(); err != nil {
+			return err
+		}
+	}
+	node, err := keelson.Open(ctx, keelson.Config{
+		Name: c.Name, Role: model.Role(strings.ToLower(c.Role)), Listen: c.Listen, Advertise: c.Advertise, Dir: c.Data,
+		Bucket: c.Bucket, S3Endpoint: c.S3Endpoint, Credentials: c.Credentials,
+		ExpectWriters: c.ExpectWriters, DeleteGrace: c.DeleteGrace, IDHorizon: c.IDHorizon,
+		Logger: c.logger(console), Version: release(),
+	})
+	if err != nil {
+		return err
+	}
+	return node.Run(ctx, engine.Attach(node))
+}
