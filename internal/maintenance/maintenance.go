@@ -32,8 +32,9 @@ type Deps struct {
 	Node    string
 	Replica Replica
 	Bucket  bucket.Store
-	// Executor is nil on a node that can read no file.
+	// Executor is nil on a node that can read no file. It reads the bucket through Objects.
 	Executor model.Executor
+	Objects  model.Objects
 	Runtime  Runtime
 	Logger   *slog.Logger
 	// Fenced, unless it is nil, is called whenever the bucket or the log refuses a write because

@@ -175,18 +175,7 @@ func (w *worker) execute(ctx context.Context, limit time.Duration, call func(con
 			err = fmt.Errorf("the executor panicked: %v", problem)
 		}
 	}()
-	return call(ctx, objects{w.Bucket})
-}
-
-// objects is the bucket without its writes.
-type objects struct{ store bucket.Store }
-
-func (o objects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	data, err := o.store.GetRange(ctx, key, offset, length)
-	if errors.Is(err, bucket.ErrNotFound) {
-		err = fmt.Errorf("%s: %w", key, model.ErrNoObject)
-	}
-	return data, err
+	return call(ctx, w.Objects)
 }
 
 // each calls do for all items at once.
