@@ -76,7 +76,8 @@ func (c *cluster) open(name string, role model.Role, dir string) (*node, error) 
 	n.stop = func() {
 		cancel()
 		_ = server.Close()
-		<-n.ended
+		for range n.ended { //nolint:revive // It closes when Run has returned.
+		}
 	}
 	return n, nil
 }

@@ -136,7 +136,7 @@ func (r *run) keepSnapshots() error {
 			continue
 		}
 		var err error
-		if saved, err = r.storage.save(r.cfg.Replica.View()); err != nil {
+		if saved, err = r.save(r.cfg.Replica.View()); err != nil {
 			return err
 		}
 		savedAt = time.Now()

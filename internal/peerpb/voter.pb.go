@@ -229,8 +229,11 @@ type Pulse struct {
 	// The receiver's process, as the sender knows it.
 	YourBoot uint64 `protobuf:"fixed64,16,opt,name=your_boot,json=yourBoot,proto3" json:"your_boot,omitempty"`
 	// From a leader: the last entry that the receiver has acknowledged.
-	YourMatch     *Position `protobuf:"bytes,17,opt,name=your_match,json=yourMatch,proto3" json:"your_match,omitempty"`
-	Objection     Objection `protobuf:"varint,18,opt,name=objection,proto3,enum=keelson.peer.v1.Objection" json:"objection,omitempty"`
+	YourMatch *Position `protobuf:"bytes,17,opt,name=your_match,json=yourMatch,proto3" json:"your_match,omitempty"`
+	Objection Objection `protobuf:"varint,18,opt,name=objection,proto3,enum=keelson.peer.v1.Objection" json:"objection,omitempty"`
+	// What the sender's own restart may have lost: entries up to floor, and terms up to barred.
+	Floor         *Position `protobuf:"bytes,19,opt,name=floor,proto3" json:"floor,omitempty"`
+	Barred        uint64    `protobuf:"varint,20,opt,name=barred,proto3" json:"barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +392,20 @@ func (x *Pulse) GetObjection() Objection {
 		return x.Objection
 	}
 	return Objection_OBJECTION_NONE
+}
+
+func (x *Pulse) GetFloor() *Position {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *Pulse) GetBarred() uint64 {
+	if x != nil {
+		return x.Barred
+	}
+	return 0
 }
 
 // Op is one request for the leader. One of command, transfer and remove is set.
@@ -756,7 +773,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x03cpu\x18\x01 \x01(\x01R\x03cpu\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x01R\x04disk\x12\x16\n" +
 	"\x06bucket\x18\x03 \x01(\x01R\x06bucket\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\xd0\x04\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\"\x99\x05\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12-\n" +
@@ -779,7 +796,9 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\tyour_boot\x18\x10 \x01(\x06R\byourBoot\x128\n" +
 	"\n" +
 	"your_match\x18\x11 \x01(\v2\x19.keelson.peer.v1.PositionR\tyourMatch\x128\n" +
-	"\tobjection\x18\x12 \x01(\x0e2\x1a.keelson.peer.v1.ObjectionR\tobjection\"\x7f\n" +
+	"\tobjection\x18\x12 \x01(\x0e2\x1a.keelson.peer.v1.ObjectionR\tobjection\x12/\n" +
+	"\x05floor\x18\x13 \x01(\v2\x19.keelson.peer.v1.PositionR\x05floor\x12\x16\n" +
+	"\x06barred\x18\x14 \x01(\x04R\x06barred\"\x7f\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x125\n" +
@@ -840,14 +859,15 @@ var file_keelson_peer_v1_voter_proto_depIdxs = []int32{
 	2, // 1: keelson.peer.v1.Pulse.health:type_name -> keelson.peer.v1.Health
 	1, // 2: keelson.peer.v1.Pulse.your_match:type_name -> keelson.peer.v1.Position
 	0, // 3: keelson.peer.v1.Pulse.objection:type_name -> keelson.peer.v1.Objection
-	5, // 4: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
-	4, // 5: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
-	7, // 6: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1, // 4: keelson.peer.v1.Pulse.floor:type_name -> keelson.peer.v1.Position
+	5, // 5: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
+	4, // 6: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
+	7, // 7: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_keelson_peer_v1_voter_proto_init() }

@@ -80,7 +80,7 @@ func (c *Core) takesPartWith(p *contact) bool {
 // checkAcknowledged stops a node whose disk is behind what its leader saw it acknowledge.
 func (c *Core) checkAcknowledged(from *contact) {
 	pulse := c.answer(from.ID)
-	match := model.Position{Index: pulse.GetYourMatch().GetIndex(), Term: pulse.GetYourMatch().GetTerm()}
+	match := pulse.GetYourMatch().Model()
 	if pulse.GetLeader() == from.ID && pulse.GetTerm() >= c.term() && c.log.lacks(match) {
 		c.stop(fmt.Errorf("%w: %s saw it acknowledge entry %d, which it lacks", ErrStartOver, from.Name, match.Index))
 	}
@@ -100,8 +100,10 @@ type answers struct {
 	term   uint64
 	// led is set if the leader of term answered.
 	led bool
-	// last is the newest log, and liveLast the newest among peers that are still present.
+	// A peer that has restarted itself answers for what it may have lost too: last is the newest log
+	// or floor, and barred the highest bar. liveLast is the newest log that a present peer holds.
 	last, liveLast model.Position
+	barred         uint64
 }
 
 func (c *Core) answers() answers {
@@ -118,9 +120,10 @@ func (c *Core) answers() answers {
 			a.term, a.led = pulse.GetTerm(), false
 		}
 		a.led = a.led || pulse.GetTerm() == a.term && pulse.GetLeader() == p.ID
-		a.last = newest(a.last, lastOf(pulse))
+		a.last = newest(a.last, newest(pulse.GetLast().Model(), pulse.GetFloor().Model()))
+		a.barred = max(a.barred, pulse.GetBarred())
 		if c.present(p) {
-			a.liveLast = newest(a.liveLast, lastOf(pulse))
+			a.liveLast = newest(a.liveLast, pulse.GetLast().Model())
 		}
 	}
 	return a
@@ -170,7 +173,7 @@ func (c *Core) clearByPeers(a answers) {
 		return
 	}
 	if cl.highest == 0 {
-		cl.highest = a.term
+		cl.highest = max(a.term, a.barred)
 	}
 	if a.led || c.allAnswered(a.voters) || c.suffice(a.voters, cl.highest) {
 		c.clear("peers", a.term, a.last)

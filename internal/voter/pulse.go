@@ -56,7 +56,7 @@ func (c *Core) pulseFor(to *contact, match uint64) *peerpb.Pulse {
 	return &peerpb.Pulse{
 		Term:         c.disk.term,
 		Leader:       c.leaderInDurableTerm(),
-		Last:         &peerpb.Position{Index: c.last.Index, Term: c.last.Term},
+		Last:         peerpb.NewPosition(c.last),
 		Applied:      c.applied.Index,
 		Staleness:    int64(c.staleness()),
 		Wall:         c.wall.UnixNano(),
@@ -70,7 +70,9 @@ func (c *Core) pulseFor(to *contact, match uint64) *peerpb.Pulse {
 		Cleared:      c.clearing.cleared,
 		Fence:        c.clearing.fence(),
 		YourBoot:     to.boot,
-		YourMatch:    &peerpb.Position{Index: match, Term: matchTerm},
+		YourMatch:    peerpb.NewPosition(model.Position{Index: match, Term: matchTerm}),
+		Floor:        peerpb.NewPosition(c.clearing.floor),
+		Barred:       c.clearing.barred,
 		Objection:    c.objectionTo(to),
 	}
 }
@@ -123,8 +125,4 @@ func (c *Core) heedObjection(from *contact, objection peerpb.Objection) {
 	case objection == peerpb.Objection_OBJECTION_NAME_TAKEN && persistent:
 		c.stop(fmt.Errorf("the name %s belongs to another member", c.Self.Name))
 	}
-}
-
-func lastOf(pulse *peerpb.Pulse) model.Position {
-	return model.Position{Index: pulse.GetLast().GetIndex(), Term: pulse.GetLast().GetTerm()}
 }

@@ -32,3 +32,11 @@ func (a *Answer) Result() (model.Position, error) {
 	}
 	return at, nil
 }
+
+// NewPosition returns the wire form of a position.
+func NewPosition(at model.Position) *Position { return &Position{Index: at.Index, Term: at.Term} }
+
+// Model is the inverse of NewPosition.
+func (p *Position) Model() model.Position {
+	return model.Position{Index: p.GetIndex(), Term: p.GetTerm()}
+}
