@@ -37,6 +37,10 @@ func (n *Node) URL() string {
 	return "http://" + n.config.Advertise
 }
 
+// AwaitReady waits until the running node passes /readyz. If ctx ends first, the error says what the
+// node is waiting for.
+func (n *Node) AwaitReady(ctx context.Context) error { return n.server.AwaitReady(ctx) }
+
 // Commit adds and removes files atomically, on any node. It returns nil once the change is saved,
 // and a *model.Refusal if this attempt was certainly not applied. After any other error, commit the
 // same change again to learn its outcome, and leave its objects alone: the sweep removes them if

@@ -4,15 +4,12 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/roster"
 )
-
-// newsInterval paces the wait for this node to hear of a transfer that it asked for.
-const newsInterval = time.Millisecond
 
 // GetStatus implements api.ClusterServiceHandler.
 func (s *Server) GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
@@ -27,13 +24,12 @@ func (s *Server) TransferLeadership(ctx context.Context, req *connect.Request[ap
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
-	for ; ctx.Err() == nil; time.Sleep(newsInterval) {
-		if status := s.consensus.Status(); status.Term >= term && status.Leader != "" {
-			s.logger.Info("moved the lead", "to", status.Leader, "by", callerName(ctx))
-			return connect.NewResponse(&api.TransferLeadershipResponse{Leader: status.Leader, Term: status.Term}), nil
-		}
+	status, err := s.awaitNews(ctx, func(status roster.Status) bool { return status.Term >= term && status.Leader != "" })
+	if err != nil {
+		return nil, fmt.Errorf("the lead moved in term %d, but this node has not heard who holds it", term)
 	}
-	return nil, fmt.Errorf("the lead moved in term %d, but this node has not heard who holds it", term)
+	s.logger.Info("moved the lead", "to", status.Leader, "by", callerName(ctx))
+	return connect.NewResponse(&api.TransferLeadershipResponse{Leader: status.Leader, Term: status.Term}), nil
 }
 
 // RemoveMember implements api.ClusterServiceHandler.

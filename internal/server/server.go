@@ -4,6 +4,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
@@ -18,6 +19,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
+
+const newsInterval = 2 * time.Millisecond
 
 // Consensus is the node's part in the cluster, as a voter or a learner. A *model.Refusal from any
 // of its methods means that nothing was applied.
@@ -108,15 +111,29 @@ func (s *Server) handleService(path string, handler http.Handler) {
 // waiting says why the node is not ready, or nothing. Consensus decides, and a missing leader is no
 // reason: a reader still has labeled answers to give.
 func (s *Server) waiting(status roster.Status) string {
-	switch {
-	case s.stopping.Err() != nil:
+	if s.stopping.Err() != nil {
 		return "the node is stopping"
-	case status.Waiting != "":
-		return status.Waiting
-	case !s.replica.Roster().Formed:
-		return "the cluster is waiting for its first writers"
-	default:
-		return ""
+	}
+	return status.Waiting
+}
+
+// AwaitReady waits until /readyz passes.
+func (s *Server) AwaitReady(ctx context.Context) error {
+	status, err := s.awaitNews(ctx, func(status roster.Status) bool { return s.waiting(status) == "" })
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.waiting(status), err)
+	}
+	return nil
+}
+
+// awaitNews polls, which only rare calls do.
+func (s *Server) awaitNews(ctx context.Context, enough func(roster.Status) bool) (roster.Status, error) {
+	for ; ; time.Sleep(newsInterval) {
+		if status := s.consensus.Status(); enough(status) {
+			return status, nil
+		} else if ctx.Err() != nil {
+			return status, ctx.Err()
+		}
 	}
 }
 
