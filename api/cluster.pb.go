@@ -30,7 +30,7 @@ type Member struct {
 	Role    string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Voter   bool   `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	// The latest news of the member; absent if the answering node has none.
+	// The latest news of the member, if there is any. A learner passes on the leader's.
 	Report *Report `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	// Whether a majority of the voters would be left without it. Always true of a non-voter.
 	SafeToStop    bool `protobuf:"varint,6,opt,name=safe_to_stop,json=safeToStop,proto3" json:"safe_to_stop,omitempty"`
@@ -457,7 +457,8 @@ type GetStatusResponse struct {
 	// Why the node fails /readyz; empty when it is ready.
 	Waiting string `protobuf:"bytes,12,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// How many more voters can fail with a majority left; negative with no majority.
-	FailureTolerance int32 `protobuf:"varint,13,opt,name=failure_tolerance,json=failureTolerance,proto3" json:"failure_tolerance,omitempty"`
+	// Absent on a learner that cannot reach the leader.
+	FailureTolerance *int32 `protobuf:"varint,13,opt,name=failure_tolerance,json=failureTolerance,proto3,oneof" json:"failure_tolerance,omitempty"`
 	// Empty when nothing needs a person.
 	Problems []*Problem `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The number of live files in the catalog.
@@ -587,8 +588,8 @@ func (x *GetStatusResponse) GetWaiting() string {
 }
 
 func (x *GetStatusResponse) GetFailureTolerance() int32 {
-	if x != nil {
-		return x.FailureTolerance
+	if x != nil && x.FailureTolerance != nil {
+		return *x.FailureTolerance
 	}
 	return 0
 }
@@ -854,7 +855,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x120\n" +
 	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x12\n" +
-	"\x10GetStatusRequest\"\xaa\x05\n" +
+	"\x10GetStatusRequest\"\xc5\x05\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -868,14 +869,15 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\v \x01(\tR\aversion\x12\x18\n" +
-	"\awaiting\x18\f \x01(\tR\awaiting\x12+\n" +
-	"\x11failure_tolerance\x18\r \x01(\x05R\x10failureTolerance\x12/\n" +
+	"\awaiting\x18\f \x01(\tR\awaiting\x120\n" +
+	"\x11failure_tolerance\x18\r \x01(\x05H\x00R\x10failureTolerance\x88\x01\x01\x12/\n" +
 	"\bproblems\x18\x0e \x03(\v2\x13.keelson.v1.ProblemR\bproblems\x12\x14\n" +
 	"\x05files\x18\x0f \x01(\x04R\x05files\x12.\n" +
 	"\bpolicies\x18\x10 \x03(\v2\x12.keelson.v1.PolicyR\bpolicies\x120\n" +
 	"\x04work\x18\x11 \x01(\v2\x1c.keelson.v1.ListJobsResponseR\x04work\x12#\n" +
 	"\x04runs\x18\x12 \x03(\v2\x0f.keelson.v1.RunR\x04runs\x12.\n" +
-	"\x04time\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"+\n" +
+	"\x04time\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x04timeB\x14\n" +
+	"\x12_failure_tolerance\"+\n" +
 	"\x19TransferLeadershipRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\"H\n" +
 	"\x1aTransferLeadershipResponse\x12\x16\n" +
@@ -954,6 +956,7 @@ func file_keelson_v1_cluster_proto_init() {
 		return
 	}
 	file_keelson_v1_maintenance_proto_init()
+	file_keelson_v1_cluster_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

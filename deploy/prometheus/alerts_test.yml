@@ -18,7 +18,6 @@ tests:
       - {series: 'keelson_maintenance_late_seconds{job="k", instance="w1", kind="rollup", table="wind"}', values: 2x30}
       - {series: 'keelson_has_leader{job="k", instance="r1"}', values: 0x30}
       - {series: 'keelson_is_leader{job="k", instance="r1"}', values: 0x30}
-      - {series: 'keelson_failure_tolerance{job="k", instance="r1"}', values: -3x30}
       - {series: 'keelson_staleness_seconds{job="k", instance="r1"}', values: 60+60x30}
       - {series: 'keelson_maintenance_late_seconds{job="k", instance="r1", kind="rollup", table="wind"}', values: 0+60x30}
     promql_expr_test:

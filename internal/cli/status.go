@@ -44,14 +44,16 @@ func printLead(out io.Writer, status *api.GetStatusResponse) {
 			lead += fmt.Sprintf(", for %s: %s", formatDuration(age(status.Terms[i].Since)), status.Terms[i].Reason)
 		}
 	}
-	tolerance := fmt.Sprintf("%d more can fail", status.FailureTolerance)
-	if status.FailureTolerance < 0 {
-		tolerance = "no majority"
+	voters := "no news; ask a writer"
+	if spare := status.FailureTolerance; spare != nil && *spare < 0 {
+		voters = describeVoters(status) + "; no majority"
+	} else if spare != nil {
+		voters = fmt.Sprintf("%s; %d more can fail", describeVoters(status), *spare)
 	}
 	read := &api.Read{Index: status.AppliedIndex, Term: status.Term, Staleness: status.Staleness}
 	rows := newTable(out)
 	rows.row("Leader", lead)
-	rows.row("Voters", describeVoters(status)+"; "+tolerance)
+	rows.row("Voters", voters)
 	rows.row("Catalog", count(status.Files, "file")+"; "+describeCollection(status.Work))
 	if n := len(status.Runs); n > 0 {
 		last := status.Runs[n-1]

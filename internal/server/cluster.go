@@ -13,7 +13,9 @@ import (
 
 // GetStatus implements api.ClusterServiceHandler.
 func (s *Server) GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
-	return connect.NewResponse(s.status()), nil
+	status := s.status()
+	s.hearsay.complete(status)
+	return connect.NewResponse(s.withProblems(status)), nil
 }
 
 // TransferLeadership implements api.ClusterServiceHandler.

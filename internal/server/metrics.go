@@ -73,7 +73,7 @@ type statusCollector struct {
 func (*statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c *statusCollector) Collect(ch chan<- prometheus.Metric) {
-	status, out := c.server.status(), exporter(ch)
+	status, out := c.server.withProblems(c.server.status()), exporter(ch)
 	out.node(status)
 	out.members(status)
 	out.maintenance(status)
@@ -120,7 +120,9 @@ func (e exporter) node(status *api.GetStatusResponse) {
 }
 
 func (e exporter) members(status *api.GetStatusResponse) {
-	e.gauge("failure_tolerance", "How many more voters can fail with a majority left; negative with no majority.", float64(status.FailureTolerance))
+	if spare := status.FailureTolerance; spare != nil {
+		e.gauge("failure_tolerance", "How many more voters can fail with a majority left; negative with no majority.", float64(*spare))
+	}
 	count, voters := map[string]float64{}, 0.0
 	var own *api.Health
 	for _, m := range status.Members {

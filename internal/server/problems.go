@@ -45,6 +45,11 @@ func (p *problems) add(kind, format string, args ...any) {
 	*p = append(*p, &api.Problem{Kind: kind, Message: fmt.Sprintf(format, args...)})
 }
 
+func (s *Server) withProblems(status *api.GetStatusResponse) *api.GetStatusResponse {
+	status.Problems = append(problemsOf(status), s.credentialProblems(status.Time.AsTime())...)
+	return status
+}
+
 // problemsOf finds what needs a person, the gravest first.
 func problemsOf(status *api.GetStatusResponse) problems {
 	var found problems
@@ -67,13 +72,16 @@ func (p *problems) inNode(status *api.GetStatusResponse) {
 }
 
 func (p *problems) inWriters(status *api.GetStatusResponse) {
+	if status.FailureTolerance == nil {
+		return // this node has no news of them
+	}
 	var live []*api.Health
 	for _, m := range status.Members {
 		switch {
 		case !m.Voter:
 		case m.Report.GetLive():
 			live = append(live, m.Report.Health)
-		case m.Report != nil:
+		default:
 			p.add(writerDown, "%s is down or cut off, or has not yet been cleared to vote. Bring it back, or replace it.", m.Name)
 		}
 	}

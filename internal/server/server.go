@@ -55,6 +55,7 @@ type Server struct {
 	services []string // for reflection
 	listings listings
 	metrics  metrics
+	hearsay  *hearsay
 
 	// stopping ends when the node begins to stop.
 	stopping context.Context
@@ -70,7 +71,7 @@ func New(cfg Config) *Server {
 		mux: http.NewServeMux(), listings: listings{open: map[string]*openListing{}},
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
-	s.metrics = newMetrics(s)
+	s.metrics, s.hearsay = newMetrics(s), newHearsay(cfg.Credentials)
 
 	s.mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { answerProbe(w, "") })
 	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { answerProbe(w, s.waiting(s.consensus.Status())) })

@@ -23,8 +23,11 @@ func (s *Server) status() *api.GetStatusResponse {
 	view, read := s.replica.Read(now)
 	status := &api.GetStatusResponse{
 		Name: news.Self.Name, Role: string(news.Self.Role), Version: s.version, Time: timestamppb.New(now),
-		Term: news.Term, Leader: news.Leader, FailureTolerance: int32(news.Tolerance), Waiting: s.waiting(news),
+		Term: news.Term, Leader: news.Leader, Waiting: s.waiting(news),
 		AppliedIndex: read.Index, Staleness: api.StalenessOf(read.Staleness),
+	}
+	if news.Self.Role == model.Writer {
+		status.FailureTolerance = new(int32(news.Tolerance))
 	}
 	if view != nil {
 		r := view.Roster()
@@ -33,7 +36,6 @@ func (s *Server) status() *api.GetStatusResponse {
 		status.Policies, status.Work = policiesOf(view, "", now), jobsOf(view, "", now)
 		status.Runs = runsOf(view, &api.ListRunsRequest{Latest: statusRuns})
 	}
-	status.Problems = append(problemsOf(status), s.credentialProblems(now)...)
 	return status
 }
 

@@ -61,21 +61,27 @@ function verdict({ problems = [] }) {
   return [element("div", "verdict bad", element("strong", "", heading), list)];
 }
 
+/** @type {(s: Status) => HTMLElement} */
+function tolerance({ failureTolerance: spare, members = [] }) {
+  const label = "Writers to spare";
+  if (spare === undefined) return figure(label, "unknown", "no news of the writers", "warn");
+  const voters = members.filter((m) => m.voter);
+  const live = `${voters.filter((m) => m.report?.live).length} of ${voters.length} voters live`;
+  return spare < 0 ? figure(label, "no majority", live, "bad") : figure(label, String(spare), live, spare === 0 ? "warn" : "");
+}
+
 /** @type {Panel} */
 function figures(s, entriesPerSecond) {
   const term = s.terms?.find((t) => t.term === s.term);
-  const voters = (s.members ?? []).filter((m) => m.voter);
-  const spare = s.failureTolerance ?? 0;
   const reader = stalestFirst(s).find((m) => m.role === "reader" && m.report?.live);
   const [policy] = latestFirst(s);
   return [
     figure("Leader", s.leader ?? "none", `term ${count(s.term)}` + (s.leader && term ? `, for ${duration(between(term.since, s.time))}` : ""), s.leader ? "accent" : "bad"),
-    figure("Writers to spare", spare < 0 ? "no majority" : String(spare),
-      `${voters.filter((m) => m.report?.live).length} of ${voters.length} voters live`, spare < 0 ? "bad" : spare === 0 ? "warn" : ""),
+    tolerance(s),
     figure("Maintenance late by", policy ? duration(seconds(policy.late)) : "–", `the worst of ${count(s.policies?.length)} policies`,
       policy && punctuality(policy) !== "good" ? punctuality(policy) : ""),
     figure("Stalest live reader", reader ? news(reader) : "–", reader?.name ?? "none reports", ""),
-    figure("Log entries a second", count(entriesPerSecond), `index ${count(s.appliedIndex)}`, ""),
+    figure("Log entries a second", Number.isFinite(entriesPerSecond) ? count(entriesPerSecond) : "–", `index ${count(s.appliedIndex)}`, ""),
     figure("Live files", count(s.files), `${count(s.work?.tombstones)} more await deletion`, ""),
   ];
 }
@@ -95,7 +101,7 @@ function writers(s) {
   const rows = (s.members ?? []).filter((m) => m.role === "writer").map((m) => {
     const health = m.report?.live ? m.report.health : undefined;
     const strains = [health?.cpu, health?.disk, health?.bucket, health?.load].map((strain) => (health ? meter(strain ?? 0) : quiet("–")));
-    return [titled(text(m.name), m.address), standing(s, m), ...strains, m.report ? count(m.report.lag) : quiet("–"), m.safeToStop ? quiet("yes") : pill("bad", "no")];
+    return [titled(text(m.name), m.address), standing(s, m), ...strains, m.report ? count(m.report.lag) : quiet("–"), m.safeToStop ? quiet("yes") : s.failureTolerance === undefined ? quiet("unknown") : pill("bad", "no")];
   });
   return [table(["Name", "Standing", "CPU", "Disk", "Bucket", "Load", "Lag", "Safe to stop"], rows, "This node has not joined yet.")];
 }
@@ -150,6 +156,29 @@ function runs(s) {
 }
 
 /** @type {Record<string, Tone>} */
+const runTones = { rollup: "accent", retention: "good", delete: "warn" };
+
+/**
+ * A lane for each of the most recently active kinds and tables, so that a rhythm that stops shows.
+ * @type {Panel}
+ */
+function pulse(s) {
+  const newestFirst = [...(s.runs ?? [])].reverse();
+  if (newestFirst.length === 0) return [quiet("Nothing has landed yet.")];
+  const span = Math.max(60, between(newestFirst.at(-1)?.landed, s.time));
+  const lanes = [...Map.groupBy(newestFirst, (r) => `${r.kind} of ${r.table}`)].slice(0, 6).sort(([a], [b]) => a.localeCompare(b));
+  const cells = lanes.flatMap(([label, landings]) => [
+    titled(element("span", "", label), label),
+    element("div", "lane", ...landings.map((r) => {
+      const mark = titled(element("i", runTones[r.kind] ?? "none"), `${instant(r.windowStart)}, by ${r.node}`);
+      mark.style.right = `${(99 * between(r.landed, s.time)) / span}%`;
+      return mark;
+    })),
+  ]);
+  return [element("div", "lanes", ...cells, quiet(""), element("div", "axis", quiet(`${duration(span)} ago`), quiet("now")))];
+}
+
+/** @type {Record<string, Tone>} */
 const jobTones = { parked: "bad", failing: "warn", pending: "none", open: "accent" };
 
 /** @type {Panel} */
@@ -165,4 +194,4 @@ function jobs(s) {
  * The panels, by the id of the element that each fills.
  * @type {Record<string, Panel>}
  */
-export const panels = { verdict, figures, writers, terms, learners, policies, runs, jobs };
+export const panels = { verdict, figures, writers, terms, learners, policies, runs, pulse, jobs };

@@ -26,7 +26,7 @@ async function fetchStatus() {
 /** @type {(status: Status, previous: Status | undefined) => void} */
 function show(status, previous) {
   const entries = Number(status.appliedIndex ?? 0) - Number(previous?.appliedIndex ?? 0);
-  const entriesPerSecond = Math.max(0, entries / between(previous?.time, status.time)) || 0;
+  const entriesPerSecond = Math.max(0, entries / between(previous?.time, status.time)); // NaN at first
   document.title = `${status.problems ? "⚠ " : ""}${status.name} · Keelson`;
   byId("node").textContent = `as ${status.name} sees it · ${[status.role, status.version].filter(Boolean).join(" · ")}`;
   for (const [id, panel] of Object.entries(panels)) {
