@@ -52,14 +52,14 @@ func ExampleNode_Commit() {
 	node, stop := startNode()
 	defer stop()
 
-	change := model.Change{ID: model.NewID(), Add: []model.File{newFile("wind")}}
+	change := model.Change{ID: model.NewID(), Add: []model.File{windFile()}}
 	first, err := node.Commit(ctx, change)
 	check(err)
 	retry, err := node.Commit(ctx, change)
 	check(err)
 	fmt.Println("the retry got the first answer:", retry == first)
 
-	_, err = node.Commit(ctx, model.Change{ID: model.NewID(), Remove: []model.File{newFile("wind")}})
+	_, err = node.Commit(ctx, model.Change{ID: model.NewID(), Remove: []model.File{windFile()}})
 	if refusal, ok := errors.AsType[*model.Refusal](err); ok {
 		fmt.Println("removing a file that is not live:", refusal.Reason)
 	}
@@ -76,7 +76,7 @@ func ExampleNode_Watch() {
 
 	listing, err := node.List(ctx, model.Selection{Table: "wind", Span: model.AllTime()}, model.Freshness{})
 	check(err)
-	_, err = node.Commit(ctx, model.Change{ID: model.NewID(), Add: []model.File{newFile("wind"), newFile("wind")}})
+	_, err = node.Commit(ctx, model.Change{ID: model.NewID(), Add: []model.File{windFile(), windFile()}})
 	check(err)
 
 	for event, err := range node.Watch(ctx, "wind", listing.Read.Index) {

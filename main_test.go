@@ -84,7 +84,7 @@ func startNode() (node *keelson.Node, stop func()) {
 	return node, stop
 }
 
-func newFile(table string) model.File {
+func windFile() model.File {
 	id, now := model.NewID(), time.Now().UnixNano()
-	return model.File{ID: id, Key: table + "/" + id.String(), Table: table, Span: model.Span{Min: now, Max: now}}
+	return model.File{ID: id, Key: "wind/" + id.String(), Table: "wind", Span: model.Span{Min: now, Max: now}}
 }

@@ -108,4 +108,3 @@ func (n *Node) handOver(ctx context.Context) {
 		n.config.Logger.Warn("stopping without a successor", "error", err)
 	}
 }
-

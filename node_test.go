@@ -72,7 +72,7 @@ func TestAStoreThatProvesUnfitLaterStopsTheNode(t *testing.T) {
 func TestUploadCannotOverwriteOrReachKeelsonsObjects(t *testing.T) {
 	node, stop := startNode()
 	defer stop()
-	objects, key := node.Objects(), newFile("wind").Key
+	objects, key := node.Objects(), windFile().Key
 	if _, err := objects.Get(t.Context(), key); !errors.Is(err, model.ErrNoObject) {
 		t.Errorf("reading an absent object gave %v", err)
 	}
@@ -131,7 +131,7 @@ func TestNoCommitFailsInARollingRestart(t *testing.T) {
 	for range 4 {
 		load.Go(func() {
 			for ; restarting.Err() == nil; time.Sleep(time.Millisecond) {
-				if _, err := c.Commit(t.Context(), model.Change{ID: model.NewID(), Add: []model.File{newFile("wind")}}); err != nil {
+				if _, err := c.Commit(t.Context(), model.Change{ID: model.NewID(), Add: []model.File{windFile()}}); err != nil {
 					t.Error(err)
 					return
 				}

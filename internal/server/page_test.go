@@ -40,7 +40,7 @@ func TestThePageShowsALargeFleetAndKeepsTextAsText(t *testing.T) {
 	reports[7+123] = roster.Report{Live: true, Staleness: 4 * time.Second}
 	r := startWith(t, members, nil)
 	r.solo.change(func(s *solo) { s.news.Reports, s.news.Tolerance = reports, 2 })
-	r.setRollup("<img src=x onerror=alert(1)>", time.Minute)
+	r.setRollup("<img src=x onerror=alert(1)>")
 
 	dom := r.render()
 	for phrase, want := range map[string]int{

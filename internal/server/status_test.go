@@ -141,16 +141,16 @@ func (r *rig) scrape() string {
 	return string(text)
 }
 
-func (r *rig) setRollup(table string, window time.Duration) {
+func (r *rig) setRollup(table string) {
 	_, err := maintenanceService{r.Server}.SetRollup(r.t.Context(), connect.NewRequest(&api.SetRollupRequest{
-		Id: model.NewID().String(), Table: table, Into: "rollup", Window: durationpb.New(window),
+		Id: model.NewID().String(), Table: table, Into: "rollup", Window: durationpb.New(time.Minute),
 	}))
 	r.check(err)
 }
 
 func TestLatenessRisesWithNoLeader(t *testing.T) {
 	r := start(t)
-	r.setRollup("wind", time.Minute)
+	r.setRollup("wind")
 	r.add("wind", 1)
 	r.solo.change(func(s *solo) { s.news.Leader, s.news.Leading, s.cutOff = "", false, true })
 	late := func() (seconds float64) {
@@ -168,7 +168,7 @@ func TestLatenessRisesWithNoLeader(t *testing.T) {
 
 func TestTheAlertsUseMetricsThatExist(t *testing.T) {
 	r := start(t)
-	r.setRollup("wind", time.Minute)
+	r.setRollup("wind")
 	exported := r.scrape()
 	rules, err := os.ReadFile(alertsDir + "alerts.yml")
 	r.check(err)
@@ -191,7 +191,7 @@ func TestPromtoolAcceptsTheMetricsAndTheAlerts(t *testing.T) {
 		t.Skip("promtool is not on PATH")
 	}
 	r := start(t)
-	r.setRollup(`wind "north"`, time.Minute)
+	r.setRollup(`wind "north"`)
 	lint := exec.Command("promtool", "check", "metrics")
 	lint.Stdin = strings.NewReader(r.scrape())
 	for _, cmd := range []*exec.Cmd{lint, exec.Command("promtool", "test", "rules", alertsDir+"alerts_test.yml")} {
