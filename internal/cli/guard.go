@@ -24,28 +24,28 @@ type rehearsal interface {
 	GetImpact() *api.Impact
 }
 
-// allows reports whether a change to a table is to go ahead. Unless the user has said yes in
-// advance, it calls rehearse, and asks before a large change.
+// allows reports whether a change to a table is to go ahead. It rehearses the change, and asks
+// before a large one.
 func (g guard) allows(ctx context.Context, s *session, table, change string, rehearse func() (rehearsal, error)) (bool, error) {
-	if g.Yes && !g.DryRun {
-		return true, nil
-	}
 	answer, err := rehearse()
 	if err != nil {
-		return false, fmt.Errorf("nothing was changed: %w", err)
+		return false, unchanged(err)
+	}
+	if answer.GetImpact().GetTableFiles() == 0 {
+		fmt.Fprintf(s.Err, "Note: table %q has no files. `keelson files` lists the tables that do.\n", table)
 	}
 	summary := fmt.Sprintf("%s affects %s.", change, describeImpact(answer.GetImpact()))
 	switch {
 	case g.DryRun:
 		return false, s.showf(answer, "%s Nothing was changed.", summary)
-	case !answer.GetImpact().GetLarge():
+	case g.Yes || !answer.GetImpact().GetLarge():
 		return true, nil
 	case !s.Interactive:
-		return false, fmt.Errorf("nothing was changed. %s That is a large change: confirm it with --yes", summary)
+		return false, unchanged(fmt.Errorf("%s That is a large change: confirm it with --yes", summary))
 	}
 	fmt.Fprintf(s.Err, "%s\nThis cannot be undone. Type the table's name to go ahead: ", summary)
 	if readLine(ctx, s.Console) != table {
-		return false, errors.New("nothing was changed: not confirmed")
+		return false, unchanged(errors.New("it was not confirmed"))
 	}
 	return true, nil
 }

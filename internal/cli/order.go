@@ -11,32 +11,28 @@ import (
 
 // retriable holds the flag of every command whose change applies once under its id.
 type retriable struct {
-	ID    string `placeholder:"ULID" help:"Repeat an earlier attempt whose outcome is unknown."`
-	fresh string
+	ID string `placeholder:"ULID" help:"Repeat an earlier attempt whose outcome is unknown."`
 }
 
 // id returns the same id on every call.
 func (r *retriable) id() string {
-	if r.ID != "" {
-		return r.ID
+	if r.ID == "" {
+		r.ID = model.NewID().String()
 	}
-	if r.fresh == "" {
-		r.fresh = model.NewID().String()
-	}
-	return r.fresh
+	return r.ID
 }
 
-// failure says whether a change that failed may still have been saved. A refusal speaks for its
-// own attempt, and not for an earlier one with the same id.
+// failure says whether a change that failed may still have been saved.
 func (r *retriable) failure(err error) error {
-	_, refused := errors.AsType[*model.Refusal](err)
-	switch {
-	case !refused:
-		return fmt.Errorf("the outcome is unknown; to learn it, run the same command with --id %s: %w", r.id(), err)
-	case r.ID != "":
-		return fmt.Errorf("this attempt was refused: %w", err)
+	if _, refused := errors.AsType[*model.Refusal](err); refused {
+		return unchanged(err)
 	}
-	return fmt.Errorf("nothing was changed: %w", err)
+	return fmt.Errorf("the outcome is unknown; to learn it, run the same command with --id %s: %w", r.id(), err)
+}
+
+// unchanged speaks for this attempt alone, and not for an earlier one with the same id.
+func unchanged(cause error) error {
+	return fmt.Errorf("nothing was changed by this attempt: %w", cause)
 }
 
 // order makes a change whose answer is only its index. The request carries r's id.

@@ -15,9 +15,11 @@ import (
 
 // valueMappers makes every duration, time and path read as people type them.
 func valueMappers() []kong.Option {
+	instant := mapper(func(text string) (time.Time, error) { return parseTime(text, time.Now()) })
 	return []kong.Option{
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), mapper(parseDuration)),
-		kong.TypeMapper(reflect.TypeFor[time.Time](), mapper(func(text string) (time.Time, error) { return parseTime(text, time.Now()) })),
+		kong.TypeMapper(reflect.TypeFor[time.Time](), instant),
+		kong.TypeMapper(reflect.TypeFor[*time.Time](), instant),
 		kong.NamedMapper("path", mapper(parsePath)),
 	}
 }
@@ -29,7 +31,11 @@ func mapper[T any](parse func(string) (T, error)) kong.MapperFunc {
 			return err
 		}
 		value, err := parse(strings.TrimSpace(text))
-		target.Set(reflect.ValueOf(value))
+		if target.Kind() == reflect.Pointer {
+			target.Set(reflect.ValueOf(&value))
+		} else {
+			target.Set(reflect.ValueOf(value))
+		}
 		return err
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// stopGrace is how long a process has between SIGTERM and SIGKILL.
+	// stopGrace is how long a process has to end after SIGTERM.
 	stopGrace    = 20 * time.Second
 	logTailLines = 20
 	logTailBytes = 16 << 10
@@ -182,7 +182,9 @@ func (p *Process) Stop() error {
 	}
 	p.Signal(syscall.SIGTERM)
 	p.Thaw()
-	defer time.AfterFunc(stopGrace, p.Kill).Stop()
+	// On SIGQUIT a Go program writes its stacks to the log and ends, which shows where it hung.
+	defer time.AfterFunc(stopGrace, func() { p.Signal(syscall.SIGQUIT) }).Stop()
+	defer time.AfterFunc(stopGrace+time.Second, p.Kill).Stop()
 	if err := p.Wait(); err != nil {
 		return fmt.Errorf("stop %s: %w", p.Name, err)
 	}

@@ -1,0 +1,154 @@
+package e2e_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/local/localtest"
+)
+
+// manifest is cluster.json as the documentation promises it, written apart from the code's own type.
+type manifest struct {
+	Env    map[string]string
+	Bucket manifestEntry
+	Nodes  []manifestEntry
+}
+
+type manifestEntry struct {
+	Name, Role, URL, Data string
+	PID                   int
+	Argv                  []string
+}
+
+// dev is a run of `keelson dev`.
+type dev struct {
+	manifest
+	*exec.Cmd
+}
+
+// devPorts returns the first of a row of free ports, below those that other tests draw from.
+func devPorts(t *testing.T) string {
+	const row = 10
+	for first := 8000 + os.Getpid()%100*row; first < 10000; first += row {
+		free := true
+		for port := first; free && port < first+row; port++ {
+			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+			free = err == nil && listener.Close() == nil
+		}
+		if free {
+			return strconv.Itoa(first)
+		}
+	}
+	t.Fatal("no free ports")
+	return ""
+}
+
+func startDev(t *testing.T, dir string, flags ...string) *dev {
+	d := &dev{Cmd: exec.CommandContext(t.Context(), os.Args[0], append([]string{"dev", "--dir", dir}, flags...)...)}
+	d.Stdout, d.Stderr = t.Output(), t.Output()
+	d.Cancel = func() error { return d.Process.Signal(syscall.SIGTERM) }
+	file := filepath.Join(dir, "cluster.json")
+	_ = os.Remove(file) // An earlier run's would pass for this one's.
+	if err := d.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = d.Wait() })
+	localtest.Eventually(t, "cluster.json appears", func(context.Context) error {
+		text, err := os.ReadFile(file)
+		return errors.Join(err, json.Unmarshal(text, &d.manifest))
+	})
+	return d
+}
+
+func (d *dev) keelson(t *testing.T, args ...string) outcome {
+	t.Helper()
+	return run(t, []string{"KEELSON_URL=" + d.Nodes[1].URL + "," + d.Nodes[2].URL}, append([]string{os.Args[0]}, args...)...)
+}
+
+func (d *dev) await(t *testing.T, phrase string, args ...string) {
+	t.Helper()
+	localtest.Eventually(t, fmt.Sprintf("%q prints %q", args, phrase), func(context.Context) error {
+		if o := d.keelson(t, args...); !strings.Contains(o.out, phrase) {
+			return errors.New(o.out + o.err)
+		}
+		return nil
+	})
+}
+
+// awaitPortsClosed waits until none of the cluster's processes accepts a connection.
+func (d *dev) awaitPortsClosed(t *testing.T) {
+	t.Helper()
+	localtest.Eventually(t, "the children are gone", func(context.Context) error {
+		for _, child := range append(d.Nodes, d.Bucket) {
+			if conn, err := net.Dial("tcp", strings.TrimPrefix(child.URL, "http://")); err == nil {
+				return errors.Join(errors.New(child.URL+" answers"), conn.Close())
+			}
+		}
+		return nil
+	})
+}
+
+func TestDevRunsASampleAndResumes(t *testing.T) {
+	dir := t.TempDir()
+	d := startDev(t, dir, "--port", devPorts(t), "--readers", "1")
+	if len(d.Nodes) != 5 || d.Nodes[0].Name != "writer-1" || d.Nodes[4].Role != "compactor" || d.Bucket.Name != "keelson" {
+		t.Fatalf("cluster.json: %+v", d.manifest)
+	}
+	d.await(t, "Nothing needs a person", "status")
+	d.await(t, "rollup", "policy", "runs")
+	d.keelson(t, "query", "turbines", "power", "--from", "5 minutes ago").expect(t, 0, "1 row")
+	d.keelson(t, "dev", "--dir", dir).expect(t, 1, "another `keelson dev` is running")
+
+	// A dead node stays dead until its argv is run.
+	dead := d.Nodes[0]
+	if err := syscall.Kill(dead.PID, syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	d.await(t, "2 of 3 voters up", "status")
+	again := exec.CommandContext(t.Context(), dead.Argv[0], dead.Argv[1:]...)
+	for key, value := range d.manifest.Env {
+		again.Env = append(again.Env, key+"="+value)
+	}
+	if err := again.Start(); err != nil {
+		t.Fatal(err)
+	}
+	d.await(t, "3 of 3 voters up", "status")
+	_, _ = again.Process.Kill(), again.Wait()
+
+	d.keelson(t, "policy", "retention", "turbines", "3d").expect(t, 0)
+	if err := errors.Join(d.Process.Signal(os.Interrupt), d.Wait()); err != nil {
+		t.Fatal(err)
+	}
+	d.awaitPortsClosed(t)
+
+	resumed := startDev(t, dir)
+	if len(resumed.Nodes) != len(d.Nodes) || resumed.Bucket.URL != d.Bucket.URL {
+		t.Errorf("resumed as %+v", resumed.manifest)
+	}
+	resumed.keelson(t, "policy").expect(t, 0, "keep 3d")
+}
+
+func TestChildrenEndWhenDevIsKilled(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has a parent-death signal")
+	}
+	d := startDev(t, t.TempDir(), "--port", devPorts(t), "--writers", "1", "--compactors", "0", "--no-sample")
+	if tables := d.keelson(t, "files").expect(t, 0).out; tables != "" {
+		t.Errorf("with no sample, the tables are %q", tables)
+	}
+	if err := d.Process.Kill(); err != nil {
+		t.Fatal(err)
+	}
+	d.awaitPortsClosed(t)
+}

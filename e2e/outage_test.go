@@ -1,0 +1,46 @@
+package e2e_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/local"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestTheCatalogOutlastsABucketOutage(t *testing.T) {
+	c := start(t, local.Config{Writers: 3, Readers: 1})
+	points := readings(hoursAgo(2), 90)
+	c.write("wind", points)
+	l := c.startLoad()
+
+	c.Bucket.Kill()
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	c.eventually("status blames the bucket", func(context.Context) error { return c.try("status").is(3, "sick: bucket") })
+	if err := c.postLines(c.ctx(), c.leader(), lineProtocol("unsaved", points)); err == nil {
+		t.Error("ingest was acknowledged with no bucket")
+	}
+
+	c.check(c.StartBucket(c.ctx()))
+	c.awaitRollups(c.client(c.Nodes(model.Reader)...), "wind_1m", points)
+	l.checkSaved()
+}
+
+func TestAClusterResumesAfterEveryProcessIsKilled(t *testing.T) {
+	c := start(t, local.Config{Writers: 3, Readers: 1, Compactors: 1})
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	points := readings(hoursAgo(2), 90)
+	c.write("wind", points)
+	for _, n := range c.Nodes() {
+		n.Kill()
+	}
+	c.Bucket.Kill()
+
+	c.check(c.Start(c.ctx()))
+	reader := c.client(c.Nodes(model.Reader)...)
+	c.check(holdsExactly(c.ctx(), reader, "wind", time.Second, points))
+	c.awaitRollups(reader, "wind_1m", points)
+	c.checkRunsOnce()
+	c.try("job", "confirm-clock", "now").expect(t, 0, "Confirmed")
+}

@@ -1,0 +1,167 @@
+package e2e_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/bucket/buckettest"
+	"github.com/tidewell-grid/keelson/internal/fault"
+	"github.com/tidewell-grid/keelson/internal/local"
+	"github.com/tidewell-grid/keelson/internal/local/localtest"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const headKey = "_keelson/head"
+
+// A step is a bucket request at which a leader can be caught.
+type step struct {
+	name  string
+	match func(fault.Request) bool
+}
+
+var steps = []step{
+	{"at the gate", func(r fault.Request) bool { return r.Method == http.MethodPut && r.Key == headKey }},
+	{"between gate and rollup output", func(r fault.Request) bool {
+		return r.Method == http.MethodPut && !strings.HasPrefix(r.Key, "_keelson/")
+	}},
+	{"between gate and retention delete", func(r fault.Request) bool {
+		return slices.ContainsFunc(r.Deletes, func(key string) bool { return !strings.HasPrefix(key, "_keelson/") })
+	}},
+}
+
+func TestAStaleLeaderTouchesNothingLive(t *testing.T) {
+	for _, s := range steps {
+		t.Run(s.name, func(t *testing.T) { freezeLeaderAndBackfill(t, nil, s) })
+	}
+}
+
+func TestAStaleLeaderTouchesNothingLiveOnSeaweedFS(t *testing.T) {
+	seaweed := buckettest.SeaweedFS(t)
+	for i, s := range steps {
+		t.Run(s.name, func(t *testing.T) {
+			freezeLeaderAndBackfill(t, &local.Store{
+				URL: seaweed.Endpoint, Name: strings.TrimPrefix(seaweed.URL, "s3://"), Prefix: fmt.Sprint("cluster-", i),
+				AccessKey: seaweed.Credentials.AccessKeyID, SecretKey: seaweed.Credentials.SecretAccessKey, Region: "us-east-1",
+			}, s)
+		})
+	}
+}
+
+func freezeLeaderAndBackfill(t *testing.T, store *local.Store, at step) {
+	c, proxy := startBehindProxy(t, local.Config{Writers: 3, Readers: 1, Flags: shortGrace, Store: store})
+	reader := c.client(c.Nodes(model.Reader)...)
+	window := hoursAgo(50)
+	first := readings(window, 30)
+	c.write("wind", first)
+	expiring := c.files("wind")
+
+	// The leader sets about rolling the window up and expiring it, and is frozen at the step.
+	hold := proxy.holdFirstNodeAt(at)
+	defer hold.Lift()
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	c.keelson("policy", "retention", "wind", "1d", "--yes")
+	var held fault.Request
+	select {
+	case held = <-hold.Hit:
+	case <-c.ctx().Done():
+		t.Fatal("the leader never reached the step")
+	}
+	stale := c.Node(held.Node)
+	stale.Freeze()
+
+	// Its successor finishes that work. Then retention is lengthened and the window is filled again.
+	c.awaitGone(expiring)
+	successor := c.leader()
+	c.keelson("policy", "retention", "wind", "30d", "--yes", "--url", successor.URL())
+	backfill := readings(window, 30)
+	c.write("wind", backfill)
+	live := slices.Concat(c.files("wind", successor), c.files("wind_1m", successor))
+
+	thawed := time.Now()
+	stale.Thaw()
+	hold.Lift()
+	c.eventually("the held request is answered and its sender follows", func(ctx context.Context) error {
+		if !slices.ContainsFunc(proxy.since(thawed, stale), func(e fault.Exchange) bool { return e.Arrived.Before(thawed) && at.match(e.Request) }) {
+			return errors.New("it has not reached the bucket")
+		}
+		if status, err := stale.Status(ctx); status.GetLeader() == "" || status.Leader == stale.Name {
+			return errors.Join(errors.New("it names no other leader"), err)
+		}
+		return nil
+	})
+
+	for _, e := range proxy.since(thawed, stale) {
+		if (steps[0].match(e.Request) || steps[1].match(e.Request)) && e.Status != http.StatusPreconditionFailed {
+			t.Errorf("the bucket answered %d to the old term's write of %s, want 412", e.Status, e.Key)
+		}
+		if slices.ContainsFunc(live, func(f model.File) bool { return slices.Contains(e.Deletes, f.Key) }) {
+			t.Errorf("the old term deleted a live file among %q", e.Deletes)
+		}
+	}
+	c.checkPresent(live)
+	c.check(holdsExactly(c.ctx(), reader, "wind", time.Second, backfill))
+	c.check(holdsExactly(c.ctx(), reader, "wind_1m", time.Minute, first)) // It froze when its raw data expired.
+	c.checkRunsOnce()
+}
+
+// bucketProxy stands between the nodes and the bucket, and records the bucket's own answers.
+type bucketProxy struct {
+	*fault.Bucket
+	prefix string
+
+	mu  sync.Mutex
+	log []fault.Exchange
+}
+
+func startBehindProxy(t *testing.T, config local.Config) (cluster, *bucketProxy) {
+	p := &bucketProxy{}
+	if config.Store != nil {
+		p.prefix = config.Store.Prefix + "/"
+	}
+	rig := fault.Attach(&config, fault.Layers{Bucket: true, Observe: func(e fault.Exchange) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		e.Request = p.relative(e.Request)
+		p.log = append(p.log, e)
+	}})
+	t.Cleanup(rig.Close)
+	p.Bucket = rig.Bucket
+	return cluster{localtest.Start(t, config), t}, p
+}
+
+// relative strips the cluster's prefix from a request's keys.
+func (p *bucketProxy) relative(r fault.Request) fault.Request {
+	r.Key, r.Deletes = strings.TrimPrefix(r.Key, p.prefix), slices.Clone(r.Deletes)
+	for i, key := range r.Deletes {
+		r.Deletes[i] = strings.TrimPrefix(key, p.prefix)
+	}
+	return r
+}
+
+// holdFirstNodeAt holds the step's requests of whichever node reaches it first.
+func (p *bucketProxy) holdFirstNodeAt(at step) *fault.Injection {
+	var caught string
+	return p.Inject(fault.BucketFault{Effect: fault.Hold, Match: func(r fault.Request) bool {
+		if !at.match(p.relative(r)) || (caught != "" && caught != r.Node) {
+			return false
+		}
+		caught = r.Node
+		return true
+	}})
+}
+
+// since returns the node's requests that reached the bucket after an instant.
+func (p *bucketProxy) since(instant time.Time, n *local.Node) []fault.Exchange {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(p.log), func(e fault.Exchange) bool {
+		return e.Node != n.Name || e.Forwarded.Before(instant)
+	})
+}
