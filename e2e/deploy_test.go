@@ -1,0 +1,88 @@
+package e2e_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/local"
+	"github.com/tidewell-grid/keelson/internal/local/localtest"
+)
+
+// readFiles returns the text of the repository's files that match the patterns, by path.
+func readFiles(t *testing.T, patterns ...string) map[string]string {
+	t.Helper()
+	texts := map[string]string{}
+	for _, pattern := range patterns {
+		paths, _ := filepath.Glob(filepath.Join("..", pattern))
+		if len(paths) == 0 {
+			t.Fatalf("no file matches %s", pattern)
+		}
+		for _, path := range paths {
+			text, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			texts[path] = string(text)
+		}
+	}
+	return texts
+}
+
+func TestDeploymentsSetOnlyVariablesThatANodeReads(t *testing.T) {
+	help := run(t, nil, os.Args[0], "serve", "--help").expect(t, 0).out
+	for path, text := range readFiles(t, "deploy/Dockerfile", "deploy/systemd/*", "deploy/kubernetes/*") {
+		for _, variable := range regexp.MustCompile(`KEELSON_[A-Z0-9_]+`).FindAllString(text, -1) {
+			if !strings.Contains(help, "($"+variable+")") {
+				t.Errorf("%s sets %s", path, variable)
+			}
+		}
+	}
+}
+
+func TestANodeRunsOnVariablesAlone(t *testing.T) {
+	c := localtest.Start(t, local.Config{Writers: 1, TLS: true, Launch: func(_ *local.Process, cmd *exec.Cmd) error {
+		for i := 2; i < len(cmd.Args); i += 2 {
+			variable := "KEELSON" + strings.ToUpper(strings.ReplaceAll(cmd.Args[i][1:], "-", "_"))
+			cmd.Env = append(cmd.Env, variable+"="+cmd.Args[i+1])
+		}
+		cmd.Args = cmd.Args[:2]
+		return cmd.Start()
+	}})
+	cluster{c, t}.try("status").expect(t, 0, "writer-1", "1 of 1 voter up")
+}
+
+func TestTheSystemdUnitIsValid(t *testing.T) {
+	analyze, unit := needProgram(t, "systemd-analyze"), filepath.Join(t.TempDir(), "keelson.service")
+	for _, text := range readFiles(t, "deploy/systemd/keelson.service") {
+		if err := os.WriteFile(unit, []byte(strings.Replace(text, "/usr/local/bin/keelson", analyze, 1)), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// A directive that is not understood is only a warning, which names the unit.
+	if o := run(t, nil, analyze, "verify", unit).expect(t, 0); strings.Contains(o.err, "keelson.service") {
+		t.Error(o.err)
+	}
+}
+
+func TestTheGuidesNameOnlyFilesAndTestsThatExist(t *testing.T) {
+	var tests strings.Builder
+	for _, text := range readFiles(t, "e2e/*_test.go") {
+		tests.WriteString(text)
+	}
+	for path, text := range readFiles(t, "README.md", "docs/operating.md") {
+		for _, link := range regexp.MustCompile(`\]\(([^):#]+)[)#]`).FindAllStringSubmatch(text, -1) {
+			if _, err := os.Stat(filepath.Join(filepath.Dir(path), link[1])); err != nil {
+				t.Errorf("%s: %v", path, err)
+			}
+		}
+		for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(text, -1) {
+			if !strings.Contains(tests.String(), "func "+name+"(") {
+				t.Errorf("%s names %s", path, name)
+			}
+		}
+	}
+}
