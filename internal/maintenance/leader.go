@@ -46,7 +46,7 @@ type leader struct {
 
 // Lead runs the maintenance of one term. It returns when ctx ends, or when the cluster is halted.
 func Lead(ctx context.Context, term Term, deps Deps) {
-	for {
+	for ctx.Err() == nil {
 		view, err := await(ctx, deps.Replica, started)
 		if err != nil {
 			return
