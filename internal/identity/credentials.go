@@ -130,6 +130,13 @@ func (c *Credentials) Role(state *tls.ConnectionState) (model.Role, error) {
 	return h.Role, err
 }
 
+// Disowns reports whether the certificate on an accepted connection has since been revoked, or its
+// authority dropped. Expiry does not count: a link outlives the renewal of the certificate that opened it.
+func (c *Credentials) Disowns(state *tls.ConnectionState) bool {
+	m := c.current()
+	return !m.trusts(state.VerifiedChains) || m.revokes(state.PeerCertificates[0].Subject.CommonName)
+}
+
 // Authenticate returns who sent a request: the holder of its token or, if it has none, of its
 // certificate.
 func (c *Credentials) Authenticate(r *http.Request) (Holder, error) {

@@ -113,23 +113,29 @@ func (m *material) admit(h Holder, expires time.Time) (Holder, error) {
 	if time.Now().After(expires) {
 		return Holder{}, fmt.Errorf("the credential of %q expired at %s", h.Name, expires.UTC().Format(time.RFC3339))
 	}
-	if m.revoked[strings.ToLower(h.Name)] {
+	if m.revokes(h.Name) {
 		return Holder{}, fmt.Errorf("the credential of %q is revoked", h.Name)
 	}
 	return h, nil
 }
+
+// trusts reports whether one of the chains ends at a current authority.
+func (m *material) trusts(chains [][]*x509.Certificate) bool {
+	return slices.ContainsFunc(chains, func(chain []*x509.Certificate) bool {
+		return slices.ContainsFunc(m.authorities, chain[len(chain)-1].Equal)
+	})
+}
+
+func (m *material) revokes(name string) bool { return m.revoked[strings.ToLower(name)] }
 
 // peer names the other end of a connection that either of this package's configurations made.
 func (m *material) peer(state *tls.ConnectionState) (Holder, error) {
 	if state == nil || len(state.PeerCertificates) == 0 {
 		return Holder{}, errors.New("no certificate was presented")
 	}
-	trusted := func(chain []*x509.Certificate) bool {
-		return slices.ContainsFunc(m.authorities, chain[len(chain)-1].Equal)
-	}
 	// A connection that this end dialled has no verified chains, and one that it accepted may
 	// have outlived its authority.
-	if !slices.ContainsFunc(state.VerifiedChains, trusted) {
+	if !m.trusts(state.VerifiedChains) {
 		if _, err := m.verify(state.PeerCertificates, x509.ExtKeyUsageClientAuth); err != nil {
 			return Holder{}, err
 		}

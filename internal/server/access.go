@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -18,7 +19,10 @@ import (
 // localCaller is whoever calls a node that has no credentials, or calls from within its process.
 var localCaller = identity.Holder{Name: "local", Rights: []model.Right{model.AdminRight}}
 
-type callerKey struct{}
+type (
+	callerKey struct{}
+	connKey   struct{}
+)
 
 func callerOf(ctx context.Context) identity.Holder {
 	if caller, ok := ctx.Value(callerKey{}).(identity.Holder); ok {
@@ -69,6 +73,31 @@ func (s *Server) authorize(right func(*http.Request) model.Right, next http.Hand
 			return
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
+	})
+}
+
+// cutDisowned closes a peer's link once its certificate is withdrawn. A client's is checked on every
+// request, but a link is one request that lasts for months.
+func (s *Server) cutDisowned(next http.Handler) http.Handler {
+	if s.credentials == nil {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ended := make(chan struct{})
+		defer close(ended)
+		go func() {
+			for recheck := time.Tick(time.Second); ; {
+				select {
+				case <-ended:
+					return
+				case <-recheck:
+					if s.credentials.Disowns(r.TLS) {
+						r.Context().Value(connKey{}).(net.Conn).Close()
+					}
+				}
+			}
+		}()
+		next.ServeHTTP(w, r)
 	})
 }
 

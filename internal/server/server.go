@@ -101,7 +101,9 @@ func (s *Server) Handle(pattern string, right model.Right, handler http.Handler)
 }
 
 // HandlePeers serves the node-to-node links, which check their own credentials and outlive a drain.
-func (s *Server) HandlePeers(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
+func (s *Server) HandlePeers(pattern string, handler http.Handler) {
+	s.mux.Handle(pattern, s.cutDisowned(handler))
+}
 
 func (s *Server) handleService(path string, handler http.Handler) {
 	service, _ := serviceAt(path)

@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	influxdb2 "github.com/influxdata/influxdb-client-go/v2"
+
+	"github.com/tidewell-grid/keelson/internal/identity"
+	"github.com/tidewell-grid/keelson/internal/local"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func (c cluster) issue(args ...string) string {
+	c.t.Helper()
+	argv := append([]string{c.Nodes()[0].Binary, "issue", "--authority", c.Credentials(identity.AuthorityDir)}, args...)
+	return strings.TrimSpace(run(c.t, c.Environ(), argv...).expect(c.t, 0).stdout)
+}
+
+// outsider is the TLS of a program that has only the authority's certificate.
+func (c cluster) outsider() *tls.Config {
+	ca, err := os.ReadFile(filepath.Join(c.Credentials(identity.AdminDir), identity.CAFile))
+	c.check(err)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(ca)
+	return &tls.Config{RootCAs: roots}
+}
+
+func TestTokensCarryRightsAndNames(t *testing.T) {
+	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
+	write := func(token string) error {
+		influx := influxdb2.NewClientWithOptions(c.leader().URL(), token, influxdb2.DefaultOptions().SetTLSConfig(c.outsider()))
+		defer influx.Close()
+		return influx.WriteAPIBlocking("", "").WriteRecord(c.ctx(), "wind,turbine=t1 power=1")
+	}
+	telegraf := c.issue("token", "telegraf", "--right", "ingest")
+	c.check(write(telegraf))
+	for token, cause := range map[string]string{"guess": "format", c.issue("token", "grafana", "--right", "read"): "needs the ingest right"} {
+		if err := write(token); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("got %v, want an error about %q", err, cause)
+		}
+	}
+	if files := c.files("wind"); len(files) != 1 {
+		t.Errorf("%d files were written", len(files))
+	}
+
+	// Through the reader, so the name travels with the change to the leader.
+	through := []string{"--url", c.Nodes(model.Reader)[0].URL(), "--token"}
+	retention := append([]string{"policy", "retention", "wind", "30d"}, through...)
+	c.try(append(retention, telegraf)...).expect(t, 1, "telegraf", "does not have")
+	c.keelson(append(retention, c.issue("token", "alice@example.com", "--right", "admin"))...)
+	c.try("history").expect(t, 0, "alice@example.com")
+}
+
+func TestCredentialsChangeWithoutARestart(t *testing.T) {
+	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
+	writer, reader := c.leader(), c.Nodes(model.Reader)[0]
+
+	c.issue("node", "writer", "--host", "renewed.example", "--out", c.Credentials("writer"))
+	renewed := c.outsider()
+	renewed.ServerName = "renewed.example"
+	c.eventually("the writer serves its new certificate", func(ctx context.Context) error {
+		conn, err := (&tls.Dialer{Config: renewed}).DialContext(ctx, "tcp", writer.Listen)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+
+	revoked := filepath.Join(c.Credentials("writer"), identity.RevokedFile)
+	stalenessIs := func(ok func(time.Duration) bool) func(context.Context) error {
+		return func(ctx context.Context) error {
+			status, err := reader.Status(ctx)
+			if err == nil && (status.Staleness == nil || !ok(status.Staleness.AsDuration())) {
+				return fmt.Errorf("its staleness is %v", status.Staleness)
+			}
+			return err
+		}
+	}
+	c.check(os.WriteFile(revoked, []byte("reader\n"), 0o600))
+	c.eventually("the revoked reader is cut off", stalenessIs(func(d time.Duration) bool { return d > 3*time.Second }))
+	c.check(os.Remove(revoked))
+	c.eventually("the reader is back", stalenessIs(func(d time.Duration) bool { return d < 3*time.Second }))
+}
