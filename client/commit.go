@@ -46,6 +46,10 @@ func checkText(change model.Change) error {
 	return nil
 }
 
+// maxRacing reaches past any minority of five writers. More copies, or copies in quicker succession,
+// would only swell the backlog that a new leader finds.
+const maxRacing = 3
+
 // race is the attempts of one Commit, of which at most one waits on each node.
 type race struct {
 	client  *Client
@@ -92,15 +96,14 @@ func (r *race) run(ctx context.Context) (model.Position, error) {
 // launch sends the change to the next node that does not hold it, and returns how long to wait
 // before another.
 func (r *race) launch() time.Duration {
-	for range r.waiting {
-		at := r.next
-		r.next = (at + 1) % len(r.waiting)
-		if !r.waiting[at] {
-			r.waiting[at] = true
-			r.pending++
-			r.attempt.node = at
-			return r.client.nodes[at].enqueue(r.attempt) << min(r.pending-1, 5)
-		}
+	if r.pending == min(maxRacing, len(r.waiting)) {
+		return retryFor // an answer comes sooner
 	}
-	return retryFor
+	for r.waiting[r.next] {
+		r.next = (r.next + 1) % len(r.waiting)
+	}
+	at := r.next
+	r.next, r.waiting[at], r.attempt.node = (at+1)%len(r.waiting), true, at
+	r.pending++
+	return r.client.nodes[at].enqueue(r.attempt) * time.Duration(r.pending*r.pending)
 }

@@ -28,6 +28,8 @@ const (
 	patienceFactor = 4
 	minPatience    = 50 * time.Millisecond
 	maxPatience    = time.Second
+	// A large change takes long anywhere, and a second copy of it is costly.
+	patiencePerByte = time.Second / (1 << 20)
 )
 
 // attempt is one sending of a change to one node.
@@ -69,7 +71,7 @@ func (n *node) enqueue(a attempt) (patience time.Duration) {
 		n.inFlight++
 		go n.drain()
 	}
-	return min(max(patienceFactor*n.latency, minPatience), maxPatience)
+	return min(max(patienceFactor*n.latency, minPatience), maxPatience) + time.Duration(a.size)*patiencePerByte
 }
 
 func (n *node) drain() {

@@ -1,4 +1,4 @@
-package e2e
+package e2e_test
 
 import (
 	"context"
@@ -20,8 +20,8 @@ import (
 
 func (c cluster) issue(args ...string) string {
 	c.t.Helper()
-	argv := append([]string{c.Nodes()[0].Binary, "issue", "--authority", c.Credentials(identity.AuthorityDir)}, args...)
-	return strings.TrimSpace(run(c.t, c.Environ(), argv...).expect(c.t, 0).stdout)
+	argv := append([]string{os.Args[0], "issue", "--authority", c.Credentials(identity.AuthorityDir)}, args...)
+	return strings.TrimSpace(run(c.t, c.Environ(), argv...).expect(c.t, 0).out)
 }
 
 // outsider is the TLS of a program that has only the authority's certificate.
