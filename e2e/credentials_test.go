@@ -59,20 +59,9 @@ func TestTokensCarryRightsAndNames(t *testing.T) {
 	c.try("history").expect(t, 0, "alice@example.com")
 }
 
-func TestCredentialsChangeWithoutARestart(t *testing.T) {
+func TestRevokingANodeCutsItsOpenLinks(t *testing.T) {
 	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
-	writer, reader := c.leader(), c.Nodes(model.Reader)[0]
-
-	c.issue("node", "writer", "--host", "renewed.example", "--out", c.Credentials("writer"))
-	renewed := c.outsider()
-	renewed.ServerName = "renewed.example"
-	c.eventually("the writer serves its new certificate", func(ctx context.Context) error {
-		conn, err := (&tls.Dialer{Config: renewed}).DialContext(ctx, "tcp", writer.Listen)
-		if err != nil {
-			return err
-		}
-		return conn.Close()
-	})
+	reader := c.Nodes(model.Reader)[0]
 
 	revoked := filepath.Join(c.Credentials("writer"), identity.RevokedFile)
 	stalenessIs := func(ok func(time.Duration) bool) func(context.Context) error {

@@ -2,25 +2,31 @@ package server
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/model"
 )
 
-// render returns the page's DOM once Chromium has run its scripts.
-func (r *rig) render() string {
+// render returns a page's DOM once Chromium has run its scripts. The only name that resolves is
+// rebound.example, to loopback.
+func (r *rig) render(url string) string {
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
 		r.t.Skip("chromium is not on PATH")
 	}
 	args := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-		"--user-data-dir=" + r.t.TempDir(), "--virtual-time-budget=2500", "--dump-dom", r.url,
+		"--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP rebound.example 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+		"--user-data-dir=" + r.t.TempDir(), "--virtual-time-budget=2500", "--dump-dom", url,
 	}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox") // it does not start as root otherwise
@@ -42,7 +48,7 @@ func TestThePageShowsALargeFleetAndKeepsTextAsText(t *testing.T) {
 	r.solo.change(func(s *solo) { s.news.Reports, s.news.Tolerance = reports, 2 })
 	r.setRollup("<img src=x onerror=alert(1)>")
 
-	dom := r.render()
+	dom := r.render(r.url)
 	for phrase, want := range map[string]int{
 		`>Live<`:                               1,
 		`<i class="reader good"`:               399,
@@ -64,5 +70,27 @@ func TestThePageShowsALargeFleetAndKeepsTextAsText(t *testing.T) {
 	}
 	if rows := strings.Count(dom, "<tr"); rows > 30 {
 		t.Errorf("the page has %d table rows", rows)
+	}
+}
+
+func TestABrowserLetsNoOtherPageWrite(t *testing.T) {
+	r := start(t)
+	var writes atomic.Int32
+	r.Handle("POST /write", model.IngestRight, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { writes.Add(1) }))
+	writer := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `<html><script>fetch("%s/write", {method: "POST", mode: "no-cors", body: "x"}).then(() => document.write("ans" + "wered"))</script>`, r.url)
+	})
+	r.Handle("GET /own", model.ReadRight, writer)
+	other := httptest.NewServer(writer)
+	defer other.Close()
+
+	if dom := r.render(other.URL); !strings.Contains(dom, "answered") || writes.Load() != 0 {
+		t.Errorf("another origin's page made %d writes: %s", writes.Load(), dom)
+	}
+	if dom := r.render(strings.Replace(r.url, "127.0.0.1", "rebound.example", 1) + "/metrics"); !strings.Contains(dom, "permission_denied") {
+		t.Errorf("a rebound name got: %.500s", dom)
+	}
+	if dom := r.render(r.url + "/own"); writes.Load() != 1 {
+		t.Errorf("the node's own page made %d writes: %s", writes.Load(), dom)
 	}
 }
