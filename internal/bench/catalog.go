@@ -109,29 +109,10 @@ func (r *run) listing(ctx context.Context) error {
 	})
 }
 
-// swap replaces a great many files with one, in one change.
+// swap replaces a great many files with one, in one change. Its "saved" is that change's own.
 func (r *run) swap(ctx context.Context) error {
-	return r.underLoad(ctx, r.Pace, func(l *load) error {
-		var took samples
-		var g gapTrials
-		_, firstTerm, err := r.leader(ctx)
-		if err != nil {
-			return err
-		}
-		for trial := range r.Trials {
-			table := fmt.Sprintf("%s_swap%d", r.prefix, trial)
-			t, err := l.swapTable(ctx, table, trial, &took)
-			if err != nil {
-				return err
-			}
-			g.add(t)
-		}
-		_, term, err := r.leader(ctx)
-		g.terms = int64(term - firstTerm)
-		row := g.row("swap", r.Trials)
-		row.spread("swap", &took)
-		r.publish(row)
-		return err
+	return r.trials(ctx, "swap", func(l *load, g *gapTrials, trial int, _ Node, _ uint64) (*tally, error) {
+		return l.swapTable(ctx, fmt.Sprintf("%s_swap%d", r.prefix, trial), trial, &g.saved)
 	})
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -86,26 +87,34 @@ func (r *run) trials(ctx context.Context, name string, try func(l *load, g *gapT
 	l := r.startLoad(ctx, r.Pace)
 	defer l.stop()
 	var g gapTrials
-	_, firstTerm, err := r.leader(ctx)
-	for trial := 0; trial < r.Trials && err == nil; trial++ {
-		sleep(ctx, r.Pause)
-		leader, term, leaderErr := r.leader(ctx)
-		if leaderErr != nil {
-			return leaderErr
+	// If a trial fails, those before it still count.
+	defer func() {
+		if g.longestWait.count() > 0 {
+			r.publish(g.row(name))
 		}
-		t, tryErr := try(l, &g, trial, leader, term)
-		if tryErr != nil {
-			return tryErr
+	}()
+	_, firstTerm, err := r.leader(ctx)
+	if err != nil {
+		return err
+	}
+	for trial := range r.Trials {
+		sleep(ctx, r.Pause)
+		leader, term, err := r.leader(ctx)
+		if err != nil {
+			return err
+		}
+		t, err := try(l, &g, trial, leader, term)
+		if err != nil {
+			return fmt.Errorf("trial %d: %w", trial+1, err)
 		}
 		g.add(t)
-		r.tell("%s %d/%d: longest wait %v", name, trial+1, r.Trials, t.save.worst().Round(100*time.Microsecond))
-		_, term, err = r.leader(ctx)
+		if _, term, err = r.leader(ctx); err != nil {
+			return err
+		}
 		g.terms = int64(term - firstTerm)
+		r.tell("%s %d/%d: longest wait %v, now in term %d", name, trial+1, r.Trials, t.save.worst().Round(100*time.Microsecond), term)
 	}
-	if err == nil {
-		r.publish(g.row(name, r.Trials))
-	}
-	return err
+	return nil
 }
 
 func (r *run) saveGap(ctx context.Context, g *gapTrials, since time.Time, first <-chan save) error {
@@ -186,9 +195,9 @@ func (g *gapTrials) addGapsTo(row *Row) {
 	row.trouble("readers_silent", g.unanswered)
 }
 
-func (g *gapTrials) row(name string, trials int) Row {
+func (g *gapTrials) row(name string) Row {
 	row := Row{Scenario: name}
-	row.count("trials", int64(trials))
+	row.count("trials", int64(g.longestWait.count()))
 	g.addGapsTo(&row)
 	row.spread("longest_wait", &g.longestWait)
 	row.count("terms", g.terms)

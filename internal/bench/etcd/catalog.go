@@ -19,6 +19,7 @@ import (
 
 const (
 	// pollEvery is how often a learner is asked again for a revision, since it cannot be asked to wait.
+	// The pause grows with the wait, so that polls do not bury a learner that lags.
 	pollEvery   = time.Millisecond
 	maxBatchOps = 2048
 )
@@ -100,8 +101,8 @@ func (m *member) List(ctx context.Context, of model.Selection, minIndex uint64) 
 		request.Key, request.RangeEnd = shardKey(of.Table, *of.Shard, of.Span.Min), append(shardKey(of.Table, *of.Shard, of.Span.Max), 0xff)
 	}
 	reply, err := pb.NewKVClient(m.conn).Range(ctx, request)
-	for err == nil && uint64(reply.Header.Revision) < minIndex {
-		time.Sleep(pollEvery)
+	for began := time.Now(); err == nil && uint64(reply.Header.Revision) < minIndex; {
+		time.Sleep(pollEvery + time.Since(began)/4)
 		reply, err = pb.NewKVClient(m.conn).Range(ctx, request)
 	}
 	if err != nil {
