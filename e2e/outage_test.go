@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/local"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -36,11 +39,19 @@ func TestAClusterResumesAfterEveryProcessIsKilled(t *testing.T) {
 		n.Kill()
 	}
 	c.Bucket.Kill()
+	const outage = 6 * time.Second
+	time.Sleep(outage)
 
 	c.check(c.Start(c.ctx()))
+	// Left alone, destructive time would need as long as the outage to catch up.
+	c.keelson("job", "confirm-clock", "now")
+	work, err := c.client(c.leader()).Maintenance.ListJobs(c.ctx(), connect.NewRequest(&api.ListJobsRequest{}))
+	c.check(err)
+	if behind := work.Msg.ClockBehind.AsDuration(); behind > outage/2 {
+		t.Errorf("after the confirmation, deletion runs %v behind", behind)
+	}
 	reader := c.client(c.Nodes(model.Reader)...)
 	c.check(holdsExactly(c.ctx(), reader, "wind", time.Second, points))
 	c.awaitRollups(reader, "wind_1m", points)
 	c.checkRunsOnce()
-	c.try("job", "confirm-clock", "now").expect(t, 0, "Confirmed")
 }
