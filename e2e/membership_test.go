@@ -2,12 +2,16 @@ package e2e_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/local"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -95,10 +99,31 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 	l := c.startLoad()
 	for _, n := range c.Nodes() {
 		c.keelson("member", "safe-to-stop", n.Name, "--wait", "1m")
-		c.check(n.Restart())
-		c.check(n.WaitReady(c.ctx()))
+		restarting, restarted := context.WithCancel(t.Context())
+		var senders sync.WaitGroup
+		for _, other := range c.Nodes() {
+			if other != n {
+				senders.Go(func() { c.commitWithNoRetry(restarting, other) })
+			}
+		}
+		err := errors.Join(n.Restart(), n.WaitReady(c.ctx()))
+		restarted()
+		senders.Wait()
+		c.check(err)
 	}
 	l.checkSaved()
+}
+
+// commitWithNoRetry sends changes to one node until ctx ends. No client is there to hide a failure.
+func (c cluster) commitWithNoRetry(ctx context.Context, n *local.Node) {
+	catalog := api.NewCatalogServiceClient(c.HTTP, n.URL())
+	for ctx.Err() == nil {
+		change := &api.CommitRequest{Id: model.NewID().String(), Add: api.FilesOf([]model.File{foreignFile("plain", time.Now())})}
+		if _, err := catalog.Commit(c.t.Context(), connect.NewRequest(change)); err != nil {
+			c.t.Errorf("a change through %s failed: %v", n.Name, err)
+			return
+		}
+	}
 }
 
 func TestTheLeadMovesOnCommandToWritersOnly(t *testing.T) {
