@@ -86,7 +86,8 @@ func (n *Node) assemble(ctx context.Context, credentials *identity.Credentials) 
 // Run joins or founds the cluster and serves until ctx ends. It then hands over the lead, answers
 // the requests that it has accepted, and returns nil. Commit and List work until it returns.
 //
-// The executor reads the database's files for rollups, deletes and compaction.
+// The executor reads the database's files for rollups, deletes and compaction. If it is nil, the
+// node reads none: retention still runs, and a delete drops only the files that it covers whole.
 func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	n.config.Logger.Info("serving", "role", n.config.Role, "url", n.URL(), "bucket", n.config.Bucket)
 	group, ctx := errgroup.WithContext(ctx)

@@ -4,11 +4,15 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -18,6 +22,7 @@ const (
 	connectTimeout = 2 * time.Second
 	pingAfter      = 500 * time.Millisecond
 	pingTimeout    = time.Second
+	probeTimeout   = 100 * time.Millisecond
 )
 
 func newTransport(config *tls.Config) *http.Transport {
@@ -77,5 +82,25 @@ func (r *router) Do(req *http.Request) (*http.Response, error) {
 	if r.token != "" {
 		req.Header.Set("Authorization", "Bearer "+r.token)
 	}
-	return r.transport.RoundTrip(req)
+	res, err := r.transport.RoundTrip(req)
+	if err != nil && node.Scheme == "http" && api.RefusalIn(err) == nil && wantsTLS(req.Context(), node) {
+		return nil, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("%s speaks only TLS: use https:// and give the cluster's credentials", node.Host))
+	}
+	return res, err
+}
+
+// wantsTLS tells a mistake from a crash. A TLS listener hangs up on plain HTTP/2 without a word, which
+// would be retried to the end, but it answers plain HTTP/1 with a 400.
+func wantsTLS(ctx context.Context, node *url.URL) bool {
+	probe := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: probeTimeout}
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.Host+"/livez", nil)
+	if err != nil {
+		return false
+	}
+	res, err := probe.Do(req)
+	if err != nil {
+		return false
+	}
+	defer res.Body.Close()
+	return res.StatusCode == http.StatusBadRequest
 }

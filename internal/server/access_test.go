@@ -142,3 +142,14 @@ func TestRevokingReachesAnOpenConnection(t *testing.T) {
 	}
 	s.expectRefusal(err, model.Unauthenticated)
 }
+
+func TestAClientThatForgotTLSIsTold(t *testing.T) {
+	s := startSecured(t)
+	for url, cause := range map[string]string{strings.TrimPrefix(s.url, "https://"): "speaks only TLS", s.url: "certificate"} {
+		c, err := client.New(client.Config{URLs: []string{url}})
+		s.check(err)
+		if _, err := c.Tables(t.Context()); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s: got %v", url, err)
+		}
+	}
+}
