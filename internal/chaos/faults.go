@@ -22,6 +22,9 @@ type Fault struct {
 	begin func(*Stage, *local.Node) (end func())
 }
 
+// stopWithin is when a node that does not stop is made to log its stacks.
+const stopWithin = 19 * time.Second
+
 // Faults of the process.
 var (
 	Kill = Fault{"kill", func(s *Stage, n *local.Node) func() {
@@ -29,8 +32,10 @@ var (
 		return func() { s.revive(n) }
 	}}
 	Terminate = Fault{"terminate", func(s *Stage, n *local.Node) func() {
+		dump := time.AfterFunc(stopWithin, func() { n.Signal(syscall.SIGQUIT) })
+		defer dump.Stop()
 		if err := n.Stop(); err != nil {
-			s.incident("%v:\n%s", err, n.LogTail())
+			s.incident("%v; see %s", err, n.Log)
 		}
 		return func() { s.revive(n) }
 	}}
@@ -69,7 +74,7 @@ var (
 	BucketHeld      = onBucket("bucket writes held", fault.BucketFault{Effect: fault.Hold, Match: isWrite})
 	// Stale freezes the node with a fenced write under way, which arrives when the node wakes.
 	Stale = Fault{"freeze with a write held", func(s *Stage, n *local.Node) func() {
-		match := pick(s.random, []func(fault.Request) bool{isGate, isOutput, isOutput, isDelete})
+		match := pick(s.random, []func(fault.Request) bool{IsGate, IsOutput, IsOutput, IsDelete})
 		held := s.Rig.Bucket.Inject(fault.BucketFault{Node: n.Name, Match: match, Effect: fault.Hold})
 		select {
 		case <-held.Hit:

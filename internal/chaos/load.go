@@ -54,7 +54,7 @@ func (s *Stage) startLoad() {
 	s.offer(ease*12*time.Millisecond, 1, s.commit)
 	s.offer(ease*time.Second, 30, s.commit)
 	s.offer(ease*70*time.Millisecond, 1, s.writePoints)
-	s.offer(time.Second, 1, s.deletePoints)
+	s.offer(time.Second, 1, func() { s.DeletePoints(s.recentSpan(between(s.random, 0, time.Second))) })
 	s.offer(300*time.Millisecond, 1, s.listEngineFiles)
 	s.offer(500*time.Millisecond, 1, func() { _ = s.observeRuns(s.loading, s.anyNode()) }) // the next poll makes up for a failure
 	for _, n := range s.core {

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -119,7 +120,8 @@ func (s *Stage) list(
 			if err != nil {
 				return nil, err
 			}
-			whole.Files, whole.Read = append(whole.Files, page.Files...), page.Read
+			// The options and the label are those of the first page; the checkers see any other's drift.
+			whole.Files, whole.Read = append(whole.Files, page.Files...), cmp.Or(whole.Read, page.Read)
 			if request.PageToken = page.NextPageToken; request.PageToken == "" {
 				return whole.Read, nil
 			}

@@ -147,8 +147,9 @@ func (s *Stage) post(ctx context.Context, n *local.Node, lines []byte) error {
 	return fmt.Errorf("%s: %s", reply.Status, message)
 }
 
-func (s *Stage) deletePoints() {
-	d := promise.Delete{Table: lasting, Series: s.random.IntN(seriesCount), Span: s.recentSpan(between(s.random, 0, time.Second))}
+// DeletePoints deletes one series within a span.
+func (s *Stage) DeletePoints(span model.Span) {
+	d := promise.Delete{Table: lasting, Series: s.random.IntN(seriesCount), Span: span}
 	request := &api.DeleteRequest{
 		Id: model.NewID().String(), Table: d.Table, MinTime: api.TimeOf(d.Span.Min), MaxTime: api.TimeOf(d.Span.Max),
 		Tags: map[string]string{seriesTag: strconv.Itoa(d.Series)},

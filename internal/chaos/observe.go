@@ -83,12 +83,12 @@ func (s *Stage) recordCall(e fault.Exchange) {
 	}
 	c := promise.Call{
 		Node: e.Node, Sent: e.Arrived, Interval: promise.Interval{Start: e.Forwarded, End: e.Answered}, Status: e.Status,
-		Deletes: e.Deletes, Size: len(e.Body), Conditional: e.IfMatch != "" || e.IfNoneMatch != "", Output: isOutput(e.Request),
+		Deletes: e.Deletes, Size: len(e.Body), Conditional: e.IfMatch != "" || e.IfNoneMatch != "", Output: IsOutput(e.Request),
 	}
 	if e.Method == http.MethodPut {
 		c.Key = e.Key
 	}
-	if isGate(e.Request) {
+	if IsGate(e.Request) {
 		var head struct{ Term uint64 }
 		s.must(json.Unmarshal(e.Body, &head))
 		c.Term = head.Term
@@ -96,14 +96,21 @@ func (s *Stage) recordCall(e fault.Exchange) {
 	s.record(func(h *promise.History) { h.Calls = append(h.Calls, c) })
 }
 
-func isWrite(r fault.Request) bool { return r.Method == http.MethodPut || isDelete(r) }
+func isWrite(r fault.Request) bool { return r.Method == http.MethodPut || IsDelete(r) }
 
-func isDelete(r fault.Request) bool { return len(r.Deletes) > 0 }
+// IsDelete reports whether a request removes objects.
+func IsDelete(r fault.Request) bool { return len(r.Deletes) > 0 }
 
-func isGate(r fault.Request) bool { return r.Method == http.MethodPut && r.Key == promise.HeadKey }
+// IsGate reports whether a request swaps the head.
+func IsGate(r fault.Request) bool { return r.Method == http.MethodPut && r.Key == promise.HeadKey }
 
-// isOutput reports whether a writer is uploading a rollup.
-func isOutput(r fault.Request) bool {
+// IsCompaction reports whether a compactor is uploading the merge of files that are deleted from.
+func IsCompaction(r fault.Request) bool {
+	return r.Method == http.MethodPut && strings.HasPrefix(r.Node, string(model.Compactor)) && strings.Contains(r.Key, lasting+"/")
+}
+
+// IsOutput reports whether a writer is uploading a rollup.
+func IsOutput(r fault.Request) bool {
 	return r.Method == http.MethodPut && len(r.Body) > 0 && strings.HasPrefix(r.Node, string(model.Writer)) &&
 		(strings.Contains(r.Key, rollups[lasting]) || strings.Contains(r.Key, rollups[expiring]))
 }

@@ -134,11 +134,11 @@ func (s *Stage) StaleLeader(time.Duration) {
 	})
 
 	s.say("the leader is to upload a rollup; the upload will arrive after a takeover")
-	status := s.Depose(isOutput, func() {}, func() {})
+	status := s.Depose(IsOutput, func() {}, func() {})
 	s.Expect(status == http.StatusPreconditionFailed, "the bucket answered %d to an old term's output", status)
 
 	s.say("the leader is to pass the gate; its swap of the head will arrive after a takeover")
-	status = s.Depose(isGate, func() {}, func() {})
+	status = s.Depose(IsGate, func() {}, func() {})
 	s.Expect(status == http.StatusPreconditionFailed, "the bucket answered %d to an old term's gate", status)
 }
 
@@ -147,12 +147,7 @@ func (s *Stage) StaleLeader(time.Duration) {
 // the writer. It returns the bucket's answer to that write.
 func (s *Stage) Depose(match func(fault.Request) bool, before, meanwhile func()) (status int) {
 	s.AwaitReady(s.core...)
-	first := true
-	held := s.Rig.Bucket.Inject(fault.BucketFault{Effect: fault.Hold, Match: func(r fault.Request) bool {
-		hold := first && match(r)
-		first = first && !hold
-		return hold
-	}})
+	held := s.HoldNext(match)
 	defer held.Lift()
 	before()
 	request := s.AwaitHit(held)
@@ -175,6 +170,16 @@ func (s *Stage) Depose(match func(fault.Request) bool, before, meanwhile func())
 	})
 	s.say("the bucket answers %d to %s's old %s %s%s", status, stale.Name, request.Method, request.Key, strings.Join(request.Deletes, " "))
 	return status
+}
+
+// HoldNext holds the next matching request to the bucket, and no other.
+func (s *Stage) HoldNext(match func(fault.Request) bool) *fault.Injection {
+	first := true
+	return s.Rig.Bucket.Inject(fault.BucketFault{Effect: fault.Hold, Match: func(r fault.Request) bool {
+		hold := first && match(r)
+		first = first && !hold
+		return hold
+	}})
 }
 
 // AwaitHit waits for the first request that a bucket fault affects.

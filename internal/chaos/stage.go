@@ -8,9 +8,13 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/tidewell-grid/keelson/internal/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/fault"
@@ -23,7 +27,7 @@ const (
 	deleteGrace = 3 * time.Second
 	idHorizon   = 45 * time.Second
 	// patience bounds each wait for the cluster to do something by itself.
-	patience = 90 * time.Second
+	patience = 60 * time.Second
 )
 
 // Config describes a run. Dir and Writers are required.
@@ -140,7 +144,21 @@ func (s *Stage) Await(what string, check func(context.Context) error) {
 		err = fmt.Errorf("waited in vain until %s: %w", what, err)
 		s.incident("%v", err)
 		s.abort(err)
+		s.autopsy()
 	}
+}
+
+// autopsy leaves each node's status beside its log, and its goroutines' stacks in the log.
+func (s *Stage) autopsy() {
+	for _, n := range s.Running() {
+		if status, err := n.Status(context.WithoutCancel(s.ctx)); err == nil {
+			_ = os.WriteFile(n.Data+".status.json", []byte(protojson.Format(status)), 0o644) // the run has failed already
+		}
+	}
+	for _, n := range s.Running() {
+		n.Signal(syscall.SIGQUIT)
+	}
+	time.Sleep(time.Second)
 }
 
 // AwaitReady waits until each node plays its full part. One that has ended by itself is an

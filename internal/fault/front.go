@@ -28,21 +28,14 @@ type front struct {
 	address, target string
 }
 
-// Front puts a proxy at the listen address, whose port may be zero, before the node that listens
-// or will listen at target. It returns the address that the node is to advertise.
-func (n *Network) Front(node, listen, target string) (string, error) {
-	listener, err := net.Listen("tcp", listen)
-	if err != nil {
-		return "", err
-	}
-	f := &front{network: n, node: node, address: listener.Addr().String(), target: target}
+// Front puts a proxy at the address that a node advertises, whenever the node listens at target.
+func (n *Network) Front(node, address, target string) {
+	f := &front{network: n, node: node, address: address, target: target}
 	n.fronts.Go(func() {
-		for listener != nil {
+		for listener := f.awaitRevival(); listener != nil; listener = f.awaitRevival() {
 			f.accept(listener)
-			listener = f.awaitRevival()
 		}
 	})
-	return f.address, nil
 }
 
 func (f *front) accept(listener net.Listener) {
@@ -57,7 +50,7 @@ func (f *front) accept(listener net.Listener) {
 	}
 }
 
-// awaitRevival listens again once the node does. It returns nil if the network was closed.
+// awaitRevival listens once the node does. It returns nil if the network was closed.
 func (f *front) awaitRevival() net.Listener {
 	for died := time.Now(); ; {
 		select {

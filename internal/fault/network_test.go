@@ -49,8 +49,12 @@ type pair struct {
 func connect(t *testing.T) pair {
 	p := pair{Network: NewNetwork(), listener: must(net.Listen("tcp", "127.0.0.1:0"))}
 	t.Cleanup(func() { p.listener.Close(); p.Close() })
-	p.address = must(p.Front("b", "127.0.0.1:0", p.listener.Addr().String()))
-	p.a = must(net.Dial("tcp", p.address))
+	free := must(net.Listen("tcp", "127.0.0.1:0"))
+	p.address = free.Addr().String()
+	free.Close()
+	p.Front("b", p.address, p.listener.Addr().String())
+	must(p.listener.Accept()).Close() // the front's probe
+	p.a = p.dial(t)
 	fmt.Fprint(p.a, "GET / HTTP/1.1\r\nKeelson-From: a\r\n\r\n")
 	p.b = must(p.listener.Accept())
 	p.atA, p.atB = lines(p.a), lines(p.b)
@@ -99,12 +103,16 @@ func TestDeadNodeRefusesConnectionsUntilItReturns(t *testing.T) {
 		t.Fatalf("dialling a dead node: %v", err)
 	}
 	defer must(net.Listen("tcp", p.listener.Addr().String())).Close()
+	p.dial(t).Close()
+}
+
+// dial waits until the front listens.
+func (p pair) dial(t *testing.T) net.Conn {
 	for start := time.Now(); ; time.Sleep(revivalPoll) {
 		if connection, err := net.Dial("tcp", p.address); err == nil {
-			connection.Close()
-			return
+			return connection
 		} else if time.Since(start) > time.Minute {
-			t.Fatalf("dialling a node that returned: %v", err)
+			t.Fatal(err)
 		}
 	}
 }

@@ -57,9 +57,9 @@ func (r *Rig) interpose(n *local.Node, layers Layers) (err error) {
 		if n.Advertise, err = n.ReserveAddress(); err != nil {
 			return err
 		}
-		_, err = r.Network.Front(n.Name, n.Advertise, n.Listen)
+		r.Network.Front(n.Name, n.Advertise, n.Listen)
 	}
-	return err
+	return nil
 }
 
 // Disk returns the disk of the named node. Its state outlives the node's restarts.

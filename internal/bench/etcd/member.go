@@ -49,8 +49,8 @@ func (c *cluster) newMember(learner bool) (m *member, err error) {
 	}
 	if !c.setup.Realistic {
 		advertised = m.peerAddress
-	} else if _, err := c.network.Front(m.name, advertised, m.peerAddress); err != nil {
-		return nil, err
+	} else {
+		c.network.Front(m.name, advertised, m.peerAddress)
 	}
 	m.peerURL = c.url(advertised)
 	if m.conn, err = m.dial(); err != nil {
