@@ -90,7 +90,7 @@ func (m *member) start() error {
 	cmd.Env, cmd.Stderr = []string{"PATH=" + os.Getenv("PATH")}, log // no stray ETCD_* or proxy settings
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if m.slowDisks {
-		err = m.disk.Start(cmd)
+		err = m.disk.Start(cmd, m.dir)
 	} else {
 		err = cmd.Start()
 	}
