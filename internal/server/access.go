@@ -56,12 +56,11 @@ func rightOfMethod(r *http.Request) model.Right {
 
 // authorize turns a request away before its body is read, unless its sender has the right.
 func (s *Server) authorize(right func(*http.Request) model.Right, next http.Handler) http.Handler {
+	next = s.track(next)
+	if s.credentials == nil {
+		return next
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		defer s.track(w)()
-		if s.credentials == nil {
-			next.ServeHTTP(w, r)
-			return
-		}
 		caller, err := s.credentials.Authenticate(r)
 		if err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Keelson: any user name, and a token as the password"`)

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,6 +45,7 @@ func TestABadChangeIsRefusedWithItsCause(t *testing.T) {
 		{"add[0]: maxTime is missing", edited(func(c *api.CommitRequest) { c.Add[0].MaxTime = nil })},
 		{"1678", edited(func(c *api.CommitRequest) { c.Add[0].MaxTime.Seconds = 1e11 })},
 		{"_keelson/", edited(func(c *api.CommitRequest) { c.Add[0].Key = "_keelson/" + c.Add[0].Id })},
+		{"nested objects", strings.NewReader(`{"add": [` + strings.Repeat("{},", maxMessages) + "{}]}")},
 		{"larger than 32 MiB", bytes.NewReader(huge)},
 		{"larger than 32 MiB", io.MultiReader(bytes.NewReader(huge))}, // of unstated length
 	} {
@@ -57,8 +60,29 @@ func TestABadChangeIsRefusedWithItsCause(t *testing.T) {
 	_, err := r.catalog().Commit(t.Context(), connect.NewRequest(later))
 	r.expectRefusal(err, model.Invalid)
 
+	hollow := &api.CommitRequest{Add: slices.Repeat([]*api.File{{}}, maxMessages)}
+	_, err = r.catalog().CommitBatch(t.Context(), connect.NewRequest(&api.CommitBatchRequest{Changes: []*api.CommitRequest{hollow}}))
+	r.expectRefusal(err, model.Invalid)
+
 	if after := r.replica.Position(); after != before {
 		t.Errorf("the log moved from %v to %v", before, after)
+	}
+}
+
+func TestAFullNodeRefusesAndRecovers(t *testing.T) {
+	r := start(t)
+	commit := func() error {
+		_, err := r.catalog().Commit(t.Context(), connect.NewRequest(api.CommitRequestOf(adding("wind", 100))))
+		return err
+	}
+	for held, limit := range map[*atomic.Int64]int64{&r.heldBytes: maxHeldBytes, &r.inFlight: maxInFlight} {
+		held.Add(limit)
+		r.expectRefusal(commit(), model.Overloaded)
+		held.Add(-limit)
+		r.check(commit())
+	}
+	if r.halt(); r.heldBytes.Load() != 0 || r.inFlight.Load() != 0 {
+		t.Errorf("%d requests and %d bytes are still counted", r.inFlight.Load(), r.heldBytes.Load())
 	}
 }
 

@@ -1,18 +1,16 @@
 package server
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"math"
 	"net/http"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
@@ -21,7 +19,14 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const maxRequestBytes = 32 << 20
+const (
+	maxRequestBytes = 32 << 20
+	// Large bodies share a budget, so each must arrive in time. Small ones always pass, so that the
+	// status can still be asked of a node that is full.
+	smallBodyBytes   = 4 << 10
+	maxHeldBytes     = 256 << 20
+	largeBodyTimeout = time.Minute
+)
 
 var (
 	readLimit   = connect.WithReadMaxBytes(maxRequestBytes) // also after decompression
@@ -34,7 +39,7 @@ func HandlerOptions() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		readLimit,
 		connect.WithCompressMinBytes(math.MaxInt), // near clients lose more time to gzip than they save
-		connect.WithCodec(codec{"proto", proto.Marshal, proto.Unmarshal}),
+		connect.WithCodec(codec{"proto", proto.Marshal, unmarshalProto}),
 		connect.WithCodec(codec{"json", protojson.Marshal, unmarshalJSON}),
 		connect.WithCodec(codec{"json; charset=utf-8", protojson.Marshal, unmarshalJSON}),
 		connect.WithInterceptors(refusals{}),
@@ -49,77 +54,47 @@ func serviceAt(pattern string) (string, bool) {
 	return name, ok
 }
 
-// guardRPC refuses, with the cause, two requests that Connect would reject without one.
-func guardRPC(next http.Handler) http.Handler {
+// guardRPC bounds a request's body, and refuses with the cause what Connect would reject without one.
+func (s *Server) guardRPC(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case r.Method == http.MethodPost && !errorWriter.IsSupported(r) || r.Header.Get("Content-Type") == "application/x-www-form-urlencoded":
+		switch contentType := r.Header.Get("Content-Type"); {
+		case r.Method == http.MethodPost && (contentType == "" || contentType == "application/x-www-form-urlencoded"): // curl's default
 			r.Header.Set("Content-Type", "application/json") // the form of the answer
 			writeError(w, r, model.Refuse(model.Invalid, `send JSON with the header "Content-Type: application/json", or use gRPC`))
 		case r.ContentLength > maxRequestBytes:
 			writeError(w, r, errTooLarge)
 		default:
-			r.Body = boundedBody{http.MaxBytesReader(w, r.Body, maxRequestBytes)}
+			body := &chargedBody{ReadCloser: r.Body, w: w, held: &s.heldBytes}
+			defer func() { s.heldBytes.Add(-body.read) }()
+			r.Body = body
 			next.ServeHTTP(w, r)
 		}
 	})
 }
 
-// boundedBody ends an overlong body of unstated length with an error that Connect sends on as it is.
-type boundedBody struct{ io.ReadCloser }
+// chargedBody counts a body as it arrives, until its request is answered. Its errors are ones that
+// Connect sends on as they are.
+type chargedBody struct {
+	io.ReadCloser
+	w    http.ResponseWriter
+	read int64
+	held *atomic.Int64 // by all requests
+}
 
-func (b boundedBody) Read(p []byte) (int, error) {
+func (b *chargedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	if _, over := errors.AsType[*http.MaxBytesError](err); over {
-		err = api.ErrorOf(errTooLarge)
+	wasSmall := b.read <= smallBodyBytes
+	b.read += int64(n)
+	switch held := b.held.Add(int64(n)); {
+	case b.read > maxRequestBytes:
+		return 0, api.ErrorOf(errTooLarge)
+	case n == 0 || b.read <= smallBodyBytes:
+	case held > maxHeldBytes:
+		return 0, api.ErrorOf(model.Refuse(model.Overloaded, "this node holds %d MiB of unanswered requests", maxHeldBytes>>20))
+	case wasSmall:
+		_ = http.NewResponseController(b.w).SetReadDeadline(time.Now().Add(largeBodyTimeout)) // fails only on a closed connection
 	}
 	return n, err
-}
-
-// unmarshalJSON refuses a field that it does not know: a delete with "tag" for "tags" must not
-// match every row.
-func unmarshalJSON(data []byte, m proto.Message) error {
-	if data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\uFEFF"))); len(data) == 0 {
-		return nil
-	}
-	return protojson.Unmarshal(data, m)
-}
-
-// codec defers a decoding error. Connect would answer it before any interceptor could add the Refused
-// detail, so it travels inside the message, as a field that no schema has, to checkDecoded.
-type codec struct {
-	name      string
-	marshal   func(proto.Message) ([]byte, error)
-	unmarshal func([]byte, proto.Message) error
-}
-
-const decodeErrorField = protowire.MaxValidNumber
-
-func (c codec) Name() string                        { return c.name }
-func (c codec) Marshal(message any) ([]byte, error) { return c.marshal(message.(proto.Message)) }
-
-func (c codec) Unmarshal(data []byte, message any) error {
-	m := message.(proto.Message)
-	if err := c.unmarshal(data, m); err != nil {
-		tag := protowire.AppendTag(nil, decodeErrorField, protowire.BytesType)
-		m.ProtoReflect().SetUnknown(protowire.AppendString(tag, fmt.Sprintf("%.300v", err)))
-	}
-	return nil
-}
-
-// checkDecoded refuses a request that did not decode, or that has an option of a later version,
-// which this node would otherwise ignore.
-func checkDecoded(message any) error {
-	unknown := message.(proto.Message).ProtoReflect().GetUnknown()
-	if len(unknown) == 0 {
-		return nil
-	}
-	field, _, n := protowire.ConsumeTag(unknown)
-	if field != decodeErrorField {
-		return model.Refuse(model.Invalid, "the request has field number %d, which this version does not know", field)
-	}
-	cause, _ := protowire.ConsumeString(unknown[n:])
-	return model.Refuse(model.Invalid, "malformed request: %s", strings.ToValidUTF8(cause, "\uFFFD"))
 }
 
 // refusals is the interceptor that lets handlers take well-formed requests and return plain errors.

@@ -8,11 +8,14 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
 	maxHeaderBytes = 64 << 10
-	maxStreams     = 8192
+	maxStreams     = 8192 // on one connection
+	maxInFlight    = 1 << 16
 	headerTimeout  = 10 * time.Second
 	idleTimeout    = 5 * time.Minute
 	// A client that does not answer pings is dropped, and with it its watches.
@@ -77,11 +80,18 @@ func (s *Server) drain(httpServer *http.Server) {
 	s.logger.Warn("stopping with requests unanswered", "requests", s.inFlight.Load())
 }
 
-// track counts a client's request until the returned function is called.
-func (s *Server) track(w http.ResponseWriter) (done func()) {
-	if s.stopping.Err() != nil {
-		w.Header().Set("Connection", "close")
-	}
-	s.inFlight.Add(1)
-	return func() { s.inFlight.Add(-1) }
+// track counts and bounds the clients' requests.
+func (s *Server) track(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.stopping.Err() != nil {
+			w.Header().Set("Connection", "close")
+		}
+		defer s.inFlight.Add(-1)
+		if s.inFlight.Add(1) > maxInFlight {
+			w.Header().Set("Retry-After", "1")
+			writeError(w, r, model.Refuse(model.Overloaded, "this node has %d unanswered requests", maxInFlight))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }

@@ -58,9 +58,10 @@ type Server struct {
 	hearsay  *hearsay
 
 	// stopping ends when the node begins to stop.
-	stopping context.Context
-	stop     context.CancelFunc
-	inFlight atomic.Int64
+	stopping  context.Context
+	stop      context.CancelFunc
+	inFlight  atomic.Int64
+	heldBytes atomic.Int64 // of RPC bodies
 }
 
 // New returns a server with Keelson's own routes.
@@ -95,7 +96,7 @@ func New(cfg Config) *Server {
 func (s *Server) Handle(pattern string, right model.Right, handler http.Handler) {
 	if service, ok := serviceAt(pattern); ok {
 		s.services = append(s.services, service)
-		handler = guardRPC(handler)
+		handler = s.guardRPC(handler)
 	}
 	s.mux.Handle(pattern, s.authorize(func(*http.Request) model.Right { return right }, handler))
 }
@@ -108,7 +109,7 @@ func (s *Server) HandlePeers(pattern string, handler http.Handler) {
 func (s *Server) handleService(path string, handler http.Handler) {
 	service, _ := serviceAt(path)
 	s.services = append(s.services, service)
-	s.mux.Handle(path, s.authorize(rightOfMethod, guardRPC(handler)))
+	s.mux.Handle(path, s.authorize(rightOfMethod, s.guardRPC(handler)))
 }
 
 // waiting says why the node is not ready, or nothing. Consensus decides, and a missing leader is no
