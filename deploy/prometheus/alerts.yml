@@ -46,11 +46,11 @@ groups:
           summary: One more writer failure loses the majority.
 
       - alert: KeelsonWriterDown
-        expr: max by (job) (keelson_problems{kind="writer_down"} and on (job, instance) (keelson_is_leader == 1)) > 0
+        expr: sum by (job) (keelson_problems{kind=~"writer_down|writer_stalled"} and on (job, instance) (keelson_is_leader == 1)) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: The leader does not hear from {{ $value }} of the voters.
+          summary: "Voters that are down or stalled: {{ $value }}."
 
       - alert: KeelsonWriterSick
         expr: keelson_writer_strain >= 1

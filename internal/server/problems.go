@@ -15,6 +15,7 @@ const (
 	maxCollectionLag  = time.Hour
 	maxClockLag       = 15 * time.Minute
 	maxStaleness      = 30 * time.Second
+	maxVoterStaleness = 10 * time.Second
 	certificateNotice = 14 * 24 * time.Hour
 )
 
@@ -24,6 +25,7 @@ const (
 	notReady       = "not_ready"
 	stale          = "stale"
 	writerDown     = "writer_down"
+	writerStalled  = "writer_stalled"
 	writersSick    = "writers_sick"
 	halted         = "halted"
 	policyLate     = "policy_late"
@@ -35,7 +37,7 @@ const (
 )
 
 var problemKinds = []string{
-	noLeader, notReady, stale, writerDown, writersSick,
+	noLeader, notReady, stale, writerDown, writerStalled, writersSick,
 	halted, policyLate, jobParked, collectionLate, sweepHeld, clockBehind, badCredentials,
 }
 
@@ -81,12 +83,26 @@ func (p *problems) inWriters(status *api.GetStatusResponse) {
 		case !m.Voter:
 		case m.Report.GetLive():
 			live = append(live, m.Report.Health)
+			p.inLiveVoter(m, status.Leader != "")
 		default:
 			p.add(writerDown, "%s is down or cut off, or has not yet been cleared to vote. Bring it back, or replace it.", m.Name)
 		}
 	}
 	if len(live) > 0 && !slices.ContainsFunc(live, func(h *api.Health) bool { return h.GetSick() == "" }) {
 		p.add(writersSick, "Every live writer is sick (%s), so moving the lead cannot help.", live[0].Sick)
+	}
+}
+
+// inLiveVoter finds a voter that answers and makes no progress. With no leader none does, so then
+// only a sick one is named.
+func (p *problems) inLiveVoter(m *api.Member, led bool) {
+	bound, sick := m.Report.Staleness.AsDuration(), m.Report.Health.GetSick()
+	switch {
+	case bound <= maxVoterStaleness:
+	case sick != "":
+		p.add(writerStalled, "%s is sick (%s) and may be %v behind, so it helps to save nothing.", m.Name, sick, bound.Round(time.Second))
+	case led:
+		p.add(writerStalled, "%s may be %v behind, so it helps to save nothing.", m.Name, bound.Round(time.Second))
 	}
 }
 

@@ -57,7 +57,7 @@ func membersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member 
 	for i, m := range sorted {
 		members[i] = &api.Member{
 			Name: m.Name, Role: string(m.Role), Voter: m.Votes(), Address: m.Address,
-			SafeToStop: !m.Votes() || voters.Quorum(func(id uint64) bool { return id != m.ID && reports[id].Live }),
+			SafeToStop: !m.Votes() || voters.Quorum(func(id uint64) bool { return id != m.ID && keepsUp(reports[id]) }),
 		}
 		if report, ok := reports[m.ID]; ok {
 			members[i].Report = reportOf(m.Role, report, furthest)
@@ -65,6 +65,10 @@ func membersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member 
 	}
 	return members
 }
+
+// keepsUp is stricter than Live: a voter with a hung disk, or one that is still catching up, answers
+// but cannot stand in for another.
+func keepsUp(r roster.Report) bool { return r.Live && r.Staleness <= maxVoterStaleness }
 
 func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 	report := &api.Report{

@@ -63,9 +63,11 @@ func TestAWriterIsSafeToStopOnlyIfAMajorityIsLeft(t *testing.T) {
 	if got := safe(); len(got) != 4 {
 		t.Errorf("with all up: %v", got)
 	}
-	delete(reports, 3)
-	if got := safe(); !slices.Equal(got, []string{"writer-3", "reader-1"}) {
-		t.Errorf("with writer-3 down: %v", got)
+	for _, report := range []roster.Report{{}, {Live: true, Staleness: time.Minute}, {Live: true, Staleness: model.UnknownStaleness}} {
+		reports[3] = report
+		if got := safe(); !slices.Equal(got, []string{"writer-3", "reader-1"}) {
+			t.Errorf("with writer-3 at %+v: %v", report, got)
+		}
 	}
 }
 
@@ -89,6 +91,8 @@ func TestProblems(t *testing.T) {
 		{stale, func(s *api.GetStatusResponse) { s.Staleness = hours }},
 		{writerDown, func(s *api.GetStatusResponse) { s.Members[1].Report.Live = false }},
 		{writerDown, func(s *api.GetStatusResponse) { s.Members[1].Report = nil }},
+		{writerStalled, func(s *api.GetStatusResponse) { s.Members[1].Report.Staleness = hours }},
+		{noLeader, func(s *api.GetStatusResponse) { s.Leader, s.Members[1].Report.Staleness = "", hours }},
 		{writersSick, func(s *api.GetStatusResponse) { sick(s, 3) }},
 		{halted, func(s *api.GetStatusResponse) { s.Work.Halted = "rolled back" }},
 		{policyLate, func(s *api.GetStatusResponse) { s.Policies = []*api.Policy{{Late: hours}, {}} }},
