@@ -81,6 +81,8 @@ func newHTTPClient() *awshttp.BuildableClient {
 			t.MaxIdleConns, t.MaxIdleConnsPerHost = idleConnections, idleConnections
 			t.IdleConnTimeout = idleTimeout
 			t.ResponseHeaderTimeout = answerTimeout
+			// A large body waits for 100 Continue. Sent sooner, it can turn an early 412 into a reset.
+			t.ExpectContinueTimeout = answerTimeout / 2
 		})
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/bucket"
 	"github.com/tidewell-grid/keelson/internal/bucket/buckettest"
@@ -176,4 +177,24 @@ func TestParseLocation(t *testing.T) {
 			t.Errorf("ParseLocation(%q) = %v, %v; want %q", text, got, err, want)
 		}
 	}
+}
+
+// A store may refuse before it reads the body, and then reset a client that goes on sending.
+func TestSlowRefusalOfALargeWriteIsNotLost(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		connection, stream, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		defer connection.Close()
+		_ = connection.SetReadDeadline(time.Now().Add(1500 * time.Millisecond)) // past the SDK's own patience
+		if _, err := stream.ReadByte(); err != nil {
+			fmt.Fprint(connection, "HTTP/1.1 412 Precondition Failed\r\nConnection: close\r\n\r\n")
+		}
+	}))
+	defer server.Close()
+	store := buckettest.Open(t, bucket.Config{URL: "s3://keelson", Endpoint: server.URL, Credentials: testKey})
+	_, err := store.Create(t.Context(), "k", make([]byte, 3<<20))
+	wantError(t, err, bucket.ErrPrecondition)
 }

@@ -116,4 +116,4 @@ func contentMD5(body string) string {
 }
 
 // large is too big to be kept in the index.
-var large = strings.Repeat("0123456789", 10_000)
+var large = strings.Repeat("0123456789", 27_000)

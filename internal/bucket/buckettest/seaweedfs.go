@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/local"
 )
 
 const seaweedStartTimeout = 2 * time.Minute
@@ -34,7 +34,11 @@ func SeaweedFS(t testing.TB) bucket.Config {
 		"-s3.port.iceberg=0", "-master.volumeSizeLimitMB=256", "-volume.max=64", "-volume.minFreeSpace=0",
 		"-filer.localSocket=" + filepath.Join(dir, "filer.sock"), "-s3.localSocket=" + filepath.Join(dir, "s3.sock"),
 	}
-	ports := freePorts(t, 8)
+	ports, release, err := local.ReservePorts(8)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
 	for i, service := range []string{"s3", "master", "volume", "filer"} {
 		args = append(args, fmt.Sprintf("-%s.port=%d", service, ports[2*i]), fmt.Sprintf("-%s.port.grpc=%d", service, ports[2*i+1]))
 		t.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", service, ports[2*i+1])) }) // no flag moves it
@@ -66,18 +70,6 @@ func SeaweedFS(t testing.TB) bucket.Config {
 	return cfg
 }
 
-func freePorts(t testing.TB, n int) (ports []int) {
-	for range n {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer listener.Close()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
-	}
-	return ports
-}
-
 // awaitWritable creates the bucket and waits until SeaweedFS has settled. After its first
 // successful write it may still stall for 20 s and answer 500 to the writes that overlap the stall.
 func awaitWritable(t testing.TB, cfg bucket.Config) error {
@@ -103,6 +95,8 @@ func awaitWritable(t testing.TB, cfg bucket.Config) error {
 }
 
 func writeBurst(ctx context.Context, store bucket.Store) error {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
 	var group errgroup.Group
 	keys := make([]string, 8)
 	for i := range keys {

@@ -13,7 +13,7 @@ import (
 
 // maxInline is the largest content kept in the index, where concurrent writes share one sync. A
 // blob costs two more, but is written only once.
-const maxInline = 32 << 10
+const maxInline = 256 << 10
 
 var copyBuffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
 
