@@ -85,8 +85,13 @@ func TestBadLineIsNamedAndChangesNothing(t *testing.T) {
 			t.Errorf("%.40q: %d %s, and %d objects", line, reply.Code, reply.Body, len(n.objects))
 		}
 	}
-	if reply := newFakeNode().post(tables); !strings.Contains(reply.Body.String(), "line 1001: a request may name at most 1000 tables") {
-		t.Error(reply.Body)
+	for text, cause := range map[string]string{
+		tables:              "line 1001: a request may name at most 1000 tables",
+		"# note\rm f=1 1\r": "line 1: lines must end in LF or CRLF",
+	} {
+		if reply := newFakeNode().post(text); !strings.Contains(reply.Body.String(), cause) {
+			t.Error(reply.Body)
+		}
 	}
 }
 

@@ -60,6 +60,9 @@ func (p *Parser) Parse(text []byte) (map[string]*Frame, error) {
 			if syntax, ok := errors.AsType[*lineprotocol.DecodeError](err); ok {
 				err = syntax.Err
 			}
+			if bytes.Contains(text, []byte("\r")) && !bytes.Contains(text, []byte("\n")) {
+				err = fmt.Errorf("lines must end in LF or CRLF, not in a carriage return alone: %w", err)
+			}
 			return nil, &LineError{line, err}
 		}
 	}
