@@ -1,0 +1,100 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/tidewell-grid/keelson"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	maxWrites     = 64 // under way at once
+	maxEventBytes = 4 << 10
+)
+
+type database struct {
+	node *keelson.Node
+	// writes holds a token for each write under way.
+	writes chan struct{}
+}
+
+func open(ctx context.Context, config keelson.Config) (db *database, err error) {
+	db = &database{writes: make(chan struct{}, maxWrites)}
+	// A writer that is full counts as sick, and hands the lead, and so the maintenance, to another.
+	config.Load = func() float64 { return float64(len(db.writes)) / maxWrites }
+	if db.node, err = keelson.Open(ctx, config); err != nil {
+		return nil, err
+	}
+	db.node.Handle("GET /tally/{table}", model.ReadRight, http.HandlerFunc(db.serveTotals))
+	if config.Role == model.Writer {
+		db.node.Handle("POST /tally/{table}", model.IngestRight, http.HandlerFunc(db.serveAdd))
+	}
+	return db, nil
+}
+
+func (db *database) serveAdd(w http.ResponseWriter, r *http.Request) {
+	select {
+	case db.writes <- struct{}{}:
+		defer func() { <-db.writes }()
+	default:
+		http.Error(w, "too many writes", http.StatusTooManyRequests)
+		return
+	}
+	var e event
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxEventBytes)).Decode(&e); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	e.Time = cmp.Or(e.Time, time.Now().UnixNano())
+	if err := db.add(r.Context(), r.PathValue("table"), e); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+// add uploads a file and then commits it. If either fails it cleans nothing up, because the commit
+// may yet land. Keelson's sweep removes the object if it does not.
+func (db *database) add(ctx context.Context, table string, e event) error {
+	output, err := encode([]event{e})
+	if err != nil {
+		return err
+	}
+	id := model.NewID()
+	file := output.File(id, executor{}.Key(table, "", id), table)
+	if err := db.node.Objects().Upload(ctx, file.Key, output.Body); err != nil {
+		return err
+	}
+	_, err = db.node.Commit(ctx, model.Change{ID: model.NewID(), Add: []model.File{file}})
+	if _, refused := errors.AsType[*model.Refusal](err); err != nil && !refused {
+		return errors.Join(errors.New("the event may or may not have been counted"), err)
+	}
+	return err
+}
+
+// serveTotals answers from the node's own copy of the catalog, and says how stale that may be.
+func (db *database) serveTotals(w http.ResponseWriter, r *http.Request) {
+	selection := model.Selection{Table: r.PathValue("table"), Span: model.AllTime()}
+	listing, err := db.node.List(r.Context(), selection, model.Freshness{Linearizable: r.URL.Query().Has("linearizable")})
+	var events []event
+	if err == nil {
+		events, err = read(r.Context(), db.node.Objects(), listing.Files)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	totals := map[string]int64{}
+	for _, e := range events {
+		totals[e.Name] += e.Count
+	}
+	_ = json.NewEncoder(w).Encode(answer{totals, listing.Read}) // fails only if the client has left
+}
+
+type answer struct {
+	Totals map[string]int64 `json:"totals"`
+	Read   model.Read       `json:"read"`
+}

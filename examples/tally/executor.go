@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// executor does the part of maintenance that needs the file format. It has no way to write:
+// Keelson uploads what it returns, through the fence.
+type executor struct{}
+
+func (executor) Owns(file model.File) bool { return string(file.Meta) == format }
+
+func (executor) Key(_, _ string, id model.ID) string { return "events/" + id.String() + ".json" }
+
+func (executor) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
+	events, err := read(ctx, objects, task.Inputs)
+	if err != nil {
+		return model.Output{}, err
+	}
+	counts := map[event]int64{}
+	for _, e := range events {
+		if task.Span.Holds(e.Time) {
+			start := e.Time - (e.Time-task.Span.Min)%int64(task.Window)
+			counts[event{Time: start, Name: e.Name}] += e.Count
+		}
+	}
+	var totals []event
+	for total, count := range counts {
+		total.Count = count
+		totals = append(totals, total)
+	}
+	return encode(totals)
+}
+
+func (executor) Rewrite(ctx context.Context, objects model.Objects, inputs []model.File) (model.Output, error) {
+	events, err := read(ctx, objects, inputs)
+	if err != nil {
+		return model.Output{}, err
+	}
+	return encode(events)
+}
+
+const (
+	smallFileBytes = 64 << 10
+	filesPerMerge  = 8
+)
+
+func (executor) Pick(_ time.Time, candidates []model.File) []model.File {
+	var small []model.File
+	for _, file := range candidates {
+		if file.Bytes < smallFileBytes {
+			small = append(small, file)
+		}
+		if len(small) == filesPerMerge {
+			return small
+		}
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidewell-grid/keelson"
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestTallyOnKeelson(t *testing.T) {
+	ctx, endpoint, nodes := t.Context(), startBucket(t), map[string]*database{}
+	for _, name := range []string{"writer-1", "writer-2", "writer-3", "reader-1", "compactor-1"} {
+		nodes[name] = startNode(t, name, endpoint)
+	}
+	reader := nodes["reader-1"].node
+	for _, db := range nodes {
+		eventually(t, db.node.Name()+" is ready", func() bool { return get(db.node.URL()+"/readyz", nil) })
+	}
+	admin := must(client.New(client.Config{URLs: []string{nodes["writer-1"].node.URL()}}))
+	defer admin.Close()
+	files := func(table string) []model.File {
+		return must(admin.List(ctx, model.Selection{Table: table, Span: model.AllTime()}, model.Freshness{Linearizable: true})).Files
+	}
+	holds := func(table string, totals map[string]int64) bool {
+		var got answer
+		return get(reader.URL()+"/tally/"+table+"?linearizable", &got) && maps.Equal(got.Totals, totals)
+	}
+
+	minute := time.Now().Add(-time.Hour).Truncate(time.Minute).UnixNano()
+	for i := range filesPerMerge {
+		body := fmt.Sprintf(`{"time": %d, "name": %q, "count": %d}`, minute+int64(i), []string{"in", "out"}[i%2], i)
+		reply := must(http.Post(nodes[fmt.Sprint("writer-", i%3+1)].node.URL()+"/tally/visits", "", strings.NewReader(body)))
+		if reply.Body.Close(); reply.StatusCode != http.StatusOK {
+			t.Fatal(reply.Status)
+		}
+	}
+	all, kept := map[string]int64{"in": 12, "out": 16}, map[string]int64{"in": 12}
+	eventually(t, "the compactor merges the files", func() bool { return len(files("visits")) == 1 && holds("visits", all) })
+
+	must(admin.Maintenance.SetRollup(ctx, connect.NewRequest(&api.SetRollupRequest{
+		Id: model.NewID().String(), Table: "visits", Into: "minutes", Window: durationpb.New(time.Minute),
+	})))
+	eventually(t, "the rollup lands", func() bool { return holds("minutes", all) && files("minutes")[0].Rows == 2 })
+
+	leader := func() string {
+		return must(admin.Cluster.GetStatus(ctx, connect.NewRequest(&api.GetStatusRequest{}))).Msg.Leader
+	}
+	busy := leader()
+	for range maxWrites {
+		nodes[busy].writes <- struct{}{}
+	}
+	eventually(t, "the busy leader hands over", func() bool { return !slices.Contains([]string{busy, ""}, leader()) })
+
+	must(admin.Maintenance.Delete(ctx, connect.NewRequest(&api.DeleteRequest{
+		Id: model.NewID().String(), Table: "visits", Tags: map[string]string{"name": "out"},
+		MinTime: api.TimeOf(minute), MaxTime: api.TimeOf(minute + filesPerMerge),
+	})))
+	if !holds("visits", kept) {
+		t.Fatal("the delete was not honoured at once")
+	}
+	eventually(t, "the file is rewritten", func() bool { return files("visits")[0].Rows == filesPerMerge/2 })
+	eventually(t, "the rollup is revised", func() bool { return holds("minutes", kept) && holds("visits", kept) })
+}
+
+// startBucket runs `keelson bucket` as a process, and returns its URL.
+func startBucket(t *testing.T) string {
+	for key, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": "tally", "AWS_SECRET_ACCESS_KEY": "tally-secret", "AWS_REGION": "us-east-1", "AWS_EC2_METADATA_DISABLED": "true",
+	} {
+		t.Setenv(key, value)
+	}
+	binary := filepath.Join(t.TempDir(), "keelson")
+	if output, err := exec.Command("go", "-C", "../..", "build", "-o", binary, "./cmd/keelson").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	free := must(net.Listen("tcp", "127.0.0.1:0"))
+	address := free.Addr().String()
+	free.Close()
+	bucket := exec.Command(binary, "bucket", "--listen", address, "--data", t.TempDir())
+	if err := bucket.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = bucket.Process.Kill(), bucket.Wait() })
+	eventually(t, "the bucket listens", func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	})
+	return "http://" + address
+}
+
+func startNode(t *testing.T, name, endpoint string) *database {
+	role, _, _ := strings.Cut(name, "-")
+	db := must(open(t.Context(), keelson.Config{
+		Name: name, Role: model.Role(role), Listen: "127.0.0.1:0", Dir: t.TempDir(),
+		Bucket: "s3://keelson/tally", S3Endpoint: endpoint, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}))
+	ctx, stop := context.WithCancel(context.Background())
+	stopped := make(chan error)
+	go func() { stopped <- db.node.Run(ctx, executor{}) }()
+	t.Cleanup(func() {
+		stop()
+		if err := <-stopped; err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	})
+	return db
+}
+
+// get reports whether the URL answers 200, and decodes the answer unless into is nil.
+func get(url string, into any) bool {
+	reply, err := http.Get(url)
+	if err != nil {
+		return false
+	}
+	defer reply.Body.Close()
+	return reply.StatusCode == http.StatusOK && (into == nil || json.NewDecoder(reply.Body).Decode(into) == nil)
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", what)
+		}
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
