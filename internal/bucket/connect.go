@@ -86,7 +86,17 @@ func newHTTPClient() *awshttp.BuildableClient {
 		})
 }
 
+// awaitsContinue marks requests as HTTP/1.1. The SDK leaves the version unset, and net/http then
+// sends a body at once in spite of the SDK's Expect: 100-continue.
+type awaitsContinue struct{ s3.HTTPClient }
+
+func (c awaitsContinue) Do(r *http.Request) (*http.Response, error) {
+	r.ProtoMajor, r.ProtoMinor = 1, 1
+	return c.HTTPClient.Do(r)
+}
+
 func tune(o *s3.Options, endpoint string) {
+	o.HTTPClient = awaitsContinue{o.HTTPClient}
 	o.Logger = logging.Nop{}
 	// AWS_MAX_ATTEMPTS would otherwise override the retryer below.
 	o.RetryMaxAttempts = 0
