@@ -46,7 +46,10 @@ func TestTallyOnKeelson(t *testing.T) {
 	minute := time.Now().Add(-time.Hour).Truncate(time.Minute).UnixNano()
 	for i := range filesPerMerge {
 		body := fmt.Sprintf(`{"time": %d, "name": %q, "count": %d}`, minute+int64(i), []string{"in", "out"}[i%2], i)
-		reply := must(http.Post(nodes[fmt.Sprint("writer-", i%3+1)].node.URL()+"/tally/visits", "", strings.NewReader(body)))
+		reply, err := http.Post(nodes[fmt.Sprint("writer-", i%3+1)].node.URL()+"/tally/visits", "", strings.NewReader(body))
+		if err != nil {
+			t.Fatal(err)
+		}
 		if reply.Body.Close(); reply.StatusCode != http.StatusOK {
 			t.Fatal(reply.Status)
 		}
