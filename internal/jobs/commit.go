@@ -16,7 +16,7 @@ func (s *State) Admit(add, remove []model.File, clock Clock) error {
 		return err
 	}
 	for name, files := range byTable(add) {
-		cutoff, _ := s.Bounds(name, clock)
+		cutoff, _ := s.Table(name).bounds(clock)
 		for i := range files {
 			if files[i].Span.Max < cutoff {
 				return model.Refuse(model.Precondition, "file %s has already expired: it ends at %s, and table %q keeps nothing before %s",

@@ -16,7 +16,10 @@ func Cutoff(policy *logpb.Policy, now int64) int64 { return plus(now, -policy.Ke
 // expired, which is math.MinInt64 without retention, and the rollup window, or zero. A window that
 // has begun to expire and is frozen is refused whole, since its rollup could not count the write.
 func (v *View) Bounds(table string, clock Clock) (cutoff int64, window time.Duration) {
-	t := v.Table(table)
+	return v.Table(table).bounds(clock)
+}
+
+func (t *Table) bounds(clock Clock) (cutoff int64, window time.Duration) {
 	window = time.Duration(t.Rollup.GetWindow())
 	if t.Retention == nil {
 		return math.MinInt64, window

@@ -12,6 +12,10 @@ import (
 // returns those windows.
 func (t *Table) markDirty(span model.Span, index uint64, wall int64) model.Span {
 	span = align(span, t.Rollup.Window)
+	if t.dirty.isHot(span) {
+		t.dirty.put(Stretch{span, index, min(wall, t.dueAt(t.dirty.hot))})
+		return span
+	}
 	if t.dirty.len() >= maxStretches {
 		span = t.joinNeighbours(span)
 	}

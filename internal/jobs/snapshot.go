@@ -50,7 +50,7 @@ func (v *View) proto() *logpb.JobsState {
 	return stored
 }
 
-func (t timeline) proto() (stored []*logpb.TableState_Stretch) {
+func (t *timeline) proto() (stored []*logpb.TableState_Stretch) {
 	for s := range t.within(model.AllTime()) {
 		stored = append(stored, &logpb.TableState_Stretch{MinTime: s.Min, MaxTime: s.Max, Index: s.Index, Since: s.since})
 	}
@@ -120,7 +120,7 @@ func (t *Table) load(stored *logpb.TableState) error {
 	return nil
 }
 
-func (t timeline) load(stored []*logpb.TableState_Stretch) {
+func (t *timeline) load(stored []*logpb.TableState_Stretch) {
 	for _, s := range stored {
 		t.put(Stretch{SpanOf(s), s.Index, s.Since})
 	}

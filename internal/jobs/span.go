@@ -26,7 +26,11 @@ func Window(instant, size int64) model.Span {
 
 // align widens a span to whole windows.
 func align(span model.Span, size int64) model.Span {
-	return Hull(Window(span.Min, size), Window(span.Max, size))
+	first := Window(span.Min, size)
+	if span.Max <= first.Max {
+		return first
+	}
+	return Hull(first, Window(span.Max, size))
 }
 
 // Hull returns the shortest span that covers both.

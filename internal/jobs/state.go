@@ -87,7 +87,7 @@ type Env struct {
 
 // View is the state at one index. It never changes.
 type View struct {
-	tables   *btree.Map[string, *Table]
+	directory
 	open     []*logpb.Job
 	setbacks []*logpb.Setback
 	tenures  []*logpb.Tenure
@@ -101,22 +101,21 @@ type View struct {
 // State is changed by one goroutine, in the order of the log.
 type State struct {
 	View
-	// generation marks the tables that no view shares, which may be changed in place.
-	generation uint64
-	scratch    []byte
+	editor
+	scratch []byte
 }
 
 // New returns the state of a new cluster.
 func New() *State {
-	return &State{View: View{tables: btree.NewMap[string, *Table](treeDegree), sweep: &logpb.Sweep{}}}
+	view := View{directory: directory{slots: btree.NewMap[string, int](treeDegree)}, sweep: &logpb.Sweep{}}
+	return &State{View: view, editor: editor{byName: make(map[string]*Table)}}
 }
 
 // Freeze returns the present state in constant time.
 func (s *State) Freeze() *View {
-	view := s.View
-	view.tables = s.tables.Copy()
 	s.generation++
-	return &view
+	s.sharedPages = true
+	return new(s.View)
 }
 
 // Apply takes ownership of a command and applies it. After an error, nothing has changed.

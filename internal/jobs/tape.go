@@ -94,7 +94,10 @@ func (t *tape) chunk(number uint64, yield func([]byte) bool) bool {
 // all yields the records, oldest first. Each is valid until the next.
 func (t *tape) all() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for n := t.first / chunkRecords; n <= t.end/chunkRecords && t.chunk(n, yield); n++ {
+		for n := t.first / chunkRecords; n <= t.end/chunkRecords; n++ {
+			if !t.chunk(n, yield) {
+				return
+			}
 		}
 	}
 }

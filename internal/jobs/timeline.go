@@ -21,38 +21,64 @@ type Stretch struct {
 // from 1970 to today costs as little as any other.
 type timeline struct {
 	byEnd *btree.Map[int64, Stretch]
+	// shared is set while a view holds byEnd too.
+	shared bool
+	// hot is the stretch that was put last, and overrides its entry in byEnd. Most changes mark the
+	// same window as the one before, and then the tree need not be copied. Its Index is zero for none.
+	hot Stretch
 }
 
-func newTimeline() timeline { return timeline{btree.NewMap[int64, Stretch](treeDegree)} }
+func newTimeline() timeline { return timeline{byEnd: btree.NewMap[int64, Stretch](treeDegree)} }
 
-func (t timeline) len() int { return t.byEnd.Len() }
+func (t *timeline) isHot(span model.Span) bool { return t.hot.Index != 0 && t.hot.Span == span }
+
+func (t *timeline) current(s Stretch) Stretch {
+	if t.isHot(s.Span) {
+		return t.hot
+	}
+	return s
+}
+
+// own returns the tree, up to date and ready to be changed.
+func (t *timeline) own() *btree.Map[int64, Stretch] {
+	if t.shared {
+		t.byEnd, t.shared = t.byEnd.Copy(), false
+	}
+	if t.hot.Index != 0 {
+		t.byEnd.Set(t.hot.Max, t.hot)
+		t.hot = Stretch{}
+	}
+	return t.byEnd
+}
+
+func (t *timeline) len() int { return t.byEnd.Len() }
 
 // within yields, in order and uncut, the stretches that overlap a span.
-func (t timeline) within(span model.Span) iter.Seq[Stretch] {
+func (t *timeline) within(span model.Span) iter.Seq[Stretch] {
 	return func(yield func(Stretch) bool) {
-		t.byEnd.Ascend(span.Min, func(_ int64, s Stretch) bool { return s.Min <= span.Max && yield(s) })
+		t.byEnd.Ascend(span.Min, func(_ int64, s Stretch) bool { return s.Min <= span.Max && yield(t.current(s)) })
 	}
 }
 
 // first returns the earliest stretch that overlaps a span.
-func (t timeline) first(span model.Span) (Stretch, bool) {
+func (t *timeline) first(span model.Span) (Stretch, bool) {
 	for s := range t.within(span) {
 		return s, true
 	}
 	return Stretch{}, false
 }
 
-func (t timeline) overlaps(span model.Span) bool {
+func (t *timeline) overlaps(span model.Span) bool {
 	_, found := t.first(span)
 	return found
 }
 
 // last returns the latest stretch that begins at or before an instant.
-func (t timeline) last(instant int64) (Stretch, bool) {
+func (t *timeline) last(instant int64) (Stretch, bool) {
 	last, found := t.first(model.Span{Min: instant, Max: instant})
 	if !found {
 		t.byEnd.Descend(instant, func(_ int64, s Stretch) bool {
-			last, found = s, true
+			last, found = t.current(s), true
 			return false
 		})
 	}
@@ -60,7 +86,7 @@ func (t timeline) last(instant int64) (Stretch, bool) {
 }
 
 // gaps yields the parts of a span that share no window of the given size with any stretch.
-func (t timeline) gaps(span model.Span, window int64) iter.Seq[model.Span] {
+func (t *timeline) gaps(span model.Span, window int64) iter.Seq[model.Span] {
 	return func(yield func(model.Span) bool) {
 		rest := span
 		for s := range t.within(span) {
@@ -78,25 +104,28 @@ func (t timeline) gaps(span model.Span, window int64) iter.Seq[model.Span] {
 }
 
 // put adds a stretch in place of whatever it overlaps.
-func (t timeline) put(s Stretch) {
-	if old, found := t.first(s.Span); found && old.Span != s.Span {
-		t.cut(s.Span)
+func (t *timeline) put(s Stretch) {
+	if !t.isHot(s.Span) {
+		if old, found := t.first(s.Span); found && old.Span != s.Span {
+			t.cut(s.Span)
+		}
+		t.own().Set(s.Max, s)
 	}
-	t.byEnd.Set(s.Max, s)
+	t.hot = s
 }
 
 // cut empties a span, and returns what it held.
-func (t timeline) cut(span model.Span) []Stretch {
+func (t *timeline) cut(span model.Span) []Stretch {
 	held := slices.Collect(t.within(span))
 	for i, s := range held {
-		t.byEnd.Delete(s.Max)
+		t.own().Delete(s.Max)
 		if before := s; s.Min < span.Min {
 			before.Max = span.Min - 1
-			t.byEnd.Set(before.Max, before)
+			t.own().Set(before.Max, before)
 		}
 		if after := s; s.Max > span.Max {
 			after.Min = span.Max + 1
-			t.byEnd.Set(after.Max, after)
+			t.own().Set(after.Max, after)
 		}
 		held[i].Span = Clip(s.Span, span)
 	}

@@ -16,6 +16,9 @@ const (
 	minPatience = 750 * time.Millisecond
 	maxPatience = 30 * time.Second
 
+	// gatherWait lets the jobs that are planned together at a takeover share the first swap.
+	gatherWait = 3 * time.Millisecond
+
 	firstRetry = 20 * time.Millisecond
 	lastRetry  = time.Second
 )
@@ -84,6 +87,9 @@ func (f *fence) persist(ctx context.Context, done func() bool) error {
 
 // step makes one call: it swaps a head that it has checked, and otherwise reads it.
 func (f *fence) step(ctx context.Context) (err error) {
+	if f.fresh && f.attempts == 0 {
+		_ = f.Runtime.Sleep(ctx, gatherWait) // the call sees ctx end
+	}
 	ctx, cancel := f.Runtime.WithTimeout(ctx, f.patience)
 	defer cancel()
 	start := f.Runtime.Now()

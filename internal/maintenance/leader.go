@@ -192,6 +192,9 @@ func (l *leader) executeInTurn(ctx context.Context, call func(context.Context, m
 // lands, so the next collection finishes its batch.
 func (l *leader) settleStrays(ctx context.Context) {
 	view := l.Replica.View()
+	if view.Position().Term != l.term.Term() {
+		return // the news has not reached ctx yet, and the open jobs may be a successor's
+	}
 	for _, job := range view.Jobs().Open() {
 		if job.LeaseEnd > view.Clock().Now || l.isOwned(job.Id) || sealBacksOff(view, job) {
 			continue

@@ -1,0 +1,174 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/oklog/ulid/v2"
+
+	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/jobs"
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func (c *cluster) put(key, body string) string {
+	_, err := c.store.Create(c.ctx, key, []byte(body))
+	c.check(err)
+	return key
+}
+
+// expiredFiles adds files with objects to a table, and gives it a retention that they are past.
+func (c *cluster) expiredFiles(n int) []model.File {
+	files := make([]model.File, n)
+	for i := range files {
+		files[i] = foreign("raw", -48*time.Hour+time.Duration(i), -47*time.Hour)
+		c.put(files[i].Key, "x")
+	}
+	for batch := range slices.Chunk(files, model.MaxChangeFiles) {
+		_, err := c.commit(batch, nil)
+		c.check(err)
+	}
+	c.retain("raw", time.Hour)
+	return files
+}
+
+func TestAStaleListingCanBeReadThroughoutTheGrace(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.write("raw", point(0, "a", 1))
+		c.write("raw", point(1, "a", 2))
+		stale := c.files("raw")
+		c.elect()
+		c.compactor("compactor")
+		c.awaitMerge()
+
+		time.Sleep(settings.Grace - time.Second)
+		rows, err := toy{}.read(c.ctx, c.store, stale)
+		c.check(err)
+		c.equal("rows within the grace", len(rows), 2)
+		time.Sleep(3 * time.Second)
+		if _, err := (toy{}).read(c.ctx, c.store, stale); !errors.Is(err, bucket.ErrNotFound) {
+			t.Errorf("after the grace: got %v", err)
+		}
+	})
+}
+
+// limiter answers 503 beyond a number of batch deletes in each second.
+func limiter(perSecond int, refusals *int) func(context.Context, func() error) error {
+	var mu sync.Mutex
+	used := map[int64]int{}
+	return func(_ context.Context, call func() error) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if used[time.Now().Unix()]++; used[time.Now().Unix()] > perSecond {
+			*refusals++
+			return bucket.ErrThrottled
+		}
+		return call()
+	}
+}
+
+func TestALargeExpiryKeepsToTheBucketsRateThroughAChangeOfLeader(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		files := c.expiredFiles(100_000)
+		var refusals int
+		limit := on("delete", limiter(4, &refusals))
+		freezer := c.newFreezer()
+		first := c.elect(limit)
+		c.until("the expiry", 2*time.Second, func() bool { return c.view().Catalog().Len() == 0 })
+		time.Sleep(settings.Grace + 5*time.Second)
+		first.set(freezer.before("delete"))
+		freezer.await()
+
+		second := c.elect(limit)
+		took := c.until("the deletion", time.Minute, func() bool { return c.view().Jobs().TombstoneCount() == 0 })
+		freezer.thaw()
+		if slices.ContainsFunc(files, func(f model.File) bool { return c.size(f.Key) >= 0 }) {
+			t.Error("an object is left")
+		}
+		calls := len(first.answers("delete")) + len(second.answers("delete"))
+		t.Logf("%d deletes and %d refusals; the second leader took %s", calls, refusals, took)
+		if refusals > calls/10 {
+			t.Error("over a tenth of the deletes were throttled")
+		}
+	})
+}
+
+func TestAnObjectThatCannotBeDeletedBlocksNoOther(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		files := c.expiredFiles(2 * firstCollectRate)
+		c.elect(on("delete 1000 from "+files[0].Key, failWith(errors.New("object is locked"))))
+		c.until("it is parked", time.Minute, func() bool { return slices.ContainsFunc(c.setbacks(), jobs.Parked) })
+		c.until("the others go", time.Minute, func() bool { return c.size(files[len(files)-1].Key) < 0 })
+		c.equal("tombstones kept", c.view().Jobs().TombstoneCount(), firstCollectRate)
+	})
+}
+
+func TestAPausedWritersCommitIsRefusedOrItsObjectIsThere(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.elect()
+		var uploads []model.File
+		for i := range 30 {
+			uploads = append(uploads, c.upload("raw", point(time.Duration(i), "a", 1)))
+		}
+		var refused []model.File
+		for _, file := range uploads {
+			time.Sleep(settings.Horizon / 10)
+			if _, err := c.commit([]model.File{file}, nil); err != nil {
+				refused = append(refused, file)
+			}
+		}
+		time.Sleep(5 * settings.Horizon)
+		if saved := len(c.rows("raw")); saved == 0 || len(refused) == 0 || saved+len(refused) != len(uploads) {
+			t.Errorf("%d saved and %d refused", saved, len(refused))
+		}
+		if slices.ContainsFunc(refused, func(f model.File) bool { return c.size(f.Key) >= 0 }) {
+			t.Error("an orphan is left")
+		}
+	})
+}
+
+func TestTheSweepTouchesOnlyThisClustersOrphans(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		name := func(age time.Duration) string {
+			return ulid.MustNew(ulid.Timestamp(time.Now().Add(-age)), System()).String()
+		}
+		kept := []string{c.put("before/"+name(0), "from before the cluster")}
+		time.Sleep(2 * foundingSlack)
+		c.order(&logpb.Order{Action: &logpb.Order_HoldSweep{HoldSweep: true}})
+		c.elect()
+		kept = append(kept,
+			c.put("notes.txt", "x"), c.put(model.OwnPrefix+name(time.Hour), "x"), c.put("seal/"+name(SealLife-time.Hour), ""),
+			c.put("guest/"+HeadKey, "x"), c.put("guest/data/"+name(time.Hour), "x"), c.put("fast/"+name(-time.Hour), "x"),
+			c.write("raw", point(0, "a", 1)).Key)
+		orphans := []string{c.put("seal/"+name(SealLife+time.Hour), "")}
+		for range 2 * jobs.MaxFiles {
+			orphans = append(orphans, c.put("data/"+name(time.Hour), "x"))
+		}
+		present := func(key string) bool { return c.size(key) >= 0 }
+		absent := func(key string) bool { return !present(key) }
+
+		time.Sleep(5 * settings.Horizon)
+		c.equal("an orphan went while the sweep was held", slices.ContainsFunc(orphans, absent), false)
+		c.order(&logpb.Order{Action: &logpb.Order_HoldSweep{HoldSweep: false}})
+		time.Sleep(5 * settings.Horizon)
+		c.equal("an orphan is left", slices.ContainsFunc(orphans, present), false)
+		c.equal("objects wrongly deleted", slices.DeleteFunc(kept, present), []string{})
+	})
+}
+
+func TestTheSweepSparesTheOutputOfALongJob(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		c.elect(on("propose land output", func(ctx context.Context, call func() error) error {
+			_ = System().Sleep(ctx, 5*settings.Horizon)
+			return call()
+		}))
+		time.Sleep(10 * settings.Horizon)
+		c.equal("sums", c.values("sums"), []int{3})
+	})
+}

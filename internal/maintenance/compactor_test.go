@@ -1,0 +1,116 @@
+package maintenance
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/jobs"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func (c *cluster) awaitMerge() {
+	c.t.Helper()
+	c.until("one file", 2*jobs.Lease, func() bool { return len(c.files("raw")) == 1 })
+}
+
+func TestCompactionChangesNoAnswerAndNoWindow(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		c.write("raw", point(-10*time.Minute, "a", 4))
+		c.add(foreign("other", 0, 1))
+		c.add(foreign("other", 0, 1))
+		c.elect()
+		c.await("sums", 6)
+		for i := range 3 {
+			c.compactor(fmt.Sprint("compactor-", i))
+		}
+		c.awaitMerge()
+		time.Sleep(time.Minute)
+		c.equal("values", c.values("raw"), []int{4, 2})
+		c.equal("rollup runs", len(c.runs(jobs.Rollup)), 1)
+		c.equal("foreign files", len(c.files("other")), 2)
+	})
+}
+
+func TestDeletedRowsDoNotReturnWithAPausedCompaction(t *testing.T) {
+	for _, rewritten := range []bool{false, true} {
+		t.Run(fmt.Sprint("the leader rewrites first: ", rewritten), func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.write("raw", point(0, "a", 1), point(0, "b", 2))
+				c.write("raw", point(1, "a", 4), point(1, "b", 8))
+				freezer := c.newFreezer()
+				c.compactor("compactor", freezer.before("create"))
+				freezer.await()
+				c.delete("raw", model.AllTime(), "a")
+				c.write("raw", point(2, "a", 16))
+				if rewritten {
+					c.elect()
+					c.awaitDeletes()
+				}
+				freezer.thaw()
+				c.awaitMerge()
+				c.equal("values", c.values("raw"), []int{2, 8, 16})
+			})
+		})
+	}
+}
+
+func TestAPausedCompactionDoesNotUncoverExpiredRows(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.write("raw", point(-2*time.Hour-1, "a", 1), point(-2*time.Hour, "a", 2), point(0, "a", 4))
+		c.write("raw", point(-2*time.Hour-1, "b", 8), point(0, "b", 16))
+		c.write("raw", point(-2*time.Hour, "a", 32)) // of the next hour, so not in the merge
+		freezer := c.newFreezer()
+		c.compactor("compactor", freezer.before("create"))
+		freezer.await()
+		c.retain("raw", time.Hour)
+		c.elect()
+		c.await("raw", 1, 8, 4, 16)
+		freezer.thaw()
+		c.awaitMerge()
+		c.equal("values", c.values("raw"), []int{1, 8, 4, 16})
+	})
+}
+
+func TestAnotherCompactorTakesOverAfterTheLease(t *testing.T) {
+	for _, call := range []string{"create", "propose land output"} {
+		t.Run("frozen before "+call, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.write("raw", point(0, "a", 1))
+				c.write("raw", point(1, "a", 2))
+				freezer := c.newFreezer()
+				first := c.compactor("first", freezer.before(call))
+				freezer.await()
+				c.elect(on("delete", once(failWith(bucket.ErrThrottled))))
+				c.compactor("second")
+				time.Sleep(jobs.Lease - time.Second)
+				c.equal("files while the claim holds, through a change of leader", len(c.files("raw")), 2)
+				c.awaitMerge()
+				merged := c.files("raw")
+
+				freezer.thaw()
+				time.Sleep(3 * settings.Horizon)
+				c.equal("files", c.files("raw"), merged)
+				c.equal("values", c.values("raw"), []int{1, 2})
+				if late := first.answers(call); len(late) == 0 || slices.Contains(late, nil) {
+					t.Errorf("the late call got %v", late)
+				}
+			})
+		})
+	}
+}
+
+func TestARestartedCompactorGivesUpItsClaims(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.write("raw", point(0, "a", 1))
+		c.write("raw", point(1, "a", 2))
+		freezer := c.newFreezer()
+		c.compactor("compactor", freezer.before("create"))
+		freezer.await()
+		c.compactor("compactor")
+		c.until("the merge", 5*time.Second, func() bool { return len(c.files("raw")) == 1 })
+	})
+}

@@ -1,0 +1,376 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/jobs"
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/replica"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+var settings = state.Settings{Horizon: time.Minute, Grace: 30 * time.Second}
+
+// cluster is the real state machine and a bucket, on a fake clock. Its log commits at once.
+type cluster struct {
+	t       *testing.T
+	ctx     context.Context
+	running sync.WaitGroup
+	replica *replica.Replica
+	store   *bucket.Memory
+
+	mu      sync.Mutex
+	term    uint64
+	entries []state.Entry
+	// skew is added to the writers' clocks.
+	skew time.Duration
+	// leaderless stops the replicated clock.
+	leaderless bool
+}
+
+// scenario runs a test in fake time, which starts on the hour. At its end, no live file may have
+// lost its object, and no effect may have landed twice.
+func scenario(t *testing.T, play func(c *cluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		c := &cluster{t: t, ctx: ctx, replica: replica.New(), store: bucket.NewMemory(time.Now), term: 1}
+		defer c.running.Wait()
+		defer cancel()
+		c.replica.Restore(statetest.Genesis())
+		c.tick()
+		c.running.Go(func() {
+			for System().Sleep(ctx, 250*time.Millisecond) == nil {
+				c.tick()
+			}
+		})
+		play(c)
+		c.checkInvariants()
+	})
+}
+
+func (c *cluster) tick() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.leaderless {
+		c.applyLocked(state.EncodeClock(time.Now().Add(c.skew), 250*time.Millisecond, settings))
+	}
+}
+
+func (c *cluster) locked(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+}
+
+func (c *cluster) applyLocked(data []byte) state.Outcome {
+	entry := state.Entry{Index: c.replica.Position().Index + 1, Term: c.term, Data: data}
+	c.entries = append(c.entries, entry)
+	return c.replica.Apply([]state.Entry{entry})[0]
+}
+
+func (c *cluster) apply(data []byte, err error) (model.Position, error) {
+	c.check(err)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	outcome := c.applyLocked(data)
+	return outcome.Position, outcome.Err()
+}
+
+// rollBack forgets the log after an index, as if every writer's disk had been restored.
+func (c *cluster) rollBack(to model.Position) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := statetest.Genesis()
+	c.entries, c.term = c.entries[:to.Index-1], to.Term
+	for _, entry := range c.entries {
+		s.Apply(entry)
+	}
+	c.replica.Restore(s)
+}
+
+func (c *cluster) view() *state.View { return c.replica.View() }
+
+func (c *cluster) check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *cluster) equal(what string, got, want any) {
+	c.t.Helper()
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		c.t.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func (c *cluster) refused(err error, reason model.Reason, phrase string) {
+	c.t.Helper()
+	if r, ok := errors.AsType[*model.Refusal](err); !ok || r.Reason != reason || !strings.Contains(r.Message, phrase) {
+		c.t.Errorf("got %v, want a refusal for %q that says %q", err, reason, phrase)
+	}
+}
+
+// until returns how long a condition took to come true, to the millisecond.
+func (c *cluster) until(what string, limit time.Duration, holds func() bool) time.Duration {
+	c.t.Helper()
+	start := time.Now()
+	for synctest.Wait(); !holds(); synctest.Wait() {
+		if time.Since(start) > limit {
+			c.t.Fatalf("not within %s: %s", limit, what)
+		}
+		time.Sleep(max(time.Millisecond, limit/10_000))
+	}
+	return time.Since(start)
+}
+
+func (c *cluster) tryOrder(order *logpb.Order) (model.Position, error) {
+	return c.apply(state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}}))
+}
+
+func (c *cluster) order(order *logpb.Order) model.Position {
+	c.t.Helper()
+	at, err := c.tryOrder(order)
+	c.check(err)
+	return at
+}
+
+func (c *cluster) retain(table string, keep time.Duration) {
+	c.order(&logpb.Order{Table: table, Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Retention, Keep: int64(keep)}}})
+}
+
+func (c *cluster) rollUp(table, into string, window time.Duration) {
+	c.order(&logpb.Order{Table: table, Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: into, Window: int64(window)}}})
+}
+
+// delete removes the rows of one turbine, or of all if it is empty.
+func (c *cluster) delete(table string, span model.Span, turbine string) model.Position {
+	d := &logpb.RowDelete{Id: model.NewID().Bytes(), MinTime: span.Min, MaxTime: span.Max}
+	if turbine != "" {
+		d.Tags = []*logpb.RowDelete_Tag{{Name: "turbine", Value: turbine}}
+	}
+	return c.order(&logpb.Order{Table: table, Action: &logpb.Order_Delete{Delete: d}})
+}
+
+func (c *cluster) commit(add, remove []model.File) (model.Position, error) {
+	return c.apply(state.EncodeCommit(model.Change{ID: model.NewID(), Add: add, Remove: remove}))
+}
+
+func (c *cluster) files(table string) []model.File {
+	return slices.Collect(c.view().Files(model.Selection{Table: table, Span: model.AllTime()}))
+}
+
+// runs returns the runs of a kind, oldest first.
+func (c *cluster) runs(kind jobs.Kind) []*logpb.Run {
+	runs := slices.DeleteFunc(slices.Collect(c.view().Jobs().Runs()), func(r *logpb.Run) bool { return r.Kind != kind })
+	slices.Reverse(runs)
+	return runs
+}
+
+func (c *cluster) setbacks() []*logpb.Setback {
+	return slices.Collect(c.view().Jobs().Setbacks(clockOf(c.view())))
+}
+
+// size is -1 for an object that is absent.
+func (c *cluster) size(key string) int {
+	body, _, err := c.store.Get(c.ctx, key)
+	if err != nil {
+		return -1
+	}
+	return len(body)
+}
+
+func (c *cluster) checkInvariants() {
+	view := c.view()
+	for table := range view.Tables() {
+		for file := range view.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+			if (toy{}).Owns(file) && c.size(file.Key) != int(file.Bytes) {
+				c.t.Errorf("live file %s has an object of size %d", file.Key, c.size(file.Key))
+			}
+		}
+	}
+	landed := map[string]bool{}
+	for run := range view.Jobs().Runs() {
+		effect := fmt.Sprint(run.Kind, run.Table, run.MinTime, run.InputIndex)
+		if landed[effect] {
+			c.t.Errorf("landed twice: %v", run)
+		}
+		landed[effect] = true
+	}
+}
+
+// node is a leader or a compactor, with a link to the bucket that a test can bend.
+type node struct {
+	c    *cluster
+	term uint64
+	// stop is a crash, or the news that the term has ended. Without it, a deposed leader goes on.
+	stop func()
+	// done is closed when the node's maintenance has returned.
+	done   chan struct{}
+	fenced atomic.Int64
+
+	mu       sync.Mutex
+	executor toy
+	// around wraps each call to the bucket, and each proposal.
+	around func(ctx context.Context, op, key string, call func() error) error
+	// forwards makes a deposed leader's commands reach the log all the same.
+	forwards bool
+	calls    []answer
+	gates    []error
+}
+
+type option = func(*node)
+
+func (c *cluster) start(name string, run func(context.Context, *node, Deps), options []option) *node {
+	ctx, cancel := context.WithCancel(c.ctx)
+	n := &node{c: c, term: c.term, stop: cancel, done: make(chan struct{})}
+	for _, o := range options {
+		o(n)
+	}
+	deps := Deps{
+		Node: name, Replica: c.replica, Bucket: n, Objects: n, Executor: n.executor, Runtime: System(),
+		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) },
+	}
+	c.running.Go(func() {
+		defer close(n.done)
+		run(ctx, n, deps)
+	})
+	return n
+}
+
+// elect starts a leader in the next term.
+func (c *cluster) elect(options ...option) *node {
+	c.locked(func() {
+		c.term++
+		c.applyLocked(nil)
+	})
+	return c.start(fmt.Sprint("writer-", c.term), func(ctx context.Context, n *node, deps Deps) { Lead(ctx, n, deps) }, options)
+}
+
+func (c *cluster) compactor(name string, options ...option) *node {
+	options = append(options, func(n *node) { n.forwards = true })
+	return c.start(name, func(ctx context.Context, n *node, deps Deps) { Compact(ctx, n, deps) }, options)
+}
+
+func (n *node) set(o option) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	o(n)
+}
+
+func (n *node) through(ctx context.Context, op, key string, call func() error) error {
+	n.mu.Lock()
+	around := n.around
+	n.mu.Unlock()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	logged := func() error {
+		err := call()
+		n.set(func(n *node) { n.calls = append(n.calls, answer{op + " " + key, err}) })
+		return err
+	}
+	if around == nil {
+		return logged()
+	}
+	return around(ctx, op, key, logged)
+}
+
+type answer struct {
+	call string
+	err  error
+}
+
+// answers returns what the calls that begin with a prefix were answered.
+func (n *node) answers(prefix string) (errs []error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, a := range n.calls {
+		if strings.HasPrefix(a.call, prefix) {
+			errs = append(errs, a.err)
+		}
+	}
+	return errs
+}
+
+// all412 demands that there are answers, and that each is a failed precondition.
+func (c *cluster) all412(what string, answers []error) {
+	c.t.Helper()
+	if len(answers) == 0 || slices.ContainsFunc(answers, func(err error) bool { return !errors.Is(err, bucket.ErrPrecondition) }) {
+		c.t.Errorf("%s: got %v, want 412", what, answers)
+	}
+}
+
+func (n *node) gateFailures() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return len(slices.DeleteFunc(slices.Clone(n.gates), func(err error) bool { return err == nil }))
+}
+
+func (n *node) Term() uint64 { return n.term }
+
+func (n *node) ReportGate(err error) { n.set(func(n *node) { n.gates = append(n.gates, err) }) }
+
+func (n *node) Propose(ctx context.Context, command []byte) (at model.Position, err error) {
+	err = n.through(ctx, "propose", describe(command), func() error {
+		n.c.mu.Lock()
+		defer n.c.mu.Unlock()
+		if n.c.term != n.term && !n.forwards {
+			return model.Refuse(model.NoMajority, "no majority follows this term")
+		}
+		outcome := n.c.applyLocked(command)
+		at = outcome.Position
+		return outcome.Err()
+	})
+	return at, err
+}
+
+// A request that has been sent arrives whether or not its sender still waits, so these use the
+// cluster's context.
+
+func (n *node) Get(ctx context.Context, key string) (body []byte, etag string, err error) {
+	err = n.through(ctx, "get", key, func() (err error) { body, etag, err = n.c.store.Get(n.c.ctx, key); return err })
+	return body, etag, err
+}
+
+func (n *node) GetRange(ctx context.Context, key string, offset, length int64) (data []byte, err error) {
+	err = n.through(ctx, "range", key, func() (err error) { data, err = n.c.store.GetRange(n.c.ctx, key, offset, length); return err })
+	return data, err
+}
+
+func (n *node) Create(ctx context.Context, key string, body []byte) (etag string, err error) {
+	err = n.through(ctx, "create", key, func() (err error) { etag, err = n.c.store.Create(n.c.ctx, key, body); return err })
+	return etag, err
+}
+
+func (n *node) Swap(ctx context.Context, key string, body []byte, old string) (string, error) {
+	var etag atomic.Value // a late request sets it after the call has returned
+	err := n.through(ctx, "swap", key, func() error { e, err := n.c.store.Swap(n.c.ctx, key, body, old); etag.Store(e); return err })
+	if err != nil {
+		return "", err
+	}
+	return etag.Load().(string), nil
+}
+
+func (n *node) Delete(ctx context.Context, keys []string) error {
+	return n.through(ctx, "delete", fmt.Sprint(len(keys), " from ", keys[0]), func() error { return n.c.store.Delete(n.c.ctx, keys) })
+}
+
+func (n *node) List(ctx context.Context, prefix, after string) (page []bucket.Object, more bool, err error) {
+	err = n.through(ctx, "list", prefix, func() (err error) { page, more, err = n.c.store.List(n.c.ctx, prefix, after); return err })
+	return page, more, err
+}

@@ -1,0 +1,258 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/jobs"
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func (c *cluster) late(table string, kind jobs.Kind) time.Duration {
+	view := c.view()
+	return view.Jobs().Table(table).Late(kind, view, time.Now())
+}
+
+func TestEachWindowLandsOnceItIsDue(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.elect()
+		c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "sums", Window: int64(time.Minute), Delay: int64(10 * time.Second)}}})
+		c.write("raw", point(0, "a", 1))
+		last := c.write("raw", point(time.Minute-1, "a", 2), point(time.Minute, "a", 4))
+
+		time.Sleep(69 * time.Second)
+		c.equal("before the delay has passed", c.values("sums"), []int{})
+		time.Sleep(2 * time.Second)
+		c.equal("the first window", c.values("sums"), []int{3})
+		time.Sleep(5 * time.Minute)
+		c.equal("both windows", c.values("sums"), []int{3, 4})
+		c.equal("runs", len(c.runs(jobs.Rollup)), 2)
+		c.equal("input index", c.runs(jobs.Rollup)[0].InputIndex, last.Index)
+		c.equal("lateness", c.late("raw", jobs.Rollup), time.Duration(0))
+	})
+}
+
+func TestLateFastAndExpiredDataIsCountedOnceOrRefused(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Hour)
+		c.write("raw", point(-13*time.Hour, "a", 1))
+		c.write("raw", point(-13*time.Hour+50*time.Minute, "a", 2))
+		c.write("raw", point(-6*time.Hour, "a", 4))
+		c.retain("raw", 12*time.Hour+30*time.Minute)
+		c.elect()
+		c.await("sums", 3, 4)
+		c.await("raw", 2, 4)
+
+		c.write("raw", point(-6*time.Hour, "late", 8))
+		c.await("sums", 3, 12)
+		c.equal("files of two windows, one revised", len(c.files("sums")), 2)
+
+		for _, expired := range []time.Duration{-20 * time.Hour, -13*time.Hour + 55*time.Minute} {
+			_, err := c.commit([]model.File{c.upload("raw", point(expired, "slow", 16))}, nil)
+			c.refused(err, model.Precondition, "already expired")
+		}
+
+		c.write("raw", point(0, "fast", 32), point(90*time.Minute, "fast", 64))
+		time.Sleep(2*time.Hour + time.Second)
+		c.equal("sums", c.values("sums"), []int{3, 12, 32, 64})
+		c.equal("raw", c.values("raw"), []int{4, 8, 32, 64})
+	})
+}
+
+func TestAFrozenWindowKeepsItsRollup(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Hour)
+		c.write("raw", point(-3*time.Hour, "a", 1))
+		c.write("raw", point(-2*time.Hour-time.Minute, "b", 2))
+		c.write("raw", point(-time.Hour, "b", 4))
+		c.retain("raw", 150*time.Minute)
+		c.elect()
+		c.await("raw", 2, 4)
+
+		c.equal("frozen", c.view().Jobs().FrozenRollups("raw", instant(at(-2*time.Hour-time.Minute))), []string{"sums"})
+		c.equal("frozen", c.view().Jobs().FrozenRollups("raw", instant(at(-time.Hour))), []string{})
+		c.delete("raw", model.AllTime(), "b")
+		c.await("raw")
+		c.await("sums", 3)
+
+		c.retain("raw", 24*time.Hour)
+		c.write("raw", point(-10*time.Hour, "a", 8), point(-3*time.Hour, "a", 16))
+		c.await("sums", 8, 3)
+	})
+}
+
+func TestAWindowThatChangesDuringItsRollupIsRevised(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		freezer := c.newFreezer()
+		c.elect(freezer.before("create data/sums"))
+		freezer.await()
+		late := c.write("raw", point(-10*time.Minute, "c", 4))
+		freezer.thaw()
+		c.await("sums", 7)
+		runs := c.runs(jobs.Rollup)
+		c.equal("runs", len(runs), 2)
+		c.equal("input index of the revision", runs[len(runs)-1].InputIndex, late.Index)
+	})
+}
+
+func TestARollupOfAChangedPolicyDoesNotLand(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		freezer := c.newFreezer()
+		c.elect(freezer.before("create data/sums"))
+		freezer.await()
+		c.rollUp("raw", "hours", time.Hour)
+		freezer.thaw()
+		c.await("hours", 3)
+		c.equal("the old target", c.values("sums"), []int{})
+	})
+}
+
+func TestACoarserWindowReplacesTheOldRows(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		c.write("raw", point(-8*time.Minute, "a", 4))
+		c.elect()
+		c.await("sums", 3, 4)
+		c.rollUp("raw", "sums", time.Hour)
+		c.await("sums", 7)
+	})
+}
+
+func TestChainedRollupsFollowARevision(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		c.rollUp("sums", "hours", time.Hour)
+		c.write("raw", point(-20*time.Minute, "a", 4))
+		c.elect()
+		c.await("hours", 7)
+		c.delete("raw", instant(at(-20*time.Minute)), "")
+		c.await("sums", 3)
+		c.await("hours", 3)
+	})
+}
+
+func TestARevisionReplacesRowsOfACompactedRollup(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		c.write("raw", point(-8*time.Minute, "a", 4))
+		c.elect()
+		c.compactor("compactor")
+		c.await("sums", 3, 4)
+		c.until("one rollup file", time.Minute, func() bool { return len(c.files("sums")) == 1 })
+
+		c.delete("raw", instant(at(-10*time.Minute)), "")
+		c.await("sums", 4)
+		c.until("the old row is rewritten away", time.Minute, func() bool { return len(c.view().Jobs().Table("sums").Deletes) == 0 })
+		c.equal("sums", c.values("sums"), []int{4})
+		c.equal("runs of deletes", len(c.runs(jobs.Delete)), 1)
+	})
+}
+
+func TestAFileThatSpansDecadesTakesFewJobs(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Second)
+		c.write("raw", row{Time: 0, Turbine: "reset", Value: 1}, point(-time.Minute, "a", 2))
+		c.write("raw", point(-time.Hour, "a", 4))
+		c.elect()
+		c.await("sums", 1, 4, 2)
+		if runs := len(c.runs(jobs.Rollup)); runs > 10 {
+			t.Errorf("it took %d runs", runs)
+		}
+	})
+}
+
+func TestANewPolicyRollsUpEachWindowThatHasForeignFiles(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		var want []int64
+		for minute := -30_000 * time.Minute; minute < 0; minute += 100 * time.Minute {
+			c.add(foreign("raw", minute+time.Second, minute+time.Minute))
+			want = append(want, at(minute), at(minute+time.Minute))
+		}
+		c.elect()
+		c.rollUp("raw", "sums", time.Minute)
+		c.until("every window", time.Minute, func() bool { return c.view().Jobs().Table("raw").InputIndex(jobs.Through(at(-1))) == 0 })
+		var got []int64
+		for _, run := range c.runs(jobs.Rollup) {
+			got = append(got, run.MinTime)
+		}
+		slices.Sort(got)
+		c.equal("windows", got, want)
+	})
+}
+
+func TestAFailingWindowIsParkedAndBlocksNothingElse(t *testing.T) {
+	for name, fail := range map[string]func(context.Context) error{
+		"error": func(context.Context) error { return errors.New("bad page") },
+		"panic": func(context.Context) error { panic("bad page") },
+		"hang":  func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				var repaired atomic.Bool
+				c.rollUp("raw", "sums", time.Minute)
+				c.rollUp("other", "other-sums", time.Minute)
+				bad := c.write("raw", point(-9*time.Hour, "a", 1))
+				c.write("raw", point(-8*time.Hour, "a", 2))
+				c.write("other", point(-time.Hour, "a", 4))
+				c.retain("raw", time.Hour)
+				c.elect(using(toy{afterRead: func(ctx context.Context, inputs []model.File) error {
+					if inputs[0].ID != bad.ID || repaired.Load() {
+						return nil
+					}
+					return fail(ctx)
+				}}))
+				c.await("other-sums", 4)
+				c.await("sums", 2)
+				c.await("raw", 1) // the later window has expired, and the failing one waits
+				c.until("it is parked", 6*executeLimit, func() bool { return slices.ContainsFunc(c.setbacks(), jobs.Parked) })
+				c.equal("the parked window", c.setbacks()[0].Job.MinTime, at(-9*time.Hour))
+				if c.late("raw", jobs.Rollup) < 3*time.Second {
+					t.Error("the policy is not late")
+				}
+
+				repaired.Store(true)
+				c.order(&logpb.Order{Action: &logpb.Order_Retry{Retry: c.setbacks()[0].Job.Id}})
+				if took := c.await("sums", 1, 2); took > time.Second {
+					t.Errorf("the retry took %s", took)
+				}
+				c.await("raw")
+			})
+		})
+	}
+}
+
+func TestLatenessRisesWithNoLeaderAndWhilePaused(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		c.write("raw", point(0, "a", 1))
+		c.retain("other", time.Minute)
+		c.write("other", point(0, "a", 1))
+		c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Pause{Pause: jobs.Rollup}})
+		c.order(&logpb.Order{Table: "other", Action: &logpb.Order_Pause{Pause: jobs.Retention}})
+		lateness := func() []time.Duration {
+			return []time.Duration{c.late("raw", jobs.Rollup), c.late("other", jobs.Retention)}
+		}
+
+		leader := c.elect()
+		time.Sleep(2 * time.Minute)
+		c.equal("paused", lateness(), []time.Duration{time.Minute, time.Minute})
+		leader.stop()
+		c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Resume{Resume: jobs.Rollup}})
+		c.order(&logpb.Order{Table: "other", Action: &logpb.Order_Resume{Resume: jobs.Retention}})
+		c.locked(func() { c.leaderless = true })
+		time.Sleep(time.Minute)
+		c.equal("with no leader", lateness(), []time.Duration{2 * time.Minute, 2 * time.Minute})
+
+		c.locked(func() { c.leaderless = false })
+		c.elect()
+		time.Sleep(time.Second)
+		c.equal("with a leader", lateness(), []time.Duration{0, 0})
+	})
+}
