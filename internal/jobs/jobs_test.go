@@ -112,6 +112,18 @@ func TestAJobBelongsToItsTerm(t *testing.T) {
 	p.refused(p.end(job, dropping(old)), model.Fenced, "not open")
 }
 
+func TestAnotherNodeCannotActAsTheLeader(t *testing.T) {
+	p := newPlanner(t)
+	job := p.open(p.job(jobs.Sweep, "", model.Span{}))
+	for _, command := range []*logpb.JobsCommand{
+		{Change: &logpb.JobsCommand_End{End: &logpb.JobEnd{Id: job.Id, Result: &logpb.JobResult{}}}},
+		{Change: &logpb.JobsCommand_Intent{Intent: &logpb.Intent{Term: p.Term}}},
+		{Change: &logpb.JobsCommand_Halt_{Halt: &logpb.JobsCommand_Halt{Term: p.Term, Reason: "x"}}},
+	} {
+		p.refused(p.send(p.ID(), command), model.Denied, "only the leader")
+	}
+}
+
 func TestRetentionIsCheckedWhenItLands(t *testing.T) {
 	for name, c := range map[string]struct {
 		meanwhile func(*planner, model.File) error

@@ -83,6 +83,8 @@ type Env struct {
 	At      model.Position
 	Clock   Clock
 	Catalog Catalog
+	// Requested is set if any node may have sent the command. Otherwise the leader made it.
+	Requested bool
 }
 
 // View is the state at one index. It never changes.
@@ -123,6 +125,9 @@ func (s *State) Apply(command *logpb.JobsCommand, env Env) error {
 	if err := s.halted(); err != nil {
 		return err
 	}
+	if env.Requested && s.isLeaders(command) {
+		return model.Refuse(model.Denied, "only the leader may open or end its jobs, or halt the cluster")
+	}
 	switch change := command.GetChange().(type) {
 	case *logpb.JobsCommand_Order:
 		return s.obey(change.Order, env)
@@ -140,6 +145,11 @@ func (s *State) Apply(command *logpb.JobsCommand, env Env) error {
 		return err
 	}
 	return model.Refuse(model.Invalid, "unknown maintenance command")
+}
+
+func (s *State) isLeaders(command *logpb.JobsCommand) bool {
+	ended := s.Job(command.GetEnd().GetId())
+	return command.GetIntent() != nil || command.GetHalt() != nil || ended != nil && ended.Kind != Compaction
 }
 
 // Halt says why the cluster refuses all changes. It is empty if it does not.

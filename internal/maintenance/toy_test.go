@@ -146,9 +146,13 @@ func (c *cluster) rows(table string) []row {
 }
 
 // values is what a query of a table returns, in the order of time.
-func (c *cluster) values(table string) (values []int) {
+func (c *cluster) values(table string) []int {
 	c.t.Helper()
-	for _, r := range c.rows(table) {
+	return valuesOf(c.rows(table))
+}
+
+func valuesOf(rows []row) (values []int) {
+	for _, r := range rows {
 		values = append(values, r.Value)
 	}
 	return values

@@ -44,8 +44,8 @@ func (s *State) commit(id model.ID, data []byte) error {
 	return nil
 }
 
-func (s *State) applyJobs(cmd *logpb.JobsCommand) error {
-	return s.jobs.Apply(cmd, jobs.Env{At: s.position, Clock: jobs.Clock(s.clock), Catalog: jobFiles{s}})
+func (s *State) applyJobs(cmd *logpb.JobsCommand, requested bool) error {
+	return s.jobs.Apply(cmd, jobs.Env{At: s.position, Clock: jobs.Clock(s.clock), Catalog: jobFiles{s}, Requested: requested})
 }
 
 // jobFiles is the catalog as a maintenance command sees it.

@@ -89,7 +89,7 @@ func (s *State) applyOwn(cmd *logpb.Command, reconfigures bool) (err error) {
 	case *logpb.Command_Roster:
 		s.roster, err = s.roster.Apply(kind.Roster, s.position, reconfigures)
 	case *logpb.Command_Jobs:
-		err = s.applyJobs(kind.Jobs)
+		err = s.applyJobs(kind.Jobs, false)
 	default:
 		err = model.Refuse(model.Invalid, "the command is unknown, or needs an id")
 	}
@@ -104,7 +104,7 @@ func (s *State) applyRequest(id model.ID, cmd *logpb.Command) (err error) {
 	case *logpb.Command_ConfirmClock:
 		s.clock = s.clock.confirm(kind.ConfirmClock.GetWall())
 	case *logpb.Command_Jobs:
-		err = s.applyJobs(kind.Jobs)
+		err = s.applyJobs(kind.Jobs, true)
 	default:
 		err = model.Refuse(model.Invalid, "the command is unknown, or takes no id")
 	}

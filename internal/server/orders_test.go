@@ -1,0 +1,87 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// maintain calls a method of MaintenanceService as curl would. Each ID in the body becomes a new one.
+func (r *rig) maintain(method, body string, status int, phrases ...string) {
+	r.t.Helper()
+	body = strings.ReplaceAll(body, `"ID"`, fmt.Sprintf("%q", model.NewID()))
+	r.expect(http.DefaultClient, r.request("/keelson.v1.MaintenanceService/"+method, strings.NewReader(body)), status, phrases...)
+}
+
+// twice demands that a retry gets the first answer.
+func (r *rig) twice(method, body string) {
+	r.t.Helper()
+	index := fmt.Sprintf(`"index":"%d"`, r.replica.Position().Index+1)
+	r.maintain(method, body, http.StatusOK, index)
+	r.maintain(method, body, http.StatusOK, index)
+}
+
+const allTime = `"minTime":"0001-01-01T00:00:00Z","maxTime":"9999-01-01T00:00:00Z"`
+
+func TestMalformedOrdersNameTheirCause(t *testing.T) {
+	r := start(t)
+	before := r.replica.Position()
+	for _, c := range [][3]string{
+		{"SetRetention", `{"id":"x","table":"t","keep":"1s"}`, "not a ULID"},
+		{"SetRetention", `{"id":"00000000000000000000000000","table":"t","keep":"1s"}`, "id is zero"},
+		{"SetRetention", `{"id":"ID","table":"t"}`, "keep is missing"},
+		{"SetRetention", `{"id":"ID","table":"t","keep":"0s"}`, "longer than zero"},
+		{"SetRetention", `{"id":"ID","keep":"1s"}`, "table is empty"},
+		{"SetRollup", `{"id":"ID","table":"t","window":"1s"}`, "into: table is empty"},
+		{"SetRollup", `{"id":"ID","table":"t","into":"u","window":"0s"}`, "at least"},
+		{"SetRollup", `{"id":"ID","table":"t","into":"u","window":"1s","delay":"-1s"}`, "negative"},
+		{"Delete", `{"id":"ID","table":"t"}`, "both minTime and maxTime"},
+		{"Delete", `{"id":"ID","table":"t","minTime":"2001-01-01T00:00:00Z","maxTime":"2000-01-01T00:00:00Z"}`, "after maxTime"},
+		{"Delete", `{"id":"ID","table":"t",` + allTime + `,"tags":{"":"x"}}`, "no name"},
+		{"PausePolicy", `{"id":"ID","table":"t","kind":"sweep"}`, "must be"},
+		{"RetryJob", `{"id":"ID"}`, "job"},
+		{"ConfirmClock", `{"id":"ID"}`, "time is missing"},
+	} {
+		r.maintain(c[0], c[1], http.StatusBadRequest, c[2], "Refused")
+	}
+	if r.replica.Position() != before {
+		t.Error("a malformed order reached the log")
+	}
+}
+
+func TestADryRunCountsAndChangesNothing(t *testing.T) {
+	r := start(t)
+	_, before := r.add("t", 20)
+	r.maintain("SetRetention", `{"table":"t","keep":"1s","dryRun":true}`, http.StatusOK, `"files":"20"`, `"large":true`)
+	r.maintain("Delete", `{"table":"t","minTime":"1970-01-01T00:00:00Z","maxTime":"1970-01-01T00:00:00Z","tags":{"a":"b"},"dryRun":true}`,
+		http.StatusOK, `"files":"1"`, `"partialFiles":"1"`, `"tableFiles":"20"}`) // and so not large
+	if r.replica.Position() != before {
+		t.Error("a dry run reached the log")
+	}
+}
+
+func TestPoliciesAreGuardedListedAndRecorded(t *testing.T) {
+	r := start(t)
+	r.add("t", 1)
+	set := fmt.Sprintf(`{"id":%q,"table":"t","keep":"60s","ifIndex":0}`, model.NewID())
+	r.twice("SetRetention", set)
+	r.maintain("SetRetention", `{"id":"ID","table":"t","keep":"1s","ifIndex":0}`, http.StatusConflict, "last set at index")
+	r.maintain("SetRollup", `{"id":"ID","table":"t","into":"u","window":"60s"}`, http.StatusOK)
+	r.maintain("PausePolicy", `{"id":"ID","table":"t","kind":"Retention"}`, http.StatusOK)
+	r.maintain("ListPolicies", `{}`, http.StatusOK, `"keep":"60s"`, `"paused":true`, `"into":"u"`)
+	r.maintain("ResumePolicy", `{"id":"ID","table":"t","kind":"retention"}`, http.StatusOK)
+	r.maintain("ClearPolicy", `{"id":"ID","table":"t","kind":"rollup"}`, http.StatusOK)
+	r.maintain("ClearPolicy", `{"id":"ID","table":"t","kind":"rollup"}`, http.StatusNotFound, "has no rollup")
+	r.maintain("RetryJob", `{"id":"ID","job":"ID"}`, http.StatusNotFound, "no failed job")
+
+	del := fmt.Sprintf(`{"id":%q,"table":"t",%s,"tags":{"a":"1","b":"2","c":"3","d":"4"}}`, model.NewID(), allTime)
+	r.twice("Delete", del)
+	r.maintain("HoldSweep", `{"id":"ID"}`, http.StatusOK)
+	r.maintain("ListJobs", `{}`, http.StatusOK, `"state":"pending"`, `"sweepHeld":true`)
+	r.maintain("ReleaseSweep", `{"id":"ID"}`, http.StatusOK)
+	r.maintain("ListOrders", `{}`, http.StatusOK,
+		"set retention: keep 1m0s", "set rollup", "pause retention", "resume retention", "clear rollup", `\"d\"=\"4\"`, "hold the sweep", "release the sweep")
+}
