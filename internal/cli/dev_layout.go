@@ -66,8 +66,11 @@ func (l devLayout) claim(dir string) (config local.Config, lock io.Closer, err e
 
 func (l devLayout) record(file *os.File) (devLayout, error) {
 	var last devLayout
-	if err := json.NewDecoder(file).Decode(&last); err != nil && !errors.Is(err, io.EOF) {
-		return l, fmt.Errorf("read %s: %w", file.Name(), err)
+	// A run that failed before its bucket started has left nothing to resume.
+	if _, err := os.Stat(filepath.Join(filepath.Dir(file.Name()), local.BucketName)); err == nil {
+		if err := json.NewDecoder(file).Decode(&last); err != nil && !errors.Is(err, io.EOF) {
+			return l, fmt.Errorf("read %s: %w", file.Name(), err)
+		}
 	}
 	l, err := l.resolve(last)
 	if err != nil {

@@ -10,6 +10,9 @@ import (
 	"path/filepath"
 )
 
+// BucketName is the name of the bucket's process, and so of its data directory.
+const BucketName = "bucket"
+
 // Store is an S3 bucket and the credentials for it.
 type Store struct {
 	URL, Name, Prefix            string
@@ -41,7 +44,7 @@ func (c *Cluster) layOutStore() error {
 		return err
 	}
 	c.Bucket = &Process{}
-	err = c.place(c.Bucket, "bucket", func() []string {
+	err = c.place(c.Bucket, BucketName, func() []string {
 		binary := cmp.Or(c.config.BucketBinary, c.config.Binary)
 		return []string{binary, "bucket", "--listen", c.Bucket.Listen, "--data", c.Bucket.Data}
 	})
