@@ -77,7 +77,7 @@ func (n *Node) assemble(ctx context.Context, credentials *identity.Credentials) 
 		return err
 	}
 	n.server = server.New(server.Config{
-		Version: c.Version, Replica: n.replica, Consensus: n.consensus, Credentials: credentials, Logger: c.Logger,
+		Version: c.Version, Replica: n.replica, Consensus: n.consensus, Bucket: n.store, Credentials: credentials, Logger: c.Logger,
 	})
 	n.server.HandlePeers(peer.PathPrefix, n.consensus.Handler())
 	return nil

@@ -42,6 +42,7 @@ type Client struct {
 	Cluster     api.ClusterServiceClient
 	Maintenance api.MaintenanceServiceClient
 	Query       api.QueryServiceClient
+	Recovery    api.RecoveryServiceClient
 
 	catalog   api.CatalogServiceClient
 	transport *http.Transport
@@ -71,6 +72,7 @@ func New(cfg Config) (*Client, error) {
 	c.Cluster = api.NewClusterServiceClient(routed, base, plain, retrying)
 	c.Maintenance = api.NewMaintenanceServiceClient(routed, base, plain, retrying)
 	c.Query = api.NewQueryServiceClient(routed, base, plain, retrying)
+	c.Recovery = api.NewRecoveryServiceClient(routed, base, plain, retrying)
 	c.catalog = api.NewCatalogServiceClient(routed, base, plain)
 	for _, text := range cfg.URLs {
 		u, err := parseURL(text, cfg.TLS != nil)

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/discovery"
 	"github.com/tidewell-grid/keelson/internal/logstore"
 	"github.com/tidewell-grid/keelson/internal/roster"
@@ -87,7 +88,10 @@ func (n *Node) join(ctx context.Context, id identity) (discovery.Cluster, error)
 	}
 	self := n.member(id)
 	if claim.Founder == id.ID {
-		genesis := state.New(roster.Found(claim.ID, claim.Epoch, self, claim.ExpectWriters))
+		genesis, err := genesisOf(ctx, n.cfg.Bucket, claim, self)
+		if err != nil {
+			return discovery.Cluster{}, err
+		}
 		if err := (snapshot.Dir{Path: n.dir.join(snapshotDir)}).Save(genesis.View()); err != nil {
 			return discovery.Cluster{}, err
 		}
@@ -95,6 +99,19 @@ func (n *Node) join(ctx context.Context, id identity) (discovery.Cluster, error)
 	// Every id has a witness from before its first promise.
 	witness := discovery.Witness{Cluster: claim.Cluster, Writer: self.ID, Name: self.Name, Address: self.Address}
 	return claim.Cluster, discovery.NewKeeper(n.cfg.Bucket, witness).Raise(ctx, discovery.Progress{})
+}
+
+// genesisOf returns the first state of an epoch: an empty one, or the one that a restore left.
+func genesisOf(ctx context.Context, store bucket.Store, claim discovery.Claim, founder roster.Member) (*state.State, error) {
+	members := roster.Found(claim.ID, claim.Epoch, founder, claim.ExpectWriters)
+	if claim.Seed == "" {
+		return state.New(members), nil
+	}
+	restored, err := checkpoint.LoadKey(ctx, store, claim.Seed)
+	if err == nil {
+		restored.Refound(members)
+	}
+	return restored, err
 }
 
 // checkClaim compares the bucket's owner with the directory's cluster. A bucket that cannot be

@@ -34,9 +34,12 @@ func (c Cluster) String() string { return fmt.Sprintf("%s/%d", c.ID, c.Epoch) }
 // Claim says which cluster owns the bucket.
 type Claim struct {
 	Cluster
-	// Founder is the id of the data directory that made the claim.
+	// Founder is the id of the data directory that made the claim. A restore leaves it zero, for
+	// the first writer that comes.
 	Founder       uint64 `json:"founder,string"`
 	ExpectWriters int    `json:"expectWriters"`
+	// Seed is the key of the state that a restored epoch begins with.
+	Seed string `json:"seed,omitempty"`
 }
 
 // ReadClaim returns the claim, or bucket.ErrNotFound.
@@ -51,7 +54,23 @@ func Stake(ctx context.Context, store bucket.Store, claim Claim) (Claim, error) 
 	if _, err := write(ctx, store, ClaimKey, claim, ""); !errors.Is(err, bucket.ErrPrecondition) {
 		return claim, err
 	}
-	return ReadClaim(ctx, store)
+	standing, etag, err := ReadClaimToReplace(ctx, store)
+	if err == nil && standing.Founder == 0 {
+		standing.Founder = claim.Founder
+		err = Replace(ctx, store, standing, etag)
+	}
+	return standing, err
+}
+
+// ReadClaimToReplace is ReadClaim with the ETag that Replace needs.
+func ReadClaimToReplace(ctx context.Context, store bucket.Store) (Claim, string, error) {
+	return read[Claim](ctx, store, ClaimKey)
+}
+
+// Replace writes the claim if the stored one has the ETag, or with none if it is absent.
+func Replace(ctx context.Context, store bucket.Store, claim Claim, etag string) error {
+	_, err := write(ctx, store, ClaimKey, claim, etag)
+	return err
 }
 
 // versioned is the stored form of an object.

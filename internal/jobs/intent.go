@@ -68,6 +68,8 @@ func (s *State) checkIntended(job *logpb.Job, env Env) error {
 		return s.checkCollection(job, env.Clock)
 	case Sweep:
 		return s.checkSweep()
+	case Checkpoint:
+		return nil
 	}
 	return model.Refuse(model.Invalid, "a leader cannot intend a job of kind %s", KindName(job.Kind))
 }
@@ -95,7 +97,7 @@ func (s *State) openAll(batch []*logpb.Job, env Env, check func(*logpb.Job, Env)
 		if err := checkFits(job, open); err != nil {
 			return err
 		}
-		if err := reserve(job.Outputs, env.Catalog); err != nil {
+		if err := reserve(job, env.Catalog); err != nil {
 			return err
 		}
 		job.Term, job.Index, job.At = env.At.Term, env.At.Index, env.Clock.Wall
@@ -123,12 +125,16 @@ func checkFits(job *logpb.Job, open []*logpb.Job) error {
 
 // reserve spends the ids in a job's keys. If the job is refused after all, they stay spent, which
 // nothing can tell from their never having been made.
-func reserve(keys []string, catalog Catalog) error {
+func reserve(job *logpb.Job, catalog Catalog) error {
+	keys, idOf := job.Outputs, model.KeyID
+	if job.Kind == Checkpoint {
+		idOf = CheckpointID
+	}
 	if len(keys) > MaxFiles {
 		return model.Refuse(model.Invalid, "a job reserves %d keys; the limit is %d", len(keys), MaxFiles)
 	}
 	for _, key := range keys {
-		id, err := model.KeyID(key)
+		id, err := idOf(key)
 		if err != nil {
 			return err
 		}

@@ -51,6 +51,8 @@ func (s *State) land(job *logpb.Job, result *logpb.JobResult, env Env) error {
 	case Collection:
 		s.tombstones.forget(job.CollectBelow)
 		return nil
+	case Checkpoint:
+		return s.landCheckpoint(job, result, env)
 	case Sweep:
 		return s.landSweep(result, env.Clock)
 	}

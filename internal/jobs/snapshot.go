@@ -33,7 +33,7 @@ func (v *View) Parts() []Part {
 }
 
 func (v *View) proto() *logpb.JobsState {
-	stored := &logpb.JobsState{Open: v.open, Setbacks: v.setbacks, Tenures: v.tenures, Sweep: v.sweep, Gated: v.gated, Halt: v.halt}
+	stored := &logpb.JobsState{Open: v.open, Setbacks: v.setbacks, Tenures: v.tenures, Sweep: v.sweep, Gated: v.gated, Halt: v.halt, Checkpoints: v.checkpoints}
 	for _, t := range v.tapes() {
 		stored.Tapes = append(stored.Tapes, &logpb.JobsState_Tape{First: t.first, End: t.end})
 	}
@@ -81,6 +81,7 @@ func (s *State) load(parts [][]byte) (err error) {
 	}
 	s.open, s.setbacks, s.tenures, s.sweep = stored.Open, stored.Setbacks, stored.Tenures, stored.Sweep
 	s.gated, s.halt = stored.Gated, stored.Halt
+	s.checkpoints = stored.Checkpoints
 	for _, b := range s.setbacks {
 		if b.Job == nil {
 			return errMissingPart

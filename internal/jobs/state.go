@@ -27,6 +27,7 @@ const (
 	Compaction = logpb.JobKind_JOB_KIND_COMPACTION
 	Collection = logpb.JobKind_JOB_KIND_COLLECTION
 	Sweep      = logpb.JobKind_JOB_KIND_SWEEP
+	Checkpoint = logpb.JobKind_JOB_KIND_CHECKPOINT
 )
 
 // The bounds on the state and on the cost of one command.
@@ -97,6 +98,9 @@ type View struct {
 	gated    bool
 	halt     string
 
+	// checkpoints are those that are kept, oldest first.
+	checkpoints []*logpb.Checkpoint
+
 	tombstones, runs, orders tape
 }
 
@@ -160,13 +164,6 @@ func (v *View) halted() error {
 		return nil
 	}
 	return model.Refuse(model.Precondition, "the cluster is halted until it is restored: %s", v.halt)
-}
-
-// BeginEpoch accepts a history that an operator has restored, in a new epoch of the roster. It
-// holds the sweep, because the objects that the lost history saved now look like orphans.
-func (s *State) BeginEpoch() {
-	s.halt, s.gated = "", false
-	s.holdSweep(true)
 }
 
 // checkTerm refuses a command that reached the log in a later term than the one that decided it.

@@ -120,7 +120,11 @@ func (s *State) checkSweep() error {
 // it never will be.
 func (v *View) Barred(key string, clock Clock) bool {
 	id, err := model.KeyID(key)
-	return err == nil && id.Timestamp().Before(time.Unix(0, clock.Horizon)) &&
+	return err == nil && v.barred(key, id, clock)
+}
+
+func (v *View) barred(key string, id model.ID, clock Clock) bool {
+	return id.Timestamp().Before(time.Unix(0, clock.Horizon)) &&
 		!slices.ContainsFunc(v.open, func(job *logpb.Job) bool { return slices.Contains(job.Outputs, key) })
 }
 

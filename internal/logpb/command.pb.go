@@ -35,6 +35,7 @@ type Command struct {
 	//	*Command_ConfirmClock
 	//	*Command_Roster
 	//	*Command_Jobs
+	//	*Command_Mark
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -134,6 +135,15 @@ func (x *Command) GetJobs() *JobsCommand {
 	return nil
 }
 
+func (x *Command) GetMark() *Mark {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Mark); ok {
+			return x.Mark
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -154,6 +164,10 @@ type Command_Jobs struct {
 	Jobs *JobsCommand `protobuf:"bytes,7,opt,name=jobs,proto3,oneof"`
 }
 
+type Command_Mark struct {
+	Mark *Mark `protobuf:"bytes,8,opt,name=mark,proto3,oneof"`
+}
+
 func (*Command_Tick) isCommand_Kind() {}
 
 func (*Command_ConfirmClock) isCommand_Kind() {}
@@ -161,6 +175,8 @@ func (*Command_ConfirmClock) isCommand_Kind() {}
 func (*Command_Roster) isCommand_Kind() {}
 
 func (*Command_Jobs) isCommand_Kind() {}
+
+func (*Command_Mark) isCommand_Kind() {}
 
 // Tick carries the leader's view of time, in nanoseconds.
 type Tick struct {
@@ -278,6 +294,59 @@ func (x *ConfirmClock) GetWall() int64 {
 	return 0
 }
 
+// Mark, as a command, is empty. In the state it holds the hash that a replica had at that command.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Mark) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Mark) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 // Summary is the small part of the replicated state.
 type Summary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -288,13 +357,14 @@ type Summary struct {
 	Now           int64                  `protobuf:"varint,5,opt,name=now,proto3" json:"now,omitempty"`
 	Horizon       int64                  `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Grace         int64                  `protobuf:"varint,7,opt,name=grace,proto3" json:"grace,omitempty"`
+	Marks         []*Mark                `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +376,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +389,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Summary) GetIndex() uint64 {
@@ -371,11 +441,18 @@ func (x *Summary) GetGrace() int64 {
 	return 0
 }
 
+func (x *Summary) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 var File_keelson_log_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xb0\x02\n" +
+	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xdc\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -383,7 +460,8 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x04tick\x18\x04 \x01(\v2\x14.keelson.log.v1.TickH\x00R\x04tick\x12C\n" +
 	"\rconfirm_clock\x18\x05 \x01(\v2\x1c.keelson.log.v1.ConfirmClockH\x00R\fconfirmClock\x127\n" +
 	"\x06roster\x18\x06 \x01(\v2\x1d.keelson.log.v1.RosterCommandH\x00R\x06roster\x121\n" +
-	"\x04jobs\x18\a \x01(\v2\x1b.keelson.log.v1.JobsCommandH\x00R\x04jobsB\x06\n" +
+	"\x04jobs\x18\a \x01(\v2\x1b.keelson.log.v1.JobsCommandH\x00R\x04jobs\x12*\n" +
+	"\x04mark\x18\b \x01(\v2\x14.keelson.log.v1.MarkH\x00R\x04markB\x06\n" +
 	"\x04kind\"d\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x18\n" +
@@ -391,7 +469,10 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12\x14\n" +
 	"\x05grace\x18\x04 \x01(\x03R\x05grace\"\"\n" +
 	"\fConfirmClock\x12\x12\n" +
-	"\x04wall\x18\x01 \x01(\x03R\x04wall\"\xb9\x01\n" +
+	"\x04wall\x18\x01 \x01(\x03R\x04wall\"0\n" +
+	"\x04Mark\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xe5\x01\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
@@ -399,7 +480,8 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x04wall\x18\x04 \x01(\x03R\x04wall\x12\x10\n" +
 	"\x03now\x18\x05 \x01(\x03R\x03now\x12\x18\n" +
 	"\ahorizon\x18\x06 \x01(\x03R\ahorizon\x12\x14\n" +
-	"\x05grace\x18\a \x01(\x03R\x05graceB1Z/github.com/tidewell-grid/keelson/internal/logpbb\x06proto3"
+	"\x05grace\x18\a \x01(\x03R\x05grace\x12*\n" +
+	"\x05marks\x18\b \x03(\v2\x14.keelson.log.v1.MarkR\x05marksB1Z/github.com/tidewell-grid/keelson/internal/logpbb\x06proto3"
 
 var (
 	file_keelson_log_v1_command_proto_rawDescOnce sync.Once
@@ -413,27 +495,30 @@ func file_keelson_log_v1_command_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_command_proto_rawDescData
 }
 
-var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_keelson_log_v1_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: keelson.log.v1.Command
 	(*Tick)(nil),          // 1: keelson.log.v1.Tick
 	(*ConfirmClock)(nil),  // 2: keelson.log.v1.ConfirmClock
-	(*Summary)(nil),       // 3: keelson.log.v1.Summary
-	(*RosterCommand)(nil), // 4: keelson.log.v1.RosterCommand
-	(*JobsCommand)(nil),   // 5: keelson.log.v1.JobsCommand
-	(*Roster)(nil),        // 6: keelson.log.v1.Roster
+	(*Mark)(nil),          // 3: keelson.log.v1.Mark
+	(*Summary)(nil),       // 4: keelson.log.v1.Summary
+	(*RosterCommand)(nil), // 5: keelson.log.v1.RosterCommand
+	(*JobsCommand)(nil),   // 6: keelson.log.v1.JobsCommand
+	(*Roster)(nil),        // 7: keelson.log.v1.Roster
 }
 var file_keelson_log_v1_command_proto_depIdxs = []int32{
 	1, // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
 	2, // 1: keelson.log.v1.Command.confirm_clock:type_name -> keelson.log.v1.ConfirmClock
-	4, // 2: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
-	5, // 3: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
-	6, // 4: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 2: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
+	6, // 3: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
+	3, // 4: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
+	7, // 5: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
+	3, // 6: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_command_proto_init() }
@@ -448,6 +533,7 @@ func file_keelson_log_v1_command_proto_init() {
 		(*Command_ConfirmClock)(nil),
 		(*Command_Roster)(nil),
 		(*Command_Jobs)(nil),
+		(*Command_Mark)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -455,7 +541,7 @@ func file_keelson_log_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_command_proto_rawDesc), len(file_keelson_log_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,7 @@ const (
 	JobKind_JOB_KIND_COMPACTION  JobKind = 4
 	JobKind_JOB_KIND_COLLECTION  JobKind = 5
 	JobKind_JOB_KIND_SWEEP       JobKind = 6
+	JobKind_JOB_KIND_CHECKPOINT  JobKind = 7
 )
 
 // Enum value maps for JobKind.
@@ -43,6 +44,7 @@ var (
 		4: "JOB_KIND_COMPACTION",
 		5: "JOB_KIND_COLLECTION",
 		6: "JOB_KIND_SWEEP",
+		7: "JOB_KIND_CHECKPOINT",
 	}
 	JobKind_value = map[string]int32{
 		"JOB_KIND_UNSPECIFIED": 0,
@@ -52,6 +54,7 @@ var (
 		"JOB_KIND_COMPACTION":  4,
 		"JOB_KIND_COLLECTION":  5,
 		"JOB_KIND_SWEEP":       6,
+		"JOB_KIND_CHECKPOINT":  7,
 	}
 )
 
@@ -959,9 +962,11 @@ type JobResult struct {
 	// Of a delete: set when a pass has ended, to the number of files that it had to leave.
 	Foreign *uint64 `protobuf:"varint,7,opt,name=foreign,proto3,oneof" json:"foreign,omitempty"`
 	// Of a sweep: the keys to condemn, the last key listed, and the time of the next step.
-	Orphans       []string `protobuf:"bytes,8,rep,name=orphans,proto3" json:"orphans,omitempty"`
-	Cursor        string   `protobuf:"bytes,9,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Next          int64    `protobuf:"varint,10,opt,name=next,proto3" json:"next,omitempty"`
+	Orphans []string `protobuf:"bytes,8,rep,name=orphans,proto3" json:"orphans,omitempty"`
+	Cursor  string   `protobuf:"bytes,9,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Next    int64    `protobuf:"varint,10,opt,name=next,proto3" json:"next,omitempty"`
+	// Of a checkpoint, which may also condemn orphans among the objects of checkpoints.
+	Checkpoint    *Checkpoint `protobuf:"bytes,15,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1071,84 @@ func (x *JobResult) GetNext() int64 {
 	return 0
 }
 
+func (x *JobResult) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// Checkpoint is a snapshot in the bucket.
+type Checkpoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index, wall clock and number of files of the state that it holds.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Wall  int64  `protobuf:"varint,2,opt,name=wall,proto3" json:"wall,omitempty"`
+	Files uint64 `protobuf:"varint,3,opt,name=files,proto3" json:"files,omitempty"`
+	// Its manifest, and then its packs.
+	Keys          []string `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checkpoint) Reset() {
+	*x = Checkpoint{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoint) ProtoMessage() {}
+
+func (x *Checkpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
+func (*Checkpoint) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Checkpoint) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetWall() int64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // Setback is a job that failed, until the same work lands.
 type Setback struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1080,7 +1163,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1175,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1188,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{8}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Setback) GetJob() *Job {
@@ -1163,7 +1246,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1258,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1271,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{9}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Run) GetTable() string {
@@ -1280,7 +1363,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1375,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1388,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tenure) GetTerm() uint64 {
@@ -1343,7 +1426,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1438,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1451,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Sweep) GetHeld() bool {
@@ -1410,13 +1493,14 @@ type JobsState struct {
 	Gated         bool                   `protobuf:"varint,6,opt,name=gated,proto3" json:"gated,omitempty"`
 	Halt          string                 `protobuf:"bytes,7,opt,name=halt,proto3" json:"halt,omitempty"`
 	Tapes         []*JobsState_Tape      `protobuf:"bytes,8,rep,name=tapes,proto3" json:"tapes,omitempty"`
+	Checkpoints   []*Checkpoint          `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobsState) Reset() {
 	*x = JobsState{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1512,7 @@ func (x *JobsState) String() string {
 func (*JobsState) ProtoMessage() {}
 
 func (x *JobsState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1525,7 @@ func (x *JobsState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsState.ProtoReflect.Descriptor instead.
 func (*JobsState) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JobsState) GetTables() []*TableState {
@@ -1500,6 +1584,13 @@ func (x *JobsState) GetTapes() []*JobsState_Tape {
 	return nil
 }
 
+func (x *JobsState) GetCheckpoints() []*Checkpoint {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
 type TableState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1516,7 +1607,7 @@ type TableState struct {
 
 func (x *TableState) Reset() {
 	*x = TableState{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1619,7 @@ func (x *TableState) String() string {
 func (*TableState) ProtoMessage() {}
 
 func (x *TableState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1632,7 @@ func (x *TableState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableState.ProtoReflect.Descriptor instead.
 func (*TableState) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TableState) GetName() string {
@@ -1611,7 +1702,7 @@ type JobsCommand_Halt struct {
 
 func (x *JobsCommand_Halt) Reset() {
 	*x = JobsCommand_Halt{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1714,7 @@ func (x *JobsCommand_Halt) String() string {
 func (*JobsCommand_Halt) ProtoMessage() {}
 
 func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1754,7 @@ type RowDelete_Tag struct {
 
 func (x *RowDelete_Tag) Reset() {
 	*x = RowDelete_Tag{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1766,7 @@ func (x *RowDelete_Tag) String() string {
 func (*RowDelete_Tag) ProtoMessage() {}
 
 func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1807,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1819,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1871,7 @@ type JobResult_Output struct {
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1883,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1958,7 @@ type JobsState_Tape struct {
 
 func (x *JobsState_Tape) Reset() {
 	*x = JobsState_Tape{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1970,7 @@ func (x *JobsState_Tape) String() string {
 func (*JobsState_Tape) ProtoMessage() {}
 
 func (x *JobsState_Tape) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1983,7 @@ func (x *JobsState_Tape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsState_Tape.ProtoReflect.Descriptor instead.
 func (*JobsState_Tape) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *JobsState_Tape) GetFirst() uint64 {
@@ -1921,7 +2012,7 @@ type TableState_Stretch struct {
 
 func (x *TableState_Stretch) Reset() {
 	*x = TableState_Stretch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2024,7 @@ func (x *TableState_Stretch) String() string {
 func (*TableState_Stretch) ProtoMessage() {}
 
 func (x *TableState_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2037,7 @@ func (x *TableState_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableState_Stretch.ProtoReflect.Descriptor instead.
 func (*TableState_Stretch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *TableState_Stretch) GetMinTime() int64 {
@@ -2061,7 +2152,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.keelson.log.v1.JobResultR\x06result\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x1a\n" +
-	"\bunsealed\x18\x04 \x01(\bR\bunsealed\"\xfd\x04\n" +
+	"\bunsealed\x18\x04 \x01(\bR\bunsealed\"\xb9\x05\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x01 \x01(\x04R\treadIndex\x12\x1f\n" +
@@ -2075,7 +2166,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\aorphans\x18\b \x03(\tR\aorphans\x12\x16\n" +
 	"\x06cursor\x18\t \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04next\x18\n" +
-	" \x01(\x03R\x04next\x1aJ\n" +
+	" \x01(\x03R\x04next\x12:\n" +
+	"\n" +
+	"checkpoint\x18\x0f \x01(\v2\x1a.keelson.log.v1.CheckpointR\n" +
+	"checkpoint\x1aJ\n" +
 	"\x05Input\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\bmin_time\x18\x02 \x01(\x03R\aminTime\x12\x16\n" +
@@ -2089,7 +2183,13 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04meta\x18\a \x01(\fR\x04metaB\n" +
 	"\n" +
-	"\b_foreign\"\x8a\x01\n" +
+	"\b_foreign\"`\n" +
+	"\n" +
+	"Checkpoint\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x14\n" +
+	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x12\n" +
+	"\x04keys\x18\x04 \x03(\tR\x04keys\"\x8a\x01\n" +
 	"\aSetback\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.keelson.log.v1.JobR\x03job\x12\x1a\n" +
 	"\battempts\x18\x02 \x01(\rR\battempts\x12\x18\n" +
@@ -2118,7 +2218,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04held\x18\x01 \x01(\bR\x04held\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x03R\x04next\x12\x18\n" +
-	"\afounded\x18\x04 \x01(\x03R\afounded\"\x8c\x03\n" +
+	"\afounded\x18\x04 \x01(\x03R\afounded\"\xca\x03\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -2127,7 +2227,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05sweep\x18\x05 \x01(\v2\x15.keelson.log.v1.SweepR\x05sweep\x12\x14\n" +
 	"\x05gated\x18\x06 \x01(\bR\x05gated\x12\x12\n" +
 	"\x04halt\x18\a \x01(\tR\x04halt\x124\n" +
-	"\x05tapes\x18\b \x03(\v2\x1e.keelson.log.v1.JobsState.TapeR\x05tapes\x1a.\n" +
+	"\x05tapes\x18\b \x03(\v2\x1e.keelson.log.v1.JobsState.TapeR\x05tapes\x12<\n" +
+	"\vcheckpoints\x18\x0f \x03(\v2\x1a.keelson.log.v1.CheckpointR\vcheckpoints\x1a.\n" +
 	"\x04Tape\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"\xce\x03\n" +
@@ -2145,7 +2246,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since*\xab\x01\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since*\xc4\x01\n" +
 	"\aJobKind\x12\x18\n" +
 	"\x14JOB_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12JOB_KIND_RETENTION\x10\x01\x12\x13\n" +
@@ -2153,7 +2254,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x0fJOB_KIND_DELETE\x10\x03\x12\x17\n" +
 	"\x13JOB_KIND_COMPACTION\x10\x04\x12\x17\n" +
 	"\x13JOB_KIND_COLLECTION\x10\x05\x12\x12\n" +
-	"\x0eJOB_KIND_SWEEP\x10\x06B1Z/github.com/tidewell-grid/keelson/internal/logpbb\x06proto3"
+	"\x0eJOB_KIND_SWEEP\x10\x06\x12\x17\n" +
+	"\x13JOB_KIND_CHECKPOINT\x10\aB1Z/github.com/tidewell-grid/keelson/internal/logpbb\x06proto3"
 
 var (
 	file_keelson_log_v1_jobs_proto_rawDescOnce sync.Once
@@ -2168,7 +2270,7 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(JobKind)(0),               // 0: keelson.log.v1.JobKind
 	(*JobsCommand)(nil),        // 1: keelson.log.v1.JobsCommand
@@ -2179,56 +2281,59 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*Job)(nil),                // 6: keelson.log.v1.Job
 	(*JobEnd)(nil),             // 7: keelson.log.v1.JobEnd
 	(*JobResult)(nil),          // 8: keelson.log.v1.JobResult
-	(*Setback)(nil),            // 9: keelson.log.v1.Setback
-	(*Run)(nil),                // 10: keelson.log.v1.Run
-	(*Tenure)(nil),             // 11: keelson.log.v1.Tenure
-	(*Sweep)(nil),              // 12: keelson.log.v1.Sweep
-	(*JobsState)(nil),          // 13: keelson.log.v1.JobsState
-	(*TableState)(nil),         // 14: keelson.log.v1.TableState
-	(*JobsCommand_Halt)(nil),   // 15: keelson.log.v1.JobsCommand.Halt
-	(*RowDelete_Tag)(nil),      // 16: keelson.log.v1.RowDelete.Tag
-	(*JobResult_Input)(nil),    // 17: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),   // 18: keelson.log.v1.JobResult.Output
-	(*JobsState_Tape)(nil),     // 19: keelson.log.v1.JobsState.Tape
-	(*TableState_Stretch)(nil), // 20: keelson.log.v1.TableState.Stretch
+	(*Checkpoint)(nil),         // 9: keelson.log.v1.Checkpoint
+	(*Setback)(nil),            // 10: keelson.log.v1.Setback
+	(*Run)(nil),                // 11: keelson.log.v1.Run
+	(*Tenure)(nil),             // 12: keelson.log.v1.Tenure
+	(*Sweep)(nil),              // 13: keelson.log.v1.Sweep
+	(*JobsState)(nil),          // 14: keelson.log.v1.JobsState
+	(*TableState)(nil),         // 15: keelson.log.v1.TableState
+	(*JobsCommand_Halt)(nil),   // 16: keelson.log.v1.JobsCommand.Halt
+	(*RowDelete_Tag)(nil),      // 17: keelson.log.v1.RowDelete.Tag
+	(*JobResult_Input)(nil),    // 18: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),   // 19: keelson.log.v1.JobResult.Output
+	(*JobsState_Tape)(nil),     // 20: keelson.log.v1.JobsState.Tape
+	(*TableState_Stretch)(nil), // 21: keelson.log.v1.TableState.Stretch
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	2,  // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
 	5,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
 	6,  // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
 	7,  // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
-	15, // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
+	16, // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
 	3,  // 5: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
 	0,  // 6: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
 	0,  // 7: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
 	0,  // 8: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
 	4,  // 9: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
 	0,  // 10: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	16, // 11: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	17, // 11: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
 	6,  // 12: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
 	0,  // 13: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
 	8,  // 14: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	17, // 15: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	17, // 16: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	18, // 17: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	6,  // 18: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,  // 19: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	14, // 20: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	6,  // 21: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	9,  // 22: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	11, // 23: keelson.log.v1.JobsState.tenures:type_name -> keelson.log.v1.Tenure
-	12, // 24: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	19, // 25: keelson.log.v1.JobsState.tapes:type_name -> keelson.log.v1.JobsState.Tape
-	3,  // 26: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	3,  // 27: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	4,  // 28: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	20, // 29: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.TableState.Stretch
-	20, // 30: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.TableState.Stretch
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	18, // 15: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	18, // 16: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	19, // 17: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	9,  // 18: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	6,  // 19: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,  // 20: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	15, // 21: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	6,  // 22: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	10, // 23: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	12, // 24: keelson.log.v1.JobsState.tenures:type_name -> keelson.log.v1.Tenure
+	13, // 25: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	20, // 26: keelson.log.v1.JobsState.tapes:type_name -> keelson.log.v1.JobsState.Tape
+	9,  // 27: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	3,  // 28: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	3,  // 29: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	4,  // 30: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	21, // 31: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.TableState.Stretch
+	21, // 32: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.TableState.Stretch
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -2260,7 +2365,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,9 +2,7 @@ package maintenance
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/bucket"
@@ -128,26 +126,17 @@ func (f *fence) read(ctx context.Context) error {
 
 // swap names this term's latest intent. If its outcome is unknown, it may land at any time until
 // another swap replaces the same ETag, and is right whenever it does.
-func (f *fence) swap(ctx context.Context) (err error) {
+func (f *fence) swap(ctx context.Context) error {
 	view := f.Replica.View()
 	f.attempts++
 	head := Head{
-		Format: headFormat, Cluster: view.Roster().Cluster, Epoch: view.Roster().Epoch,
+		Cluster: view.Roster().Cluster, Epoch: view.Roster().Epoch,
 		Term: f.term.Term(), Nonce: f.nonce, Attempt: f.attempts, Node: f.Node,
 	}
 	head.Index, _ = view.Jobs().LatestIntent(head.Term, head.Nonce) // whoever waits has committed one
-	body, err := json.Marshal(head)
+	etag, err := WriteHead(ctx, f.Bucket, head, f.etag)
 	if err != nil {
 		return err
-	}
-	var etag string
-	if f.etag == "" {
-		etag, err = f.Bucket.Create(ctx, HeadKey, body)
-	} else {
-		etag, err = f.Bucket.Swap(ctx, HeadKey, body, f.etag)
-	}
-	if err != nil {
-		return fmt.Errorf("write %s: %w", HeadKey, err)
 	}
 	f.etag, f.passed = etag, head.Index
 	f.term.ReportGate(nil)

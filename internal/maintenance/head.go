@@ -48,6 +48,23 @@ func ReadHead(ctx context.Context, store bucket.Store) (head Head, etag string, 
 	return head, etag, nil
 }
 
+// WriteHead replaces the head that has the ETag, or with none creates it, and returns the new ETag.
+func WriteHead(ctx context.Context, store bucket.Store, head Head, etag string) (string, error) {
+	head.Format = headFormat
+	body, err := json.Marshal(head)
+	switch {
+	case err != nil:
+	case etag == "":
+		etag, err = store.Create(ctx, HeadKey, body)
+	default:
+		etag, err = store.Swap(ctx, HeadKey, body, etag)
+	}
+	if err != nil {
+		return "", fmt.Errorf("write %s: %w", HeadKey, err)
+	}
+	return etag, nil
+}
+
 // errOvertaken says that the head comes from a future which this leader does not know. Either a
 // later leader wrote it, or this cluster's log has been rolled back.
 var errOvertaken = errors.New("the bucket is ahead of this log")

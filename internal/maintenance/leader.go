@@ -35,8 +35,9 @@ type leader struct {
 	changed Semaphore
 
 	// Only the lane of their kind uses these.
-	collectRate int
-	sweeping    sweepPass
+	collectRate  int
+	sweeping     sweepPass
+	checkpointer checkpointer
 
 	mu    sync.Mutex // never held across a call that blocks
 	lanes map[laneKey]*lane

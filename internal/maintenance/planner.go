@@ -71,6 +71,9 @@ func (l *leader) plan(ctx context.Context) {
 		if sweep := view.Jobs().Sweep(); !sweep.Held && sweep.Next <= view.Clock().Now {
 			l.offer(ctx, laneKey{kind: jobs.Sweep}, l.sweep)
 		}
+		if checkpointDue(view) {
+			l.offer(ctx, laneKey{kind: jobs.Checkpoint}, l.checkpoint)
+		}
 		l.forgetLanes()
 		if l.Runtime.Sleep(ctx, pause) != nil {
 			return

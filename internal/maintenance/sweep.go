@@ -108,7 +108,11 @@ func suspect(o bucket.Object, view *state.View) bool {
 	id, err := model.KeyID(o.Key)
 	return err == nil && view.Jobs().Barred(o.Key, clockOf(view)) &&
 		o.Modified.After(time.Unix(0, view.Jobs().Sweep().Founded).Add(-foundingSlack)) &&
-		(o.Size > 0 || id.Timestamp().Add(SealLife).Before(time.Unix(0, view.Clock().Now)))
+		!isKeptSeal(o, id, view)
+}
+
+func isKeptSeal(o bucket.Object, id model.ID, view *state.View) bool {
+	return o.Size == 0 && !id.Timestamp().Add(SealLife).Before(time.Unix(0, view.Clock().Now))
 }
 
 // inOtherCluster reports whether a folder lies within the prefix of another cluster, whose live

@@ -33,6 +33,8 @@ type effects struct {
 	result  *logpb.JobResult
 	uploads []object
 	deletes []string
+	// write, if set, uploads objects that are too large to hold at once.
+	write func(context.Context) error
 	// failure is recorded even if part of the work lands.
 	failure error
 }
@@ -87,6 +89,9 @@ func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 }
 
 func (w *worker) act(ctx context.Context, e effects) error {
+	if e.write != nil {
+		return e.write(ctx)
+	}
 	batches := slices.Collect(slices.Chunk(e.deletes, bucket.MaxBatch))
 	return errors.Join(
 		each(w.Runtime, e.uploads, func(_ int, o object) error { return w.upload(ctx, o) }),
@@ -212,4 +217,4 @@ func await(ctx context.Context, replica Replica, ready func(*state.View) bool) (
 func clockOf(view *state.View) jobs.Clock { return jobs.Clock(view.Clock()) }
 
 // started reports whether the cluster has formed and its clock runs.
-func started(view *state.View) bool { return view.Clock().Now != 0 }
+func started(view *state.View) bool { return view.Started() }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/bucket"
 	"github.com/tidewell-grid/keelson/internal/identity"
 	"github.com/tidewell-grid/keelson/internal/replica"
 	"github.com/tidewell-grid/keelson/internal/roster"
@@ -38,6 +39,7 @@ type Config struct {
 	Version   string
 	Replica   *replica.Replica
 	Consensus Consensus
+	Bucket    bucket.Store
 	// Credentials is nil on loopback without TLS, where every local program has every right.
 	Credentials *identity.Credentials
 	Logger      *slog.Logger
@@ -83,6 +85,7 @@ func New(cfg Config) *Server {
 	s.handleService(api.NewCatalogServiceHandler(catalogService{s}, options))
 	s.handleService(api.NewClusterServiceHandler(s, options))
 	s.handleService(api.NewMaintenanceServiceHandler(maintenanceService{s}, options))
+	s.handleService(api.NewRecoveryServiceHandler(recoveryService{s, cfg.Bucket, make(chan struct{}, 1)}, options))
 
 	reflector := grpcreflect.NewReflector(grpcreflect.NamerFunc(func() []string { return s.services }))
 	path, handler := grpcreflect.NewHandlerV1(reflector, readLimit)

@@ -63,6 +63,9 @@ func (m *Manifest) Position() model.Position {
 	return model.Position{Index: m.summary.GetIndex(), Term: m.summary.GetTerm()}
 }
 
+// Summary returns the small part of the state. The caller must not change it.
+func (m *Manifest) Summary() *logpb.Summary { return m.summary }
+
 // Packs returns the names of the packs that the snapshot needs.
 func (m *Manifest) Packs() []string {
 	names := make([]string, len(m.packs))

@@ -50,7 +50,7 @@ func (s *State) once(id model.ID, body uint64, cmd *logpb.Command) Outcome {
 
 // checkOpen refuses a request that has come too early.
 func (s *State) checkOpen(id model.ID) error {
-	if s.clock.Now == 0 {
+	if !started(s.roster, s.clock) {
 		return model.Refuse(model.Precondition, "the cluster has not formed yet")
 	}
 	return s.clock.checkNotAhead("id", id)

@@ -20,7 +20,7 @@ import (
 func (v *View) Summary() *logpb.Summary {
 	return &logpb.Summary{
 		Index: v.position.Index, Term: v.position.Term, Roster: v.roster.Proto(),
-		Wall: v.clock.Wall, Now: v.clock.Now, Horizon: v.clock.Horizon, Grace: int64(v.clock.Grace),
+		Wall: v.clock.Wall, Now: v.clock.Now, Horizon: v.clock.Horizon, Grace: int64(v.clock.Grace), Marks: v.marks,
 	}
 }
 
@@ -80,5 +80,6 @@ func Load(summary *logpb.Summary, maps []*packed.Map, jobParts [][]byte) (*State
 		catalog:  catalog.New(maps[0]),
 		ids:      memory{maps[1]},
 		jobs:     maintenance,
+		marks:    summary.GetMarks(),
 	}, nil
 }

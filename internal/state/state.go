@@ -34,6 +34,7 @@ type State struct {
 	catalog  *catalog.Catalog
 	ids      memory
 	jobs     *jobs.State
+	marks    []*logpb.Mark
 
 	decoder decoder
 }
@@ -101,6 +102,8 @@ func (s *State) applyRequest(id model.ID, cmd *logpb.Command) (err error) {
 	switch kind := cmd.Kind.(type) {
 	case nil:
 		err = s.commit(id, cmd.Change)
+	case *logpb.Command_Mark:
+		s.mark()
 	case *logpb.Command_ConfirmClock:
 		s.clock = s.clock.confirm(kind.ConfirmClock.GetWall())
 	case *logpb.Command_Jobs:

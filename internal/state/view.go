@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/catalog"
 	"github.com/tidewell-grid/keelson/internal/jobs"
+	"github.com/tidewell-grid/keelson/internal/logpb"
 	"github.com/tidewell-grid/keelson/internal/packed"
 	"github.com/tidewell-grid/keelson/internal/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -19,11 +20,12 @@ type View struct {
 	catalog  catalog.View
 	ids      packed.View
 	jobs     *jobs.View
+	marks    []*logpb.Mark
 }
 
 // View returns the present state, in constant time.
 func (s *State) View() *View {
-	return &View{s.position, s.roster, s.clock, s.catalog.Freeze(), s.ids.records.Freeze(), s.jobs.Freeze()}
+	return &View{s.position, s.roster, s.clock, s.catalog.Freeze(), s.ids.records.Freeze(), s.jobs.Freeze(), s.marks}
 }
 
 // Position returns the place of the last entry applied.
@@ -34,6 +36,11 @@ func (v *View) Roster() roster.Roster { return v.roster }
 
 // Clock returns replicated time.
 func (v *View) Clock() Clock { return v.clock }
+
+// Started reports whether the cluster has formed and its clock runs. Until then it takes no change.
+func (v *View) Started() bool { return started(v.roster, v.clock) }
+
+func started(r roster.Roster, c Clock) bool { return r.Formed && c.Now != 0 }
 
 // Catalog returns the files, without their pending deletes.
 func (v *View) Catalog() catalog.View { return v.catalog }

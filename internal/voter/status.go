@@ -60,7 +60,7 @@ func (c *Core) Progress() Testimony { return Testimony{Term: c.disk.term, Commit
 func (c *Core) Leader() (term, id uint64) { return c.term(), c.lead }
 
 // formed reports whether the expected writers have voted and set the clock, so that changes count.
-func (c *Core) formed() bool { return c.applied.Index > 0 && c.Replica.View().Clock().Now != 0 }
+func (c *Core) formed() bool { return c.applied.Index > 0 && c.Replica.View().Started() }
 
 func (c *Core) notFormed() string {
 	return fmt.Sprintf("the cluster is waiting for %d writers; %d vote so far", c.roster.ExpectWriters, len(c.voters.New))

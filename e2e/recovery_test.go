@@ -1,0 +1,185 @@
+package e2e_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/local"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
+	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func (c cluster) tryRestore(args ...string) outcome {
+	c.t.Helper()
+	return c.try(append([]string{"restore", "--bucket", c.Store.Location(), "--s3-endpoint", c.Store.URL}, args...)...)
+}
+
+// restore runs the restore, starts the writers, and waits until every node is in the new epoch.
+func (c cluster) restore(args ...string) (report recovery.Report) {
+	c.t.Helper()
+	out := c.tryRestore(append(args, "--yes", "--json")...).expect(c.t, 0, "release-sweep").out
+	c.check(json.Unmarshal([]byte(out), &report))
+	for _, w := range c.Nodes(model.Writer) {
+		if !w.Running() {
+			c.check(w.Start())
+		}
+	}
+	for _, n := range c.Nodes() {
+		c.eventually(n.Name+" is in the new epoch", func(ctx context.Context) error {
+			status, err := n.Status(ctx)
+			if status.GetEpoch() != report.Start.Epoch || status.Term <= report.Start.Term || status.AppliedIndex <= report.Start.Index {
+				return errors.Join(fmt.Errorf("it is at epoch %d, term %d", status.GetEpoch(), status.GetTerm()), err)
+			}
+			return n.Ready(ctx)
+		})
+	}
+	return report
+}
+
+// uploaded returns a committed file that has an object.
+func (c cluster) uploaded(table string) model.File {
+	c.t.Helper()
+	f := foreignFile(table, time.Now())
+	_, err := c.objects().Create(c.ctx(), f.Key, make([]byte, f.Bytes))
+	c.check(err)
+	_, err = c.client().Commit(c.ctx(), adding(f))
+	c.check(err)
+	return f
+}
+
+func (c cluster) awaitCleanAudit(phrases ...string) {
+	c.t.Helper()
+	same := fmt.Sprintf("on %d members", len(c.Nodes()))
+	c.eventually("the audit is clean", func(context.Context) error { return c.try("audit").is(0, append(phrases, same)...) })
+}
+
+func TestRunbookEveryWritersDiskIsLost(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 3, Readers: 1})
+	reader := c.Nodes(model.Reader)[0]
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	kept := readings(hoursAgo(2), 70)
+	c.write("wind", kept)
+	saved, store := c.files("wind"), c.objects()
+	c.eventually("a checkpoint holds the points", func(ctx context.Context) error {
+		manifest, err := checkpoint.Newest(ctx, store, 1)
+		if err == nil && slices.ContainsFunc(saved, func(f model.File) bool { return f.Index > manifest.Position().Index }) {
+			return errors.New("the newest is older")
+		}
+		return err
+	})
+	lost := c.uploaded("late")
+	for _, w := range c.Nodes(model.Writer) {
+		c.check(w.Wipe())
+	}
+
+	c.tryRestore().expect(t, 1, "nothing was changed", "--yes", lost.Key)
+	report := c.restore()
+	if !slices.ContainsFunc(report.Unlisted, func(o recovery.Object) bool { return o.Key == lost.Key }) || len(report.Missing) > 0 {
+		t.Errorf("the report must name %s as unlisted, and no file as missing: %+v", lost.Key, report)
+	}
+	if files := c.files("late", reader); len(files) > 0 {
+		t.Errorf("the reader still lists %v from the old epoch", files)
+	}
+	c.check(holdsExactly(c.ctx(), c.client(reader), "wind", time.Second, kept))
+
+	more := readings(hoursAgo(1), 70)
+	c.write("wind", more)
+	c.awaitRollups(c.client(reader), "wind_1m", append(kept, more...))
+	c.awaitCleanAudit(lost.Key, "kept while the sweep is held")
+}
+
+func TestRunbookMajorityIsLost(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 3, Readers: 1, TLS: true})
+	points := readings(hoursAgo(1), 20)
+	c.write("wind", points)
+	c.files("wind", c.Nodes(model.Reader)...) // a survivor has applied them
+	backup := filepath.Join(t.TempDir(), "survivor.backup")
+	c.tryRestore("--yes").expect(t, 1, "still saving changes")
+
+	for _, w := range c.Nodes(model.Writer)[1:] {
+		c.check(w.Wipe())
+	}
+	c.try("backup", backup).expect(t, 1, "--stale")
+	c.keelson("backup", backup, "--stale")
+	if report := c.restore("--from", backup); len(report.Missing)+len(report.Unlisted) > 0 {
+		t.Errorf("the survivors had everything, but the report is %+v", report)
+	}
+	c.check(holdsExactly(c.ctx(), c.client(c.Nodes(model.Reader)...), "wind", time.Second, points))
+	c.awaitCleanAudit()
+}
+
+// The cluster runs on through later terms, and deletes an object that the backup lists.
+func TestRunbookRestoreAnOldBackup(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 3, Readers: 1, Flags: append([]string{"--id-horizon", "10s"}, shortGrace...)})
+	kept, deleted := c.uploaded("t"), c.uploaded("t")
+	backup := filepath.Join(t.TempDir(), "old.backup")
+	c.keelson("backup", backup)
+	c.try("backup", backup).expect(t, 1, "never replaces")
+
+	for range 3 {
+		c.keelson("transfer")
+	}
+	newer := c.uploaded("t")
+	_, err := c.client().Commit(c.ctx(), model.Change{ID: model.NewID(), Remove: []model.File{deleted}})
+	c.check(err)
+	c.awaitGone([]model.File{deleted})
+	for _, w := range c.Nodes(model.Writer) {
+		w.Kill()
+	}
+	store := c.objects()
+	fence, _, err := maintenance.ReadHead(c.ctx(), store)
+	c.check(err)
+
+	content, err := os.ReadFile(backup)
+	c.check(err)
+	c.check(os.WriteFile(backup+".cut", content[:len(content)-1], 0o600))
+	c.tryRestore("--from", backup+".cut", "--yes").expect(t, 1, "nothing was changed", "damaged")
+	c.tryRestore("--from", backup, "--dry-run").expect(t, 0, deleted.Key, newer.Key, "Nothing was changed")
+	report := c.restore("--from", backup)
+	if len(report.Missing) != 1 || report.Start.Term <= fence.Term || report.Start.Index <= fence.Index {
+		t.Errorf("with the fence at %+v, the report is %+v", fence, report)
+	}
+	if files := c.files("t", c.Nodes(model.Reader)...); len(files) != 1 || files[0].ID != kept.ID {
+		t.Errorf("the reader lists %v, want only %s", files, kept.Key)
+	}
+
+	// Maintenance works again and spares the newer object, until the sweep is released.
+	c.keelson("job", "confirm-clock", "now")
+	_, err = c.client().Commit(c.ctx(), model.Change{ID: model.NewID(), Remove: []model.File{kept}})
+	c.check(err)
+	c.awaitGone([]model.File{kept})
+	c.awaitCleanAudit(newer.Key, "kept while the sweep is held")
+	c.checkPresent([]model.File{newer})
+	c.keelson("job", "release-sweep")
+	c.awaitGone([]model.File{newer})
+}
+
+func TestAuditNamesWhatIsWrong(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 3, Readers: 1})
+	gone, resized := c.uploaded("t"), c.uploaded("t")
+	c.awaitCleanAudit("Files with no object: 0")
+
+	store := c.objects()
+	c.check(store.Delete(c.ctx(), []string{gone.Key, resized.Key}))
+	_, err := store.Create(c.ctx(), resized.Key, []byte("short"))
+	c.check(err)
+	c.Nodes(model.Reader)[0].Kill()
+	c.try("audit").expect(t, 3, "Not compared: reader-1", "no object: 1\n  "+gone.Key, "another size: 1\n  "+resized.Key)
+	if out := c.try("audit", "--json").expect(t, 3).out; !json.Valid([]byte(out)) || !strings.Contains(out, gone.Key) {
+		t.Errorf("the JSON is %s", out)
+	}
+}

@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// auditWidth is the members that are asked at once.
+const auditWidth = 64
+
+type auditCommand struct{ remote }
+
+func (c *auditCommand) Run(ctx context.Context, s *session) error {
+	audit, err := s.compareReplicas(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(s.Err, "Listing the bucket, which takes one request for each thousand objects.")
+	listed, err := s.Recovery.AuditBucket(ctx, connect.NewRequest(&api.AuditBucketRequest{}))
+	if err != nil {
+		return explain(err)
+	}
+	audit.Bucket = listed.Msg
+	if err := s.show(audit, func() { printAudit(s.Out, audit) }); err != nil {
+		return err
+	}
+	return verdictOf(audit)
+}
+
+func (s *session) compareReplicas(ctx context.Context) (*api.Audit, error) {
+	mark, err := call(ctx, s, s.Recovery.MarkState, &api.MarkStateRequest{Id: model.NewID().String()})
+	if err != nil {
+		return nil, err
+	}
+	status, err := s.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	audit := &api.Audit{Index: mark.Index}
+	var group errgroup.Group
+	group.SetLimit(auditWidth)
+	for _, m := range status.Members {
+		replica := &api.Audit_Replica{Name: m.Name}
+		audit.Replicas = append(audit.Replicas, replica)
+		group.Go(func() (err error) {
+			if replica.Hash, err = s.hashOf(ctx, m, mark.Index); err != nil {
+				replica.Failure = strings.ToValidUTF8(err.Error(), "")
+			}
+			return ctx.Err()
+		})
+	}
+	return audit, group.Wait()
+}
+
+func (s *session) hashOf(ctx context.Context, m *api.Member, index uint64) (string, error) {
+	node, err := s.only(m.Address)
+	if err != nil {
+		return "", err
+	}
+	defer node.Close()
+	answer, err := call(ctx, node, node.Recovery.GetStateHash, &api.GetStateHashRequest{Index: index})
+	if refusal := api.RefusalIn(err); refusal != nil {
+		return "", refusal
+	}
+	if err == nil && answer.Name != m.Name {
+		return "", fmt.Errorf("%s answers at its address", answer.Name)
+	}
+	return answer.GetHash(), err
+}
+
+// namesByHash groups the members that gave a hash.
+func namesByHash(audit *api.Audit) map[string][]string {
+	groups := map[string][]string{}
+	for _, r := range audit.Replicas {
+		if r.Hash != "" {
+			groups[r.Hash] = append(groups[r.Hash], r.Name)
+		}
+	}
+	return groups
+}
+
+func verdictOf(audit *api.Audit) error {
+	var findings []string
+	if n := audit.Bucket.MissingCount + audit.Bucket.WrongSizeCount; n > 0 {
+		findings = append(findings, "the bucket lacks "+count(n, "live file")+" as listed")
+	}
+	if len(namesByHash(audit)) > 1 {
+		findings = append(findings, "the replicas differ")
+	}
+	if slices.ContainsFunc(audit.Replicas, func(r *api.Audit_Replica) bool { return r.Hash == "" }) {
+		findings = append(findings, "not every member was compared")
+	}
+	if len(findings) == 0 {
+		return nil
+	}
+	return exitError{errors.New(strings.Join(findings, "; ")), exitAttention}
+}
+
+func printAudit(out io.Writer, audit *api.Audit) {
+	groups := namesByHash(audit)
+	for _, hash := range slices.Sorted(maps.Keys(groups)) {
+		if names := groups[hash]; len(groups) == 1 {
+			fmt.Fprintf(out, "The same state at index %d on %s.\n", audit.Index, count(len(names), "member"))
+		} else {
+			fmt.Fprintf(out, "State %s at index %d: %s\n", hash, audit.Index, strings.Join(slices.Sorted(slices.Values(names)), ", "))
+		}
+	}
+	for _, r := range audit.Replicas {
+		if r.Hash == "" {
+			fmt.Fprintf(out, "Not compared: %s: %s\n", r.Name, printable(r.Failure))
+		}
+	}
+	b := audit.Bucket
+	key := func(f *api.File) string { return printable(f.Key) }
+	fmt.Fprintf(out, "Compared %s with %s.\n", count(b.Files, "live file"), count(b.Objects, "object"))
+	printFindings(out, "Files with no object", b.MissingCount, b.Missing, key)
+	printFindings(out, "Files whose object has another size", b.WrongSizeCount, b.WrongSize, key)
+	fate := "which the sweep will delete"
+	if b.SweepHeld {
+		fate = "kept while the sweep is held"
+	}
+	printFindings(out, fmt.Sprintf("Orphaned objects (%s), %s", formatBytes(b.OrphanBytes), fate), b.OrphanCount, b.Orphans, printable)
+}

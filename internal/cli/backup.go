@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/durable"
+	"github.com/tidewell-grid/keelson/internal/snapshot"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+type backupCommand struct {
+	File  string `arg:"" type:"path" help:"The file to write. It must not exist."`
+	Stale bool   `help:"With no majority: take the state of whichever node in --url has come furthest."`
+	remote
+}
+
+func (c *backupCommand) Run(ctx context.Context, s *session) (err error) {
+	if _, err := os.Lstat(c.File); err == nil {
+		return fmt.Errorf("%s exists, and a backup never replaces a file", c.File)
+	}
+	if c.Stale {
+		if s, err = s.furthest(ctx); err != nil {
+			return err
+		}
+	}
+	content, stream := io.Pipe()
+	defer content.Close()
+	go func() { stream.CloseWithError(s.Backup(ctx, stream, c.Stale)) }()
+	if err := durable.WriteFile(c.File, content); err != nil {
+		if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.NoMajority {
+			return fmt.Errorf("%w; --stale saves what the surviving nodes have", refusal)
+		}
+		return explain(err)
+	}
+	saved, err := readBackup(c.File)
+	if err != nil {
+		return errors.Join(err, os.Remove(c.File))
+	}
+	view := saved.View()
+	index, files, at := view.Position().Index, view.Catalog().Len(), time.Unix(0, view.Clock().Wall).UTC()
+	if s.JSON {
+		return json.NewEncoder(s.Out).Encode(map[string]any{"file": c.File, "index": index, "time": at, "files": files})
+	}
+	fmt.Fprintf(s.Out, "Wrote and checked %s: %s and the policies, as of index %d at %s. It holds no objects.\n",
+		c.File, count(files, "file"), index, at.Format(time.RFC3339))
+	return nil
+}
+
+// readBackup loads a backup file, which checks all of it.
+func readBackup(path string) (*state.State, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	s, err := snapshot.Read(f)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+// only returns a session with one node.
+func (s *session) only(url string) (*session, error) {
+	one := *s.remote
+	one.URL = []string{url}
+	return one.ProvideSession(s.Console)
+}
+
+// furthest returns a session with the node that has applied the most.
+func (s *session) furthest(ctx context.Context) (best *session, failures error) {
+	var applied uint64
+	for _, url := range s.URL {
+		node, err := s.only(url)
+		if err != nil {
+			return nil, err
+		}
+		status, err := node.status(ctx)
+		if failures = errors.Join(failures, err); status.GetAppliedIndex() > applied {
+			best, applied = node, status.AppliedIndex
+		}
+	}
+	if best == nil {
+		return nil, errors.Join(errors.New("no node has a state to back up"), failures)
+	}
+	return best, nil
+}

@@ -1,0 +1,36 @@
+package state
+
+import (
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/jobs"
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Epoch is where a restored history goes on.
+type Epoch struct {
+	Number uint64
+	// Position is above all that the lost history reached, so no index or term is used twice.
+	model.Position
+	// Nonce is the one that the restore put into the head.
+	Nonce uint64
+	Began time.Time
+}
+
+// BeginEpoch turns an old state into the first of an epoch, without the files whose objects are lost.
+//
+// The horizon moves up to the restore. The lost history may have answered any earlier id, or
+// condemned any earlier key, and this state does not know which. Destructive time stays behind, as
+// after any outage.
+func (s *State) BeginEpoch(e Epoch, lost []model.File) {
+	s.position, s.roster.Epoch, s.marks = e.Position, e.Number, nil
+	s.clock.Wall, s.clock.Horizon = e.Began.UnixNano(), max(s.clock.Horizon, e.Began.UnixNano())
+	s.catalog.Begin(e.Index)
+	s.catalog.Swap(nil, lost)
+	s.jobs.BeginEpoch(&logpb.Tenure{Term: e.Term, Nonce: e.Nonce, Index: e.Index}, lost, jobs.Clock(s.clock))
+}
+
+// Refound gives the first state of an epoch to the writer that founds it.
+func (s *State) Refound(r roster.Roster) { s.roster = r }
