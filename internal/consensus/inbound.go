@@ -29,7 +29,7 @@ func (n *Node) Handler() http.Handler {
 		case r == nil:
 			http.Error(w, n.cfg.Name+" is starting", http.StatusServiceUnavailable)
 		case purpose == controlLane || purpose == dataLane:
-			r.serveLane(w, request, purpose)
+			r.serveLane(w, request)
 		case purpose == snapshotPurpose:
 			r.serveSnapshot(w, request)
 		default:
@@ -38,7 +38,7 @@ func (n *Node) Handler() http.Handler {
 	})
 }
 
-func (r *run) serveLane(w http.ResponseWriter, request *http.Request, lane string) {
+func (r *run) serveLane(w http.ResponseWriter, request *http.Request) {
 	conn, from, err := r.endpoint.Accept(w, request, model.Writer, model.Reader, model.Compactor)
 	if err != nil {
 		return
@@ -53,9 +53,8 @@ func (r *run) serveLane(w http.ResponseWriter, request *http.Request, lane strin
 		}
 		r.tell(func(c *voter.Core) { c.Receive(sender, m) })
 	}
-	if lane == controlLane {
-		r.tell(func(c *voter.Core) { c.Disconnected(sender) })
-	}
+	// Each lane says so, because the other may still deliver a dead leader's last words.
+	r.tell(func(c *voter.Core) { c.Disconnected(sender) })
 }
 
 func (r *run) serveSnapshot(w http.ResponseWriter, request *http.Request) {

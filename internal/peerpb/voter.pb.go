@@ -232,8 +232,10 @@ type Pulse struct {
 	YourMatch *Position `protobuf:"bytes,17,opt,name=your_match,json=yourMatch,proto3" json:"your_match,omitempty"`
 	Objection Objection `protobuf:"varint,18,opt,name=objection,proto3,enum=keelson.peer.v1.Objection" json:"objection,omitempty"`
 	// What the sender's own restart may have lost: entries up to floor, and terms up to barred.
-	Floor         *Position `protobuf:"bytes,19,opt,name=floor,proto3" json:"floor,omitempty"`
-	Barred        uint64    `protobuf:"varint,20,opt,name=barred,proto3" json:"barred,omitempty"`
+	Floor  *Position `protobuf:"bytes,19,opt,name=floor,proto3" json:"floor,omitempty"`
+	Barred uint64    `protobuf:"varint,20,opt,name=barred,proto3" json:"barred,omitempty"`
+	// From a leader: who should stand if it fails, best first.
+	Successors    []uint64 `protobuf:"fixed64,21,rep,packed,name=successors,proto3" json:"successors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +408,13 @@ func (x *Pulse) GetBarred() uint64 {
 		return x.Barred
 	}
 	return 0
+}
+
+func (x *Pulse) GetSuccessors() []uint64 {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
 }
 
 // Op is one request for the leader. One of command, transfer and remove is set.
@@ -773,7 +782,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x03cpu\x18\x01 \x01(\x01R\x03cpu\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x01R\x04disk\x12\x16\n" +
 	"\x06bucket\x18\x03 \x01(\x01R\x06bucket\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\x99\x05\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\"\xb9\x05\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12-\n" +
@@ -798,7 +807,10 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"your_match\x18\x11 \x01(\v2\x19.keelson.peer.v1.PositionR\tyourMatch\x128\n" +
 	"\tobjection\x18\x12 \x01(\x0e2\x1a.keelson.peer.v1.ObjectionR\tobjection\x12/\n" +
 	"\x05floor\x18\x13 \x01(\v2\x19.keelson.peer.v1.PositionR\x05floor\x12\x16\n" +
-	"\x06barred\x18\x14 \x01(\x04R\x06barred\"\x7f\n" +
+	"\x06barred\x18\x14 \x01(\x04R\x06barred\x12\x1e\n" +
+	"\n" +
+	"successors\x18\x15 \x03(\x06R\n" +
+	"successors\"\x7f\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x125\n" +

@@ -78,6 +78,9 @@ func (c *Core) honour(from Sender) *contact {
 func (c *Core) Disconnected(from Sender) {
 	if p := c.contacts.byID[from.ID]; p != nil && p.boot == from.Boot {
 		p.connected = false
+		if c.raft.BasicStatus().Lead == p.ID {
+			c.forgetLeader(reasonCrash)
+		}
 	}
 }
 

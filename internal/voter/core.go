@@ -196,6 +196,8 @@ func (c *Core) Flush() error {
 	}
 	if c.tenure != nil {
 		c.govern()
+	} else {
+		c.stand()
 	}
 	c.routeRequests()
 	c.startRead()

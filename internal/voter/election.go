@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -10,16 +11,23 @@ import (
 )
 
 const (
-	heartbeatInterval = 100 * time.Millisecond
-	// quorumCheckInterval is the library's election timeout.
-	quorumCheckInterval = time.Second
-	// sickHoldBack is how long a sick writer leaves an election to others.
-	sickHoldBack = 3 * time.Second
+	heartbeatInterval = 20 * time.Millisecond
+	// quorumCheckInterval is how often a leader makes sure that a majority still answers.
+	quorumCheckInterval = 750 * time.Millisecond
+
+	// standStep separates the successors' first campaigns, so that they seldom split the vote.
+	standStep = 20 * time.Millisecond
+	// A real vote gets this long to be counted, and twice as long each time that it elects nobody.
+	firstBallot = 60 * time.Millisecond
+	maxBallot   = 1200 * time.Millisecond
+	// sickHoldBack is how long a sick writer leaves an election to a healthy one.
+	sickHoldBack = time.Second
 )
 
 // Why a writer took the lead.
 const (
 	reasonStart    = "start"
+	reasonCrash    = "crash"
 	reasonSilence  = "silence"
 	reasonTransfer = "transfer"
 	reasonShutdown = "shutdown"
@@ -27,36 +35,135 @@ const (
 	reasonSick     = "sick: "
 )
 
+// election decides when a follower gives up on its leader, and when it stands.
+//
+// The library's own timer is never ticked on a follower: its random wait is the service gap. In its
+// place, the leader names its successors in order, and each follower forgets the leader as soon as
+// its connection closes or it has been silent for too long. The first successor then stands at once.
+// Pre-vote keeps that harmless: unless a majority has lost the leader too, nothing changes.
 type election struct {
 	heardLeader time.Duration
+	heardTerm   uint64
+	// successors is the last leader's order.
+	successors []uint64
+
+	// leaderless holds from the loss of a leader until another is heard. The rest is of that time.
+	leaderless  bool
+	since, next time.Duration
+	ballot      time.Duration
+	yielded     bool
+	// early is a request for a vote that came just before this node lost the leader too.
+	early   *raftpb.Message
+	earlyAt time.Duration
+
 	// reason and forHealth go into the record if this node wins.
 	reason    string
 	forHealth bool
 }
 
 func (c *Core) heardLeader(m *raftpb.Message) {
-	if m.GetTerm() >= c.term() {
-		c.election = election{heardLeader: c.awake, reason: reasonSilence}
+	e := &c.election
+	if m.GetTerm() < c.raft.BasicStatus().GetTerm() {
+		return
 	}
+	if gap := c.leaderSilence(); m.GetTerm() == e.heardTerm && gap > 2*heartbeatInterval+TickInterval {
+		c.Logger.Info("the leader was silent", "for", gap)
+	}
+	*e = election{heardLeader: c.awake, heardTerm: m.GetTerm(), reason: reasonSilence, successors: e.successors}
 }
 
 func (c *Core) leaderSilence() time.Duration { return c.awake - c.election.heardLeader }
 
-// leader returns the peer that leads, if it has been heard from lately.
+// leader returns the peer that leads, or nil.
 func (c *Core) leader() *contact {
-	if c.tenure != nil || c.leaderSilence() > liveWindow {
+	if c.tenure != nil {
 		return nil
 	}
 	return c.contacts.byID[c.lead]
 }
 
 func (c *Core) tickElection() {
-	if c.tenure != nil {
+	switch {
+	case c.tenure != nil:
 		c.election.heardLeader = c.awake
-	} else if c.leaderSilence() > quorumCheckInterval {
-		c.adoptTerm(c.clearing.barred)
+		c.raft.Tick()
+	case c.lead != raft.None && c.leaderSilence() >= c.patience():
+		c.forgetLeader(reasonSilence)
 	}
-	c.raft.Tick()
+}
+
+func (c *Core) forgetLeader(reason string) {
+	e := &c.election
+	_ = c.raft.ForgetLeader() // It cannot fail.
+	e.reason = reason
+	c.noticeLeaderless()
+	if early := e.early; early != nil && c.awake-e.earlyAt <= 2*standStep {
+		if from := c.contacts.byID[early.GetFrom()]; from != nil {
+			c.receiveRaft(from, early)
+		}
+	}
+	e.early = nil
+}
+
+func (c *Core) noticeLeaderless() {
+	if e := &c.election; !e.leaderless {
+		e.leaderless, e.since, e.next = true, c.awake, c.awake+time.Duration(c.rank())*standStep
+	}
+}
+
+// rank counts the live voters that stand before this one.
+func (c *Core) rank() int {
+	order := slices.Concat(c.election.successors, c.voters.New)
+	var before []uint64
+	for _, id := range order {
+		if id == c.Self.ID {
+			break
+		}
+		if c.live(id) && !slices.Contains(before, id) {
+			before = append(before, id)
+		}
+	}
+	return len(before)
+}
+
+// voted gives a real vote, for this node or another, time to be counted.
+func (c *Core) voted() {
+	e := &c.election
+	c.noticeLeaderless()
+	e.ballot = min(max(firstBallot, 2*e.ballot), maxBallot)
+	e.next = c.awake + e.ballot + time.Duration(c.rank())*e.ballot/2
+}
+
+// stand campaigns when it is this node's turn, and again each step until the others agree.
+func (c *Core) stand() {
+	e, cl := &c.election, &c.clearing
+	if c.lead != raft.None || !cl.cleared {
+		return
+	}
+	c.noticeLeaderless()
+	// A vote of its own that is still on its way to the disk may yet win.
+	if c.awake < e.next || len(c.disk.pending) > 0 || c.holdsBack() {
+		return
+	}
+	if c.term() < cl.barred && c.voters.Quorum(c.leaderless) {
+		c.adoptTerm(cl.barred)
+	} else if c.eligible() {
+		e.next = c.awake + 2*standStep
+		_ = c.raft.Campaign() // It cannot fail.
+	}
+}
+
+func (c *Core) leaderless(id uint64) bool {
+	return id == c.Self.ID || c.live(id) && c.contacts.byID[id].pulse.GetLeader() == raft.None
+}
+
+// holdsBack reports whether this node should leave the election to a healthier one. It does so for
+// a limited time, since it may hold the only log that can win.
+func (c *Core) holdsBack() bool {
+	mine := c.health.held
+	return mine.Sick() && c.awake-c.election.since < sickHoldBack && slices.ContainsFunc(c.contacts.all, func(p *contact) bool {
+		return c.live(p.ID) && p.pulse.GetEligible() && p.pulse.GetLeader() != p.ID && 2*healthOf(p).Strain() <= mine.Strain()
+	})
 }
 
 // eligible reports whether this node could stand in the next term.
@@ -65,27 +172,29 @@ func (c *Core) eligible() bool {
 	return cl.cleared && !c.leaving && c.voters.Has(c.Self.ID) && c.term() >= cl.barred && !newer(cl.floor, c.last)
 }
 
-func (c *Core) mayStand() bool {
-	return c.eligible() && (!c.health.held.Sick() || c.leaderSilence() > sickHoldBack)
-}
-
 // considerVote reports whether a request for a vote or pre-vote may reach Raft.
 func (c *Core) considerVote(from *contact, m *raftpb.Message) bool {
-	preVote := m.GetType() == raftpb.MsgPreVote
-	if preVote {
-		if c.tenure != nil || c.lead != raft.None && c.leaderSilence() < quorumCheckInterval {
-			return false
-		}
-		// Nobody stands in term t+1 before a majority is durably in term t. Clearing relies on it.
-		c.adoptTerm(max(m.GetTerm()-1, c.clearing.barred))
-	}
-	if m.GetTerm() <= c.clearing.barred {
-		if preVote { // The refusal moves the candidate on to a term in which this node may vote.
-			c.World.Send(from.Member, &raftpb.Message{
-				Type: raftpb.MsgPreVoteResp.Enum(), From: m.To, To: m.From, Term: new(c.clearing.barred), Reject: new(true),
-			})
-		}
+	e, cl := &c.election, &c.clearing
+	log := model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}
+	if handedOver := m.GetType() == raftpb.MsgVote && len(m.GetContext()) > 0; !handedOver && c.raft.BasicStatus().Lead != raft.None {
+		e.early, e.earlyAt = m, c.awake
 		return false
 	}
-	return !newer(c.clearing.floor, model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()})
+	if m.GetType() == raftpb.MsgVote {
+		return m.GetTerm() > cl.barred && !newer(cl.floor, log)
+	}
+	// Nobody stands in term t+1 before a majority is durably in term t. Clearing relies on it.
+	c.adoptTerm(max(m.GetTerm()-1, cl.barred))
+	switch {
+	case m.GetTerm() <= cl.barred:
+		// The refusal moves the candidate on to a term in which this node may vote.
+		c.World.Send(from.Member, &raftpb.Message{
+			Type: raftpb.MsgPreVoteResp.Enum(), From: m.To, To: m.From, Term: new(cl.barred), Reject: new(true),
+		})
+		return false
+	case !e.yielded && !newer(c.last, log):
+		// Once only, so that a candidate that cannot hear its answers holds nobody back for long.
+		e.yielded, e.next = true, max(e.next, c.awake+standStep)
+	}
+	return !newer(cl.floor, log)
 }

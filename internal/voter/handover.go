@@ -3,6 +3,7 @@ package voter
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -58,9 +59,10 @@ func (c *Core) successors() []*contact {
 			able = append(able, p)
 		}
 	}
-	// A peer that trails the log would keep changes waiting, however healthy it is.
+	// A peer that trails the log would keep changes waiting, however healthy it is. The cost is
+	// coarse so that noise does not change the order, on which the followers must agree.
 	cost := func(p *contact) float64 {
-		return healthOf(p).Strain() + min(ratio(time.Duration(p.pulse.GetStaleness()), time.Minute), 1)*maxStrain
+		return math.Floor(4 * (healthOf(p).Strain() + min(ratio(time.Duration(p.pulse.GetStaleness()), time.Second), maxStrain)))
 	}
 	slices.SortStableFunc(able, func(a, b *contact) int { return cmp.Compare(cost(a), cost(b)) })
 	return able

@@ -69,10 +69,6 @@ func (c *Core) adoptTerm(term uint64) {
 
 func (c *Core) sendRaft(m *raftpb.Message) {
 	switch m.GetType() {
-	case raftpb.MsgPreVote:
-		if !c.mayStand() {
-			return
-		}
 	case raftpb.MsgTimeoutNow:
 		m.Context = c.handoverNote()
 	case raftpb.MsgSnap:

@@ -29,10 +29,18 @@ func (c *Core) tickPulses() {
 	}
 	c.forgetStrangers()
 	matches := c.matches()
+	var successors []uint64
+	if c.tenure != nil {
+		for _, p := range c.successors() {
+			successors = append(successors, p.ID)
+		}
+	}
 	for _, p := range c.contacts.all {
 		_, retired := c.roster.Retirement(p.ID)
 		if p.Role == model.Writer && (!retired || c.present(p)) {
-			c.World.Send(p.Member, c.pulseFor(p, matches[p.ID]))
+			pulse := c.pulseFor(p, matches[p.ID])
+			pulse.Successors = successors
+			c.World.Send(p.Member, pulse)
 		}
 	}
 }
@@ -104,6 +112,9 @@ func (c *Core) receivePulse(from *contact, pulse *peerpb.Pulse) {
 	}
 	from.pulse, from.pulsed = pulse, c.awake
 	if from.Role == model.Writer {
+		if from.ID == c.lead {
+			c.election.successors = pulse.GetSuccessors()
+		}
 		c.checkAcknowledged(from)
 		c.helpClear(pulse)
 	}

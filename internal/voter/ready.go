@@ -63,6 +63,9 @@ func (c *Core) drain() {
 func (c *Core) observe(rd raft.Ready) {
 	term, lead := c.term(), c.lead
 	if rd.HardState != nil {
+		if rd.GetVote() != raft.None && (rd.GetVote() != c.hard.GetVote() || rd.GetTerm() != term) {
+			c.voted()
+		}
 		c.hard = rd.HardState
 	}
 	if rd.SoftState != nil {

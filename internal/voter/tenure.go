@@ -17,6 +17,7 @@ const clockInterval = 250 * time.Millisecond
 // tenure is the state of a leader. It lasts one term.
 type tenure struct {
 	began time.Duration
+	reign roster.Reign
 	// opened is set once the term's first clock reading is in the log. Changes wait behind it,
 	// because their ids are judged against that clock.
 	opened     bool
@@ -35,7 +36,9 @@ type tenure struct {
 
 func (c *Core) beginTenure() {
 	c.tenure = &tenure{began: c.awake, clockedAt: c.awake, rosterIndex: c.last.Index}
+	c.tenure.reign = roster.Reign{Leader: c.Self.Name, Reason: c.election.reason, ForHealth: c.election.forHealth, Since: c.wall}
 	c.Logger.Info("leading", "term", c.term(), "reason", c.election.reason)
+	c.election = election{heardLeader: c.awake, reason: reasonSilence}
 }
 
 func (c *Core) endTenure() {
@@ -77,8 +80,7 @@ func (c *Core) keepTime() {
 	}
 	entries := []*raftpb.Entry{{Data: state.EncodeClock(c.majorityClock(), c.awake-t.clockedAt, c.Settings)}}
 	if !t.opened {
-		reign := roster.Reign{Leader: c.Self.Name, Reason: c.election.reason, ForHealth: c.election.forHealth, Since: c.wall}
-		cmd := &logpb.RosterCommand{Change: &logpb.RosterCommand_Reign{Reign: reign.Proto()}}
+		cmd := &logpb.RosterCommand{Change: &logpb.RosterCommand_Reign{Reign: t.reign.Proto()}}
 		entries = append(entries, &raftpb.Entry{Data: state.EncodeRoster(cmd)})
 	}
 	if c.propose(entries...) {
