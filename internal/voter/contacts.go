@@ -23,6 +23,8 @@ type contact struct {
 	boot      uint64
 	connected bool
 	heard     time.Duration
+	// givenUp is set from when this node gave up on it as a leader until it is heard again.
+	givenUp bool
 	// pulse is the newest from that process, and pulsed is when it came.
 	pulse  *peerpb.Pulse
 	pulsed time.Duration
@@ -70,7 +72,10 @@ func (c *Core) honour(from Sender) *contact {
 		*p = contact{Member: from.Member, boot: from.Boot}
 		c.contacts.pulseSoon()
 	}
-	p.connected, p.heard = true, c.awake
+	if p.givenUp {
+		c.noteSilence(c.awake - p.heard)
+	}
+	p.connected, p.heard, p.givenUp = true, c.awake, false
 	return p
 }
 

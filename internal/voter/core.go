@@ -95,6 +95,7 @@ type Core struct {
 	health   health
 	clearing clearing
 	election election
+	jitter   jitter
 	catchUp  catchUp
 	// tenure is nil unless this node leads.
 	tenure  *tenure

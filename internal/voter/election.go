@@ -67,7 +67,8 @@ func (c *Core) heardLeader(m *raftpb.Message) {
 		return
 	}
 	if gap := c.leaderSilence(); m.GetTerm() == e.heardTerm && gap > 2*heartbeatInterval+TickInterval {
-		c.Logger.Info("the leader was silent", "for", gap)
+		c.noteSilence(gap)
+		c.Logger.Info("the leader was silent", "for", gap, "patience", c.patience())
 	}
 	*e = election{heardLeader: c.awake, heardTerm: m.GetTerm(), reason: reasonSilence, successors: e.successors}
 }
@@ -96,6 +97,9 @@ func (c *Core) forgetLeader(reason string) {
 	e := &c.election
 	_ = c.raft.ForgetLeader() // It cannot fail.
 	e.reason = reason
+	if p := c.contacts.byID[c.lead]; p != nil && reason == reasonSilence {
+		p.givenUp = true
+	}
 	c.noticeLeaderless()
 	if early := e.early; early != nil && c.awake-e.earlyAt <= 2*standStep {
 		if from := c.contacts.byID[early.GetFrom()]; from != nil {
