@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/discovery"
 	"github.com/tidewell-grid/keelson/internal/logstore"
+	"github.com/tidewell-grid/keelson/internal/peer"
 	"github.com/tidewell-grid/keelson/internal/roster"
 	"github.com/tidewell-grid/keelson/internal/snapshot"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -141,3 +142,7 @@ func (n *Node) member(id identity) roster.Member {
 
 // randomID avoids zero and the highest values, which the Raft library reserves.
 func randomID() uint64 { return 1 + mathrand.Uint64N(1<<63) }
+
+func (n *Node) endpoint(id identity) peer.Endpoint {
+	return peer.Endpoint{Self: peer.Identity{Member: n.member(id), Boot: randomID(), Cluster: id.String()}, Credentials: n.cfg.Credentials}
+}

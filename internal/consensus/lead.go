@@ -11,10 +11,10 @@ import (
 // Lead is one term of this node's leadership. Holding it proves nothing, since the process may be
 // paused while another leads: only what commits in its term counts.
 type Lead struct {
-	run  *run
-	term uint64
-	ctx  context.Context
-	end  context.CancelFunc
+	writer *writer
+	term   uint64
+	ctx    context.Context
+	end    context.CancelFunc
 }
 
 // Term returns the term that is led.
@@ -25,13 +25,13 @@ func (l *Lead) Context() context.Context { return l.ctx }
 
 // Propose appends a command in this term or not at all. It is never sent twice.
 func (l *Lead) Propose(ctx context.Context, command []byte) (model.Position, error) {
-	return l.run.call(ctx, func(c *voter.Core, done voter.Done) { c.SubmitInTerm(l.term, command, done) })
+	return l.writer.call(ctx, func(c *voter.Core, done voter.Done) { c.SubmitInTerm(l.term, command, done) })
 }
 
 // ReportGate counts an attempt to swap the head toward this writer's health.
 func (l *Lead) ReportGate(err error) {
 	if l.ctx.Err() == nil {
-		l.run.tell(func(c *voter.Core) { c.Gated(err) })
+		l.writer.tell(func(c *voter.Core) { c.Gated(err) })
 	}
 }
 
@@ -43,7 +43,7 @@ type leads struct {
 }
 
 // set makes term, or with zero none, the one that is led.
-func (ls *leads) set(r *run, term uint64) {
+func (ls *leads) set(w *writer, term uint64) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.current != nil && ls.current.term != term {
@@ -51,8 +51,8 @@ func (ls *leads) set(r *run, term uint64) {
 		ls.current = nil
 	}
 	if ls.current == nil && term != 0 {
-		ctx, end := context.WithCancel(r.ctx)
-		ls.current = &Lead{r, term, ctx, end}
+		ctx, end := context.WithCancel(w.ctx)
+		ls.current = &Lead{w, term, ctx, end}
 		close(ls.changed)
 		ls.changed = make(chan struct{})
 	}

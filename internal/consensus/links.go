@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -32,7 +31,7 @@ const (
 // links are the outgoing connections. Only the loop's goroutine calls its methods.
 type links struct {
 	endpoint peer.Endpoint
-	logger   *slog.Logger
+	rejected func(roster.Member, *peer.Rejection)
 	open     map[linkKey]*link
 }
 
@@ -91,14 +90,12 @@ func (ls *links) closeIdle() {
 }
 
 func (ls *links) keepLane(ctx context.Context, to roster.Member, lane string, queue chan proto.Message) {
-	var reported string
 	for ctx.Err() == nil {
 		conn, err := ls.endpoint.Dial(ctx, to, lane)
 		if err == nil {
-			pump(ctx, conn, queue)
-		} else if rejection, ok := errors.AsType[*peer.Rejection](err); ok && lane == controlLane && rejection.Reason != reported {
-			reported = rejection.Reason
-			ls.logger.Warn("a peer rejects this node", "peer", to.Name, "reason", reported)
+			serveOutgoing(ctx, conn, queue)
+		} else if rejection, ok := errors.AsType[*peer.Rejection](err); ok {
+			ls.rejected(to, rejection)
 		}
 		pause(ctx, redialInterval)
 		for len(queue) > 0 {
@@ -107,8 +104,8 @@ func (ls *links) keepLane(ctx context.Context, to roster.Member, lane string, qu
 	}
 }
 
-// pump writes the queue to conn until either fails.
-func pump(ctx context.Context, conn *peer.Conn, queue <-chan proto.Message) {
+// serveOutgoing carries a lane until the peer's keepalives stop.
+func serveOutgoing(ctx context.Context, conn *peer.Conn, queue <-chan proto.Message) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, conn.Close)
@@ -121,6 +118,11 @@ func pump(ctx context.Context, conn *peer.Conn, queue <-chan proto.Message) {
 			}
 		}
 	}()
+	pump(ctx, conn, queue)
+}
+
+// pump writes the queue to conn until that fails or ctx ends.
+func pump(ctx context.Context, conn *peer.Conn, queue <-chan proto.Message) {
 	for {
 		select {
 		case m := <-queue:
@@ -150,5 +152,13 @@ func pause(ctx context.Context, d time.Duration) bool {
 		return true
 	case <-ctx.Done():
 		return false
+	}
+}
+
+// signal wakes the receiver of a channel with room for one, unless a wake is pending.
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
 	}
 }

@@ -1,5 +1,6 @@
-// Package consensus runs a node's part in Raft on a real machine. Every decision is package voter's;
-// here are the data directory, the loop, the links to peers and the probes of the bucket.
+// Package consensus runs a node's part in the cluster on a real machine. The decisions are those of
+// package voter for a writer, and of package follow for a reader or compactor. Here are the data
+// directory, the loops, the connections and the calls to the bucket.
 package consensus
 
 import (
@@ -11,7 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/follow"
 	"github.com/tidewell-grid/keelson/internal/peer"
 	"github.com/tidewell-grid/keelson/internal/peerpb"
 	"github.com/tidewell-grid/keelson/internal/replica"
@@ -44,16 +48,19 @@ type Config struct {
 type Node struct {
 	cfg Config
 	dir directory
-	// run is nil while the node starts, or starts over.
-	run       atomic.Pointer[run]
-	status    atomic.Pointer[roster.Status]
-	leads     leads
-	resigning atomic.Bool
+	// The one for the node's role is set, except while the node starts or starts over.
+	writer  atomic.Pointer[writer]
+	learner atomic.Pointer[learner]
+
+	status     atomic.Pointer[roster.Status]
+	leads      leads
+	resigning  atomic.Bool
+	rejections rate.Sometimes
 }
 
 // Open locks the data directory and checks that it is this node's. Run releases it.
 func Open(_ context.Context, cfg Config) (*Node, error) {
-	n := &Node{cfg: cfg, leads: leads{changed: make(chan struct{})}}
+	n := &Node{cfg: cfg, leads: leads{changed: make(chan struct{})}, rejections: rate.Sometimes{Interval: 10 * time.Second}}
 	if err := n.member(identity{ID: 1}).Validate(); err != nil {
 		return nil, err
 	}
@@ -91,6 +98,17 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 }
 
+func (n *Node) runOnce(ctx context.Context) error {
+	id, fresh, err := n.establish(ctx)
+	if err != nil {
+		return err
+	}
+	if id.Role == model.Writer {
+		return n.runWriter(ctx, id, fresh)
+	}
+	return n.runLearner(ctx, id)
+}
+
 // announce sets the status of a node that has no Core yet.
 func (n *Node) announce(waiting string) {
 	previous := n.status.Swap(&roster.Status{Self: n.member(identity{}), Waiting: waiting, Tolerance: -1})
@@ -99,13 +117,18 @@ func (n *Node) announce(waiting string) {
 	}
 }
 
+// rejected logs why a peer turns this node away, such as a version or role that it does not accept.
+func (n *Node) rejected(by roster.Member, rejection *peer.Rejection) {
+	n.rejections.Do(func() { n.cfg.Logger.Warn("a peer rejects this node", "peer", by.Name, "reason", rejection.Reason) })
+}
+
 // Status returns this node's view of the cluster. It is at most a tick old, and never waits.
 func (n *Node) Status() roster.Status { return *n.status.Load() }
 
 // Overloaded reports whether ingest should be shed to keep consensus running.
 func (n *Node) Overloaded() bool {
-	r := n.run.Load()
-	return r != nil && r.overloaded.Load()
+	w := n.writer.Load()
+	return w != nil && w.overloaded.Load()
 }
 
 // Propose saves an idempotent command through whichever node leads, waiting out a short gap. After
@@ -116,7 +139,7 @@ func (n *Node) Propose(ctx context.Context, command []byte) (model.Position, err
 
 // ReadIndex returns an index at or above every change that was saved before the call.
 func (n *Node) ReadIndex(ctx context.Context) (uint64, error) {
-	at, err := n.call(ctx, (*voter.Core).Read)
+	at, err := n.submit(ctx, &peerpb.Op{Read: true})
 	return at.Index, err
 }
 
@@ -148,8 +171,9 @@ func (n *Node) Remove(ctx context.Context, name string) (uint64, error) {
 func (n *Node) Resign(ctx context.Context) error {
 	n.resigning.Store(true)
 	errLeading := errors.New("still leading")
-	for {
-		_, err := n.call(ctx, func(c *voter.Core, done voter.Done) {
+	w := n.writer.Load()
+	for w != nil {
+		_, err := w.call(ctx, func(c *voter.Core, done voter.Done) {
 			if c.Resign(); c.Resigned() {
 				done(model.Position{}, nil)
 			} else {
@@ -157,40 +181,41 @@ func (n *Node) Resign(ctx context.Context) error {
 			}
 		})
 		if !errors.Is(err, errLeading) || !pause(ctx, time.Millisecond) {
-			return ctx.Err()
+			break
 		}
 	}
+	return ctx.Err()
 }
 
 func (n *Node) submit(ctx context.Context, op *peerpb.Op) (model.Position, error) {
-	return n.call(ctx, func(c *voter.Core, done voter.Done) { c.Submit(op, done) })
-}
-
-func (n *Node) call(ctx context.Context, request func(*voter.Core, voter.Done)) (model.Position, error) {
-	r := n.run.Load()
-	if r == nil {
-		return model.Position{}, model.Refuse(model.NoMajority, "%s is not in the cluster yet: %s", n.cfg.Name, n.Status().Waiting)
+	if w := n.writer.Load(); w != nil {
+		return w.call(ctx, func(c *voter.Core, done voter.Done) { c.Submit(op, done) })
 	}
-	return r.call(ctx, request)
+	if l := n.learner.Load(); l != nil {
+		return await(ctx, l.ctx, func(done func(model.Position, error)) bool {
+			return l.with(func(c *follow.Core) { c.Submit(op, done) })
+		})
+	}
+	return model.Position{}, model.Refuse(model.NoMajority, "%s is not in the cluster yet: %s", n.cfg.Name, n.Status().Waiting)
 }
 
-// call passes a request to the Core and waits for its answer.
-func (r *run) call(ctx context.Context, request func(*voter.Core, voter.Done)) (model.Position, error) {
+// await makes a request of a Core that lives as long as running, and waits for the answer. start
+// reports false if the Core never saw it.
+func await(ctx, running context.Context, start func(done func(model.Position, error)) bool) (model.Position, error) {
 	type result struct {
 		at  model.Position
 		err error
 	}
 	answer := make(chan result, 1)
-	done := func(at model.Position, err error) { answer <- result{at, err} }
-	if !r.tell(func(c *voter.Core) { request(c, done) }) {
-		return model.Position{}, model.Refuse(model.Unreachable, "%s is stopping", r.cfg.Name)
+	if !start(func(at model.Position, err error) { answer <- result{at, err} }) {
+		return model.Position{}, model.Refuse(model.Unreachable, "the node is stopping")
 	}
 	select {
 	case a := <-answer:
 		return a.at, a.err
 	case <-ctx.Done():
 		return model.Position{}, ctx.Err()
-	case <-r.ctx.Done():
-		return model.Position{}, fmt.Errorf("%s stopped before the outcome was known", r.cfg.Name)
+	case <-running.Done():
+		return model.Position{}, errors.New("the node stopped before the outcome was known")
 	}
 }

@@ -18,28 +18,25 @@ const (
 	// slow bucket is still reached.
 	firstProbeTimeout = 600 * time.Millisecond
 	maxProbeTimeout   = 5 * time.Second
-
-	firstSearchInterval = 100 * time.Millisecond
-	maxSearchInterval   = 2 * time.Second
 )
 
 // probeBucket keeps this writer's witness, and tells the Core how the bucket answers.
-func (r *run) probeBucket() error {
-	keeper := discovery.NewKeeper(r.cfg.Bucket, r.witness)
+func (w *writer) probeBucket() error {
+	keeper := discovery.NewKeeper(w.cfg.Bucket, w.witness)
 	timeout := firstProbeTimeout
 	for {
 		began := time.Now()
-		ctx, cancel := context.WithTimeout(r.ctx, timeout)
-		err := keeper.Raise(ctx, r.progress())
+		ctx, cancel := context.WithTimeout(w.ctx, timeout)
+		err := keeper.Raise(ctx, w.progress())
 		cancel()
 		if errors.Is(err, discovery.ErrBehind) {
 			return fmt.Errorf("%w: %w", voter.ErrStartOver, err)
 		}
 		took := time.Since(began)
-		r.tell(func(c *voter.Core) { c.Probed(took, err) })
+		w.tell(func(c *voter.Core) { c.Probed(took, err) })
 
 		wait := probeInterval
-		if r.node.Status().Leading {
+		if w.node.Status().Leading {
 			wait = leaderProbeInterval
 		}
 		if err != nil {
@@ -47,70 +44,36 @@ func (r *run) probeBucket() error {
 		} else {
 			timeout = max(firstProbeTimeout, timeout/2)
 		}
-		if !pause(r.ctx, wait-took) {
+		if !pause(w.ctx, wait-took) {
 			return nil
 		}
 	}
 }
 
 // testify reads the witnesses each time that the Core asks.
-func (r *run) testify() error {
+func (w *writer) testify() error {
 	for {
 		select {
-		case <-r.wantTestimony:
-		case <-r.ctx.Done():
+		case <-w.wantTestimony:
+		case <-w.ctx.Done():
 			return nil
 		}
-		ctx, cancel := context.WithTimeout(r.ctx, maxProbeTimeout)
-		newest, err := discovery.Testify(ctx, r.cfg.Bucket, r.witness)
+		ctx, cancel := context.WithTimeout(w.ctx, maxProbeTimeout)
+		newest, err := discovery.Testify(ctx, w.cfg.Bucket, w.witness)
 		cancel()
 		if err == nil {
-			r.tell(func(c *voter.Core) { c.Testified(voter.Testimony{Term: newest.Term, Commit: newest.Commit}) })
+			w.tell(func(c *voter.Core) { c.Testified(voter.Testimony{Term: newest.Term, Commit: newest.Commit}) })
 		}
 	}
-}
-
-// search looks in the bucket for writers while this node has no leader, and checks that the bucket
-// is still this cluster's.
-func (r *run) search() error {
-	for wait := firstSearchInterval; ; {
-		if status := r.node.Status(); status.Leader != "" && status.Tolerance >= 0 {
-			wait = firstSearchInterval
-		} else {
-			if err := r.searchOnce(); err != nil {
-				return err
-			}
-			wait = min(2*wait, maxSearchInterval)
-		}
-		if !pause(r.ctx, wait) {
-			return nil
-		}
-	}
-}
-
-func (r *run) searchOnce() error {
-	ctx, cancel := context.WithTimeout(r.ctx, maxProbeTimeout)
-	defer cancel()
-	if reached, err := checkClaim(ctx, r.cfg.Bucket, r.witness.Cluster); err != nil || !reached {
-		return err
-	}
-	witnesses, err := discovery.Witnesses(ctx, r.cfg.Bucket, r.witness.Cluster)
-	if err != nil {
-		r.cfg.Logger.Warn("could not look for writers in the bucket", "error", err)
-	}
-	for _, w := range witnesses {
-		r.tell(func(c *voter.Core) { c.Introduce(w.Member()) })
-	}
-	return nil
 }
 
 // dismissWitnesses has the leader delete the witnesses of writers that have left.
-func (r *run) dismissWitnesses() error {
+func (w *writer) dismissWitnesses() error {
 	var newest uint64
-	for pause(r.ctx, probeInterval) {
-		retired := r.cfg.Replica.Roster().Retired
-		if n := len(retired); n > 0 && retired[n-1].ID != newest && r.node.Status().Leading &&
-			discovery.Dismiss(r.ctx, r.cfg.Bucket, retired) == nil {
+	for pause(w.ctx, probeInterval) {
+		retired := w.cfg.Replica.Roster().Retired
+		if n := len(retired); n > 0 && retired[n-1].ID != newest && w.node.Status().Leading &&
+			discovery.Dismiss(w.ctx, w.cfg.Bucket, retired) == nil {
 			newest = retired[n-1].ID
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/snapshot"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/voter"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // A snapshot writes only what changed, and bounds the log that a restart applies again.
@@ -23,7 +22,7 @@ const (
 	snapshotEntries  = 200_000
 )
 
-// storage is a writer's log and snapshot. A learner has no log, and its writes go nowhere.
+// storage is a writer's log and snapshot.
 type storage struct {
 	log *logstore.Store
 
@@ -38,11 +37,8 @@ type storage struct {
 	saved     uint64
 }
 
-func openStorage(dir directory, role model.Role, logger *slog.Logger) (*storage, voter.Stored, error) {
+func openStorage(dir directory, logger *slog.Logger) (*storage, voter.Stored, error) {
 	s := &storage{wake: make(chan struct{}, 1), snapshots: snapshot.Dir{Path: dir.join(snapshotDir)}}
-	if role != model.Writer {
-		return s, voter.Stored{}, nil
-	}
 	loaded, err := s.snapshots.Load()
 	if err == nil {
 		s.saved = loaded.Position().Index
@@ -57,22 +53,12 @@ func openStorage(dir directory, role model.Role, logger *slog.Logger) (*storage,
 	return s, voter.Stored{State: loaded, HardState: contents.HardState, Entries: contents.Entries}, err
 }
 
-func (s *storage) close() error {
-	if s.log == nil {
-		return nil
-	}
-	return s.log.Close()
-}
-
 // Write implements voter.World.
 func (s *storage) Write(w voter.Write) {
 	s.mu.Lock()
 	s.queue = append(s.queue, w)
 	s.mu.Unlock()
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	signal(s.wake)
 }
 
 // writeAll makes the queued writes durable, as many to a sync as have gathered.
@@ -98,9 +84,6 @@ func (s *storage) writeAll(ctx context.Context, written func(n int)) error {
 }
 
 func (s *storage) persist(writes []voter.Write) error {
-	if s.log == nil {
-		return nil
-	}
 	records := make([]logstore.Record, len(writes))
 	for i, w := range writes {
 		records[i] = logstore.Record{HardState: w.HardState, Restored: w.Snapshot != nil, Entries: w.Entries}
@@ -127,20 +110,19 @@ func (s *storage) save(view *state.View) (uint64, error) {
 }
 
 // keepSnapshots saves the state from time to time, and trims the log on disk as it is in memory.
-func (r *run) keepSnapshots() error {
-	saved, savedAt := r.progress().Commit.Index, time.Now()
-	for pause(r.ctx, time.Second) {
-		// Until this run has a state of its own, the replica may hold an earlier epoch's.
-		applied := r.progress().Commit.Index
+func (w *writer) keepSnapshots() error {
+	saved, savedAt := w.progress().Commit.Index, time.Now()
+	for pause(w.ctx, time.Second) {
+		applied := w.progress().Commit.Index
 		if applied <= saved || applied-saved < snapshotEntries && time.Since(savedAt) < snapshotInterval {
 			continue
 		}
 		var err error
-		if saved, err = r.save(r.cfg.Replica.View()); err != nil {
+		if saved, err = w.save(w.cfg.Replica.View()); err != nil {
 			return err
 		}
 		savedAt = time.Now()
-		if err := r.storage.log.Trim(min(saved, r.log.First()-1)); err != nil {
+		if err := w.log.Trim(min(saved, w.raftLog.First()-1)); err != nil {
 			return fmt.Errorf("trim the log: %w", err)
 		}
 	}

@@ -421,6 +421,59 @@ func (*Settle) Descriptor() ([]byte, []int) {
 	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{5}
 }
 
+// Enrol adds and removes readers and compactors, which stand outside Raft's configuration.
+type Enrol struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Add           []*Member              `protobuf:"bytes,1,rep,name=add,proto3" json:"add,omitempty"`
+	Remove        []uint64               `protobuf:"fixed64,2,rep,packed,name=remove,proto3" json:"remove,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Enrol) Reset() {
+	*x = Enrol{}
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Enrol) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Enrol) ProtoMessage() {}
+
+func (x *Enrol) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
+func (*Enrol) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Enrol) GetAdd() []*Member {
+	if x != nil {
+		return x.Add
+	}
+	return nil
+}
+
+func (x *Enrol) GetRemove() []uint64 {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
 type RosterCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Change:
@@ -431,6 +484,7 @@ type RosterCommand struct {
 	//	*RosterCommand_Settle
 	//	*RosterCommand_Move
 	//	*RosterCommand_Reign
+	//	*RosterCommand_Enrol
 	Change        isRosterCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -438,7 +492,7 @@ type RosterCommand struct {
 
 func (x *RosterCommand) Reset() {
 	*x = RosterCommand{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +504,7 @@ func (x *RosterCommand) String() string {
 func (*RosterCommand) ProtoMessage() {}
 
 func (x *RosterCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +517,7 @@ func (x *RosterCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterCommand.ProtoReflect.Descriptor instead.
 func (*RosterCommand) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{6}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RosterCommand) GetChange() isRosterCommand_Change {
@@ -527,17 +581,26 @@ func (x *RosterCommand) GetReign() *Reign {
 	return nil
 }
 
+func (x *RosterCommand) GetEnrol() *Enrol {
+	if x != nil {
+		if x, ok := x.Change.(*RosterCommand_Enrol); ok {
+			return x.Enrol
+		}
+	}
+	return nil
+}
+
 type isRosterCommand_Change interface {
 	isRosterCommand_Change()
 }
 
 type RosterCommand_Admit struct {
-	// Adds a member with no vote.
+	// Adds a writer with no vote.
 	Admit *Member `protobuf:"bytes,1,opt,name=admit,proto3,oneof"`
 }
 
 type RosterCommand_Dismiss struct {
-	// Removes a member that has no vote.
+	// Removes a writer that has no vote.
 	Dismiss uint64 `protobuf:"fixed64,2,opt,name=dismiss,proto3,oneof"`
 }
 
@@ -558,6 +621,10 @@ type RosterCommand_Reign struct {
 	Reign *Reign `protobuf:"bytes,6,opt,name=reign,proto3,oneof"`
 }
 
+type RosterCommand_Enrol struct {
+	Enrol *Enrol `protobuf:"bytes,7,opt,name=enrol,proto3,oneof"`
+}
+
 func (*RosterCommand_Admit) isRosterCommand_Change() {}
 
 func (*RosterCommand_Dismiss) isRosterCommand_Change() {}
@@ -569,6 +636,8 @@ func (*RosterCommand_Settle) isRosterCommand_Change() {}
 func (*RosterCommand_Move) isRosterCommand_Change() {}
 
 func (*RosterCommand_Reign) isRosterCommand_Change() {}
+
+func (*RosterCommand_Enrol) isRosterCommand_Change() {}
 
 var File_keelson_log_v1_roster_proto protoreflect.FileDescriptor
 
@@ -603,14 +672,18 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x04Swap\x12\x18\n" +
 	"\apromote\x18\x01 \x01(\x06R\apromote\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\x06R\x06remove\"\b\n" +
-	"\x06Settle\"\xa0\x02\n" +
+	"\x06Settle\"I\n" +
+	"\x05Enrol\x12(\n" +
+	"\x03add\x18\x01 \x03(\v2\x16.keelson.log.v1.MemberR\x03add\x12\x16\n" +
+	"\x06remove\x18\x02 \x03(\x06R\x06remove\"\xcf\x02\n" +
 	"\rRosterCommand\x12.\n" +
 	"\x05admit\x18\x01 \x01(\v2\x16.keelson.log.v1.MemberH\x00R\x05admit\x12\x1a\n" +
 	"\adismiss\x18\x02 \x01(\x06H\x00R\adismiss\x12*\n" +
 	"\x04swap\x18\x03 \x01(\v2\x14.keelson.log.v1.SwapH\x00R\x04swap\x120\n" +
 	"\x06settle\x18\x04 \x01(\v2\x16.keelson.log.v1.SettleH\x00R\x06settle\x12,\n" +
 	"\x04move\x18\x05 \x01(\v2\x16.keelson.log.v1.MemberH\x00R\x04move\x12-\n" +
-	"\x05reign\x18\x06 \x01(\v2\x15.keelson.log.v1.ReignH\x00R\x05reignB\b\n" +
+	"\x05reign\x18\x06 \x01(\v2\x15.keelson.log.v1.ReignH\x00R\x05reign\x12-\n" +
+	"\x05enrol\x18\a \x01(\v2\x15.keelson.log.v1.EnrolH\x00R\x05enrolB\b\n" +
 	"\x06changeB1Z/github.com/tidewell-grid/keelson/internal/logpbb\x06proto3"
 
 var (
@@ -625,7 +698,7 @@ func file_keelson_log_v1_roster_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_roster_proto_rawDescData
 }
 
-var file_keelson_log_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_keelson_log_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_keelson_log_v1_roster_proto_goTypes = []any{
 	(*Member)(nil),        // 0: keelson.log.v1.Member
 	(*Reign)(nil),         // 1: keelson.log.v1.Reign
@@ -633,22 +706,25 @@ var file_keelson_log_v1_roster_proto_goTypes = []any{
 	(*Roster)(nil),        // 3: keelson.log.v1.Roster
 	(*Swap)(nil),          // 4: keelson.log.v1.Swap
 	(*Settle)(nil),        // 5: keelson.log.v1.Settle
-	(*RosterCommand)(nil), // 6: keelson.log.v1.RosterCommand
+	(*Enrol)(nil),         // 6: keelson.log.v1.Enrol
+	(*RosterCommand)(nil), // 7: keelson.log.v1.RosterCommand
 }
 var file_keelson_log_v1_roster_proto_depIdxs = []int32{
-	0, // 0: keelson.log.v1.Roster.members:type_name -> keelson.log.v1.Member
-	1, // 1: keelson.log.v1.Roster.reigns:type_name -> keelson.log.v1.Reign
-	2, // 2: keelson.log.v1.Roster.retired:type_name -> keelson.log.v1.Retired
-	0, // 3: keelson.log.v1.RosterCommand.admit:type_name -> keelson.log.v1.Member
-	4, // 4: keelson.log.v1.RosterCommand.swap:type_name -> keelson.log.v1.Swap
-	5, // 5: keelson.log.v1.RosterCommand.settle:type_name -> keelson.log.v1.Settle
-	0, // 6: keelson.log.v1.RosterCommand.move:type_name -> keelson.log.v1.Member
-	1, // 7: keelson.log.v1.RosterCommand.reign:type_name -> keelson.log.v1.Reign
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: keelson.log.v1.Roster.members:type_name -> keelson.log.v1.Member
+	1,  // 1: keelson.log.v1.Roster.reigns:type_name -> keelson.log.v1.Reign
+	2,  // 2: keelson.log.v1.Roster.retired:type_name -> keelson.log.v1.Retired
+	0,  // 3: keelson.log.v1.Enrol.add:type_name -> keelson.log.v1.Member
+	0,  // 4: keelson.log.v1.RosterCommand.admit:type_name -> keelson.log.v1.Member
+	4,  // 5: keelson.log.v1.RosterCommand.swap:type_name -> keelson.log.v1.Swap
+	5,  // 6: keelson.log.v1.RosterCommand.settle:type_name -> keelson.log.v1.Settle
+	0,  // 7: keelson.log.v1.RosterCommand.move:type_name -> keelson.log.v1.Member
+	1,  // 8: keelson.log.v1.RosterCommand.reign:type_name -> keelson.log.v1.Reign
+	6,  // 9: keelson.log.v1.RosterCommand.enrol:type_name -> keelson.log.v1.Enrol
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_roster_proto_init() }
@@ -656,13 +732,14 @@ func file_keelson_log_v1_roster_proto_init() {
 	if File_keelson_log_v1_roster_proto != nil {
 		return
 	}
-	file_keelson_log_v1_roster_proto_msgTypes[6].OneofWrappers = []any{
+	file_keelson_log_v1_roster_proto_msgTypes[7].OneofWrappers = []any{
 		(*RosterCommand_Admit)(nil),
 		(*RosterCommand_Dismiss)(nil),
 		(*RosterCommand_Swap)(nil),
 		(*RosterCommand_Settle)(nil),
 		(*RosterCommand_Move)(nil),
 		(*RosterCommand_Reign)(nil),
+		(*RosterCommand_Enrol)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -670,7 +747,7 @@ func file_keelson_log_v1_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_roster_proto_rawDesc), len(file_keelson_log_v1_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,12 @@ var kinds = []proto.Message{
 	(*peerpb.Pulse)(nil),
 	(*peerpb.Forward)(nil),
 	(*peerpb.Answers)(nil),
+	(*peerpb.Attendance)(nil),
+	(*peerpb.Subscribe)(nil),
+	(*peerpb.Entries)(nil),
+	(*peerpb.Gap)(nil),
+	(*peerpb.Ask)(nil),
+	(*peerpb.News)(nil),
 }
 
 // AppendFrame appends the frame for m to buffer.

@@ -3,7 +3,9 @@ package peerpb
 
 import (
 	"errors"
+	"time"
 
+	"github.com/tidewell-grid/keelson/internal/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -39,4 +41,31 @@ func NewPosition(at model.Position) *Position { return &Position{Index: at.Index
 // Model is the inverse of NewPosition.
 func (p *Position) Model() model.Position {
 	return model.Position{Index: p.GetIndex(), Term: p.GetTerm()}
+}
+
+// NewReport returns the wire form of a member's report.
+func NewReport(id uint64, r roster.Report) *Report {
+	report := &Report{Id: id, Live: r.Live, Silence: int64(r.Silence), Applied: r.Applied, Staleness: int64(r.Staleness)}
+	if r.Health != (roster.Health{}) {
+		report.Health = NewHealth(r.Health)
+	}
+	return report
+}
+
+// Model is the inverse of NewReport.
+func (r *Report) Model() roster.Report {
+	return roster.Report{
+		Live: r.GetLive(), Silence: time.Duration(r.GetSilence()), Applied: r.GetApplied(),
+		Staleness: time.Duration(r.GetStaleness()), Health: r.GetHealth().Model(),
+	}
+}
+
+// NewHealth returns the wire form of a writer's health.
+func NewHealth(h roster.Health) *Health {
+	return &Health{Cpu: h.CPU, Disk: h.Disk, Bucket: h.Bucket, Load: h.Load}
+}
+
+// Model is the inverse of NewHealth.
+func (h *Health) Model() roster.Health {
+	return roster.Health{CPU: h.GetCpu(), Disk: h.GetDisk(), Bucket: h.GetBucket(), Load: h.GetLoad()}
 }

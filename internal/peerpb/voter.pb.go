@@ -223,7 +223,8 @@ type Pulse struct {
 	Voters       []uint64 `protobuf:"fixed64,11,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	OldVoters    []uint64 `protobuf:"fixed64,12,rep,packed,name=old_voters,json=oldVoters,proto3" json:"old_voters,omitempty"`
 	Reconfigured uint64   `protobuf:"varint,13,opt,name=reconfigured,proto3" json:"reconfigured,omitempty"`
-	Cleared      bool     `protobuf:"varint,14,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// The sender is cleared, and holds all that it can have promised before it restarted.
+	Trusted bool `protobuf:"varint,14,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// An uncleared sender asks leaderless peers to adopt this term.
 	Fence uint64 `protobuf:"varint,15,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The receiver's process, as the sender knows it.
@@ -231,11 +232,8 @@ type Pulse struct {
 	// From a leader: the last entry that the receiver has acknowledged.
 	YourMatch *Position `protobuf:"bytes,17,opt,name=your_match,json=yourMatch,proto3" json:"your_match,omitempty"`
 	Objection Objection `protobuf:"varint,18,opt,name=objection,proto3,enum=keelson.peer.v1.Objection" json:"objection,omitempty"`
-	// What the sender's own restart may have lost: entries up to floor, and terms up to barred.
-	Floor  *Position `protobuf:"bytes,19,opt,name=floor,proto3" json:"floor,omitempty"`
-	Barred uint64    `protobuf:"varint,20,opt,name=barred,proto3" json:"barred,omitempty"`
 	// From a leader: who should stand if it fails, best first.
-	Successors    []uint64 `protobuf:"fixed64,21,rep,packed,name=successors,proto3" json:"successors,omitempty"`
+	Successors    []uint64 `protobuf:"fixed64,19,rep,packed,name=successors,proto3" json:"successors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,9 +359,9 @@ func (x *Pulse) GetReconfigured() uint64 {
 	return 0
 }
 
-func (x *Pulse) GetCleared() bool {
+func (x *Pulse) GetTrusted() bool {
 	if x != nil {
-		return x.Cleared
+		return x.Trusted
 	}
 	return false
 }
@@ -396,20 +394,6 @@ func (x *Pulse) GetObjection() Objection {
 	return Objection_OBJECTION_NONE
 }
 
-func (x *Pulse) GetFloor() *Position {
-	if x != nil {
-		return x.Floor
-	}
-	return nil
-}
-
-func (x *Pulse) GetBarred() uint64 {
-	if x != nil {
-		return x.Barred
-	}
-	return 0
-}
-
 func (x *Pulse) GetSuccessors() []uint64 {
 	if x != nil {
 		return x.Successors
@@ -417,13 +401,15 @@ func (x *Pulse) GetSuccessors() []uint64 {
 	return nil
 }
 
-// Op is one request for the leader. One of command, transfer and remove is set.
+// Op is one request for the leader. One of command, transfer, remove and read is set.
 type Op struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Command       []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
-	Transfer      *Transfer              `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	Remove        uint64                 `protobuf:"fixed64,4,opt,name=remove,proto3" json:"remove,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Seq      uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Command  []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Transfer *Transfer              `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Remove   uint64                 `protobuf:"fixed64,4,opt,name=remove,proto3" json:"remove,omitempty"`
+	// Asks for an index at or above every change saved so far.
+	Read          bool `protobuf:"varint,5,opt,name=read,proto3" json:"read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +470,13 @@ func (x *Op) GetRemove() uint64 {
 		return x.Remove
 	}
 	return 0
+}
+
+func (x *Op) GetRead() bool {
+	if x != nil {
+		return x.Read
+	}
+	return false
 }
 
 type Transfer struct {
@@ -782,7 +775,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x03cpu\x18\x01 \x01(\x01R\x03cpu\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x01R\x04disk\x12\x16\n" +
 	"\x06bucket\x18\x03 \x01(\x01R\x06bucket\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\xb9\x05\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\"\xf0\x04\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12-\n" +
@@ -800,22 +793,21 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\n" +
 	"old_voters\x18\f \x03(\x06R\toldVoters\x12\"\n" +
 	"\freconfigured\x18\r \x01(\x04R\freconfigured\x12\x18\n" +
-	"\acleared\x18\x0e \x01(\bR\acleared\x12\x14\n" +
+	"\atrusted\x18\x0e \x01(\bR\atrusted\x12\x14\n" +
 	"\x05fence\x18\x0f \x01(\x04R\x05fence\x12\x1b\n" +
 	"\tyour_boot\x18\x10 \x01(\x06R\byourBoot\x128\n" +
 	"\n" +
 	"your_match\x18\x11 \x01(\v2\x19.keelson.peer.v1.PositionR\tyourMatch\x128\n" +
-	"\tobjection\x18\x12 \x01(\x0e2\x1a.keelson.peer.v1.ObjectionR\tobjection\x12/\n" +
-	"\x05floor\x18\x13 \x01(\v2\x19.keelson.peer.v1.PositionR\x05floor\x12\x16\n" +
-	"\x06barred\x18\x14 \x01(\x04R\x06barred\x12\x1e\n" +
+	"\tobjection\x18\x12 \x01(\x0e2\x1a.keelson.peer.v1.ObjectionR\tobjection\x12\x1e\n" +
 	"\n" +
-	"successors\x18\x15 \x03(\x06R\n" +
-	"successors\"\x7f\n" +
+	"successors\x18\x13 \x03(\x06R\n" +
+	"successors\"\x93\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x125\n" +
 	"\btransfer\x18\x03 \x01(\v2\x19.keelson.peer.v1.TransferR\btransfer\x12\x16\n" +
-	"\x06remove\x18\x04 \x01(\x06R\x06remove\"7\n" +
+	"\x06remove\x18\x04 \x01(\x06R\x06remove\x12\x12\n" +
+	"\x04read\x18\x05 \x01(\bR\x04read\"7\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1b\n" +
 	"\tfrom_term\x18\x02 \x01(\x04R\bfromTerm\"D\n" +
@@ -871,15 +863,14 @@ var file_keelson_peer_v1_voter_proto_depIdxs = []int32{
 	2, // 1: keelson.peer.v1.Pulse.health:type_name -> keelson.peer.v1.Health
 	1, // 2: keelson.peer.v1.Pulse.your_match:type_name -> keelson.peer.v1.Position
 	0, // 3: keelson.peer.v1.Pulse.objection:type_name -> keelson.peer.v1.Objection
-	1, // 4: keelson.peer.v1.Pulse.floor:type_name -> keelson.peer.v1.Position
-	5, // 5: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
-	4, // 6: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
-	7, // 7: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5, // 4: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
+	4, // 5: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
+	7, // 6: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_keelson_peer_v1_voter_proto_init() }

@@ -54,6 +54,8 @@ func (r *Roster) change(cmd *logpb.RosterCommand, at model.Position, reconfigure
 	case *logpb.RosterCommand_Settle:
 		r.settle()
 		return nil
+	case *logpb.RosterCommand_Enrol:
+		return r.enrol(c.Enrol)
 	case *logpb.RosterCommand_Move:
 		return r.move(c.Move.GetId(), c.Move.GetAddress())
 	case *logpb.RosterCommand_Reign:
@@ -66,26 +68,45 @@ func (r *Roster) change(cmd *logpb.RosterCommand, at model.Position, reconfigure
 }
 
 func (r *Roster) admit(m Member) error {
+	if _, retired := r.Retirement(m.ID); retired || m.Role != model.Writer {
+		return fmt.Errorf("%s is not a new writer", m.Name)
+	}
+	return r.insert(m)
+}
+
+func (r *Roster) insert(m Member) error {
 	i, exists := r.find(m.ID)
-	if _, retired := r.Retirement(m.ID); exists || retired {
-		return fmt.Errorf("the id of %s has been used", m.Name)
-	}
-	if m.Votes() {
-		return fmt.Errorf("%s must catch up before it votes", m.Name)
-	}
-	if other, ok := r.Named(m.Name); ok && other.Role != m.Role {
-		return fmt.Errorf("the name %s belongs to a %s", m.Name, other.Role)
+	if exists || m.Votes() {
+		return fmt.Errorf("%s must join under a new id and with no vote", m.Name)
 	}
 	r.Members = slices.Insert(r.Members, i, m)
-	return nil
+	return m.Validate()
 }
 
 func (r *Roster) dismiss(id uint64) error {
 	i, ok := r.find(id)
-	if !ok || r.Members[i].Votes() {
-		return fmt.Errorf("%x is not a learner", id)
+	if !ok || r.Members[i].Votes() || r.Members[i].Role != model.Writer {
+		return fmt.Errorf("%x is not a writer that is catching up", id)
 	}
 	r.remove(i)
+	return nil
+}
+
+func (r *Roster) enrol(enrol *logpb.Enrol) error {
+	for _, id := range enrol.GetRemove() {
+		if i, ok := r.find(id); ok && r.Members[i].Role != model.Writer {
+			r.remove(i)
+		}
+	}
+	for _, p := range enrol.GetAdd() {
+		m := MemberFromProto(p)
+		if m.Role == model.Writer {
+			return fmt.Errorf("%s is a writer, and joins through Raft", m.Name)
+		}
+		if err := r.insert(m); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -126,14 +147,14 @@ func (r *Roster) move(id uint64, address string) error {
 		return fmt.Errorf("%x is not a member", id)
 	}
 	r.Members[i].Address = address
-	return nil
+	return r.Members[i].Validate()
 }
 
 func (r *Roster) remove(i int) {
 	gone := r.Members[i]
 	r.Members = slices.Delete(r.Members, i, i+1)
 	if gone.Role == model.Writer {
-		_, replaced := r.Named(gone.Name)
+		replaced := slices.ContainsFunc(r.Writers(), func(m Member) bool { return m.Name == gone.Name })
 		r.Retired = appendBounded(r.Retired, Retired{gone.ID, replaced}, maxRetired)
 	}
 }

@@ -34,6 +34,9 @@ func FromProto(p *logpb.Roster) (Roster, error) {
 	}
 	for _, m := range p.GetMembers() {
 		r.Members = append(r.Members, MemberFromProto(m))
+		if err := r.Members[len(r.Members)-1].Validate(); err != nil {
+			return Roster{}, fmt.Errorf("invalid roster: %w", err)
+		}
 	}
 	for _, reign := range p.GetReigns() {
 		r.Reigns = append(r.Reigns, reignFromProto(reign))

@@ -22,7 +22,7 @@ const (
 	maxRetired = 256
 )
 
-// Seat is a member's place in the Raft configuration.
+// Seat is a member's part in elections and commits.
 type Seat uint32
 
 // The seats. Incoming and Outgoing exist only in a joint configuration.
@@ -47,8 +47,7 @@ func (m Member) Votes() bool { return m.Seat != Learner }
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 
-// Validate checks one member. It holds the rule that only a writer votes: every roster that is
-// applied or restored passes through it.
+// Validate checks the fields of one member.
 func (m Member) Validate() error {
 	switch {
 	case m.ID == 0:
@@ -61,8 +60,6 @@ func (m Member) Validate() error {
 		return fmt.Errorf("%s needs an address of at most %d bytes", m.Name, maxAddress)
 	case m.Seat > Outgoing:
 		return fmt.Errorf("%s has the unknown seat %d", m.Name, m.Seat)
-	case m.Votes() && m.Role != model.Writer:
-		return fmt.Errorf("%s is a %s, and only writers vote", m.Name, m.Role)
 	}
 	return nil
 }
@@ -168,11 +165,12 @@ func (r Roster) Voters() Voters {
 	return v
 }
 
-// validate checks the invariants that span members.
+// validate holds the rule that only a writer votes. Every roster that is applied or restored passes
+// through it.
 func (r Roster) validate() error {
 	for i, m := range r.Members {
-		if err := m.Validate(); err != nil {
-			return err
+		if m.Votes() && m.Role != model.Writer {
+			return fmt.Errorf("%s is a %s, and only writers vote", m.Name, m.Role)
 		}
 		if i > 0 && r.Members[i-1].ID >= m.ID {
 			return fmt.Errorf("the id of %s is out of order or used twice", m.Name)

@@ -1,6 +1,9 @@
 package roster
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
 // Status is what one node knows of the cluster at this moment, beyond the replicated roster.
 type Status struct {
@@ -16,8 +19,17 @@ type Status struct {
 	Tolerance int
 	// Queued counts the changes that this node has accepted and not yet answered.
 	Queued int
-	// Reports holds what is known of each member by id, this node included.
-	Reports map[uint64]Report
+	// Near holds what is known of each writer and of this node, by id. Fleet, on a writer, holds the
+	// same of the readers and compactors. Neither may be changed.
+	Near, Fleet map[uint64]Report
+}
+
+// Reports returns the latest news of every member that this node knows of.
+func (s Status) Reports() map[uint64]Report {
+	all := map[uint64]Report{}
+	maps.Copy(all, s.Fleet)
+	maps.Copy(all, s.Near)
+	return all
 }
 
 // Report is the latest news of one member.

@@ -91,7 +91,7 @@ func start(t testing.TB) *rig { return startWith(t, roster.Found("test", 1, foun
 func startWith(t testing.TB, members roster.Roster, credentials *identity.Credentials) *rig {
 	t.Helper()
 	c := &solo{replica: replica.New(), news: roster.Status{
-		Self: founder, Term: 1, Leader: founder.Name, Leading: true, Reports: map[uint64]roster.Report{founder.ID: {Live: true}},
+		Self: founder, Term: 1, Leader: founder.Name, Leading: true, Near: map[uint64]roster.Report{founder.ID: {Live: true}},
 	}}
 	c.replica.Restore(state.New(members))
 	r := &rig{t: t, solo: c, Server: New(Config{Replica: c.replica, Consensus: c, Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})}

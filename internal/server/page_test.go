@@ -45,7 +45,7 @@ func TestThePageShowsALargeFleetAndKeepsTextAsText(t *testing.T) {
 	reports[5] = roster.Report{Live: true, Health: roster.Health{Disk: 2}}
 	reports[7+123] = roster.Report{Live: true, Staleness: 4 * time.Second}
 	r := startWith(t, members, nil)
-	r.solo.change(func(s *solo) { s.news.Reports, s.news.Tolerance = reports, 2 })
+	r.solo.change(func(s *solo) { s.news.Near, s.news.Tolerance = reports, 2 })
 	r.setRollup("<img src=x onerror=alert(1)>")
 
 	dom := r.render(r.url)

@@ -32,7 +32,7 @@ func (s *Server) status() *api.GetStatusResponse {
 	if view != nil {
 		r := view.Roster()
 		status.Cluster, status.Epoch, status.Files = r.Cluster, r.Epoch, uint64(view.Catalog().Len())
-		status.Members, status.Terms = membersOf(r, news.Reports), termsOf(r.Reigns)
+		status.Members, status.Terms = membersOf(r, news.Reports()), termsOf(r.Reigns)
 		status.Policies, status.Work = policiesOf(view, "", now), jobsOf(view, "", now)
 		status.Runs = runsOf(view, &api.ListRunsRequest{Latest: statusRuns})
 	}

@@ -113,7 +113,7 @@ func TestALearnerPassesOnTheLeadersNews(t *testing.T) {
 	members, reports := fleet(3, 1)
 	leader := startWith(t, members, nil)
 	delete(reports, 2)
-	leader.solo.change(func(s *solo) { s.news.Reports = reports })
+	leader.solo.change(func(s *solo) { s.news.Near = reports })
 
 	members.Members = slices.Clone(members.Members)
 	members.Members[0].Address = strings.TrimPrefix(leader.url, "http://")

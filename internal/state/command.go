@@ -87,3 +87,15 @@ func EncodeConfirmClock(id model.ID, wall time.Time) []byte {
 	confirm := &logpb.ConfirmClock{Wall: wall.UnixNano()}
 	return mustEncode(&logpb.Command{Id: id[:], Kind: &logpb.Command_ConfirmClock{ConfirmClock: confirm}})
 }
+
+// MayPropose reports whether a reader or compactor may cause a command: any that a client may, and
+// for a compactor its claims. Those all carry an id. A leader's own commands never do.
+func MayPropose(role model.Role, data []byte) bool {
+	var cmd logpb.Command
+	if proto.Unmarshal(data, &cmd) != nil || len(cmd.GetId()) == 0 {
+		return false
+	}
+	jobs := cmd.GetJobs()
+	return cmd.GetKind() == nil || cmd.GetConfirmClock() != nil || jobs.GetOrder() != nil ||
+		role == model.Compactor && (jobs.GetClaim() != nil || jobs.GetEnd() != nil)
+}

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 const refetchAfter = 200 * time.Millisecond
@@ -40,7 +39,7 @@ func (c *Core) receiveSnapshot(leader *contact, m *raftpb.Message) {
 	// Followers come first, to spare the leader. Each failure moves on to the next source.
 	var sources []*contact
 	for _, p := range c.contacts.all {
-		if p != leader && p.Role == model.Writer && c.live(p.ID) && p.pulse.GetLeader() == leader.ID && p.pulse.GetEligible() {
+		if p != leader && c.live(p.ID) && p.pulse.GetLeader() == leader.ID && p.pulse.GetEligible() {
 			sources = append(sources, p)
 		}
 	}

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,8 +13,10 @@ import (
 
 const (
 	// witnessAfter is how long a writer waits for its peers before it turns to the bucket.
-	witnessAfter    = 2 * time.Second
-	testifyInterval = 500 * time.Millisecond
+	witnessAfter = 2 * time.Second
+	// lastAnswerPatience is how long it waits for the remaining peers once enough have answered.
+	lastAnswerPatience = 300 * time.Millisecond
+	testifyInterval    = 500 * time.Millisecond
 )
 
 // clearing decides when a restarted writer may take part in Raft again.
@@ -27,15 +28,18 @@ const (
 //     logs as new as the floor. One that has yet to count is held by a leader. That leader must
 //     answer too, or be shut out by the answering peers moving past its term.
 //   - A lost vote is in a term at most one above the highest answered, because nobody stands in
-//     term t+1 before a majority is in term t (see considerVote). Those terms are barred.
+//     term t+1 before a majority is in term t (see considerVote). That vote was also a promise to
+//     follow no earlier leader, so the writer enters that term, and casts no vote in it. This costs
+//     an election, which is spared when every other voter has answered from a trusted disk.
 //
 // With too few answers it falls back on the witnesses, which cannot tell a copy made since the last
 // probe from the real disk. spec/ holds the model of these rules.
 type clearing struct {
 	restarted, cleared bool
 	// highest is the highest term in the first sufficient set of answers; zero until then.
-	highest uint64
-	// barred is the last term in which this node casts no vote, not even for itself.
+	highest  uint64
+	sufficed time.Duration
+	// barred is the term that the node was cleared into. It casts no vote there.
 	barred uint64
 	floor  model.Position
 
@@ -65,7 +69,7 @@ func (cl *clearing) fence() uint64 {
 
 // answer returns the peer's pulse if it was made after this process started.
 func (c *Core) answer(id uint64) *peerpb.Pulse {
-	if p := c.contacts.byID[id]; p != nil && p.Role == model.Writer && p.pulse.GetYourBoot() == c.Boot {
+	if p := c.contacts.byID[id]; p != nil && p.pulse.GetYourBoot() == c.Boot {
 		return p.pulse
 	}
 	return nil
@@ -74,7 +78,7 @@ func (c *Core) answer(id uint64) *peerpb.Pulse {
 // takesPartWith reports whether Raft may hear from a peer. After a restart a writer must have
 // answered first, so that what it saw this node acknowledge has been checked.
 func (c *Core) takesPartWith(p *contact) bool {
-	return c.clearing.cleared && (!c.clearing.restarted || p.Role != model.Writer || c.answer(p.ID) != nil)
+	return c.clearing.cleared && (!c.clearing.restarted || c.answer(p.ID) != nil)
 }
 
 // checkAcknowledged stops a node whose disk is behind what its leader saw it acknowledge.
@@ -100,10 +104,8 @@ type answers struct {
 	term   uint64
 	// led is set if the leader of term answered.
 	led bool
-	// A peer that has restarted itself answers for what it may have lost too: last is the newest log
-	// or floor, and barred the highest bar. liveLast is the newest log that a present peer holds.
+	// last is the newest log, and liveLast the newest among peers that are still present.
 	last, liveLast model.Position
-	barred         uint64
 }
 
 func (c *Core) answers() answers {
@@ -120,8 +122,7 @@ func (c *Core) answers() answers {
 			a.term, a.led = pulse.GetTerm(), false
 		}
 		a.led = a.led || pulse.GetTerm() == a.term && pulse.GetLeader() == p.ID
-		a.last = newest(a.last, newest(pulse.GetLast().Model(), pulse.GetFloor().Model()))
-		a.barred = max(a.barred, pulse.GetBarred())
+		a.last = newest(a.last, pulse.GetLast().Model())
 		if c.present(p) {
 			a.liveLast = newest(a.liveLast, pulse.GetLast().Model())
 		}
@@ -130,39 +131,55 @@ func (c *Core) answers() answers {
 }
 
 // suffice reports whether the answers from terms above the given one meet, in a trustworthy peer,
-// every majority that this node was part of. An uncleared peer may itself be an old copy, but at
-// most a minority of the disks are, this one included.
+// every majority that this node was part of.
 func (c *Core) suffice(voters roster.Voters, above uint64) bool {
 	return voters.Each(func(half []uint64) bool {
-		answered := func(id uint64) bool { return c.answer(id).GetTerm() > above }
-		silent := roster.Count(half, func(id uint64) bool { return id != c.Self.ID && !answered(id) })
-		suspect := roster.Count(half, func(id uint64) bool { return id == c.Self.ID || answered(id) && !c.answer(id).GetCleared() })
-		majority := roster.Majority(len(half))
-		return silent+min(suspect, max(1, len(half)-majority)) < majority
+		silent, suspect := c.doubts(half, above)
+		return silent+suspect < roster.Majority(len(half))
 	})
 }
 
-func (c *Core) allAnswered(voters roster.Voters) bool {
+// doubts counts the other voters that have not answered from a term above the given one, and those of
+// the rest that may be old copies. That is this node and any not yet trusted, but at most a minority.
+func (c *Core) doubts(half []uint64, above uint64) (silent, suspect int) {
+	for _, id := range half {
+		switch answer := c.answer(id); {
+		case id != c.Self.ID && answer.GetTerm() <= above:
+			silent++
+		case !answer.GetTrusted():
+			suspect++
+		}
+	}
+	return silent, min(suspect, max(1, len(half)-roster.Majority(len(half))))
+}
+
+// allAnswered reports whether every voter has answered, with at most so many suspects.
+func (c *Core) allAnswered(voters roster.Voters, suspects int) bool {
 	return voters.Each(func(half []uint64) bool {
-		return !slices.ContainsFunc(half, func(id uint64) bool { return id != c.Self.ID && c.answer(id) == nil })
+		silent, suspect := c.doubts(half, 0)
+		return silent == 0 && suspect <= suspects
 	})
+}
+
+// trusted reports whether this disk holds everything that it can ever have promised.
+func (c *Core) trusted() bool {
+	cl := &c.clearing
+	return cl.cleared && c.disk.term >= cl.barred && !newer(cl.floor, c.last)
 }
 
 func (c *Core) tickClearing() {
 	cl := &c.clearing
-	if cl.cleared && cl.barred <= c.term() && !newer(cl.floor, c.last) {
+	if cl.cleared && !newer(cl.floor, c.last) {
 		return
 	}
 	a := c.answers()
 	if !cl.cleared {
 		c.clearByPeers(a)
 	}
-	if cl.cleared && cl.barred > a.term && c.allAnswered(a.voters) {
-		cl.barred = a.term // Nobody stands in the next term, so no lost vote waits there.
-	}
-	alone := len(a.voters.New) == 1 && !a.voters.Joint() && a.voters.Has(c.Self.ID)
-	stuck := !cl.cleared || newer(cl.floor, c.last)
-	if stuck && (alone || c.leaderSilence() >= witnessAfter) {
+	// The witnesses are the weaker evidence, so they count only where this node would complete a majority.
+	reached := func(id uint64) bool { return id == c.Self.ID || c.answer(id) != nil && c.present(c.contacts.byID[id]) }
+	alone := a.voters.Quorum(func(id uint64) bool { return id == c.Self.ID })
+	if stuck := !cl.cleared || newer(cl.floor, c.last); stuck && (alone || a.voters.Quorum(reached) && c.leaderSilence() >= witnessAfter) {
 		c.clearByWitnesses(a)
 	}
 }
@@ -173,11 +190,13 @@ func (c *Core) clearByPeers(a answers) {
 		return
 	}
 	if cl.highest == 0 {
-		cl.highest = max(a.term, a.barred)
+		cl.highest, cl.sufficed = a.term, c.awake
 	}
-	if a.led || c.allAnswered(a.voters) || c.suffice(a.voters, cl.highest) {
-		c.clear("peers", a.term, a.last)
-		cl.barred = max(a.term, cl.highest+1)
+	switch waited := c.awake-cl.sufficed >= lastAnswerPatience; {
+	case c.allAnswered(a.voters, 1):
+		c.clear("all peers", a.term, a.last)
+	case c.allAnswered(a.voters, roster.MaxWriters), waited && (a.led || c.suffice(a.voters, cl.highest)):
+		c.clear("peers", max(a.term, cl.highest+1), a.last)
 	}
 }
 

@@ -38,6 +38,10 @@ func rosterEntry(cmd *logpb.RosterCommand, before, after roster.Roster) *raftpb.
 	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data}
 }
 
+func enrolment(enrol *logpb.Enrol) *raftpb.Entry {
+	return &raftpb.Entry{Data: state.EncodeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: enrol}})}
+}
+
 // reconfigure brings Raft into line with the roster after a configuration entry.
 func (c *Core) reconfigure(before roster.Roster) {
 	if before.Reconfigured != c.roster.Reconfigured {
@@ -58,7 +62,7 @@ func confChange(before, after roster.Roster) *raftpb.ConfChangeV2 {
 	change := func(kind raftpb.ConfChangeType, id uint64) {
 		cc.Changes = append(cc.Changes, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: &id})
 	}
-	for _, m := range after.Members {
+	for _, m := range after.Writers() {
 		switch _, known := before.Member(m.ID); {
 		case !known:
 			change(raftpb.ConfChangeAddLearnerNode, m.ID)
@@ -66,7 +70,7 @@ func confChange(before, after roster.Roster) *raftpb.ConfChangeV2 {
 			change(raftpb.ConfChangeAddNode, m.ID)
 		}
 	}
-	for _, m := range before.Members {
+	for _, m := range before.Writers() {
 		if now, ok := after.Member(m.ID); !ok || now.Seat == roster.Outgoing {
 			change(raftpb.ConfChangeRemoveNode, m.ID)
 		}
@@ -77,7 +81,7 @@ func confChange(before, after roster.Roster) *raftpb.ConfChangeV2 {
 func confState(r roster.Roster) *raftpb.ConfState {
 	voters := r.Voters()
 	cs := &raftpb.ConfState{Voters: voters.New, VotersOutgoing: voters.Old, AutoLeave: new(false)}
-	for _, m := range r.Members {
+	for _, m := range r.Writers() {
 		if m.Seat == roster.Learner {
 			cs.Learners = append(cs.Learners, m.ID)
 		}

@@ -16,7 +16,7 @@ const (
 	forgetAfter = time.Minute
 )
 
-// contact is what this node knows of a peer, member or not.
+// contact is what this node knows of another writer, member or not.
 type contact struct {
 	roster.Member
 	// boot is the one process of this id whose messages are taken.
@@ -56,10 +56,10 @@ func (c *Core) Introduce(m roster.Member) {
 	}
 }
 
-// honour returns the sender's contact, or nil if its messages must be dropped: it claims a member's
-// id under another role, or it is a second process with an id whose first is still alive.
+// honour returns the sender's contact, or nil if its messages must be dropped: it is not a writer,
+// it claims another member's id, or it is a second process with an id whose first is still alive.
 func (c *Core) honour(from Sender) *contact {
-	if m, ok := c.roster.Member(from.ID); from.ID == c.Self.ID || ok && m.Role != from.Role {
+	if m, ok := c.roster.Member(from.ID); from.Role != model.Writer || from.ID == c.Self.ID || ok && m.Role != model.Writer {
 		return nil
 	}
 	c.Introduce(from.Member)
@@ -97,7 +97,7 @@ func (c *Core) live(id uint64) bool {
 		return c.clearing.cleared
 	}
 	p := c.contacts.byID[id]
-	return p != nil && c.present(p) && (p.pulse.GetCleared() || p.Role != model.Writer)
+	return p != nil && c.present(p) && p.pulse.GetTrusted()
 }
 
 func (c *Core) forgetStrangers() {

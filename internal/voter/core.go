@@ -89,6 +89,7 @@ type Core struct {
 	voters  roster.Voters
 
 	contacts contacts
+	learners learners
 	disk     disk
 	requests requests
 	reads    reads
@@ -105,8 +106,12 @@ type Core struct {
 
 // New starts a Core as a follower. now is monotonic.
 func New(cfg Config, stored Stored, now time.Time) (*Core, error) {
+	if cfg.Self.Role != model.Writer {
+		return nil, errors.New("only a writer takes part in Raft")
+	}
 	c := &Core{Config: cfg, now: now, wall: now}
 	c.contacts.byID = map[uint64]*contact{}
+	c.learners.byID = map[uint64]*learner{}
 	c.requests.forwarded = map[uint64]*request{}
 	c.clearing = clearing{restarted: !stored.Fresh, cleared: stored.Fresh}
 	c.election.reason = reasonStart
@@ -161,6 +166,7 @@ func (c *Core) Tick(now, wall time.Time) {
 		c.tickElection()
 	}
 	c.tickPulses()
+	c.tickAttendance()
 	c.expireRequests()
 	c.expireReads()
 	c.trimLog()
@@ -187,6 +193,8 @@ func (c *Core) Receive(from Sender, message proto.Message) {
 		c.receiveForward(peer, m)
 	case *peerpb.Answers:
 		c.receiveAnswers(m)
+	case *peerpb.Attendance:
+		c.receiveAttendance(m)
 	}
 }
 
@@ -227,10 +235,8 @@ func (c *Core) restore(s *state.State) {
 func (c *Core) adoptRoster() {
 	c.roster = c.Replica.Roster()
 	c.voters = c.roster.Voters()
-	for _, m := range c.roster.Members {
-		if m.Role == model.Writer || c.Self.Role == model.Writer {
-			c.Introduce(m)
-		}
+	for _, m := range c.roster.Writers() {
+		c.Introduce(m)
 	}
 }
 

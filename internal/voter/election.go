@@ -29,6 +29,7 @@ const (
 	reasonStart    = "start"
 	reasonCrash    = "crash"
 	reasonSilence  = "silence"
+	reasonStepDown = "step-down"
 	reasonTransfer = "transfer"
 	reasonShutdown = "shutdown"
 	reasonRemoval  = "removal"
@@ -140,25 +141,16 @@ func (c *Core) voted() {
 
 // stand campaigns when it is this node's turn, and again each step until the others agree.
 func (c *Core) stand() {
-	e, cl := &c.election, &c.clearing
-	if c.lead != raft.None || !cl.cleared {
+	e := &c.election
+	if c.lead != raft.None || !c.clearing.cleared {
 		return
 	}
 	c.noticeLeaderless()
 	// A vote of its own that is still on its way to the disk may yet win.
-	if c.awake < e.next || len(c.disk.pending) > 0 || c.holdsBack() {
-		return
-	}
-	if c.term() < cl.barred && c.voters.Quorum(c.leaderless) {
-		c.adoptTerm(cl.barred)
-	} else if c.eligible() {
+	if c.awake >= e.next && c.eligible() && len(c.disk.pending) == 0 && !c.holdsBack() {
 		e.next = c.awake + 2*standStep
 		_ = c.raft.Campaign() // It cannot fail.
 	}
-}
-
-func (c *Core) leaderless(id uint64) bool {
-	return id == c.Self.ID || c.live(id) && c.contacts.byID[id].pulse.GetLeader() == raft.None
 }
 
 // holdsBack reports whether this node should leave the election to a healthier one. It does so for
@@ -172,8 +164,7 @@ func (c *Core) holdsBack() bool {
 
 // eligible reports whether this node could stand in the next term.
 func (c *Core) eligible() bool {
-	cl := &c.clearing
-	return cl.cleared && !c.leaving && c.voters.Has(c.Self.ID) && c.term() >= cl.barred && !newer(cl.floor, c.last)
+	return c.trusted() && !c.leaving && c.voters.Has(c.Self.ID)
 }
 
 // considerVote reports whether a request for a vote or pre-vote may reach Raft.
@@ -188,7 +179,7 @@ func (c *Core) considerVote(from *contact, m *raftpb.Message) bool {
 		return m.GetTerm() > cl.barred && !newer(cl.floor, log)
 	}
 	// Nobody stands in term t+1 before a majority is durably in term t. Clearing relies on it.
-	c.adoptTerm(max(m.GetTerm()-1, cl.barred))
+	c.adoptTerm(m.GetTerm() - 1)
 	switch {
 	case m.GetTerm() <= cl.barred:
 		// The refusal moves the candidate on to a term in which this node may vote.

@@ -21,13 +21,7 @@ func (c *Core) forward(leader *contact) {
 			c.World.Send(leader.Member, batch)
 			batch, bytes = &peerpb.Forward{Term: c.term()}, 0
 		}
-		op := &peerpb.Op{Seq: rs.seq + 1, Command: r.op.GetCommand(), Remove: r.op.GetRemove()}
-		if transfer := r.op.GetTransfer(); transfer != nil {
-			if transfer.GetFromTerm() == 0 {
-				transfer.FromTerm = c.term()
-			}
-			op.Transfer = &peerpb.Transfer{To: transfer.GetTo(), FromTerm: transfer.GetFromTerm()}
-		}
+		op := r.op.Attempt(rs.seq+1, c.term())
 		rs.seq++
 		rs.forwarded[rs.seq] = r
 		batch.Ops, bytes = append(batch.Ops, op), bytes+len(op.GetCommand())

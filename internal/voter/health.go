@@ -101,10 +101,7 @@ func (h *health) tick(awake, elapsed, diskStall time.Duration) {
 
 func ratio(a, b time.Duration) float64 { return float64(a) / float64(b) }
 
-func healthOf(p *contact) roster.Health {
-	h := p.pulse.GetHealth()
-	return roster.Health{CPU: h.GetCpu(), Disk: h.GetDisk(), Bucket: h.GetBucket(), Load: h.GetLoad()}
-}
+func healthOf(p *contact) roster.Health { return p.pulse.GetHealth().Model() }
 
 // Overloaded reports whether ingest should be shed, which starts well before the node is sick.
 func (c *Core) Overloaded() bool {

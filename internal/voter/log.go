@@ -116,7 +116,7 @@ func (c *Core) trimLog() {
 		return
 	}
 	through := first + held/8
-	if within(laggardFactor) && c.laggardNeeds(through) {
+	if within(laggardFactor) && (c.laggardNeeds(through) || c.learnerNeeds(through)) {
 		return
 	}
 	dropped, err := l.Entries(first, through+1, ^uint64(0))

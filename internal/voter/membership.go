@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/logpb"
@@ -8,14 +9,10 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// expireAfter is how long a reader or compactor may be silent. A writer never expires.
-	expireAfter = 30 * time.Second
-	// caughtUpWithin is the staleness below which a new writer is given its vote.
-	caughtUpWithin = 500 * time.Millisecond
-)
+// caughtUpWithin is the staleness below which a new writer is given its vote.
+const caughtUpWithin = 500 * time.Millisecond
 
-// reconcile moves the roster one step toward the nodes that are really there. It keeps no list of
+// reconcile moves the roster one step toward the writers that are really there. It keeps no list of
 // work, so a change that Raft drops, or that an election loses, is simply found again.
 func (c *Core) reconcile() {
 	t := c.tenure
@@ -52,12 +49,12 @@ func (c *Core) nextStepFor(p *contact) *logpb.RosterCommand {
 			p.Seat = roster.Learner
 			return &logpb.RosterCommand{Change: &logpb.RosterCommand_Admit{Admit: p.Proto()}}
 		}
-	case !m.Votes() && c.departed(p):
+	case !m.Votes() && !c.present(p) && c.nameTaken(p): // It has come back under a new id.
 		return dismiss(m.ID)
 	case !c.live(p.ID):
 	case m.Address != p.Address:
 		return move(p.Member)
-	case m.Role == model.Writer && !m.Votes() && c.caughtUp(p):
+	case !m.Votes() && c.caughtUp(p):
 		// A voter of the same name is an earlier directory of this writer.
 		old, _ := c.roster.Named(m.Name)
 		if !old.Votes() {
@@ -69,25 +66,11 @@ func (c *Core) nextStepFor(p *contact) *logpb.RosterCommand {
 	return nil
 }
 
-// departed reports whether a member with no vote has left, or has come back under a new id.
-func (c *Core) departed(p *contact) bool {
-	if p.Role != model.Writer && (p.pulse.GetLeaving() || c.awake-max(p.heard, c.tenure.began) > expireAfter) {
-		return true
-	}
-	return !c.present(p) && c.nameTaken(p)
-}
-
-// nameTaken reports whether another member holds the peer's name and is alive or of another role.
+// nameTaken reports whether a peer with no vote has the name of another writer that is alive.
 func (c *Core) nameTaken(p *contact) bool {
-	if self, _ := c.roster.Member(p.ID); self.Votes() {
-		return false
-	}
-	for _, m := range c.roster.Members {
-		if m.Name == p.Name && m.ID != p.ID && (m.Role != p.Role || c.live(m.ID)) {
-			return true
-		}
-	}
-	return false
+	return !c.voters.Has(p.ID) && slices.ContainsFunc(c.roster.Members, func(m roster.Member) bool {
+		return m.Name == p.Name && m.ID != p.ID && c.live(m.ID)
+	})
 }
 
 func (c *Core) caughtUp(p *contact) bool {
@@ -125,10 +108,12 @@ func (c *Core) serveRemove(r *request) bool {
 		err = c.handOver("", reasonRemoval)
 	case m.Votes():
 		err = c.changeRoster(swap(0, m.ID))
-	case m.Role != model.Writer && c.live(m.ID):
+	case m.Role == model.Writer:
+		err = c.changeRoster(dismiss(m.ID))
+	case c.attending(c.learners.byID[m.ID]):
 		err = model.Refuse(model.Precondition, "%s is running and would join again; stop it instead", m.Name)
 	default:
-		err = c.changeRoster(dismiss(m.ID))
+		c.learner(m.ID).leaving = true
 	}
 	if err != nil {
 		r.fail(err)

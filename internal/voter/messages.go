@@ -5,27 +5,24 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/tidewell-grid/keelson/model"
 )
 
-// maySend is the allow-list of Raft messages by the sender's role. The library checks no sender: it
-// would follow a stranger, take a proposal from an old term, or adopt a reader's higher term.
-func (c *Core) maySend(role model.Role, m *raftpb.Message) bool {
+// mayReceive is the allow-list of Raft messages. The library would also take a proposal from an old
+// term, an order to hand over, or a message with no term as its own.
+func mayReceive(m *raftpb.Message) bool {
 	switch m.GetType() {
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		return m.GetTerm() != 0 && (role == model.Writer || m.GetTerm() <= c.term())
 	case raftpb.MsgReadIndex:
 		return m.GetTerm() == 0 && len(m.GetEntries()) == 1
-	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgReadIndexResp, raftpb.MsgTimeoutNow,
-		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
-		return m.GetTerm() != 0 && role == model.Writer
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgSnap,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp,
+		raftpb.MsgReadIndexResp, raftpb.MsgTimeoutNow:
+		return m.GetTerm() != 0
 	}
 	return false
 }
 
 func (c *Core) receiveRaft(from *contact, m *raftpb.Message) {
-	if m.GetFrom() != from.ID || m.GetTo() != c.Self.ID || !c.maySend(from.Role, m) || !c.takesPartWith(from) {
+	if m.GetFrom() != from.ID || m.GetTo() != c.Self.ID || !mayReceive(m) || !c.takesPartWith(from) {
 		return
 	}
 	switch m.GetType() {

@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	pulseInterval        = 50 * time.Millisecond
-	learnerPulseInterval = 400 * time.Millisecond
+	pulseInterval = 50 * time.Millisecond
 	// A peer that lags may object to a process that has rightly taken over, but not for this long.
 	objectionPatience = 3 * time.Second
 )
@@ -24,9 +23,6 @@ func (c *Core) tickPulses() {
 		return
 	}
 	c.contacts.nextPulse = c.awake + pulseInterval
-	if c.Self.Role != model.Writer {
-		c.contacts.nextPulse = c.awake + learnerPulseInterval
-	}
 	c.forgetStrangers()
 	matches := c.matches()
 	var successors []uint64
@@ -36,8 +32,7 @@ func (c *Core) tickPulses() {
 		}
 	}
 	for _, p := range c.contacts.all {
-		_, retired := c.roster.Retirement(p.ID)
-		if p.Role == model.Writer && (!retired || c.present(p)) {
+		if _, retired := c.roster.Retirement(p.ID); !retired || c.present(p) {
 			pulse := c.pulseFor(p, matches[p.ID])
 			pulse.Successors = successors
 			c.World.Send(p.Member, pulse)
@@ -56,7 +51,6 @@ func (c *Core) matches() map[uint64]uint64 {
 }
 
 func (c *Core) pulseFor(to *contact, match uint64) *peerpb.Pulse {
-	held := c.health.held
 	matchTerm, _ := c.log.Term(match) // zero, which matches any term, if it is trimmed or not yet durable
 	if match > c.hard.GetCommit() {
 		matchTerm = 0 // the durable log may still hold an entry that is being overwritten
@@ -68,19 +62,17 @@ func (c *Core) pulseFor(to *contact, match uint64) *peerpb.Pulse {
 		Applied:      c.applied.Index,
 		Staleness:    int64(c.staleness()),
 		Wall:         c.wall.UnixNano(),
-		Health:       &peerpb.Health{Cpu: held.CPU, Disk: held.Disk, Bucket: held.Bucket, Load: held.Load},
+		Health:       peerpb.NewHealth(c.health.held),
 		ProbedAgo:    int64(c.awake - c.health.probed),
 		Eligible:     c.eligible(),
 		Leaving:      c.leaving,
 		Voters:       c.voters.New,
 		OldVoters:    c.voters.Old,
 		Reconfigured: c.roster.Reconfigured,
-		Cleared:      c.clearing.cleared,
+		Trusted:      c.trusted(),
 		Fence:        c.clearing.fence(),
 		YourBoot:     to.boot,
 		YourMatch:    peerpb.NewPosition(model.Position{Index: match, Term: matchTerm}),
-		Floor:        peerpb.NewPosition(c.clearing.floor),
-		Barred:       c.clearing.barred,
 		Objection:    c.objectionTo(to),
 	}
 }
@@ -106,18 +98,18 @@ func (c *Core) objectionTo(p *contact) peerpb.Objection {
 }
 
 func (c *Core) receivePulse(from *contact, pulse *peerpb.Pulse) {
-	if from.Role == model.Writer && pulse.GetObjection() != peerpb.Objection_OBJECTION_NONE {
-		c.heedObjection(from, pulse.GetObjection())
+	if objection := pulse.GetObjection(); objection != peerpb.Objection_OBJECTION_NONE {
+		c.heedObjection(from, objection)
 		return
 	}
 	from.pulse, from.pulsed = pulse, c.awake
-	if from.Role == model.Writer {
-		if from.ID == c.lead {
-			c.election.successors = pulse.GetSuccessors()
-		}
-		c.checkAcknowledged(from)
-		c.helpClear(pulse)
+	if from.ID == c.lead && pulse.GetLeader() == from.ID {
+		c.election.successors = pulse.GetSuccessors()
+	} else if status := c.raft.BasicStatus(); from.ID == status.Lead && pulse.GetTerm() > status.GetTerm() {
+		c.forgetLeader(reasonStepDown)
 	}
+	c.checkAcknowledged(from)
+	c.helpClear(pulse)
 }
 
 func (c *Core) heedObjection(from *contact, objection peerpb.Objection) {

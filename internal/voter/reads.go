@@ -7,13 +7,13 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tidewell-grid/keelson/internal/peerpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
 	// confirmInterval is how often an idle writer refreshes its staleness bound.
-	confirmInterval        = 50 * time.Millisecond
-	learnerConfirmInterval = 500 * time.Millisecond
+	confirmInterval = 50 * time.Millisecond
 	// readRetry is when a round is taken to be lost, as Raft drops them without a word.
 	readRetry = 100 * time.Millisecond
 	maxRounds = 32
@@ -43,10 +43,10 @@ type round struct {
 }
 
 // restart makes the next round begin at once, for a new leader.
-func (r *reads) restart() { r.inFlight, r.asked = false, -learnerConfirmInterval }
+func (r *reads) restart() { r.inFlight, r.asked = false, -confirmInterval }
 
-// Read asks for an index at or above every change that was saved before this call.
-func (c *Core) Read(done Done) {
+// read asks for an index at or above every change that was saved before this call.
+func (c *Core) read(done Done) {
 	if len(c.reads.waiting) >= maxRequests {
 		done(model.Position{}, model.Refuse(model.Overloaded, "%s has too many reads waiting", c.Self.Name))
 		return
@@ -64,11 +64,8 @@ func (c *Core) startRead() {
 	switch {
 	case r.inFlight:
 		pause = readRetry
-	case len(r.waiting) > 0:
-	case c.Self.Role == model.Writer:
+	case len(r.waiting) == 0:
 		pause = confirmInterval
-	default:
-		pause = learnerConfirmInterval
 	}
 	if c.awake < r.asked+pause || c.leader() == nil && (c.tenure == nil || !c.mayConfirmReads()) {
 		return
@@ -97,8 +94,8 @@ func (c *Core) finishRead(confirmed raft.ReadState) {
 }
 
 func (c *Core) expireReads() {
-	for r := &c.reads; len(r.waiting) > 0 && c.awake-r.waiting[0].since >= gapPatience; {
-		r.pop().done(model.Position{}, errNoMajority)
+	for r := &c.reads; len(r.waiting) > 0 && c.awake-r.waiting[0].since >= peerpb.GapPatience; {
+		r.pop().done(model.Position{}, peerpb.ErrNoMajority)
 	}
 }
 

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -17,16 +16,13 @@ const (
 	maxRequests     = 1 << 16
 	maxRequestBytes = 256 << 20
 	maxBatchBytes   = 1 << 20
-	// gapPatience is how long a request waits for a leader with a majority.
-	gapPatience = 1500 * time.Millisecond
-	// answerPatience is how long it waits for such a leader to answer.
+	// answerPatience is how long a request waits for a leader that has a majority.
 	answerPatience = 5 * time.Second
 )
 
 var (
-	errNoMajority = model.Refuse(model.NoMajority, "no leader with a majority of the writers can be reached")
-	errTermEnded  = model.Refuse(model.Fenced, "the term has ended")
-	errNoAnswer   = errors.New("the leader did not answer in time")
+	errTermEnded = model.Refuse(model.Fenced, "the term has ended")
+	errNoAnswer  = errors.New("the leader did not answer in time")
 )
 
 // Done receives the answer to a request. A *model.Refusal means that it was certainly not applied;
@@ -71,7 +67,7 @@ func (r *request) answer(at model.Position, err error) {
 // fail gives up. It is no refusal if an earlier attempt may have been applied.
 func (r *request) fail(err error) {
 	if r.inDoubt {
-		err = fmt.Errorf("the outcome is unknown: %s", err.Error())
+		err = peerpb.InDoubt(err)
 	}
 	r.answer(model.Position{}, err)
 }
@@ -82,7 +78,13 @@ func (r *request) release() {
 }
 
 // Submit takes a request for whichever node leads. The Core owns op from now on.
-func (c *Core) Submit(op *peerpb.Op, done Done) { c.enqueue(&request{op: op, done: done}) }
+func (c *Core) Submit(op *peerpb.Op, done Done) {
+	if op.GetRead() {
+		c.read(done)
+	} else {
+		c.enqueue(&request{op: op, done: done})
+	}
+}
 
 // SubmitInTerm takes a command that this node may append as the leader of term, and nobody else.
 func (c *Core) SubmitInTerm(term uint64, command []byte, done Done) {
@@ -140,9 +142,7 @@ func (c *Core) dropIfTermEnded(r *request) bool {
 
 func (c *Core) serveOperator(r *request) (answered bool) {
 	if transfer := r.op.GetTransfer(); transfer != nil {
-		if transfer.GetFromTerm() == 0 {
-			transfer.FromTerm = c.term()
-		}
+		transfer.Pin(c.term())
 		return c.serveTransfer(r)
 	}
 	return r.op.GetRemove() != 0 && c.serveRemove(r)
@@ -193,7 +193,7 @@ func (c *Core) expireRequests() {
 		return
 	}
 	rs.nextExpiry = c.awake + 5*TickInterval
-	patience, cause := gapPatience, errNoMajority
+	patience, cause := peerpb.GapPatience, peerpb.ErrNoMajority
 	if c.leader() != nil || c.tenure != nil && c.accepting() {
 		patience, cause = answerPatience, errNoAnswer
 	} else if c.tenure != nil && !c.formed() {

@@ -12,8 +12,8 @@ import (
 func (c *Core) Status() roster.Status {
 	s := roster.Status{
 		Self: c.Self, Term: c.term(), Leading: c.tenure != nil, Waiting: c.waiting(),
-		Tolerance: c.voters.Spare(c.live), Queued: c.requests.count(),
-		Reports: map[uint64]roster.Report{c.Self.ID: {
+		Tolerance: c.voters.Spare(c.live), Queued: c.requests.count(), Fleet: c.learners.reports,
+		Near: map[uint64]roster.Report{c.Self.ID: {
 			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.health.held,
 		}},
 	}
@@ -27,7 +27,7 @@ func (c *Core) Status() roster.Status {
 	}
 	for _, p := range c.contacts.all {
 		if p.pulse != nil {
-			s.Reports[p.ID] = roster.Report{
+			s.Near[p.ID] = roster.Report{
 				Live: c.live(p.ID), Silence: c.awake - p.heard, Applied: p.pulse.GetApplied(),
 				Staleness: time.Duration(p.pulse.GetStaleness()), Health: healthOf(p),
 			}
@@ -43,7 +43,7 @@ func (c *Core) waiting() string {
 		return "too few writers have answered, and the bucket has not yet vouched for this disk"
 	case !member:
 		return "waiting for a leader to admit this node"
-	case self.Role == model.Writer && !self.Votes():
+	case !self.Votes():
 		return "catching up before it votes"
 	case !c.formed():
 		return c.notFormed()

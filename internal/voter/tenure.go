@@ -26,9 +26,12 @@ type tenure struct {
 
 	// placed holds the requests in the log, by index.
 	placed []*request
-	// rosterIndex is the last entry that may change the roster; no other is proposed until it applies.
+	// rosterIndex is the last entry that may change the writers; no other is proposed until it applies.
 	rosterIndex   uint64
 	nextReconcile time.Duration
+	// enrolIndex is the same for readers and compactors.
+	enrolIndex uint64
+	nextEnrol  time.Duration
 
 	handover     *handover
 	nextHandover time.Duration
@@ -38,7 +41,7 @@ func (c *Core) beginTenure() {
 	c.tenure = &tenure{began: c.awake, clockedAt: c.awake, rosterIndex: c.last.Index}
 	c.tenure.reign = roster.Reign{Leader: c.Self.Name, Reason: c.election.reason, ForHealth: c.election.forHealth, Since: c.wall}
 	c.Logger.Info("leading", "term", c.term(), "reason", c.election.reason)
-	c.election = election{heardLeader: c.awake, reason: reasonSilence}
+	c.election = election{heardLeader: c.awake, reason: reasonStepDown}
 }
 
 func (c *Core) endTenure() {
@@ -57,6 +60,7 @@ func (c *Core) govern() {
 	c.keepTime()
 	c.steerHandover()
 	c.reconcile()
+	c.enrol()
 }
 
 // accepting reports whether an entry appended now is likely to commit. Holding a change back, where

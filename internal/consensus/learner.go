@@ -1,0 +1,130 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/internal/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/follow"
+	"github.com/tidewell-grid/keelson/internal/peer"
+	"github.com/tidewell-grid/keelson/internal/roster"
+)
+
+const (
+	// checkpointTimeout is when a learner gives up on a slow bucket and asks a writer.
+	checkpointTimeout = time.Minute
+	// leaveGrace lets a stopping learner's last word reach its writer.
+	leaveGrace = 5 * time.Millisecond
+)
+
+// learner runs a follow.Core and is its World.
+type learner struct {
+	node     *Node
+	ctx      context.Context
+	epoch    uint64
+	endpoint peer.Endpoint
+
+	// mu guards core, which is nil once the run has ended.
+	mu   sync.Mutex
+	core *follow.Core
+}
+
+// runLearner follows the log until ctx ends or something fails.
+func (n *Node) runLearner(ctx context.Context, id identity) error {
+	id.ID = randomID() // A learner keeps no log, so each process is a new member.
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	l := &learner{node: n, ctx: running, epoch: id.Epoch, endpoint: n.endpoint(id)}
+	l.core = follow.New(follow.Config{Self: l.endpoint.Self.Member, Replica: n.cfg.Replica, World: l, Logger: n.cfg.Logger}, time.Now())
+	n.learner.Store(l)
+	defer n.learner.Store(nil)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return l.tickAll(ctx) })
+	group.Go(func() error {
+		return n.search(ctx, id.Cluster, func(m roster.Member) { l.with(func(c *follow.Core) { c.Introduce(m) }) })
+	})
+	err := group.Wait()
+	l.with(func(c *follow.Core) {
+		c.Leave()
+		l.core = nil
+	})
+	time.Sleep(leaveGrace)
+	return err
+}
+
+// with runs event on the Core, and reports false if the run has ended.
+func (l *learner) with(event func(*follow.Core)) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.core == nil {
+		return false
+	}
+	event(l.core)
+	return true
+}
+
+func (l *learner) tickAll(ctx context.Context) (err error) {
+	for ticker := time.NewTicker(follow.TickInterval); err == nil; {
+		l.with(func(c *follow.Core) {
+			err = c.Tick(time.Now())
+			l.node.status.Store(new(c.Status()))
+		})
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return err
+		}
+	}
+	return err
+}
+
+// Dial implements follow.World.
+func (l *learner) Dial(to roster.Member) {
+	go func() {
+		conn, err := l.endpoint.Dial(l.ctx, to, feedPurpose)
+		if err != nil {
+			if rejection, ok := errors.AsType[*peer.Rejection](err); ok {
+				l.node.rejected(to, rejection)
+			}
+			l.with(func(c *follow.Core) { c.Dialed(to.ID, nil) })
+			return
+		}
+		feed := newOutbox(l.ctx, conn, feedBacklog)
+		go func() {
+			pump(feed.ctx, conn, feed.queue)
+			feed.Close()
+		}()
+		l.with(func(c *follow.Core) { c.Dialed(to.ID, feed) })
+		for {
+			m, err := conn.Receive()
+			if err != nil {
+				break
+			}
+			l.with(func(c *follow.Core) { c.Receive(feed, m) })
+		}
+		l.with(func(c *follow.Core) { c.Lost(feed) })
+	}()
+}
+
+// LoadCheckpoint implements follow.World.
+func (l *learner) LoadCheckpoint() {
+	go func() {
+		ctx, cancel := context.WithTimeout(l.ctx, checkpointTimeout)
+		defer cancel()
+		loaded, err := checkpoint.Load(ctx, l.node.cfg.Bucket, l.epoch)
+		l.with(func(c *follow.Core) { c.Loaded(loaded, err) })
+	}()
+}
+
+// LoadSnapshot implements follow.World.
+func (l *learner) LoadSnapshot(from roster.Member) {
+	go func() {
+		loaded, err := fetchSnapshot(l.ctx, l.endpoint, from, 0)
+		l.with(func(c *follow.Core) { c.Loaded(loaded, err) })
+	}()
+}
