@@ -233,7 +233,9 @@ type Pulse struct {
 	YourMatch *Position `protobuf:"bytes,17,opt,name=your_match,json=yourMatch,proto3" json:"your_match,omitempty"`
 	Objection Objection `protobuf:"varint,18,opt,name=objection,proto3,enum=keelson.peer.v1.Objection" json:"objection,omitempty"`
 	// From a leader: who should stand if it fails, best first.
-	Successors    []uint64 `protobuf:"fixed64,19,rep,packed,name=successors,proto3" json:"successors,omitempty"`
+	Successors []uint64 `protobuf:"fixed64,19,rep,packed,name=successors,proto3" json:"successors,omitempty"`
+	// The sender's disk has stopped, so it can acknowledge nothing.
+	Stalled       bool `protobuf:"varint,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +401,13 @@ func (x *Pulse) GetSuccessors() []uint64 {
 		return x.Successors
 	}
 	return nil
+}
+
+func (x *Pulse) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 // Op is one request for the leader. One of command, transfer, remove and read is set.
@@ -775,7 +784,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x03cpu\x18\x01 \x01(\x01R\x03cpu\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x01R\x04disk\x12\x16\n" +
 	"\x06bucket\x18\x03 \x01(\x01R\x06bucket\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\xf0\x04\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\"\x8a\x05\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12-\n" +
@@ -801,7 +810,8 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\tobjection\x18\x12 \x01(\x0e2\x1a.keelson.peer.v1.ObjectionR\tobjection\x12\x1e\n" +
 	"\n" +
 	"successors\x18\x13 \x03(\x06R\n" +
-	"successors\"\x93\x01\n" +
+	"successors\x12\x18\n" +
+	"\astalled\x18\x14 \x01(\bR\astalled\"\x93\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x125\n" +

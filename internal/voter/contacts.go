@@ -94,10 +94,10 @@ func (c *Core) present(p *contact) bool { return p.connected && c.awake-p.heard 
 // live reports whether the node with this id is present and takes part in Raft.
 func (c *Core) live(id uint64) bool {
 	if id == c.Self.ID {
-		return c.clearing.cleared
+		return c.clearing.cleared && !c.stalled()
 	}
 	p := c.contacts.byID[id]
-	return p != nil && c.present(p) && p.pulse.GetTrusted()
+	return p != nil && c.present(p) && p.pulse.GetTrusted() && !p.pulse.GetStalled()
 }
 
 func (c *Core) forgetStrangers() {

@@ -69,6 +69,7 @@ func (c *Core) pulseFor(to *contact, match uint64) *peerpb.Pulse {
 		Voters:       c.voters.New,
 		OldVoters:    c.voters.Old,
 		Reconfigured: c.roster.Reconfigured,
+		Stalled:      c.stalled(),
 		Trusted:      c.trusted(),
 		Fence:        c.clearing.fence(),
 		YourBoot:     to.boot,

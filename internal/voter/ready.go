@@ -135,6 +135,9 @@ func (c *Core) diskStall() time.Duration {
 	return c.awake - c.disk.pending[0].since
 }
 
+// stalled reports a disk that is not merely slow. Its writer no longer counts toward a majority.
+func (c *Core) stalled() bool { return c.diskStall() > 2*time.Second }
+
 func (c *Core) deliver(responses []*raftpb.Message) {
 	for _, m := range responses {
 		if m.GetTo() == c.Self.ID {
