@@ -2,7 +2,7 @@
 // that checks them exhaustively with Spin:
 //
 //	go test ./spec         # small bounds, and every planted weakening; skipped without spin and gcc
-//	go test ./spec -wide -timeout 1h   # also the widest bounds; needs about 8 GB
+//	go test ./spec -wide -timeout 1h   # also the widest bounds
 //
 // To read a counterexample, in an empty directory:
 //

@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-var wide = flag.Bool("wide", false, "also check the widest bounds, which takes several minutes")
+var wide = flag.Bool("wide", false, "also check the widest bounds, which takes minutes and gigabytes")
 
 // Bounds for the clearing model. Its opening comments explain them.
 const (
