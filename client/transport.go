@@ -82,8 +82,10 @@ func (r *router) Do(req *http.Request) (*http.Response, error) {
 	if r.token != "" {
 		req.Header.Set("Authorization", "Bearer "+r.token)
 	}
+	sent := time.Now()
 	res, err := r.transport.RoundTrip(req)
-	if err != nil && node.Scheme == "http" && api.RefusalIn(err) == nil && wantsTLS(req.Context(), node) {
+	hungUp := err != nil && api.RefusalIn(err) == nil && time.Since(sent) < pingAfter+pingTimeout
+	if hungUp && node.Scheme == "http" && wantsTLS(req.Context(), node) {
 		return nil, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("%s speaks only TLS: use https:// and give the cluster's credentials", node.Host))
 	}
 	return res, err
