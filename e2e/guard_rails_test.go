@@ -22,6 +22,7 @@ func (c cluster) awaitFileCount(table string, want int) {
 }
 
 func TestLargeChangesAreRehearsedConfirmedAndRecorded(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 1})
 	var files []model.File
 	for age := range time.Duration(20) {
@@ -52,6 +53,7 @@ func TestLargeChangesAreRehearsedConfirmedAndRecorded(t *testing.T) {
 }
 
 func TestAPausedPolicyWaitsAndSaysSo(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 1})
 	for _, table := range []string{"paused", "active"} {
 		c.keelson("policy", "rollup", table, "--into", table+"_1m", "--window", "1m")
@@ -73,6 +75,7 @@ func TestAPausedPolicyWaitsAndSaysSo(t *testing.T) {
 }
 
 func TestAParkedJobIsNamedBlocksNoOtherAndCanBeRetried(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 1})
 	points := readings(hoursAgo(2), 30)
 	c.write("broken", points)

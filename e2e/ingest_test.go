@@ -18,6 +18,7 @@ import (
 )
 
 func TestTheMainJobSurvivesTheLeadersDeath(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 5, Readers: 2, Compactors: 1, Flags: shortGrace})
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m", "--delay", "0")
 	readers := c.client(c.Nodes(model.Reader)...)

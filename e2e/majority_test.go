@@ -14,6 +14,7 @@ import (
 )
 
 func TestWithNoMajorityChangesAreRefusedAndReadersServe(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1})
 	reader, survivor := c.Nodes(model.Reader)[0], c.leader()
 	points := readings(hoursAgo(1), 10)

@@ -63,6 +63,7 @@ func badChanges() []badRequest {
 }
 
 func TestMalformedRequestsNameTheCauseAndChangeNothing(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 1})
 	points := readings(hoursAgo(1), 5)
 	c.write("wind", points)
@@ -87,6 +88,7 @@ func TestMalformedRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 }
 
 func TestAStoreThatIgnoresConditionsIsRefused(t *testing.T) {
+	t.Parallel()
 	careless := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {
 			w.Header().Set("ETag", `"taken"`)
@@ -101,6 +103,7 @@ func TestAStoreThatIgnoresConditionsIsRefused(t *testing.T) {
 }
 
 func TestANodeWithNoCredentialsStaysOnLoopback(t *testing.T) {
+	t.Parallel()
 	c := localtest.New(t, local.Config{Writers: 1})
 	n := c.Nodes()[0]
 	n.Listen = strings.Replace(n.Listen, "127.0.0.1", "0.0.0.0", 1)

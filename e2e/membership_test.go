@@ -95,6 +95,7 @@ func (c cluster) add(role model.Role) *local.Node {
 }
 
 func TestARollingRestartFailsNoRequest(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1, Compactors: 1})
 	l := c.startLoad()
 	for _, n := range c.Nodes() {
@@ -127,6 +128,7 @@ func (c cluster) commitWithNoRetry(ctx context.Context, n *local.Node) {
 }
 
 func TestTheLeadMovesOnCommandToWritersOnly(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1, Compactors: 1})
 	l := c.startLoad()
 	successor := c.writersBut(c.leader())[0]
@@ -138,6 +140,7 @@ func TestTheLeadMovesOnCommandToWritersOnly(t *testing.T) {
 }
 
 func TestWritersJoinAndLeave(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 3})
 	l := c.startLoad()
 	c.add(model.Writer)
@@ -152,6 +155,7 @@ func TestWritersJoinAndLeave(t *testing.T) {
 }
 
 func TestADeadWriterIsReplacedInOneCommand(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 3})
 	l := c.startLoad()
 	dead := c.leader()
@@ -172,6 +176,7 @@ func TestADeadWriterIsReplacedInOneCommand(t *testing.T) {
 }
 
 func TestAWriterWithAnEmptyDiskReplacesItself(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 3})
 	l := c.startLoad()
 	wiped := c.leader()
@@ -187,6 +192,7 @@ func TestAWriterWithAnEmptyDiskReplacesItself(t *testing.T) {
 }
 
 func TestReadersJoinDuringAnElection(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 3})
 	l := c.startLoad()
 	var joiners []*local.Node

@@ -13,6 +13,7 @@ import (
 )
 
 func TestTheCatalogOutlastsABucketOutage(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1})
 	points := readings(hoursAgo(2), 90)
 	c.write("wind", points)
@@ -31,6 +32,7 @@ func TestTheCatalogOutlastsABucketOutage(t *testing.T) {
 }
 
 func TestAClusterResumesAfterEveryProcessIsKilled(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1, Compactors: 1})
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
 	points := readings(hoursAgo(2), 90)

@@ -22,6 +22,7 @@ import (
 // TestAProductionClusterNeedsNoMoreThanItsBucketPolicies runs every kind of maintenance under TLS,
 // and then holds each bucket request against the policy that is shipped for its sender's role.
 func TestAProductionClusterNeedsNoMoreThanItsBucketPolicies(t *testing.T) {
+	t.Parallel()
 	c, proxy := startBehindProxy(t, local.Config{Writers: 3, Readers: 1, Compactors: 1, TLS: true, Flags: shortGrace})
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
 	points := readings(hoursAgo(50), 60)
@@ -56,6 +57,7 @@ func TestAProductionClusterNeedsNoMoreThanItsBucketPolicies(t *testing.T) {
 }
 
 func TestTheBucketPoliciesForbidWhatARoleDoesNotNeed(t *testing.T) {
+	t.Parallel()
 	put := func(key string) fault.Request { return fault.Request{Method: http.MethodPut, Key: key, IfMatch: "tag"} }
 	remove := func(key string) fault.Request { return fault.Request{Method: http.MethodPost, Deletes: []string{key}} }
 	for role, requests := range map[model.Role][]fault.Request{
@@ -127,6 +129,7 @@ func (p policy) allows(action, resource string) error {
 }
 
 func TestCredentialsAreRenewedAndRevokedWithNoRestart(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 3, TLS: true})
 	l := c.startLoad()
 	issue := func(args ...string) string {

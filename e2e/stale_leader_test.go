@@ -37,12 +37,14 @@ var steps = []step{
 }
 
 func TestAStaleLeaderTouchesNothingLive(t *testing.T) {
+	t.Parallel()
 	for _, s := range steps {
 		t.Run(s.name, func(t *testing.T) { freezeLeaderAndBackfill(t, nil, s) })
 	}
 }
 
 func TestAStaleLeaderTouchesNothingLiveOnSeaweedFS(t *testing.T) {
+	t.Parallel()
 	seaweed := buckettest.SeaweedFS(t)
 	for i, s := range steps {
 		t.Run(s.name, func(t *testing.T) {

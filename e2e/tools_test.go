@@ -12,6 +12,7 @@ import (
 )
 
 func TestOutsideToolsWork(t *testing.T) {
+	t.Parallel()
 	c := start(t, local.Config{Writers: 1})
 	n, points := c.leader(), readings(hoursAgo(1), 10)
 	c.write("wind", points)
