@@ -158,6 +158,7 @@ func TestRunbookRestoreAnOldBackup(t *testing.T) {
 
 	// Maintenance works again and spares the newer object, until the sweep is released.
 	c.keelson("job", "confirm-clock", "now")
+	c.try("history").expect(t, 0, "confirm the clock")
 	_, err = c.client().Commit(c.ctx(), model.Change{ID: model.NewID(), Remove: []model.File{kept}})
 	c.check(err)
 	c.awaitGone([]model.File{kept})

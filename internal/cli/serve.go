@@ -30,6 +30,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) (err error) {
 			return err
 		}
 	}
+	limitGarbage()
 	node, err := keelson.Open(ctx, keelson.Config{
 		Name: c.Name, Role: model.Role(strings.ToLower(c.Role)), Listen: c.Listen, Advertise: c.Advertise, Dir: c.Data,
 		Bucket: c.Bucket, S3Endpoint: c.S3Endpoint, Credentials: c.Credentials,

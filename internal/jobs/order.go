@@ -25,7 +25,7 @@ func ValidateOrder(order *logpb.Order) error {
 	switch action := order.GetAction().(type) {
 	case nil:
 		return model.Refuse(model.Invalid, "unknown order")
-	case *logpb.Order_Retry, *logpb.Order_HoldSweep:
+	case *logpb.Order_Retry, *logpb.Order_HoldSweep, *logpb.Order_ConfirmClock:
 		return nil
 	case *logpb.Order_Set:
 		err = validatePolicy(action.Set)

@@ -32,7 +32,6 @@ type Command struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Tick
-	//	*Command_ConfirmClock
 	//	*Command_Roster
 	//	*Command_Jobs
 	//	*Command_Mark
@@ -108,15 +107,6 @@ func (x *Command) GetTick() *Tick {
 	return nil
 }
 
-func (x *Command) GetConfirmClock() *ConfirmClock {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_ConfirmClock); ok {
-			return x.ConfirmClock
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetRoster() *RosterCommand {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Roster); ok {
@@ -152,10 +142,6 @@ type Command_Tick struct {
 	Tick *Tick `protobuf:"bytes,4,opt,name=tick,proto3,oneof"`
 }
 
-type Command_ConfirmClock struct {
-	ConfirmClock *ConfirmClock `protobuf:"bytes,5,opt,name=confirm_clock,json=confirmClock,proto3,oneof"`
-}
-
 type Command_Roster struct {
 	Roster *RosterCommand `protobuf:"bytes,6,opt,name=roster,proto3,oneof"`
 }
@@ -169,8 +155,6 @@ type Command_Mark struct {
 }
 
 func (*Command_Tick) isCommand_Kind() {}
-
-func (*Command_ConfirmClock) isCommand_Kind() {}
 
 func (*Command_Roster) isCommand_Kind() {}
 
@@ -249,51 +233,6 @@ func (x *Tick) GetGrace() int64 {
 	return 0
 }
 
-// ConfirmClock is an operator's word that the true time has reached wall.
-type ConfirmClock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Wall          int64                  `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ConfirmClock) Reset() {
-	*x = ConfirmClock{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ConfirmClock) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ConfirmClock) ProtoMessage() {}
-
-func (x *ConfirmClock) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ConfirmClock.ProtoReflect.Descriptor instead.
-func (*ConfirmClock) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ConfirmClock) GetWall() int64 {
-	if x != nil {
-		return x.Wall
-	}
-	return 0
-}
-
 // Mark, as a command, is empty. In the state it holds the hash that a replica had at that command.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -305,7 +244,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +256,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +269,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -364,7 +303,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +315,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +328,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Summary) GetIndex() uint64 {
@@ -452,13 +391,12 @@ var File_keelson_log_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xdc\x02\n" +
+	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\x97\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
 	"\x06change\x18\x03 \x01(\fR\x06change\x12*\n" +
-	"\x04tick\x18\x04 \x01(\v2\x14.keelson.log.v1.TickH\x00R\x04tick\x12C\n" +
-	"\rconfirm_clock\x18\x05 \x01(\v2\x1c.keelson.log.v1.ConfirmClockH\x00R\fconfirmClock\x127\n" +
+	"\x04tick\x18\x04 \x01(\v2\x14.keelson.log.v1.TickH\x00R\x04tick\x127\n" +
 	"\x06roster\x18\x06 \x01(\v2\x1d.keelson.log.v1.RosterCommandH\x00R\x06roster\x121\n" +
 	"\x04jobs\x18\a \x01(\v2\x1b.keelson.log.v1.JobsCommandH\x00R\x04jobs\x12*\n" +
 	"\x04mark\x18\b \x01(\v2\x14.keelson.log.v1.MarkH\x00R\x04markB\x06\n" +
@@ -467,9 +405,7 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x18\n" +
 	"\aelapsed\x18\x02 \x01(\x03R\aelapsed\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12\x14\n" +
-	"\x05grace\x18\x04 \x01(\x03R\x05grace\"\"\n" +
-	"\fConfirmClock\x12\x12\n" +
-	"\x04wall\x18\x01 \x01(\x03R\x04wall\"0\n" +
+	"\x05grace\x18\x04 \x01(\x03R\x05grace\"0\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xe5\x01\n" +
@@ -495,30 +431,28 @@ func file_keelson_log_v1_command_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_command_proto_rawDescData
 }
 
-var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_keelson_log_v1_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: keelson.log.v1.Command
 	(*Tick)(nil),          // 1: keelson.log.v1.Tick
-	(*ConfirmClock)(nil),  // 2: keelson.log.v1.ConfirmClock
-	(*Mark)(nil),          // 3: keelson.log.v1.Mark
-	(*Summary)(nil),       // 4: keelson.log.v1.Summary
-	(*RosterCommand)(nil), // 5: keelson.log.v1.RosterCommand
-	(*JobsCommand)(nil),   // 6: keelson.log.v1.JobsCommand
-	(*Roster)(nil),        // 7: keelson.log.v1.Roster
+	(*Mark)(nil),          // 2: keelson.log.v1.Mark
+	(*Summary)(nil),       // 3: keelson.log.v1.Summary
+	(*RosterCommand)(nil), // 4: keelson.log.v1.RosterCommand
+	(*JobsCommand)(nil),   // 5: keelson.log.v1.JobsCommand
+	(*Roster)(nil),        // 6: keelson.log.v1.Roster
 }
 var file_keelson_log_v1_command_proto_depIdxs = []int32{
 	1, // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
-	2, // 1: keelson.log.v1.Command.confirm_clock:type_name -> keelson.log.v1.ConfirmClock
-	5, // 2: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
-	6, // 3: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
-	3, // 4: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
-	7, // 5: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
-	3, // 6: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 1: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
+	5, // 2: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
+	2, // 3: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
+	6, // 4: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
+	2, // 5: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_command_proto_init() }
@@ -530,7 +464,6 @@ func file_keelson_log_v1_command_proto_init() {
 	file_keelson_log_v1_roster_proto_init()
 	file_keelson_log_v1_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Tick)(nil),
-		(*Command_ConfirmClock)(nil),
 		(*Command_Roster)(nil),
 		(*Command_Jobs)(nil),
 		(*Command_Mark)(nil),
@@ -541,7 +474,7 @@ func file_keelson_log_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_command_proto_rawDesc), len(file_keelson_log_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

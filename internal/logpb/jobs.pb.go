@@ -232,6 +232,7 @@ type Order struct {
 	//	*Order_Delete
 	//	*Order_Retry
 	//	*Order_HoldSweep
+	//	*Order_ConfirmClock
 	Action isOrder_Action `protobuf_oneof:"action"`
 	// Set at apply.
 	Index         uint64 `protobuf:"varint,11,opt,name=index,proto3" json:"index,omitempty"`
@@ -361,6 +362,15 @@ func (x *Order) GetHoldSweep() bool {
 	return false
 }
 
+func (x *Order) GetConfirmClock() int64 {
+	if x != nil {
+		if x, ok := x.Action.(*Order_ConfirmClock); ok {
+			return x.ConfirmClock
+		}
+	}
+	return 0
+}
+
 func (x *Order) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
@@ -408,6 +418,11 @@ type Order_HoldSweep struct {
 	HoldSweep bool `protobuf:"varint,10,opt,name=hold_sweep,json=holdSweep,proto3,oneof"`
 }
 
+type Order_ConfirmClock struct {
+	// The true time has reached this. It is recorded here, and package state moves the clock.
+	ConfirmClock int64 `protobuf:"varint,14,opt,name=confirm_clock,json=confirmClock,proto3,oneof"`
+}
+
 func (*Order_Set) isOrder_Action() {}
 
 func (*Order_Clear) isOrder_Action() {}
@@ -421,6 +436,8 @@ func (*Order_Delete) isOrder_Action() {}
 func (*Order_Retry) isOrder_Action() {}
 
 func (*Order_HoldSweep) isOrder_Action() {}
+
+func (*Order_ConfirmClock) isOrder_Action() {}
 
 // Policy is a retention, which has keep, or a rollup, which has into, window and delay.
 type Policy struct {
@@ -2082,7 +2099,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xb9\x03\n" +
+	"\x06change\"\xe0\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -2095,7 +2112,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05retry\x18\t \x01(\fH\x00R\x05retry\x12\x1f\n" +
 	"\n" +
 	"hold_sweep\x18\n" +
-	" \x01(\bH\x00R\tholdSweep\x12\x14\n" +
+	" \x01(\bH\x00R\tholdSweep\x12%\n" +
+	"\rconfirm_clock\x18\x0e \x01(\x03H\x00R\fconfirmClock\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02atB\b\n" +
 	"\x06actionB\v\n" +
@@ -2356,6 +2374,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*Order_Delete)(nil),
 		(*Order_Retry)(nil),
 		(*Order_HoldSweep)(nil),
+		(*Order_ConfirmClock)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[3].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[7].OneofWrappers = []any{}

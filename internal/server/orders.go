@@ -135,19 +135,11 @@ func (s maintenanceService) ReleaseSweep(ctx context.Context, req *connect.Reque
 }
 
 func (s maintenanceService) ConfirmClock(ctx context.Context, req *connect.Request[api.ConfirmClockRequest]) (*connect.Response[api.OrderResponse], error) {
-	id, err := api.ParseID("id", req.Msg.Id)
-	if err != nil {
-		return nil, err
-	}
 	wall, err := api.ParseTime("time", req.Msg.Time)
 	if err != nil {
 		return nil, err
 	}
-	at, err := s.propose(ctx, state.EncodeConfirmClock(id, time.Unix(0, wall)))
-	if err == nil {
-		s.logger.Info("the clock was confirmed", "by", callerName(ctx), "time", jobs.FormatTime(wall), "index", at.Index)
-	}
-	return ordered(at.Index, err)
+	return ordered(s.order(ctx, req.Msg.Id, &logpb.Order{Action: &logpb.Order_ConfirmClock{ConfirmClock: wall}}))
 }
 
 // order saves an order in the caller's name.

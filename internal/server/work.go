@@ -151,6 +151,8 @@ func describeOrder(order *logpb.Order) string {
 		return "resume " + jobs.KindName(action.Resume)
 	case *logpb.Order_Delete:
 		return describeDelete(action.Delete)
+	case *logpb.Order_ConfirmClock:
+		return "confirm the clock: " + jobs.FormatTime(action.ConfirmClock)
 	case *logpb.Order_Retry:
 		return "retry job " + model.ID(action.Retry).String()
 	}

@@ -81,13 +81,6 @@ func EncodeClock(majorityWall time.Time, elapsed time.Duration, settings Setting
 	}}})
 }
 
-// EncodeConfirmClock returns an operator's word that the true time has reached wall. Destructive
-// time jumps there, or to the voters' clock if that is earlier.
-func EncodeConfirmClock(id model.ID, wall time.Time) []byte {
-	confirm := &logpb.ConfirmClock{Wall: wall.UnixNano()}
-	return mustEncode(&logpb.Command{Id: id[:], Kind: &logpb.Command_ConfirmClock{ConfirmClock: confirm}})
-}
-
 // MayPropose reports whether a reader or compactor may cause a command: any that a client may, and
 // for a compactor its claims. Those all carry an id. A leader's own commands never do.
 func MayPropose(role model.Role, data []byte) bool {
@@ -96,6 +89,6 @@ func MayPropose(role model.Role, data []byte) bool {
 		return false
 	}
 	jobs := cmd.GetJobs()
-	return cmd.GetKind() == nil || cmd.GetConfirmClock() != nil || jobs.GetOrder() != nil ||
+	return cmd.GetKind() == nil || cmd.GetMark() != nil || jobs.GetOrder() != nil ||
 		role == model.Compactor && (jobs.GetClaim() != nil || jobs.GetEnd() != nil)
 }

@@ -104,8 +104,6 @@ func (s *State) applyRequest(id model.ID, cmd *logpb.Command) (err error) {
 		err = s.commit(id, cmd.Change)
 	case *logpb.Command_Mark:
 		s.mark()
-	case *logpb.Command_ConfirmClock:
-		s.clock = s.clock.confirm(kind.ConfirmClock.GetWall())
 	case *logpb.Command_Jobs:
 		err = s.applyJobs(kind.Jobs, true)
 	default:

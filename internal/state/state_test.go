@@ -136,6 +136,30 @@ func TestChangesWaitForTheClusterToForm(t *testing.T) {
 	}
 }
 
+func confirmClock(l *statetest.Log, wall time.Time) []byte {
+	order := &logpb.Order{Action: &logpb.Order_ConfirmClock{ConfirmClock: wall.UnixNano()}}
+	data, _ := state.EncodeJobs(l.ID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
+	return data
+}
+
+func TestMarksShowAReplicaThatDiverged(t *testing.T) {
+	a, b := statetest.New(t), statetest.New(t)
+	agreeAfter := func(extraRows uint64) bool {
+		planted := b.Traffic(1)
+		planted[0].Rows += extraRows
+		a.Commit(a.Traffic(1), nil)
+		b.Commit(planted, nil)
+		index := a.Apply(state.EncodeMark(a.ID())).Index
+		b.Apply(state.EncodeMark(b.ID()))
+		first, found := a.State.View().HashAt(index)
+		second, _ := b.State.View().HashAt(index)
+		return found && first == second
+	}
+	if !agreeAfter(0) || agreeAfter(1) {
+		t.Fatal("the hashes must be equal until one row differs")
+	}
+}
+
 func TestDestructiveTime(t *testing.T) {
 	l := statetest.New(t)
 	start := l.Now
@@ -153,8 +177,8 @@ func TestDestructiveTime(t *testing.T) {
 		{"never goes back", tick(-year, time.Second), 3 * time.Second},
 		{"an outage counts nothing", tick(time.Hour, 0), 3 * time.Second},
 		{"negative time counts nothing", tick(time.Hour, -time.Hour), 3 * time.Second},
-		{"jumps as far as the operator says", state.EncodeConfirmClock(l.ID(), start.Add(time.Minute)), time.Minute},
-		{"but not past the voters", state.EncodeConfirmClock(l.ID(), start.Add(year)), time.Hour},
+		{"jumps as far as the operator says", confirmClock(l, start.Add(time.Minute)), time.Minute},
+		{"but not past the voters", confirmClock(l, start.Add(year)), time.Hour},
 		{"does not overflow", tick(2*time.Hour, math.MaxInt64), 2 * time.Hour},
 	} {
 		mustSave(t, l.Apply(step.data))
@@ -207,7 +231,7 @@ func FuzzApply(f *testing.F) {
 	}
 	l, live := prepare(f)
 	f.Add(l.Encode(model.Change{Add: l.Traffic(2), Remove: live[:2]}), state.EncodeClock(l.Now, time.Second, state.Settings{}))
-	f.Add(state.EncodeConfirmClock(l.ID(), l.Now), state.EncodeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Dismiss{Dismiss: 1}}))
+	f.Add(confirmClock(l, l.Now), state.EncodeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Dismiss{Dismiss: 1}}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		a, _ := prepare(t)
 		b, _ := prepare(t)
