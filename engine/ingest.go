@@ -2,17 +2,15 @@ package engine
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
-	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -20,19 +18,10 @@ import (
 )
 
 const (
-	// maxBodyBytes bounds one request, both before and after it is decompressed.
-	maxBodyBytes = 32 << 20
 	// bufferBytes bounds the line protocol that a writer has taken and not yet answered.
 	bufferBytes = 128 << 20
-	// requestBytes is what a request is charged beyond its body, which bounds their number too.
-	requestBytes = 8 << 10
 	// bodyTimeout keeps a stalled client from holding on to the buffer.
 	bodyTimeout = time.Minute
-)
-
-var (
-	errTooLarge   = fmt.Errorf("the body is over %d MiB: split it into several requests", maxBodyBytes>>20)
-	errBufferFull = model.Refuse(model.Overloaded, "this writer's buffer of unsaved points is full")
 )
 
 var precisions = map[string]lineprotocol.Precision{
@@ -72,20 +61,27 @@ func (in *ingest) write(r *http.Request) error {
 	if in.catalog.Overloaded() {
 		return model.Refuse(model.Overloaded, "this writer is overloaded")
 	}
-	body := chargedBuffer{budget: in.buffer}
-	defer body.release()
-	if err := body.readFrom(r); err != nil {
-		return err
-	}
-	parser := points.Parser{Precision: precision, Now: time.Now(), Admit: in.admit}
-	tables, err := onCore(context.WithoutCancel(r.Context()), in.cores, func() (map[string]*points.Frame, error) {
-		return parser.Parse(body.text.Bytes())
-	})
+	held := charge{budget: in.buffer}
+	defer held.release()
+	tables, err := in.parse(r, precision, &held)
 	if err != nil || len(tables) == 0 {
 		return err
 	}
 	// The wait outlasts a client that has left, because its points still take memory.
-	return in.queue.save(tables, body.text.Len())
+	return in.queue.save(tables, int(held.bytes))
+}
+
+var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func (in *ingest) parse(r *http.Request, precision lineprotocol.Precision, held *charge) (map[string]*points.Frame, error) {
+	text := bodyBuffers.Get().(*bytes.Buffer)
+	defer bodyBuffers.Put(text)
+	text.Reset()
+	if err := readBody(r, text, held); err != nil {
+		return nil, err
+	}
+	parser := points.Parser{Precision: precision, Now: time.Now(), Admit: in.admit}
+	return onCore(r.Context(), in.cores, func() (map[string]*points.Frame, error) { return parser.Parse(text.Bytes()) })
 }
 
 // admit judges expiry for each request by itself. The catalog judges whole files, so there an
@@ -93,60 +89,6 @@ func (in *ingest) write(r *http.Request) error {
 func (in *ingest) admit(table string) (earliest int64, err error) {
 	return in.catalog.Policy(table).Cutoff, model.ValidateTable(table)
 }
-
-// chargedBuffer holds a body, and charges a budget for it as it arrives.
-type chargedBuffer struct {
-	budget  *semaphore.Weighted
-	charged int64
-	text    bytes.Buffer
-}
-
-func (b *chargedBuffer) readFrom(r *http.Request) (err error) {
-	if r.ContentLength > maxBodyBytes {
-		return errTooLarge
-	}
-	if err := b.charge(requestBytes); err != nil {
-		return err
-	}
-	var body io.Reader = http.MaxBytesReader(nil, r.Body, maxBodyBytes)
-	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
-	case "", "identity":
-	case "gzip":
-		body, err = gzip.NewReader(body)
-	default:
-		return model.Refuse(model.Invalid, "Content-Encoding %.20q is neither gzip nor identity", encoding)
-	}
-	if err == nil {
-		_, err = io.Copy(b, body)
-	}
-	if _, over := errors.AsType[*http.MaxBytesError](err); over {
-		return errTooLarge
-	}
-	if err == nil || errors.Is(err, errTooLarge) || errors.Is(err, errBufferFull) {
-		return err
-	}
-	return model.Refuse(model.Invalid, "reading the body: %v", err)
-}
-
-func (b *chargedBuffer) Write(p []byte) (int, error) {
-	if b.text.Len()+len(p) > maxBodyBytes {
-		return 0, errTooLarge
-	}
-	if err := b.charge(int64(len(p))); err != nil {
-		return 0, err
-	}
-	return b.text.Write(p)
-}
-
-func (b *chargedBuffer) charge(bytes int64) error {
-	if !b.budget.TryAcquire(bytes) {
-		return errBufferFull
-	}
-	b.charged += bytes
-	return nil
-}
-
-func (b *chargedBuffer) release() { b.budget.Release(b.charged) }
 
 // influxError is the body of InfluxDB's errors. Its official clients drop, without telling the
 // caller, an error that says "unable to parse" or "partial write", so no message here does.

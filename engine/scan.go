@@ -176,13 +176,9 @@ func (s *scan) sift(target func(points.Row) *points.Frame) {
 	s.held, s.rest = s.rest, s.held
 }
 
-// inPass hashes the series by its text, as its identity in memory need not last from pass to pass.
 func (s *scan) inPass(p *pass, row points.Row) bool {
-	if within := p.span.Holds(row.Time); !within || p.splits == 0 {
-		return within
-	}
-	hash := maphash.String(s.seed, row.Series.Key()) ^ maphash.Comparable(s.seed, row.Time)
-	return hash&(1<<p.splits-1) == p.bits
+	row.Version = 0
+	return p.span.Holds(row.Time) && (p.splits == 0 || maphash.Comparable(s.seed, row)&(1<<p.splits-1) == p.bits)
 }
 
 // openAhead returns a function that opens the files in turn.

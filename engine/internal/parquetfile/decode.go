@@ -132,17 +132,17 @@ func (d *Decoder) intoTag(name string) sink {
 // placeRows gives each row its series, and adds those that are kept to the frame.
 func (d *Decoder) placeRows(keep func(points.Row) bool, frame *points.Frame) {
 	d.places = resize(d.places, len(d.rows))
-	var key points.SeriesKey
+	var key []byte
 	var series points.Series
 	for i, row := range d.rows {
 		if i == 0 || slices.ContainsFunc(d.tags, func(t tagColumn) bool { return t.bounds[i] != t.bounds[i-1] }) {
 			key = key[:0]
 			for _, tag := range d.tags {
 				if bounds := tag.bounds[i]; bounds[0] < bounds[1] {
-					key = key.With(tag.name, tag.text[bounds[0]:bounds[1]])
+					key = points.AppendTag(key, tag.name, tag.text[bounds[0]:bounds[1]])
 				}
 			}
-			series = key.Series()
+			series = points.Series(key)
 		}
 		row.Series, d.places[i] = series, dropped
 		if keep(row) {

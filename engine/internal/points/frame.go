@@ -52,7 +52,15 @@ type Field struct {
 
 // Add appends a cell that is not Text.
 func (f *Field) Add(row uint32, kind Kind, bits uint64) {
-	f.Cells = append(f.Cells, Cell{row, kind, bits})
+	f.Cells = append(roomy(f.Cells), Cell{row, kind, bits})
+}
+
+// roomy doubles a full slice. Left to append, a large one is copied about four times over.
+func roomy[T any](s []T) []T {
+	if len(s) < cap(s) {
+		return s
+	}
+	return slices.Grow(s, len(s))
 }
 
 // AddText appends a Text cell.
@@ -66,16 +74,16 @@ func (f *Field) AddText(row uint32, text string) {
 type Frame struct {
 	Rows   []Row
 	Fields map[string]*Field
-	// keyBytes overestimates the memory that the rows' series keep alive.
-	keyBytes int
+	// seriesBytes counts a series once for each run of rows that has it.
+	seriesBytes int
 }
 
 // AddRow appends a row and returns its number.
 func (f *Frame) AddRow(row Row) uint32 {
 	if len(f.Rows) == 0 || f.Rows[len(f.Rows)-1].Series != row.Series {
-		f.keyBytes += len(row.Series.Key())
+		f.seriesBytes += len(row.Series)
 	}
-	f.Rows = append(f.Rows, row)
+	f.Rows = append(roomy(f.Rows), row)
 	return uint32(len(f.Rows) - 1)
 }
 
@@ -94,8 +102,8 @@ func (f *Frame) Field(name string) *Field {
 
 // Size estimates the frame's memory in bytes.
 func (f *Frame) Size() int {
-	const rowSize, cellSize = 24, 16
-	size := len(f.Rows)*rowSize + f.keyBytes
+	const rowSize, cellSize = 32, 16
+	size := len(f.Rows)*rowSize + f.seriesBytes
 	for _, field := range f.Fields {
 		size += len(field.Cells)*cellSize + field.textBytes
 	}
@@ -104,7 +112,7 @@ func (f *Frame) Size() int {
 
 // Reset empties the frame, and keeps the memory of the fields that were in use.
 func (f *Frame) Reset() {
-	f.Rows, f.keyBytes = f.Rows[:0], 0
+	f.Rows, f.seriesBytes = f.Rows[:0], 0
 	for name, field := range f.Fields {
 		if len(field.Cells) == 0 {
 			delete(f.Fields, name)
@@ -221,8 +229,8 @@ func (f *Frame) Sorted() (rows []Row, positions []uint32) {
 	}
 	slices.SortFunc(order, func(i, j uint32) int {
 		a, b := &f.Rows[i], &f.Rows[j]
-		if a.Series != b.Series {
-			return strings.Compare(a.Series.Key(), b.Series.Key())
+		if order := strings.Compare(string(a.Series), string(b.Series)); order != 0 {
+			return order
 		}
 		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Version, b.Version))
 	})

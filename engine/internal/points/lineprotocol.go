@@ -33,7 +33,7 @@ type Parser struct {
 	tables map[string]*Frame
 	floors map[*Frame]int64
 	tags   []tag
-	key    SeriesKey
+	series []byte
 }
 
 type tag struct{ name, value []byte }
@@ -93,7 +93,7 @@ func (p *Parser) parseLine(decoder *lineprotocol.Decoder) error {
 	case at.UnixNano() < p.floors[frame]:
 		return fmt.Errorf("the time %s %w (the precision is %v)", at.UTC().Format(time.RFC3339Nano), ErrExpired, p.Precision)
 	}
-	frame.AddRow(Row{Series: p.key.Series(), Time: at.UnixNano()})
+	frame.AddRow(Row{Series: Series(p.series), Time: at.UnixNano()})
 	return nil
 }
 
@@ -110,7 +110,7 @@ func (p *Parser) frame(table []byte) (*Frame, error) {
 	return frame, err
 }
 
-// parseTags leaves the line's series in p.key.
+// parseTags leaves the line's series in p.series.
 func (p *Parser) parseTags(decoder *lineprotocol.Decoder) error {
 	count := 0
 	for ; ; count++ {
@@ -132,7 +132,7 @@ func (p *Parser) parseTags(decoder *lineprotocol.Decoder) error {
 	}
 	tags := p.tags[:count]
 	slices.SortFunc(tags, func(a, b tag) int { return bytes.Compare(a.name, b.name) })
-	p.key = p.key[:0]
+	p.series = p.series[:0]
 	for i, tag := range tags {
 		if string(tag.name) == "time" {
 			return errors.New(`a tag may not be named "time"`)
@@ -140,7 +140,7 @@ func (p *Parser) parseTags(decoder *lineprotocol.Decoder) error {
 		if i > 0 && bytes.Equal(tag.name, tags[i-1].name) {
 			return fmt.Errorf("the tag %q appears twice", tag.name)
 		}
-		p.key = p.key.With(tag.name, tag.value)
+		p.series = AppendTag(p.series, tag.name, tag.value)
 	}
 	return nil
 }
@@ -152,7 +152,7 @@ func (p *Parser) parseFields(decoder *lineprotocol.Decoder, frame *Frame) error 
 		if err != nil || name == nil {
 			return err
 		}
-		if len(p.key)+len(name) > maxKeyBytes {
+		if len(p.series)+len(name) > maxKeyBytes {
 			return fmt.Errorf("the tags and a field's name may take at most %d bytes", maxKeyBytes)
 		}
 		field := frame.Fields[string(name)]

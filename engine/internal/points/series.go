@@ -5,31 +5,24 @@ package points
 import (
 	"iter"
 	"strings"
-	"unique"
 )
 
-// Series is a set of tags. Equal sets are equal values, and cost one pointer each.
-type Series struct{ key unique.Handle[string] }
+// Series is a set of tags, spelled in order of name, so equal sets are equal strings.
+type Series string
 
-// separator ends each name and value in a key. Line protocol admits no control character in a tag.
+// separator ends each name and value. Line protocol admits no control character in a tag.
 const separator = "\x00"
 
-// SeriesKey spells a series: its tags, in order of name.
-type SeriesKey []byte
-
-// With appends a tag, whose name must sort behind those already in the key.
-func (k SeriesKey) With(name, value []byte) SeriesKey {
-	k = append(append(k, name...), separator...)
-	return append(append(k, value...), separator...)
+// AppendTag appends a tag to the spelling of a series. Its name must sort behind the others.
+func AppendTag(series, name, value []byte) []byte {
+	series = append(append(series, name...), separator...)
+	return append(append(series, value...), separator...)
 }
-
-// Series returns the series that the key spells.
-func (k SeriesKey) Series() Series { return Series{unique.Make(string(k))} }
 
 // Tags yields each tag's name and value, in order of name.
 func (s Series) Tags() iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {
-		for rest := s.key.Value(); rest != ""; {
+		for rest := string(s); rest != ""; {
 			var name, value string
 			name, rest, _ = strings.Cut(rest, separator)
 			value, rest, _ = strings.Cut(rest, separator)
@@ -49,6 +42,3 @@ func (s Series) Tag(name string) string {
 	}
 	return ""
 }
-
-// Key returns a string that identifies the series and sorts it by its tags.
-func (s Series) Key() string { return s.key.Value() }
