@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
@@ -62,13 +63,21 @@ type cores chan struct{}
 
 func quarterOfCores() cores { return make(cores, max(2, runtime.GOMAXPROCS(0)/4)) }
 
-// onCore does the work once a core is free.
+// patience bounds a request's wait for a core. Refusing it then is better than doing the work after
+// its client has given up and sent it again.
+func patience(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, limit, errNoCore)
+}
+
+var errNoCore = model.Refuse(model.Overloaded, "this node is too busy to start on the request")
+
+// onCore does the work once a core is free, unless ctx ends first.
 func onCore[T any](ctx context.Context, c cores, work func() (T, error)) (result T, err error) {
 	select {
 	case c <- struct{}{}:
 		defer func() { <-c }()
 		return work()
 	case <-ctx.Done():
-		return result, ctx.Err()
+		return result, context.Cause(ctx)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,10 +38,25 @@ type flusher struct {
 	cores   cores
 }
 
+// errAbandoned answers a write whose client has left. That client has probably sent the points
+// elsewhere, and perhaps newer values since, which a late commit here would overwrite.
+var errAbandoned = errors.New("nothing was written: the client left")
+
 func (f *flusher) flush(writes []write) {
+	var wanted []write
+	for _, w := range writes {
+		if w.wanted() {
+			wanted = append(wanted, w)
+		} else {
+			w.done <- errAbandoned
+		}
+	}
+	if len(wanted) == 0 {
+		return
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
 	defer cancel()
-	f.saveApart(ctx, writes)
+	f.saveApart(ctx, wanted)
 }
 
 // saveApart answers the writes. If they are refused for what they hold, it halves them until the
@@ -77,6 +93,9 @@ func (f *flusher) save(ctx context.Context, writes []write) error {
 	}
 	if err := uploads.Wait(); err != nil {
 		return fmt.Errorf("nothing was written: uploading to the bucket: %w", err)
+	}
+	if !slices.ContainsFunc(writes, write.wanted) {
+		return errAbandoned
 	}
 	return f.commit(ctx, model.Change{ID: model.NewID(), Add: files})
 }

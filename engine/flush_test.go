@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -24,7 +25,7 @@ func parsed(t failer, text string) write {
 	if err != nil {
 		t.Fatalf("%v", err)
 	}
-	return write{tables, make(chan error, 1)}
+	return write{tables, context.Background(), make(chan error, 1)}
 }
 
 // postTogether sends the texts during the pause after another flush, and returns their statuses.
@@ -135,6 +136,22 @@ func TestNothingIsCommittedUntilItIsUploaded(t *testing.T) {
 		if count := n.total(t, "m", "f").Count; status != want || (count == 1) != (status == http.StatusNoContent) {
 			t.Errorf("status %d, want %d; count %d", status, want, count)
 		}
+	}
+}
+
+func TestWriteWhoseClientHasLeftIsNotSaved(t *testing.T) {
+	n := newFakeNode()
+	flush := (&flusher{n, n, quarterOfCores()}).flush
+	left, stayed, leaving := parsed(t, "m f=1 1"), parsed(t, "m f=2 2"), parsed(t, "m f=4 3")
+	var leave context.CancelFunc
+	left.client, leave = context.WithCancel(t.Context())
+	leave()
+	flush([]write{left, stayed})
+	leaving.client, leave = context.WithCancel(t.Context())
+	n.onUpload = func(func()) error { leave(); return nil }
+	flush([]write{leaving})
+	if sum := n.total(t, "m", "f").Sum; sum != 2 || <-left.done == nil || <-stayed.done != nil || <-leaving.done == nil {
+		t.Fatalf("the sum is %v, or an answer was wrong", sum)
 	}
 }
 

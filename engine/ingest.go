@@ -21,7 +21,8 @@ const (
 	// bufferBytes bounds the line protocol that a writer has taken and not yet answered.
 	bufferBytes = 128 << 20
 	// bodyTimeout keeps a stalled client from holding on to the buffer.
-	bodyTimeout = time.Minute
+	bodyTimeout   = time.Minute
+	writePatience = time.Second
 )
 
 var precisions = map[string]lineprotocol.Precision{
@@ -67,8 +68,7 @@ func (in *ingest) write(r *http.Request) error {
 	if err != nil || len(tables) == 0 {
 		return err
 	}
-	// The wait outlasts a client that has left, because its points still take memory.
-	return in.queue.save(tables, int(held.bytes))
+	return in.queue.save(r.Context(), tables, int(held.bytes))
 }
 
 var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -81,7 +81,9 @@ func (in *ingest) parse(r *http.Request, precision lineprotocol.Precision, held 
 		return nil, err
 	}
 	parser := points.Parser{Precision: precision, Now: time.Now(), Admit: in.admit}
-	return onCore(r.Context(), in.cores, func() (map[string]*points.Frame, error) { return parser.Parse(text.Bytes()) })
+	waiting, cancel := patience(r.Context(), writePatience)
+	defer cancel()
+	return onCore(waiting, in.cores, func() (map[string]*points.Frame, error) { return parser.Parse(text.Bytes()) })
 }
 
 // admit judges expiry for each request by itself. The catalog judges whole files, so there an

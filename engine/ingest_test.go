@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -159,13 +160,16 @@ func TestExpiredWriteIsRefusedWhole(t *testing.T) {
 }
 
 func TestOverloadIsShed(t *testing.T) {
-	sick, full := newFakeNode(), newFakeNode()
-	sick.overloaded = true
-	full.ingest.buffer.TryAcquire(bufferBytes - requestBytes - 3)
-	for _, n := range []*fakeNode{sick, full} {
-		reply := n.post("m f=1 1")
-		if reply.Code != http.StatusTooManyRequests || reply.Header().Get("Retry-After") != "1" || len(n.objects) > 0 {
-			t.Errorf("%d %v %s", reply.Code, reply.Header(), reply.Body)
+	synctest.Test(t, func(t *testing.T) {
+		sick, full, busy := newFakeNode(), newFakeNode(), newFakeNode()
+		sick.overloaded = true
+		full.ingest.buffer.TryAcquire(bufferBytes - requestBytes - 3)
+		busy.ingest.cores = make(cores)
+		for _, n := range []*fakeNode{sick, full, busy} {
+			reply := n.post("m f=1 1")
+			if reply.Code != http.StatusTooManyRequests || reply.Header().Get("Retry-After") != "1" || len(n.objects) > 0 {
+				t.Errorf("%d %v %s", reply.Code, reply.Header(), reply.Body)
+			}
 		}
-	}
+	})
 }

@@ -19,6 +19,7 @@ import (
 // The limits of queries.
 const (
 	maxQueries    = 256 // running or waiting on one node
+	queryPatience = 5 * time.Second
 	maxQueryFiles = 200_000
 	maxQueryRows  = 200_000
 )
@@ -108,7 +109,9 @@ func (s *queries) answer(ctx context.Context, q query) (*api.QueryResponse, erro
 			return nil, err
 		}
 	}
-	return onCore(ctx, s.cores, func() (*api.QueryResponse, error) { return s.read(ctx, q) })
+	waiting, cancel := patience(ctx, queryPatience)
+	defer cancel()
+	return onCore(waiting, s.cores, func() (*api.QueryResponse, error) { return s.read(ctx, q) })
 }
 
 func (s *queries) read(ctx context.Context, q query) (*api.QueryResponse, error) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -19,8 +20,11 @@ const (
 // write is one request's points, by table.
 type write struct {
 	tables map[string]*points.Frame
+	client context.Context
 	done   chan error
 }
+
+func (w write) wanted() bool { return w.client.Err() == nil }
 
 // flushQueue groups the writes that arrive close together. Flushes may overlap and land in any
 // order: none of their writes has been answered, so no client can tell which came first.
@@ -38,9 +42,10 @@ func newFlushQueue(flush func([]write)) *flushQueue {
 	return &flushQueue{flush: flush, tables: map[string]bool{}}
 }
 
-// save returns the outcome of the flush that takes the write.
-func (q *flushQueue) save(tables map[string]*points.Frame, bytes int) error {
-	w := write{tables, make(chan error, 1)}
+// save returns the outcome of the flush that takes the write. It waits for that even after the
+// client has left, because the points take memory until then.
+func (q *flushQueue) save(client context.Context, tables map[string]*points.Frame, bytes int) error {
+	w := write{tables, client, make(chan error, 1)}
 	q.mu.Lock()
 	q.writes, q.bytes = append(q.writes, w), q.bytes+bytes
 	for table := range tables {
