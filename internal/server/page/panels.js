@@ -78,7 +78,7 @@ function figures(s, entriesPerSecond) {
   return [
     figure("Leader", s.leader ?? "none", `term ${count(s.term)}` + (s.leader && term ? `, for ${duration(between(term.since, s.time))}` : ""), s.leader ? "accent" : "bad"),
     tolerance(s),
-    figure("Maintenance late by", policy ? duration(seconds(policy.late)) : "–", `the worst of ${count(s.policies?.length)} policies`,
+    figure("Maintenance late by", policy ? duration(seconds(policy.late)) : "–", policy ? `${policy.kind} of ${policy.table}` : "no policy is set",
       policy && punctuality(policy) !== "good" ? punctuality(policy) : ""),
     figure("Stalest live reader", reader ? news(reader) : "–", reader?.name ?? "none reports", ""),
     figure("Log entries a second", Number.isFinite(entriesPerSecond) ? count(entriesPerSecond) : "–", `index ${count(s.appliedIndex)}`, ""),
@@ -110,7 +110,7 @@ function writers(s) {
 function terms(s) {
   const names = (s.members ?? []).map((m) => m.name);
   const reigns = (s.terms ?? []).map((t, i, all) => ({ ...t, length: between(t.since, all[i + 1]?.since ?? s.time) }));
-  const segments = reigns.slice(-12).map((t) => {
+  const segments = reigns.slice(-8).map((t) => {
     const segment = titled(element("span", "", t.leader), `term ${t.term}: ${t.leader}, ${duration(t.length)}`);
     segment.style.flexGrow = String(Math.log2(2 + t.length)); // so that a second still shows beside a month
     segment.style.setProperty("--hue", String(220 + 67 * names.indexOf(t.leader)));
