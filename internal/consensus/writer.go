@@ -123,10 +123,15 @@ func (w *writer) tell(event func(*voter.Core)) bool {
 func (w *writer) loop(core *voter.Core) error {
 	defer w.node.leads.set(w, 0)
 	ticker, idle := time.NewTicker(voter.TickInterval), time.NewTicker(linkIdle)
+	busy := make(chan struct{}, 1)
 	var lastTerm, lastLeader uint64
 	for {
 		ticked := false
+		if core.Busy() {
+			signal(busy)
+		}
 		select {
+		case <-busy:
 		case event := <-w.inbox:
 			event(core)
 		case <-ticker.C:

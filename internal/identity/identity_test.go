@@ -208,7 +208,7 @@ func TestIssuingLosesNothing(t *testing.T) {
 	writer := Holder{Name: "writer", Role: model.Writer}
 	c.expect(Init(c.dir, nil, time.Hour), "never overwritten")
 	c.expect(c.Issue(c.path("reader"), writer, nil, time.Hour), "another kind")
-	c.expect(c.Issue(c.path("new"), writer, []string{"node0:7401"}, time.Hour), "leave out any scheme and port")
+	c.expect(c.Issue(c.path("new"), writer, []string{"writer-1:7401"}, time.Hour), "leave out any scheme and port")
 	c.expect(c.Issue(c.path("new"), Holder{Name: "bob", Rights: []model.Right{"writer"}}, nil, time.Hour), "is none of")
 
 	c.expect(c.Issue(c.path("writer"), writer, nil, time.Hour), "")

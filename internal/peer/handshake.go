@@ -117,13 +117,17 @@ func (e Endpoint) upgrade(raw net.Conn, to roster.Member, purpose string) (*bufi
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusSwitchingProtocols {
-		why, _ := io.ReadAll(io.LimitReader(response.Body, 512))
-		return nil, &Rejection{strings.TrimSpace(string(why))}
+		body, _ := io.ReadAll(io.LimitReader(response.Body, 512))
+		why := strings.TrimSpace(string(body))
+		if response.StatusCode == http.StatusForbidden {
+			return nil, &Rejection{why}
+		}
+		return nil, errors.New(why)
 	}
 	return reader, nil
 }
 
-// Rejection is a peer's reason for not taking a connection.
+// Rejection is a peer's reason for not taking a connection, when trying again will not help.
 type Rejection struct{ Reason string }
 
 func (r *Rejection) Error() string { return "rejected: " + r.Reason }

@@ -235,7 +235,9 @@ type Pulse struct {
 	// From a leader: who should stand if it fails, best first.
 	Successors []uint64 `protobuf:"fixed64,19,rep,packed,name=successors,proto3" json:"successors,omitempty"`
 	// The sender's disk has stopped, so it can acknowledge nothing.
-	Stalled       bool `protobuf:"varint,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// Nanoseconds since a bucket probe last failed.
+	FailedAgo     int64 `protobuf:"varint,21,opt,name=failed_ago,json=failedAgo,proto3" json:"failed_ago,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +410,13 @@ func (x *Pulse) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *Pulse) GetFailedAgo() int64 {
+	if x != nil {
+		return x.FailedAgo
+	}
+	return 0
 }
 
 // Op is one request for the leader. One of command, transfer, remove and read is set.
@@ -784,7 +793,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x03cpu\x18\x01 \x01(\x01R\x03cpu\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x01R\x04disk\x12\x16\n" +
 	"\x06bucket\x18\x03 \x01(\x01R\x06bucket\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\x8a\x05\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\"\xa9\x05\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12-\n" +
@@ -811,7 +820,9 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\n" +
 	"successors\x18\x13 \x03(\x06R\n" +
 	"successors\x12\x18\n" +
-	"\astalled\x18\x14 \x01(\bR\astalled\"\x93\x01\n" +
+	"\astalled\x18\x14 \x01(\bR\astalled\x12\x1d\n" +
+	"\n" +
+	"failed_ago\x18\x15 \x01(\x03R\tfailedAgo\"\x93\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x125\n" +

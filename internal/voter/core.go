@@ -87,6 +87,8 @@ type Core struct {
 	applied model.Position
 	roster  roster.Roster
 	voters  roster.Voters
+	// unapplied holds committed entries for the next Flush.
+	unapplied []*raftpb.Message
 
 	contacts contacts
 	learners learners
@@ -200,6 +202,8 @@ func (c *Core) Receive(from Sender, message proto.Message) {
 
 // Flush acts on everything passed in since the last Flush. After an error the Core must be dropped.
 func (c *Core) Flush() error {
+	c.drain()
+	c.applyNext()
 	if c.drain(); c.stopped != nil {
 		return c.stopped
 	}

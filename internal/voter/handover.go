@@ -132,13 +132,13 @@ func (c *Core) handOverIfSick() {
 }
 
 // troubleIsLocal reports a sickness that cannot be the lead's own load following it around: a
-// stalled disk, or a bucket that fails here while it serves a majority well.
+// stalled disk, or a bucket that fails here and has not lately failed a majority.
 func (c *Core) troubleIsLocal() bool {
 	if c.diskStall() >= sickDiskStall {
 		return true
 	}
 	return c.health.probe.lasted(c.awake) >= sickBucketOutage && c.voters.Quorum(func(id uint64) bool {
-		return id != c.Self.ID && c.live(id) && healthOf(c.contacts.byID[id]).Bucket < 0.1
+		return id != c.Self.ID && c.live(id) && time.Duration(c.contacts.byID[id].pulse.GetFailedAgo()) > 2*sickBucketOutage
 	})
 }
 

@@ -32,8 +32,8 @@ type health struct {
 
 	lostTime, diskWait float64
 	probe, gate        outage
-	// probed is when the last probe that succeeded began.
-	probed time.Duration
+	// probed is when the last probe that succeeded began, and probeFailed when the last failure ended.
+	probed, probeFailed time.Duration
 }
 
 // outage is a run of failures with no success between them.
@@ -61,6 +61,8 @@ func (c *Core) Probed(took time.Duration, err error) {
 	c.health.probe.record(c.awake-took, c.awake, err != nil)
 	if err == nil {
 		c.health.probed = c.awake - took
+	} else {
+		c.health.probeFailed = c.awake
 	}
 }
 

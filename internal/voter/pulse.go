@@ -64,6 +64,7 @@ func (c *Core) pulseFor(to *contact, match uint64) *peerpb.Pulse {
 		Wall:         c.wall.UnixNano(),
 		Health:       peerpb.NewHealth(c.health.held),
 		ProbedAgo:    int64(c.awake - c.health.probed),
+		FailedAgo:    int64(c.awake - c.health.probeFailed),
 		Eligible:     c.eligible(),
 		Leaving:      c.leaving,
 		Voters:       c.voters.New,

@@ -47,8 +47,7 @@ func (c *Core) drain() {
 			case raftpb.MsgStorageAppend:
 				c.store(m, rd.MustSync)
 			case raftpb.MsgStorageApply:
-				c.apply(m.GetEntries())
-				c.deliver(m.GetResponses())
+				c.unapplied = append(c.unapplied, m)
 			default:
 				c.sendRaft(m)
 			}
@@ -116,6 +115,7 @@ func (c *Core) Written(n int) {
 	c.disk.pending = c.disk.pending[n:]
 	for _, w := range done {
 		if w.restored != nil {
+			c.applyNext()
 			c.restore(w.restored)
 			c.log.reset(c.applied)
 			c.catchUp.busy = false
@@ -147,6 +147,21 @@ func (c *Core) deliver(responses []*raftpb.Message) {
 		}
 	}
 }
+
+// applyNext applies the committed entries that Raft has handed over. Raft hands over no more than a
+// few milliseconds of them until they are applied, so a long backlog starves no heartbeat.
+func (c *Core) applyNext() {
+	for _, m := range c.unapplied {
+		if c.apply(m.GetEntries()); c.stopped != nil {
+			return
+		}
+		c.deliver(m.GetResponses())
+	}
+	c.unapplied = nil
+}
+
+// Busy reports whether Flush has more to do at once.
+func (c *Core) Busy() bool { return len(c.unapplied) > 0 }
 
 // apply runs committed entries, which are durable here, through the state machine.
 func (c *Core) apply(entries []*raftpb.Entry) {

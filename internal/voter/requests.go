@@ -79,9 +79,12 @@ func (r *request) release() {
 
 // Submit takes a request for whichever node leads. The Core owns op from now on.
 func (c *Core) Submit(op *peerpb.Op, done Done) {
-	if op.GetRead() {
+	switch {
+	case !c.clearing.cleared: // Refusing at once sends the client to a writer that can serve it.
+		done(model.Position{}, model.Refuse(model.NoMajority, "%s has restarted and is not yet cleared to take part", c.Self.Name))
+	case op.GetRead():
 		c.read(done)
-	} else {
+	default:
 		c.enqueue(&request{op: op, done: done})
 	}
 }
