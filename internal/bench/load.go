@@ -28,10 +28,11 @@ type load struct {
 	pace Pace
 	stop func()
 
-	inFlight atomic.Int64
-	probing  []atomic.Int64 // by reader
-	turn     atomic.Uint64  // spreads probes over the readers
-	awaited  atomic.Pointer[awaitedSave]
+	inFlight  atomic.Int64
+	usualWait atomic.Int64   // a moving average, in nanoseconds
+	probing   []atomic.Int64 // by reader
+	turn      atomic.Uint64  // spreads probes over the readers
+	awaited   atomic.Pointer[awaitedSave]
 
 	mu    sync.Mutex
 	tally *tally
@@ -128,8 +129,11 @@ func (l *load) submit(ctx context.Context, change model.Change, due time.Time, t
 	t.lag.add(time.Since(due))
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
-	at, retries, err := l.commit(ctx, change, turn, eagerPatience)
-	t.save.add(time.Since(due))
+	// A cluster that is slow for everyone is not sent everything twice.
+	at, retries, err := l.commit(ctx, change, turn, max(eagerPatience, 2*time.Duration(l.usualWait.Load())))
+	waited := time.Since(due)
+	t.save.add(waited)
+	l.usualWait.Add((int64(waited) - l.usualWait.Load()) / 64)
 	if err != nil {
 		t.failed.Add(1)
 		return
