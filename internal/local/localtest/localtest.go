@@ -5,6 +5,8 @@ package localtest
 import (
 	"context"
 	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -36,6 +38,7 @@ func New(t testing.TB, config local.Config) *local.Cluster {
 	}
 	t.Cleanup(func() {
 		c.Close()
+		checkForCrashes(t, config.Dir)
 		if t.Failed() {
 			for _, n := range c.Nodes() {
 				t.Logf("the end of %s's log:\n%s", n.Name, n.LogTail())
@@ -43,6 +46,19 @@ func New(t testing.TB, config local.Config) *local.Cluster {
 		}
 	})
 	return c
+}
+
+var crashReport = regexp.MustCompile(`(?m)(^WARNING: DATA RACE|^panic: |^fatal error: ).*(\n.*){0,60}`)
+
+// checkForCrashes fails the test on a race or a panic in a child, which a cluster may well survive.
+func checkForCrashes(t testing.TB, dir string) {
+	logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
+	for _, path := range logs {
+		log, _ := os.ReadFile(path)
+		if report := crashReport.Find(log); report != nil {
+			t.Errorf("%s:\n%s", filepath.Base(path), report)
+		}
+	}
 }
 
 // Start is New, and waits until the cluster is ready.
