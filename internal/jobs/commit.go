@@ -33,10 +33,25 @@ func (s *State) Admit(add, remove []model.File, clock Clock) error {
 }
 
 func (t *Table) checkNamed(files []model.File) error {
+	if len(t.Deletes) == 0 {
+		return nil
+	}
+	var near []*PendingDelete
+	for i, span := 0, HullOf(files); i < len(t.Deletes); i++ {
+		if t.Deletes[i].Span.Overlaps(span) {
+			near = append(near, &t.Deletes[i])
+		}
+	}
 	for i := range files {
-		file := &files[i]
-		for _, d := range t.deletesAfter(file.Index) {
-			if d.Touches(file) && !slices.ContainsFunc(file.PendingDeletes, func(named model.Delete) bool { return named.ID == d.ID }) {
+		file, next := &files[i], 0
+		for _, d := range near {
+			if !d.Touches(file) {
+				continue
+			}
+			// A listing names them in this order, which makes the search one step.
+			if next < len(file.PendingDeletes) && file.PendingDeletes[next].ID == d.ID {
+				next++
+			} else if !slices.ContainsFunc(file.PendingDeletes, func(named model.Delete) bool { return named.ID == d.ID }) {
 				return model.Refuse(model.Conflict, "file %s has the pending delete %s, which the change does not name: list the file again and apply the delete",
 					file.ID, d.ID)
 			}

@@ -38,6 +38,9 @@ func (d *directory) Tables() iter.Seq[*Table] {
 	}
 }
 
+// TableCount counts what Tables yields.
+func (d *directory) TableCount() int { return d.slots.Len() }
+
 func (d *directory) at(slot int) *Table { return d.pages[slot/pageTables].tables[slot%pageTables] }
 
 // editor changes a directory without disturbing the views of it.

@@ -70,10 +70,10 @@ func (v *View) Obstacles(kind Kind, table string, term uint64, clock Clock) []*l
 
 func (s *State) setBack(job *logpb.Job, failure string, env Env) {
 	clock := env.Clock
-	setback := &logpb.Setback{Job: job, Attempts: 1, Failure: Brief(failure), At: clock.Wall, Term: env.At.Term}
+	setback := &logpb.Setback{Id: job.Id, Job: job, Attempts: 1, Failure: Brief(failure), At: clock.Wall, Term: env.At.Term}
 	for earlier := range s.Setbacks(clock) {
-		if Collide(earlier.Job, job) {
-			setback.Attempts = max(setback.Attempts, earlier.Attempts+1)
+		if Collide(earlier.Job, job) && earlier.Attempts >= setback.Attempts {
+			setback.Id, setback.Attempts = earlier.Id, earlier.Attempts+1
 		}
 	}
 	s.clearSetbacks(job, clock)
@@ -89,9 +89,9 @@ func (s *State) clearSetbacks(job *logpb.Job, clock Clock) {
 
 // retry makes a failed job due at once.
 func (s *State) retry(id []byte) error {
-	named := func(b *logpb.Setback) bool { return bytes.Equal(b.Job.Id, id) }
+	named := func(b *logpb.Setback) bool { return bytes.Equal(b.Id, id) }
 	if !slices.ContainsFunc(s.setbacks, named) {
-		return model.Refuse(model.NotFound, "no failed job has that id; each attempt has a new one, so list the jobs again")
+		return model.Refuse(model.NotFound, "no failed job has that id; its work may have landed since")
 	}
 	s.setbacks = without(s.setbacks, named)
 	return nil

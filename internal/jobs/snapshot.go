@@ -83,7 +83,7 @@ func (s *State) load(parts [][]byte) (err error) {
 	s.gated, s.halt = stored.Gated, stored.Halt
 	s.checkpoints = stored.Checkpoints
 	for _, b := range s.setbacks {
-		if b.Job == nil {
+		if b.Job == nil || len(b.Id) != len(model.ID{}) {
 			return errMissingPart
 		}
 	}

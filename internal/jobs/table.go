@@ -47,7 +47,7 @@ func (t *Table) Policy(kind Kind) *logpb.Policy {
 
 // checkRoom refuses to know of more tables than the limit.
 func (s *State) checkRoom(name string) error {
-	if s.Table(name) == blank && s.slots.Len() >= maxTables {
+	if s.Table(name) == blank && s.TableCount() >= maxTables {
 		return model.Refuse(model.Overloaded, "%d tables have policies or pending deletes, which is the limit", maxTables)
 	}
 	return nil

@@ -1168,12 +1168,14 @@ func (x *Checkpoint) GetKeys() []string {
 
 // Setback is a job that failed, until the same work lands.
 type Setback struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempts      uint32                 `protobuf:"varint,2,opt,name=attempts,proto3" json:"attempts,omitempty"`
-	Failure       string                 `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
-	At            int64                  `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
-	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Job      *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempts uint32                 `protobuf:"varint,2,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	Failure  string                 `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	At       int64                  `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
+	Term     uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// The id of the first job that failed, by which an operator knows the work.
+	Id            []byte `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1243,13 @@ func (x *Setback) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Setback) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
 }
 
 // Run is an effect that landed.
@@ -2207,13 +2216,14 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x12\n" +
-	"\x04keys\x18\x04 \x03(\tR\x04keys\"\x8a\x01\n" +
+	"\x04keys\x18\x04 \x03(\tR\x04keys\"\x9a\x01\n" +
 	"\aSetback\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.keelson.log.v1.JobR\x03job\x12\x1a\n" +
 	"\battempts\x18\x02 \x01(\rR\battempts\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term\"\x99\x02\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x0e\n" +
+	"\x02id\x18\x06 \x01(\fR\x02id\"\x99\x02\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12+\n" +

@@ -96,12 +96,7 @@ func TestAStaleRetentionTouchesNothingLive(t *testing.T) {
 				freezer.thaw()
 				time.Sleep(2 * settings.Grace)
 				c.equal("values", c.values("raw"), want)
-				for left := range c.view().Jobs().Tombstones() {
-					// Checkpoints go on retiring each other's objects.
-					if !strings.HasPrefix(left.Key, jobs.CheckpointPrefix) {
-						t.Errorf("the tombstone of %s is left", left.Key)
-					}
-				}
+				c.equal("tombstones left", c.buriedData(), 0)
 			})
 		})
 	}

@@ -17,7 +17,7 @@ const (
 	// A round of planning is followed by a pause of minPause and tablePause for each table, and a
 	// lane's turn by filePause for each file that it read in vain. So neither can hold a core.
 	minPause   = time.Millisecond
-	tablePause = 20 * time.Microsecond
+	tablePause = 10 * time.Microsecond
 	filePause  = 10 * time.Microsecond
 
 	// idleRest is the least rest of a lane that found nothing to do, or could not do it.
@@ -59,11 +59,10 @@ func (l *leader) follow(ctx context.Context) {
 // plan gives a turn to each lane that may have work. It reads no files.
 func (l *leader) plan(ctx context.Context) {
 	for l.changed.Acquire(ctx) == nil {
-		view, pause := l.Replica.View(), minPause
+		view := l.Replica.View()
 		l.settleStrays(ctx)
 		for table := range view.Jobs().Tables() {
 			l.planTable(ctx, table, clockOf(view))
-			pause += tablePause
 		}
 		if view.Jobs().TombstoneCount() > 0 {
 			l.offer(ctx, laneKey{kind: jobs.Collection}, l.collect)
@@ -75,7 +74,7 @@ func (l *leader) plan(ctx context.Context) {
 			l.offer(ctx, laneKey{kind: jobs.Checkpoint}, l.checkpoint)
 		}
 		l.forgetLanes()
-		if l.Runtime.Sleep(ctx, pause) != nil {
+		if l.Runtime.Sleep(ctx, minPause+time.Duration(view.Jobs().TableCount())*tablePause) != nil {
 			return
 		}
 	}

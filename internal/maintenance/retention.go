@@ -12,13 +12,15 @@ import (
 const (
 	// expiryRest gathers a steady expiry into one run a second.
 	expiryRest = time.Second
+	// probeRest, for each table, keeps the searches for expired files to 1,000 a second in all.
+	probeRest = time.Millisecond
 	// batchRest leaves the log to clients between the batches of a large expiry or delete.
 	batchRest = 20 * time.Millisecond
 )
 
 // expire drops a table's expired files, batch by batch.
 func (l *leader) expire(ctx context.Context, table string, _ *lane) time.Duration {
-	for rest := idleRest; ; rest = expiryRest {
+	for {
 		view := l.Replica.View()
 		t, files := view.Jobs().Table(table), &meter{view: view}
 		if !active(t.Retention) || len(l.obstacles(view, jobs.Retention, table)) > 0 {
@@ -27,14 +29,14 @@ func (l *leader) expire(ctx context.Context, table string, _ *lane) time.Duratio
 		span, dropped := planExpiry(t, files, view.Clock().Now)
 		files.files -= len(dropped)
 		if len(dropped) == 0 {
-			return files.rest(rest)
+			return files.rest(idleRest + time.Duration(view.Jobs().TableCount())*probeRest)
 		}
 		job := l.newJob(jobs.Retention, table, span, t.Retention.Index)
 		if err := l.do(ctx, job, landing(&logpb.JobResult{Dropped: dropped})); err != nil {
 			return files.rest(idleRest)
 		}
-		if l.Runtime.Sleep(ctx, files.rest(batchRest)) != nil || len(dropped) < jobs.MaxFiles {
-			return expiryRest
+		if len(dropped) < jobs.MaxFiles || l.Runtime.Sleep(ctx, files.rest(batchRest)) != nil {
+			return files.rest(expiryRest)
 		}
 	}
 }

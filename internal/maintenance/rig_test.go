@@ -185,6 +185,16 @@ func (c *cluster) setbacks() []*logpb.Setback {
 	return slices.Collect(c.view().Jobs().Setbacks(clockOf(c.view())))
 }
 
+// buriedData counts the tombstones of files. Those of checkpoints come and go all the time.
+func (c *cluster) buriedData() (n int) {
+	for tombstone := range c.view().Jobs().Tombstones() {
+		if !strings.HasPrefix(tombstone.Key, model.OwnPrefix) {
+			n++
+		}
+	}
+	return n
+}
+
 // size is -1 for an object that is absent.
 func (c *cluster) size(key string) int {
 	body, _, err := c.store.Get(c.ctx, key)

@@ -218,7 +218,7 @@ func TestAFailingWindowIsParkedAndBlocksNothingElse(t *testing.T) {
 				}
 
 				repaired.Store(true)
-				c.order(&logpb.Order{Action: &logpb.Order_Retry{Retry: c.setbacks()[0].Job.Id}})
+				c.order(&logpb.Order{Action: &logpb.Order_Retry{Retry: c.setbacks()[0].Id}})
 				if took := c.await("sums", 1, 2); took > time.Second {
 					t.Errorf("the retry took %s", took)
 				}

@@ -90,6 +90,7 @@ func jobsOf(view *state.View, table string, now time.Time) *api.ListJobsResponse
 	}
 	for setback := range work.Setbacks(jobs.Clock(clock)) {
 		job := jobOf(setback.Job, "failing")
+		job.Id = model.ID(setback.Id).String()
 		job.StuckOn, job.Attempts, job.NextAttempt = setback.Failure, setback.Attempts, api.TimeOf(jobs.NextAttempt(setback))
 		if jobs.Parked(setback) {
 			job.State = "parked"
