@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/bucket"
@@ -142,6 +143,7 @@ func TestUnclearAnswersCostOnlyTime(t *testing.T) {
 			time.Sleep(time.Second)
 			c.equal("runs", len(c.runs(jobs.Rollup)), 2)
 			c.equal("setbacks", c.setbacks(), []string{})
+			synctest.Wait()
 			c.equal("open jobs", c.view().Jobs().Open(), []string{})
 		})
 	}
