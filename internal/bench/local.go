@@ -32,6 +32,8 @@ type Local struct {
 	Dir string
 	// Flags are given to every node.
 	Flags []string
+	// ReaderCores, if set, is the GOMAXPROCS of each reader, as if it had a small machine of its own.
+	ReaderCores int
 }
 
 // Name implements [System].
@@ -62,7 +64,13 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 	config := local.Config{
 		Binary: l.Binary, BucketBinary: cmp.Or(l.BucketBinary, self), Dir: dir, Flags: l.Flags, TLS: setup.Realistic,
 		Writers: setup.Writers, Readers: setup.Readers, Compactors: setup.Compactors,
-		Prepare: func(n *local.Node) error { c.rig.Disk(n.Name).Set(c.disk); return nil },
+		Prepare: func(n *local.Node) error {
+			if n.Role == model.Reader && l.ReaderCores > 0 {
+				n.Env = append(n.Env, fmt.Sprint("GOMAXPROCS=", l.ReaderCores))
+			}
+			c.rig.Disk(n.Name).Set(c.disk)
+			return nil
+		},
 	}
 	c.rig = fault.Attach(&config, layers)
 	if setup.Realistic {
