@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,11 +23,24 @@ import (
 // cluster is a set of nodes in one process, on real sockets and disks.
 type cluster struct {
 	*testing.T
-	bucket  *bucket.Memory
+	bucket  *flakyBucket
 	dir     string
 	writers int
 	nodes   map[string]*node
 	saved   []model.ID
+}
+
+// flakyBucket fails every read while it is down.
+type flakyBucket struct {
+	bucket.Store
+	down atomic.Bool
+}
+
+func (b *flakyBucket) Get(ctx context.Context, key string) ([]byte, string, error) {
+	if b.down.Load() {
+		return nil, "", bucket.ErrThrottled
+	}
+	return b.Store.Get(ctx, key)
 }
 
 type node struct {
@@ -38,7 +52,7 @@ type node struct {
 
 func newCluster(t *testing.T, writers int) *cluster {
 	t.Parallel()
-	c := &cluster{T: t, bucket: bucket.NewMemory(time.Now), dir: t.TempDir(), writers: writers, nodes: map[string]*node{}}
+	c := &cluster{T: t, bucket: &flakyBucket{Store: bucket.NewMemory(time.Now)}, dir: t.TempDir(), writers: writers, nodes: map[string]*node{}}
 	t.Cleanup(func() {
 		for name := range c.nodes {
 			c.stop(name)
@@ -72,12 +86,12 @@ func (c *cluster) open(name string, role model.Role, dir string) (*node, error) 
 	ctx, cancel := context.WithCancel(context.Background())
 	server := &http.Server{Handler: n.Handler()}
 	go func() { _ = server.Serve(listener) }()
-	go func() { n.ended <- n.Run(ctx); close(n.ended) }()
+	returned := make(chan struct{})
+	go func() { n.ended <- n.Run(ctx); close(returned) }()
 	n.stop = func() {
 		cancel()
 		_ = server.Close()
-		for range n.ended { //nolint:revive // It closes when Run has returned.
-		}
+		<-returned
 	}
 	return n, nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/discovery"
 	"github.com/tidewell-grid/keelson/internal/durable"
+	"github.com/tidewell-grid/keelson/internal/roster"
 	"github.com/tidewell-grid/keelson/internal/voter"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -37,6 +39,19 @@ type identity struct {
 	ID      uint64     `json:"id,string"`
 	// Cluster is zero until the bucket has said which it is.
 	discovery.Cluster
+	// Writers lets a reader or compactor that restarts find the cluster while the bucket is down.
+	Writers []roster.Member `json:"writers,omitempty"`
+}
+
+// sealed is the stored form of an identity. Without its checksum, a flipped bit would look like
+// another node's directory, which is refused for good where a damaged one is replaced.
+type sealed struct {
+	Identity json.RawMessage `json:"identity"`
+	Checksum uint32          `json:"crc32"`
+}
+
+func (s sealed) open(id *identity) bool {
+	return crc32.ChecksumIEEE(s.Identity) == s.Checksum && json.Unmarshal(s.Identity, id) == nil
 }
 
 // directory is a node's data directory, locked against other processes.
@@ -61,10 +76,11 @@ func (d directory) join(name string) string { return filepath.Join(d.path, name)
 // readIdentity returns fs.ErrNotExist if there is none, and refuses one that is another node's.
 func (d directory) readIdentity(name string, role model.Role) (identity, error) {
 	var id identity
+	var stored sealed
 	data, err := os.ReadFile(d.join(identityFile))
 	switch {
 	case err != nil:
-	case json.Unmarshal(data, &id) != nil || id.Version == 0 || id.ID == 0:
+	case json.Unmarshal(data, &stored) != nil || !stored.open(&id):
 		err = fmt.Errorf("%w: %s is damaged", voter.ErrStartOver, identityFile)
 	case id.Version != directoryVersion:
 		err = fmt.Errorf("%s has format %d, and this build reads only format %d", d.path, id.Version, directoryVersion)
@@ -78,7 +94,10 @@ func (d directory) readIdentity(name string, role model.Role) (identity, error) 
 
 func (d directory) writeIdentity(id identity) error {
 	id.Version = directoryVersion
-	data, err := json.MarshalIndent(id, "", "  ")
+	data, err := json.Marshal(id)
+	if err == nil {
+		data, err = json.Marshal(sealed{data, crc32.ChecksumIEEE(data)})
+	}
 	if err != nil {
 		return err
 	}

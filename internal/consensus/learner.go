@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,19 +36,22 @@ type learner struct {
 
 // runLearner follows the log until ctx ends or something fails.
 func (n *Node) runLearner(ctx context.Context, id identity) error {
-	id.ID = randomID() // A learner keeps no log, so each process is a new member.
+	process := id
+	process.ID = randomID() // A learner keeps no log, so each process is a new member.
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	l := &learner{node: n, ctx: running, epoch: id.Epoch, endpoint: n.endpoint(id)}
+	l := &learner{node: n, ctx: running, epoch: id.Epoch, endpoint: n.endpoint(process)}
 	l.core = follow.New(follow.Config{Self: l.endpoint.Self.Member, Replica: n.cfg.Replica, World: l, Logger: n.cfg.Logger}, time.Now())
 	n.learner.Store(l)
 	defer n.learner.Store(nil)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return l.tickAll(ctx) })
-	group.Go(func() error {
-		return n.search(ctx, id.Cluster, func(m roster.Member) { l.with(func(c *follow.Core) { c.Introduce(m) }) })
-	})
+	for _, m := range id.Writers {
+		l.introduce(m)
+	}
+	group.Go(func() error { return n.search(ctx, id.Cluster, l.introduce) })
+	group.Go(func() error { return l.rememberWriters(ctx, id) })
 	err := group.Wait()
 	l.with(func(c *follow.Core) {
 		c.Leave()
@@ -66,6 +70,21 @@ func (l *learner) with(event func(*follow.Core)) bool {
 	}
 	event(l.core)
 	return true
+}
+
+func (l *learner) introduce(m roster.Member) { l.with(func(c *follow.Core) { c.Introduce(m) }) }
+
+func (l *learner) rememberWriters(ctx context.Context, id identity) error {
+	for pause(ctx, time.Second) {
+		r := l.node.cfg.Replica.Roster()
+		if writers := r.Writers(); r.Epoch == id.Epoch && !slices.Equal(writers, id.Writers) {
+			id.Writers = writers
+			if err := l.node.dir.writeIdentity(id); err != nil {
+				l.node.cfg.Logger.Warn("could not record the writers' addresses", "error", err)
+			}
+		}
+	}
+	return nil
 }
 
 func (l *learner) tickAll(ctx context.Context) (err error) {

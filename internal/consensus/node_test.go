@@ -1,13 +1,17 @@
 package consensus_test
 
 import (
+	"bytes"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -133,8 +137,10 @@ func TestUntrustedDiskIsReplaced(t *testing.T) {
 		"old":         func(c *cluster, name string) { c.copyDir("copy", name) },
 		"no log":      func(c *cluster, name string) { c.must(os.RemoveAll(filepath.Join(c.dir, name, "log"))) },
 		"no snapshot": func(c *cluster, name string) { c.must(os.RemoveAll(filepath.Join(c.dir, name, "snapshot"))) },
-		"bad identity": func(c *cluster, name string) {
-			c.must(os.WriteFile(filepath.Join(c.dir, name, "identity.json"), []byte("{"), 0o600))
+		"flipped bit in the identity": func(c *cluster, name string) {
+			path := filepath.Join(c.dir, name, "identity.json")
+			data, err := os.ReadFile(path)
+			c.must(errors.Join(err, os.WriteFile(path, bytes.Replace(data, []byte("writer"), []byte("writes"), 1), 0o600)))
 		},
 	}
 	for kind, harm := range harms {
@@ -197,5 +203,39 @@ func TestDirectoryIsBoundToItsNode(t *testing.T) {
 	c.awaitReady()
 	if err := <-c.start("w1", model.Writer).ended; err == nil || !strings.Contains(err.Error(), "the bucket belongs to cluster") {
 		t.Fatalf("running against another cluster's bucket got %v", err)
+	}
+}
+
+func TestAReaderRestartsWithNoBucketAndNoMajority(t *testing.T) {
+	c := newCluster(t, 3)
+	c.start("r1", model.Reader)
+	c.save("r1")
+	c.checkSaved()
+	c.await("the reader has recorded the writers", func() bool {
+		data, _ := os.ReadFile(filepath.Join(c.dir, "r1", "identity.json"))
+		return bytes.Contains(data, []byte(`"w1"`))
+	})
+	for _, name := range []string{"r1", "w2", "w3"} {
+		c.stop(name)
+	}
+	c.bucket.down.Store(true)
+	reader := c.start("r1", model.Reader)
+	c.await("the reader serves", func() bool { return reader.Status().Waiting == "" })
+	if files := reader.replica.View().Catalog().Len(); files != 1 {
+		t.Fatalf("the reader lists %d files, want 1", files)
+	}
+	_, command := c.newChange()
+	if _, err := reader.Propose(t.Context(), command); !refusedFor(err, model.NoMajority) {
+		t.Fatalf("got %v, want a refusal for no majority", err)
+	}
+}
+
+func TestAReaderCannotProposeALeadersCommand(t *testing.T) {
+	c := newCluster(t, 1)
+	reader := c.start("r1", model.Reader)
+	c.awaitReady()
+	tick := state.EncodeClock(time.Now().Add(time.Hour), time.Hour, state.Settings{})
+	if _, err := reader.Propose(t.Context(), tick); !refusedFor(err, model.Denied) {
+		t.Fatalf("got %v, want it denied", err)
 	}
 }

@@ -67,6 +67,12 @@ func (c *Core) Status() roster.Status {
 	if current {
 		s.Leader, s.Tolerance = c.news.GetLeader(), int(c.news.GetTolerance())
 	}
+	if reigns := c.Replica.Roster().Reigns; current && read.Term > c.news.GetTerm() {
+		s.Leader = "" // The log has outrun the news, whose leader is of an earlier term.
+		if n := len(reigns); n > 0 && reigns[n-1].Term == read.Term {
+			s.Leader = reigns[n-1].Leader
+		}
+	}
 	for id, report := range c.reports {
 		report.Live, report.Silence = report.Live && current, report.Silence+c.awake-c.newsAt
 		s.Near[id] = report

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/peerpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -46,7 +47,7 @@ func (c *Core) Resign() {
 // Resigned reports whether there is nothing left to hand over, or nobody to hand it to.
 func (c *Core) Resigned() bool {
 	if c.tenure != nil {
-		return len(c.successors()) == 0 || !c.voters.Quorum(c.live)
+		return !c.successorExpected("") || !c.voters.Quorum(c.live)
 	}
 	return c.leaving
 }
@@ -66,6 +67,36 @@ func (c *Core) successors() []*contact {
 	}
 	slices.SortStableFunc(able, func(a, b *contact) int { return cmp.Compare(cost(a), cost(b)) })
 	return able
+}
+
+// successorExpected reports whether the named voter, or with no name any, is there and staying. Just
+// after an election or a restart it is not a successor yet, and will be in a moment.
+func (c *Core) successorExpected(name string) bool {
+	return slices.ContainsFunc(c.contacts.all, func(p *contact) bool {
+		return (name == "" || p.Name == name) && c.voters.Has(p.ID) && c.present(p) && !p.pulse.GetLeaving()
+	})
+}
+
+// handOverFor starts the handover that a request needs, or lets it wait for its successor. It reports
+// whether the request has been answered.
+func (c *Core) handOverFor(r *request, name, reason string) bool {
+	var err error
+	switch {
+	case c.tenure.handover != nil:
+		return false
+	case r.tried == c.term():
+		err = errors.New("the chosen writer did not take over in time")
+	default:
+		if err = c.handOver(name, reason); err == nil {
+			r.tried, r.inDoubt = c.term(), true
+			return false
+		}
+		if c.successorExpected(name) && c.awake-r.since < peerpb.GapPatience {
+			return false
+		}
+	}
+	r.fail(err)
+	return true
 }
 
 // handOver starts a handover to the named writer, or with no name to the best.
@@ -178,20 +209,9 @@ func (c *Core) acceptHandover(m *raftpb.Message) bool {
 // answered. The old leader starts it; the new one, to which it is sent again, answers it.
 func (c *Core) serveTransfer(r *request) bool {
 	transfer := r.op.GetTransfer()
-	switch to := transfer.GetTo(); {
-	case to == c.Self.Name || to == "" && c.term() > transfer.GetFromTerm():
-		r.answer(model.Position{Index: c.last.Index, Term: c.term()}, nil)
-	case c.tenure.handover != nil:
-		return false
-	case r.tried == c.term():
-		r.fail(errors.New("the chosen writer did not take over in time"))
-	default:
-		if err := c.handOver(to, reasonTransfer); err != nil {
-			r.fail(err)
-			break
-		}
-		r.tried, r.inDoubt = c.term(), true
-		return false
+	if to := transfer.GetTo(); to != c.Self.Name && (to != "" || c.term() <= transfer.GetFromTerm()) {
+		return c.handOverFor(r, to, reasonTransfer)
 	}
+	r.answer(model.Position{Index: c.last.Index, Term: c.term()}, nil)
 	return true
 }

@@ -77,14 +77,19 @@ func (c *Core) caughtUp(p *contact) bool {
 	return p.pulse.GetApplied() >= c.roster.Reconfigured && time.Duration(p.pulse.GetStaleness()) < caughtUpWithin
 }
 
-// changeRoster proposes cmd unless it would be vetoed, or would leave no live majority.
-func (c *Core) changeRoster(cmd *logpb.RosterCommand) error {
+// vet returns the roster after cmd, unless cmd would be vetoed or would leave no live majority.
+func (c *Core) vet(cmd *logpb.RosterCommand) (roster.Roster, error) {
 	after, err := c.roster.Apply(cmd, c.last, roster.Reconfigures(cmd))
+	if err == nil && !after.Voters().Quorum(c.live) {
+		err = model.Refuse(model.Precondition, "the live voters that remain would be no majority")
+	}
+	return after, err
+}
+
+func (c *Core) changeRoster(cmd *logpb.RosterCommand) error {
+	after, err := c.vet(cmd)
 	if err != nil {
 		return err
-	}
-	if !after.Voters().Quorum(c.live) {
-		return model.Refuse(model.Precondition, "the live voters that remain would be no majority")
 	}
 	if c.propose(rosterEntry(cmd, c.roster, after)) {
 		c.tenure.rosterIndex = c.last.Index
@@ -105,7 +110,9 @@ func (c *Core) serveRemove(r *request) bool {
 		return true
 	case m.ID == c.Self.ID:
 		// A leader that is removed steps down with no successor, so the next leader removes it.
-		err = c.handOver("", reasonRemoval)
+		if _, err = c.vet(swap(0, m.ID)); err == nil {
+			return c.handOverFor(r, "", reasonRemoval)
+		}
 	case m.Votes():
 		err = c.changeRoster(swap(0, m.ID))
 	case m.Role == model.Writer:
