@@ -19,6 +19,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/internal/jobs"
+	"github.com/tidewell-grid/keelson/internal/retry"
 	"github.com/tidewell-grid/keelson/internal/server"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -42,21 +43,37 @@ func (n *Node) URL() string {
 func (n *Node) AwaitReady(ctx context.Context) error { return n.server.AwaitReady(ctx) }
 
 // Commit adds and removes files atomically, on any node. It returns nil once the change is saved,
-// and a *model.Refusal if this attempt was certainly not applied. After any other error, commit the
-// same change again to learn its outcome, and leave its objects alone: the sweep removes them if
-// they were never registered.
-func (n *Node) Commit(ctx context.Context, change model.Change) (model.Position, error) {
-	return n.server.Commit(ctx, change)
+// and a *model.Refusal if it was certainly not applied. While the outcome is in doubt it retries,
+// until ctx ends or for 30 s if that has no deadline.
+//
+// After any other error, commit the same change again to learn its outcome, and leave its objects
+// alone: the sweep removes them if they were never registered.
+func (n *Node) Commit(ctx context.Context, change model.Change) (at model.Position, err error) {
+	err = retry.Do(ctx, 1, func() bool { return !n.stopped.Load() }, func(int) (err error) {
+		at, err = n.server.Commit(ctx, change)
+		return err
+	})
+	return at, err
 }
 
 // List returns the live files of a selection from the node's own copy of the catalog, by their
 // first instant. Without demands in fresh it answers even when there is no leader.
 func (n *Node) List(ctx context.Context, selection model.Selection, fresh model.Freshness) (model.Listing, error) {
-	view, read, err := n.server.Select(ctx, selection, fresh)
+	files, read, err := n.Scan(ctx, selection, fresh)
 	if err != nil {
 		return model.Listing{}, err
 	}
-	return model.Listing{Files: slices.Collect(view.Files(selection)), Read: read}, nil
+	return model.Listing{Files: slices.Collect(files), Read: read}, nil
+}
+
+// Scan is List for a selection that may be too large to hold. It yields the files of one index,
+// however long the caller takes.
+func (n *Node) Scan(ctx context.Context, selection model.Selection, fresh model.Freshness) (iter.Seq[model.File], model.Read, error) {
+	view, read, err := n.server.Select(ctx, selection, fresh)
+	if err != nil {
+		return nil, model.Read{}, err
+	}
+	return view.Files(selection), read, nil
 }
 
 // Watch yields every change to a table after the given index, in order. It ends with an error: a

@@ -3,6 +3,7 @@ package keelson
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,7 @@ type Node struct {
 	replica   *replica.Replica
 	consensus *consensus.Node
 	server    *server.Server
+	stopped   atomic.Bool
 }
 
 // Open checks the configuration and the bucket, binds the address and opens the data directory.
@@ -90,6 +92,7 @@ func (n *Node) assemble(ctx context.Context, credentials *identity.Credentials) 
 // node reads none: retention still runs, and a delete drops only the files that it covers whole.
 func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	n.config.Logger.Info("serving", "role", n.config.Role, "url", n.URL(), "bucket", n.config.Bucket)
+	defer n.stopped.Store(true)
 	group, ctx := errgroup.WithContext(ctx)
 	// Consensus outlives the server, whose last requests still need it.
 	member, leave := context.WithCancel(context.WithoutCancel(ctx))

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/oklog/ulid/v2"
 
 	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/api"
@@ -166,5 +167,16 @@ func TestTransferNamesTheNewLeader(t *testing.T) {
 	}
 	if _, err := transfer("reader-4"); api.RefusalIn(err) == nil {
 		t.Errorf("to a reader: got %v", err)
+	}
+}
+
+func TestCommitDoesNotRetryAnExpiredID(t *testing.T) {
+	node, stop := startNode()
+	defer stop()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	change := model.Change{ID: ulid.MustNewDefault(time.Now().Add(-time.Hour)), Add: []model.File{windFile()}}
+	if _, err := node.Commit(ctx, change); !errors.Is(err, model.ErrOutcomeExpired) || api.RefusalIn(err) != nil || ctx.Err() != nil {
+		t.Errorf("got %v", err)
 	}
 }

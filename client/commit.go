@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/retry"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -27,7 +28,7 @@ func (c *Client) Commit(ctx context.Context, change model.Change) (model.Positio
 	r := race{
 		client:  c,
 		attempt: attempt{ctx: ctx, request: request, size: proto.Size(request), answers: make(chan answer, len(c.nodes))},
-		tally:   tally{nodes: len(c.nodes)},
+		tally:   retry.Begin(len(c.nodes)),
 		next:    int(c.preferred.Load()),
 		waiting: make([]bool, len(c.nodes)),
 	}
@@ -54,14 +55,13 @@ const maxRacing = 3
 type race struct {
 	client  *Client
 	attempt attempt
-	tally   tally
+	tally   retry.Tally
 	next    int    // the node to try next
 	waiting []bool // by node
 	pending int    // how many are waiting
 }
 
 func (r *race) run(ctx context.Context) (model.Position, error) {
-	began := time.Now()
 	again := time.NewTimer(r.launch())
 	defer again.Stop()
 	for {
@@ -75,20 +75,20 @@ func (r *race) run(ctx context.Context) (model.Position, error) {
 			}
 			r.waiting[a.node] = false
 			r.pending--
-			r.tally.add(a.err)
+			r.tally.Add(a.err)
 			switch {
-			case !r.tally.exhausted() && !outOfTime(ctx, began):
-				again.Reset(r.tally.pause())
+			case !r.tally.Exhausted(ctx):
+				again.Reset(r.tally.Pause())
 			case r.pending == 0:
-				return model.Position{}, r.tally.err()
+				return model.Position{}, r.tally.Err()
 			default:
 				again.Stop() // one that is still waiting may yet be saved
 			}
 		case <-ctx.Done():
 			if r.pending > 0 {
-				r.tally.doubt = errors.New("the change was sent and not answered, so its outcome is unknown")
+				r.tally.Add(errors.New("the change was sent and not answered, so its outcome is unknown"))
 			}
-			return model.Position{}, errors.Join(ctx.Err(), r.tally.err())
+			return model.Position{}, errors.Join(ctx.Err(), r.tally.Err())
 		}
 	}
 }
@@ -97,7 +97,7 @@ func (r *race) run(ctx context.Context) (model.Position, error) {
 // before another.
 func (r *race) launch() time.Duration {
 	if r.pending == min(maxRacing, len(r.waiting)) {
-		return retryFor // an answer comes sooner
+		return retry.Limit // an answer comes sooner
 	}
 	for r.waiting[r.next] {
 		r.next = (r.next + 1) % len(r.waiting)

@@ -57,7 +57,7 @@ func TestThePageShowsALargeFleetAndKeepsTextAsText(t *testing.T) {
 		"writer-3 is down":                     1,
 		"voter, sick":                          1,
 		"6 of 7 voters live":                   2, // and its tooltip
-		"&lt;img src=x onerror=alert(1)&gt;":   1,
+		"&lt;img src=x onerror=alert(1)&gt;":   3, // its row, the figure of lateness, and that tooltip
 		"&lt;script&gt;alert(1)&lt;/script&gt": 1,
 		"<img":                                 1, // the logo
 		"<script":                              1,

@@ -1,0 +1,122 @@
+// Package retry decides when to repeat a call, and what may be said of its outcome: a call is
+// refused only if none of its attempts can have been applied.
+package retry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// Limit bounds the retries of a call that has no deadline. It outlasts the 10 s within
+	// which a majority has a leader.
+	Limit = 30 * time.Second
+	// The pause after each round of the nodes doubles between these.
+	minPause = 10 * time.Millisecond
+	maxPause = time.Second
+)
+
+// Tally holds the failed attempts of one call.
+type Tally struct {
+	nodes    int
+	began    time.Time
+	failures int
+	refusal  *model.Refusal // the most telling one
+	doubt    error          // the latest failure after which the request may yet be applied
+	final    bool           // some answer is one that every node would give
+}
+
+// Begin starts the tally of a call that can choose among so many nodes.
+func Begin(nodes int) Tally { return Tally{nodes: nodes, began: time.Now()} }
+
+// Add records a failed attempt.
+func (t *Tally) Add(err error) {
+	t.failures++
+	refusal := api.RefusalIn(err)
+	if refusal == nil {
+		t.doubt = err
+		t.final = t.final || !worthRetrying(err)
+		return
+	}
+	if !t.final && (t.refusal == nil || refusal.Reason != model.Unreachable) {
+		t.refusal = refusal
+	}
+	t.final = t.final || !particularToNode(refusal.Reason)
+}
+
+// Exhausted reports that there is to be no other attempt: the answer is final, every node has
+// refused and there is no doubt to resolve, or the time is up.
+func (t *Tally) Exhausted(ctx context.Context) bool {
+	_, bounded := ctx.Deadline()
+	return t.final || (t.doubt == nil && t.failures >= t.nodes) || ctx.Err() != nil || (!bounded && time.Since(t.began) > Limit)
+}
+
+// Pause is the wait before the next attempt: none until every node has had its turn.
+func (t *Tally) Pause() time.Duration {
+	if t.failures%t.nodes != 0 {
+		return 0
+	}
+	limit := min(minPause<<min(t.failures/t.nodes-1, 10), maxPause)
+	return limit/2 + rand.N(limit/2)
+}
+
+// Err is the call's error. A refusal speaks for its own attempt alone, so it is passed on as one
+// only if no other attempt is in doubt.
+func (t *Tally) Err() error {
+	switch {
+	case t.doubt == nil:
+		return t.refusal
+	case t.refusal == nil:
+		return t.doubt
+	default:
+		return fmt.Errorf("%w (another attempt was refused: %s)", t.doubt, t.refusal.Message)
+	}
+}
+
+// Do calls attempt, with turns from zero, until it succeeds or the tally is exhausted. While the
+// outcome is in doubt it goes on only if repeatable says so.
+func Do(ctx context.Context, nodes int, repeatable func() bool, attempt func(turn int) error) error {
+	for t := Begin(nodes); ; {
+		err := attempt(t.failures)
+		if err == nil {
+			return nil
+		}
+		if t.Add(err); t.Exhausted(ctx) || (t.doubt != nil && !repeatable()) {
+			return t.Err()
+		}
+		select {
+		case <-time.After(t.Pause()):
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), t.Err())
+		}
+	}
+}
+
+func particularToNode(reason model.Reason) bool {
+	switch reason {
+	case model.Unreachable, model.NoMajority, model.Overloaded, model.Stale, model.OutOfRange:
+		return true
+	default:
+		return false
+	}
+}
+
+// worthRetrying tells a lost or cut-short answer from a definite one.
+func worthRetrying(err error) bool {
+	switch connect.CodeOf(err) {
+	case connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeCanceled:
+		return true
+	case connect.CodeUnimplemented, connect.CodeUnauthenticated, connect.CodePermissionDenied:
+		return false
+	default:
+		return !connect.IsWireError(err) && !errors.Is(err, model.ErrOutcomeExpired)
+	}
+}
