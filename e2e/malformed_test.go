@@ -1,9 +1,14 @@
 package e2e_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +17,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/local"
 	"github.com/tidewell-grid/keelson/internal/local/localtest"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // badRequest must get a 4xx answer that holds cause.
@@ -108,4 +114,37 @@ func TestANodeWithNoCredentialsStaysOnLoopback(t *testing.T) {
 	n := c.Nodes()[0]
 	n.Listen = strings.Replace(n.Listen, "127.0.0.1", "0.0.0.0", 1)
 	run(t, c.Environ(), n.Argv()...).expect(t, 1, "without credentials", "127.0.0.1")
+}
+
+func TestANodeRefusesFormatsThatItDoesNotKnow(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	writer := c.leader()
+	fromTheFuture := func(text []byte) []byte {
+		return regexp.MustCompile(`"version": ?\d+`).ReplaceAll(text, []byte(`"version":99`))
+	}
+
+	handshake, err := http.NewRequestWithContext(c.ctx(), http.MethodGet, writer.URL()+"/keelson.peer/feed", nil)
+	c.check(err)
+	handshake.Header.Set("Upgrade", "keelson-peer/99")
+	answer, err := c.HTTP.Do(handshake)
+	c.check(err)
+	defer answer.Body.Close()
+	if reason, _ := io.ReadAll(answer.Body); answer.StatusCode != http.StatusForbidden || !strings.Contains(string(reason), "keelson-peer/99") {
+		t.Errorf("a newer peer got %s: %s", answer.Status, reason)
+	}
+
+	c.check(writer.Stop())
+	identity := filepath.Join(writer.Data, "identity.json")
+	text, err := os.ReadFile(identity)
+	c.check(errors.Join(err, os.WriteFile(identity, fromTheFuture(text), 0o600)))
+	run(t, c.Environ(), writer.Argv()...).expect(t, 1, "format 99")
+
+	claim, etag, err := c.objects().Get(c.ctx(), "_keelson/cluster")
+	c.check(err)
+	_, err = c.objects().Swap(c.ctx(), "_keelson/cluster", fromTheFuture(claim), etag)
+	c.check(err)
+	reader, err := c.NewNode(model.Reader)
+	c.check(err)
+	run(t, c.Environ(), reader.Argv()...).expect(t, 1, "unknown format", "_keelson/cluster")
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -110,11 +111,18 @@ func (c *memberSafeToStop) Run(ctx context.Context, s *session) error {
 		}
 		return exitError{fmt.Errorf("%s is not safe to stop: the majority needs it (%s)", c.Name, describeVoters(status)), exitAttention}
 	})
-	if verdict != nil {
+	if status == nil {
 		return verdict
 	}
-	m, _ := member(status, c.Name)
-	return s.showf(m, "%s is safe to stop.", c.Name)
+	m, err := member(status, c.Name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(verdict, s.show(m, func() {
+		if m.SafeToStop {
+			fmt.Fprintf(s.Out, "%s is safe to stop.\n", c.Name)
+		}
+	}))
 }
 
 func describeVoters(status *api.GetStatusResponse) string {
