@@ -1,0 +1,35 @@
+# The takeover
+
+The target: after a change of leader, due maintenance lands within four round trips to the bucket.
+
+Done in the designed order, a rollup that was interrupted needs seven or more: read the head, swap it, seal, gate the new
+job, read the inputs (two or more), upload. That order was counted and not built. Three things overlap instead:
+
+1. **Seal while reading the head.** Once the new leader has committed an entry, an old job cannot land, whatever the head
+   says. A rolled-back leader that seals does no harm either: at worst it fails another history's job.
+2. **The first gate is the takeover's swap.** If nothing is due within 20 ms, an empty intent takes the head.
+3. **Read the inputs during the gate**, since an executor cannot write.
+
+Measured in fake time, with a 40 ms bucket, a log that commits at once and an executor that reads in one round trip
+(`TestATakeoverTakesFewRoundTrips`):
+
+| | A delete | The interrupted rollup |
+|---|---|---|
+| As first written, one run | 80 ms | 160 ms |
+| The same code, another run | 120 ms | 120 ms |
+| With a 3 ms wait before the first swap | 83 ms | 123 ms |
+
+The first version was a race: whichever intent committed first took the swap alone, and the other waited for a second one.
+With a real log, the interrupted rollup needs one more commit than the delete, to close its old job, and may still miss the
+first swap. That makes four round trips. An executor that needs more than two to read adds the rest.
+
+Not built: recording the head's ETag in the log, so that a successor could swap without reading. It saves one round trip
+only if the old leader's last gate was followed by a landing, which is least likely when it was busy.
+
+**No polling.** Whether work is due depends on the state alone, because the clock is replicated. The planner wakes on each
+new state, at most about once a millisecond, and reads no files; each kind of work on each table has a lane of its own.
+
+**A hanging bucket.** A call on the head gets 750 ms before the health check hears of it. A fixed limit would stop
+maintenance for good on a bucket that is slow for everyone, so it doubles with each call that outlasts it
+(`TestASlowBucketStillWorks`, at 5 s a call). A job whose gate fails is not blamed and so not parked, and a new term retries
+parked work at once, since the fault may have been its predecessor's.
