@@ -137,3 +137,26 @@ func benchmarkSave(b *testing.B, l *statetest.Log) {
 	})
 	b.ReportMetric(float64(written)/1e6/float64(b.N), "MB/op")
 }
+
+// BenchmarkForget lets the ids of a million one-file changes pass the horizon at once.
+func BenchmarkForget(b *testing.B) {
+	var slowest time.Duration
+	var idBytes uint64
+	const changes = 1_000_000
+	for range b.N {
+		l := statetest.New(b)
+		for range changes {
+			l.Commit(l.Traffic(1), nil)
+		}
+		before := liveHeap()
+		for l.State.View().RememberedIDs() > 0 {
+			start := time.Now()
+			l.Pass(time.Hour)
+			slowest = max(slowest, time.Since(start))
+		}
+		idBytes = before - liveHeap()
+		runtime.KeepAlive(l)
+	}
+	b.ReportMetric(slowest.Seconds()*1e3, "slowest-tick-ms")
+	b.ReportMetric(float64(idBytes)/changes, "id-bytes/change")
+}
