@@ -87,8 +87,9 @@ type planner struct {
 // reuse adopts the packs of base that are still worth reading: those of which two thirds are
 // needed, unless they are small and many. So loading reads at most half as much again as it keeps.
 func (p *planner) reuse(base *Manifest, sections [][]packed.Part) {
-	stored := map[packed.Digest]location{}
-	for _, part := range slices.Concat(base.sections...) {
+	all := slices.Concat(base.sections...)
+	stored := make(map[packed.Digest]location, len(all))
+	for _, part := range all {
 		stored[part.digest] = part
 	}
 	needed := make([][]location, len(base.packs))

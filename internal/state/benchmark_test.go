@@ -46,6 +46,7 @@ func liveHeap() uint64 {
 // measure times only the functions that prepare returns, and reports their distribution.
 func measure(b *testing.B, prepare func() func()) {
 	times := make([]time.Duration, b.N)
+	b.ResetTimer()
 	for i := range times {
 		b.StopTimer()
 		step := prepare()
