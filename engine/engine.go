@@ -9,6 +9,7 @@ package engine
 import (
 	"context"
 	"fmt"
+	"iter"
 	"runtime"
 	"strings"
 	"time"
@@ -20,7 +21,7 @@ import (
 // catalog is the part of a Keelson node that the engine uses.
 type catalog interface {
 	Commit(context.Context, model.Change) (model.Position, error)
-	List(context.Context, model.Selection, model.Freshness) (model.Listing, error)
+	Scan(context.Context, model.Selection, model.Freshness) (iter.Seq[model.File], model.Read, error)
 	Policy(table string) model.Policy
 	Overloaded() bool
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"iter"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -29,14 +30,13 @@ type fakeNode struct {
 
 	mu      sync.Mutex
 	index   uint64
-	applied map[model.ID]bool
 	files   []model.File
 	objects map[string][]byte
 	fetched int64
 }
 
 func newFakeNode() *fakeNode {
-	n := &fakeNode{policy: model.Policy{Cutoff: math.MinInt64}, applied: map[model.ID]bool{}, objects: map[string][]byte{}}
+	n := &fakeNode{policy: model.Policy{Cutoff: math.MinInt64}, objects: map[string][]byte{}}
 	n.ingest, n.queries, n.executor = newIngest(n, n), newQueries(n, n), newExecutor(n)
 	return n
 }
@@ -58,10 +58,6 @@ func (n *fakeNode) Commit(_ context.Context, change model.Change) (model.Positio
 func (n *fakeNode) apply(change model.Change) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.applied[change.ID] {
-		return
-	}
-	n.applied[change.ID] = true
 	n.index++
 	for _, gone := range change.Remove {
 		n.files = slices.DeleteFunc(n.files, func(f model.File) bool { return f.ID == gone.ID })
@@ -72,18 +68,14 @@ func (n *fakeNode) apply(change model.Change) {
 	}
 }
 
-func (n *fakeNode) List(_ context.Context, sel model.Selection, _ model.Freshness) (model.Listing, error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	files := slices.DeleteFunc(slices.Clone(n.files), func(f model.File) bool {
-		return f.Table != sel.Table || !f.Span.Overlaps(sel.Span)
-	})
-	return model.Listing{Files: files, Read: model.Read{Position: model.Position{Index: n.index, Term: 1}}}, nil
+func (n *fakeNode) Scan(_ context.Context, sel model.Selection, _ model.Freshness) (iter.Seq[model.File], model.Read, error) {
+	return slices.Values(n.filesOf(sel.Table, sel.Span)), model.Read{}, nil
 }
 
 func (n *fakeNode) filesOf(table string, span model.Span) []model.File {
-	listing, _ := n.List(context.Background(), model.Selection{Table: table, Span: span}, model.Freshness{})
-	return listing.Files
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(n.files), func(f model.File) bool { return f.Table != table || !f.Span.Overlaps(span) })
 }
 
 func (n *fakeNode) Upload(_ context.Context, key string, body []byte) error {

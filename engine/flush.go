@@ -149,21 +149,16 @@ func (f *flusher) upload(ctx context.Context, object tableObject) (model.File, e
 	}
 }
 
-// commit repeats the change for as long as its outcome is unknown. A refusal that follows an
-// unknown outcome speaks only of its own attempt, so it is not passed on as a refusal.
+// commit relies on the node to repeat the change, with its id, while the outcome is in doubt.
 func (f *flusher) commit(ctx context.Context, change model.Change) error {
-	for attempt := 1; ; attempt++ {
-		_, err := f.catalog.Commit(ctx, change)
-		_, refused := errors.AsType[*model.Refusal](err)
-		switch {
-		case err == nil:
-			return nil
-		case refused && attempt == 1:
-			return fmt.Errorf("nothing was written: %w", err)
-		case refused || !pause(ctx, retryPause):
-			return errors.New("the points may or may not have been saved, and writing them again is safe: " + err.Error())
-		}
+	_, err := f.catalog.Commit(ctx, change)
+	if _, refused := errors.AsType[*model.Refusal](err); refused {
+		return fmt.Errorf("nothing was written: %w", err)
 	}
+	if err != nil {
+		return fmt.Errorf("the points may or may not have been saved, and writing them again is safe: %w", err)
+	}
+	return nil
 }
 
 // pause reports whether it waited the whole time.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -88,37 +90,28 @@ func TestWritesThatAreOnlyTooWideTogetherAreSaved(t *testing.T) {
 	})
 }
 
-func TestOutcomeOfACommit(t *testing.T) {
-	noMajority := model.Refuse(model.NoMajority, "no majority")
-	for name, c := range map[string]struct {
-		answers []error // the last one repeats
-		status  int
-		message string
-	}{
-		"unknown, then saved":   {[]error{errLost, errLost, nil}, 204, ""},
-		"unknown for ever":      {[]error{errLost}, 503, "may or may not"},
-		"unknown, then refused": {[]error{errLost, model.Refuse(model.Precondition, "expired")}, 503, "may or may not"},
-		"no majority":           {[]error{noMajority}, 503, "nothing was written: no majority"},
-		"queue full":            {[]error{model.Refuse(model.Overloaded, "full")}, 429, "nothing was written"},
+// A second change after an unknown outcome could be overtaken by the first.
+func TestFailedCommitIsNeitherRepeatedNorCleanedUp(t *testing.T) {
+	for answer, want := range map[error]string{
+		errLost: "503 the points may or may not have been saved",
+		model.Refuse(model.NoMajority, "no majority"): "503 nothing was written: no majority",
+		model.Refuse(model.Overloaded, "full"):        "429 nothing was written: full",
 	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				n, ids, answers := newFakeNode(), map[model.ID]bool{}, c.answers
-				n.onCommit = func(change model.Change, _ func()) error {
-					ids[change.ID] = true
-					answer := answers[0]
-					answers = answers[min(1, len(answers)-1):]
-					return answer
-				}
-				reply := n.post("m f=1 1")
-				if reply.Code != c.status || !strings.Contains(reply.Body.String(), c.message) {
-					t.Errorf("got %d %s", reply.Code, reply.Body)
-				}
-				if len(ids) != 1 || len(n.objects) != 1 {
-					t.Errorf("%d ids and %d objects, want one of each", len(ids), len(n.objects))
-				}
-			})
-		})
+		n, commits := newFakeNode(), 0
+		n.onCommit = func(model.Change, func()) error {
+			commits++
+			return answer
+		}
+		writes := []write{parsed(t, "m f=1 1"), parsed(t, "m f=1 2")}
+		(&flusher{n, n, quarterOfCores()}).flush(writes)
+		for _, w := range writes {
+			reply := httptest.NewRecorder()
+			writeError(reply, <-w.done)
+			status, message, _ := strings.Cut(want, " ")
+			if strconv.Itoa(reply.Code) != status || !strings.Contains(reply.Body.String(), message) || commits != 1 || len(n.objects) != 1 {
+				t.Errorf("%v: %d %s after %d commits, with %d objects", answer, reply.Code, reply.Body, commits, len(n.objects))
+			}
+		}
 	}
 }
 

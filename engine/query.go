@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -103,9 +104,9 @@ func parseQuery(request *api.QueryRequest) (q query, err error) {
 }
 
 func (s *queries) answer(ctx context.Context, q query) (*api.QueryResponse, error) {
-	// A listing of one instant waits for minIndex, so that the wait does not hold a core.
+	// The wait for minIndex must not hold a core.
 	if q.freshness.MinIndex > 0 {
-		if _, err := s.catalog.List(ctx, model.Selection{Table: q.selection.Table}, model.Freshness{MinIndex: q.freshness.MinIndex}); err != nil {
+		if _, _, err := s.catalog.Scan(ctx, q.selection, model.Freshness{MinIndex: q.freshness.MinIndex}); err != nil {
 			return nil, err
 		}
 	}
@@ -115,34 +116,38 @@ func (s *queries) answer(ctx context.Context, q query) (*api.QueryResponse, erro
 }
 
 func (s *queries) read(ctx context.Context, q query) (*api.QueryResponse, error) {
-	listing, err := s.catalog.List(ctx, q.selection, q.freshness)
+	listing, label, err := s.catalog.Scan(ctx, q.selection, q.freshness)
 	if err != nil {
 		return nil, err
 	}
 	listed := time.Now()
-	if err := readable(listing.Files); err != nil {
+	files, err := collectReadable(listing)
+	if err != nil {
 		return nil, err
 	}
 	result := aggregate{every: q.every, earliest: math.MaxInt64, windows: map[int64]*points.Summary{}}
 	reading := scan{
-		open: s.open, files: listing.Files, span: q.selection.Span,
+		open: s.open, files: files, span: q.selection.Span,
 		field: q.field, tags: q.tags, memory: s.memory, visit: result.add,
 	}
 	if err := reading.run(ctx); err != nil {
 		return nil, err
 	}
-	label, err := aged(listing.Read, time.Since(listed), q.freshness)
+	label, err = aged(label, time.Since(listed), q.freshness)
 	return &api.QueryResponse{Rows: result.rows(), Read: api.ReadOf(label)}, err
 }
 
-func readable(files []model.File) error {
-	if len(files) > maxQueryFiles {
-		return model.Refuse(model.Invalid, "the query reads %d files, and the limit is %d: narrow its time range or query a rollup", len(files), maxQueryFiles)
+func collectReadable(listed iter.Seq[model.File]) (files []model.File, err error) {
+	for file := range listed {
+		if !owns(file) {
+			return nil, model.Refuse(ForeignFile, "the query's range holds %s, which the built-in engine did not write and cannot read", file.Key)
+		}
+		if len(files) == maxQueryFiles {
+			return nil, model.Refuse(model.Invalid, "the query reads over %d files: narrow its time range or query a rollup", maxQueryFiles)
+		}
+		files = append(files, file)
 	}
-	if i := slices.IndexFunc(files, func(f model.File) bool { return !owns(f) }); i >= 0 {
-		return model.Refuse(ForeignFile, "the query's range holds %s, which the built-in engine did not write and cannot read", files[i].Key)
-	}
-	return nil
+	return files, nil
 }
 
 // aged adds the time spent reading to a listing's staleness, so that the label is true of the answer.

@@ -25,13 +25,17 @@ import (
 )
 
 func TestTallyOnKeelson(t *testing.T) {
-	ctx, endpoint, nodes := t.Context(), startBucket(t), map[string]*database{}
+	endpoint, nodes := startBucket(t), map[string]*database{}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
 	for _, name := range []string{"writer-1", "writer-2", "writer-3", "reader-1", "compactor-1"} {
 		nodes[name] = startNode(t, name, endpoint)
 	}
 	reader := nodes["reader-1"].node
 	for _, db := range nodes {
-		eventually(t, db.node.Name()+" is ready", func() bool { return get(db.node.URL()+"/readyz", nil) })
+		if err := db.node.AwaitReady(ctx); err != nil {
+			t.Fatal(err)
+		}
 	}
 	admin := must(client.New(client.Config{URLs: []string{nodes["writer-1"].node.URL()}}))
 	defer admin.Close()
@@ -126,14 +130,14 @@ func startNode(t *testing.T, name, endpoint string) *database {
 	return db
 }
 
-// get reports whether the URL answers 200, and decodes the answer unless into is nil.
+// get reports whether the URL answers 200, and decodes the answer.
 func get(url string, into any) bool {
 	reply, err := http.Get(url)
 	if err != nil {
 		return false
 	}
 	defer reply.Body.Close()
-	return reply.StatusCode == http.StatusOK && (into == nil || json.NewDecoder(reply.Body).Decode(into) == nil)
+	return reply.StatusCode == http.StatusOK && json.NewDecoder(reply.Body).Decode(into) == nil
 }
 
 func eventually(t *testing.T, what string, holds func() bool) {
