@@ -24,7 +24,8 @@ is recorded when the leader has done what it can. Each holds one of the table's 
 its cost would depend on how many files straddle the cutoff. `BenchmarkExpiry`, 3 million files, at a load of 144 on 32
 cores: 5.6 ms for the median entry and 31 ms for the longest. With `keelson bench expiry` (3 writers, 2 readers, 300
 changes/s) on the same saturated machine they went in 38 s with no election, and saves took 70 ms at p99 and 173 ms at
-worst. That run cannot tell the expiry from the machine; `docs/performance.md` has the current figure.
+worst. That run cannot tell the expiry from the machine. Once half of the cores were free, it took 27 s, and saves took
+18 ms at p99 and 44 ms at worst, against 11 and 24 ms with no expiry. The target is 50 ms.
 
 **Tombstones** are a queue of prefix-compressed records in immutable chunks: 38 bytes each, no pointers, and a checkpoint
 writes each chunk once. A collection names only a number, so keys cross the log once.

@@ -23,6 +23,10 @@ The first version was a race: whichever intent committed first took the swap alo
 With a real log, the interrupted rollup needs one more commit than the delete, to close its old job, and may still miss the
 first swap. That makes four round trips. An executor that needs more than two to read adds the rest.
 
+On real processes (`keelson bench crash freeze transfer --realistic --trials 6`: 3 writers, a bucket of 40 ms median and
+300 ms p99, a 5 ms fsync, a busy machine), the median delete landed 120, 181 and 154 ms after the save gap ended. Four
+median round trips are 160 ms, so the freeze missed by 21 ms. The two commits of a job count too.
+
 Not built: recording the head's ETag in the log, so that a successor could swap without reading. It saves one round trip
 only if the old leader's last gate was followed by a landing, which is least likely when it was busy.
 

@@ -188,7 +188,7 @@ func (c *cluster) setbacks() []*logpb.Setback {
 // buriedData counts the tombstones of files. Those of checkpoints come and go all the time.
 func (c *cluster) buriedData() (n int) {
 	for tombstone := range c.view().Jobs().Tombstones() {
-		if !strings.HasPrefix(tombstone.Key, model.OwnPrefix) {
+		if !strings.HasPrefix(tombstone.Key, jobs.CheckpointPrefix) {
 			n++
 		}
 	}
