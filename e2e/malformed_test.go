@@ -1,14 +1,13 @@
 package e2e_test
 
 import (
-	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -120,9 +119,6 @@ func TestANodeRefusesFormatsThatItDoesNotKnow(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1})
 	writer := c.leader()
-	fromTheFuture := func(text []byte) []byte {
-		return regexp.MustCompile(`"version": ?\d+`).ReplaceAll(text, []byte(`"version":99`))
-	}
 
 	handshake, err := http.NewRequestWithContext(c.ctx(), http.MethodGet, writer.URL()+"/keelson.peer/feed", nil)
 	c.check(err)
@@ -135,14 +131,14 @@ func TestANodeRefusesFormatsThatItDoesNotKnow(t *testing.T) {
 	}
 
 	c.check(writer.Stop())
-	identity := filepath.Join(writer.Data, "identity.json")
-	text, err := os.ReadFile(identity)
-	c.check(errors.Join(err, os.WriteFile(identity, fromTheFuture(text), 0o600)))
+	identity := []byte(`{"version":99}`)
+	sealed := fmt.Appendf(nil, `{"identity":%s,"crc32":%d}`, identity, crc32.ChecksumIEEE(identity))
+	c.check(os.WriteFile(filepath.Join(writer.Data, "identity.json"), sealed, 0o600))
 	run(t, c.Environ(), writer.Argv()...).expect(t, 1, "format 99")
 
-	claim, etag, err := c.objects().Get(c.ctx(), "_keelson/cluster")
+	_, etag, err := c.objects().Get(c.ctx(), "_keelson/cluster")
 	c.check(err)
-	_, err = c.objects().Swap(c.ctx(), "_keelson/cluster", fromTheFuture(claim), etag)
+	_, err = c.objects().Swap(c.ctx(), "_keelson/cluster", []byte(`{"version":99}`), etag)
 	c.check(err)
 	reader, err := c.NewNode(model.Reader)
 	c.check(err)
