@@ -104,7 +104,7 @@ func TestTheStatusOfALargeClusterFitsOneScreenAndShowsTheWorst(t *testing.T) {
 		status.Members = append(status.Members, &api.Member{Name: fmt.Sprint("writer-", i), Role: "writer", Voter: true, Report: &api.Report{Live: true}})
 	}
 	for i := range 400 {
-		status.Members = append(status.Members, &api.Member{Name: fmt.Sprint("reader-", i), Role: "reader", Report: &api.Report{Live: i != 123, Lag: uint64(i)}})
+		status.Members = append(status.Members, &api.Member{Name: fmt.Sprint("reader-", i), Role: "reader", Report: &api.Report{Live: i != 123, Staleness: durationpb.New(time.Duration(i) * time.Millisecond)}})
 		status.Policies = append(status.Policies, &api.Policy{Kind: "retention", Table: fmt.Sprint("table-", i), Late: durationpb.New(time.Duration(i%300) * time.Second)})
 		status.Work.Jobs = append(status.Work.Jobs, &api.Job{StuckOn: fmt.Sprint("cause-", i), Attempts: uint32(i % 200), Since: timestamppb.Now()})
 	}

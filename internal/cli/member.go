@@ -65,15 +65,23 @@ func (memberList) Run(ctx context.Context, s *session) error {
 }
 
 func printMembers(out io.Writer, status *api.GetStatusResponse, members []*api.Member) {
-	rows := newTable(out, "NAME", "ROLE", "STANDING", "STATE", "LAG", "ADDRESS")
+	rows := newTable(out, "NAME", "ROLE", "STANDING", "STATE", "STALE BY", "ADDRESS")
 	for _, m := range members {
-		lag := ""
-		if m.Report.GetLive() {
-			lag = fmt.Sprint(m.Report.Lag)
+		stale := ""
+		if bound := stalenessOf(m); bound != model.UnknownStaleness {
+			stale = formatDuration(roughly(bound))
 		}
-		rows.row(m.Name, m.Role, standing(status, m), condition(m.Report), lag, m.Address)
+		rows.row(m.Name, m.Role, standing(status, m), condition(m.Report), stale, m.Address)
 	}
 	rows.flush()
+}
+
+// stalenessOf is how far a member lags. A count of entries would mostly show the age of its report.
+func stalenessOf(m *api.Member) time.Duration {
+	if !m.Report.GetLive() || m.Report.Staleness == nil {
+		return model.UnknownStaleness
+	}
+	return m.Report.Staleness.AsDuration()
 }
 
 func standing(status *api.GetStatusResponse, m *api.Member) string {

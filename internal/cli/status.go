@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
@@ -75,12 +76,7 @@ func printFleet(out io.Writer, status *api.GetStatusResponse) {
 	}
 
 	fmt.Fprintln(out)
-	shown := worst(learners, func(m *api.Member) uint64 {
-		if !m.Report.GetLive() {
-			return ^uint64(0)
-		}
-		return m.Report.Lag
-	})
+	shown := worst(learners, stalenessOf)
 	printMembers(out, status, slices.Concat(writers, shown))
 	printRest(out, len(learners)-len(shown), "readers and compactors, none further behind", "member")
 }
@@ -89,13 +85,13 @@ func printFleet(out io.Writer, status *api.GetStatusResponse) {
 func printMaintenance(out io.Writer, status *api.GetStatusResponse) {
 	if len(status.Policies) > 0 {
 		fmt.Fprintln(out)
-		shown := worst(status.Policies, func(p *api.Policy) uint64 { return uint64(p.Late.AsDuration()) })
+		shown := worst(status.Policies, func(p *api.Policy) time.Duration { return p.Late.AsDuration() })
 		printPolicies(out, shown)
 		printRest(out, len(status.Policies)-len(shown), "policies, none later", "policy")
 	}
 	if stuck := slices.DeleteFunc(status.Work.GetJobs(), func(j *api.Job) bool { return j.StuckOn == "" }); len(stuck) > 0 {
 		fmt.Fprintln(out)
-		shown := worst(stuck, func(j *api.Job) uint64 { return uint64(j.Attempts) })
+		shown := worst(stuck, (*api.Job).GetAttempts)
 		printJobs(out, shown)
 		printRest(out, len(stuck)-len(shown), "stuck jobs", "job")
 	}
@@ -114,7 +110,7 @@ func printProblems(out io.Writer, problems []*api.Problem) {
 }
 
 // worst returns the first worstShown items, by falling badness.
-func worst[T any](items []T, badness func(T) uint64) []T {
+func worst[T any, B cmp.Ordered](items []T, badness func(T) B) []T {
 	sorted := slices.SortedStableFunc(slices.Values(items), func(a, b T) int { return cmp.Compare(badness(b), badness(a)) })
 	return sorted[:min(len(sorted), worstShown)]
 }
