@@ -53,7 +53,7 @@ type election struct {
 	since, next time.Duration
 	ballot      time.Duration
 	yielded     bool
-	// early is a request for a vote that came just before this node lost the leader too.
+	// early is a pre-vote that came just before this node lost the leader too.
 	early   *raftpb.Message
 	earlyAt time.Duration
 
@@ -171,12 +171,15 @@ func (c *Core) eligible() bool {
 func (c *Core) considerVote(from *contact, m *raftpb.Message) bool {
 	e, cl := &c.election, &c.clearing
 	log := model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}
-	if handedOver := m.GetType() == raftpb.MsgVote && len(m.GetContext()) > 0; !handedOver && c.raft.BasicStatus().Lead != raft.None {
+	if m.GetType() == raftpb.MsgVote {
+		// A majority has given up on the leader and the candidate's term has risen, so that leader is
+		// lost even if it has just spoken again. To ignore the vote would only cost another election.
+		c.adoptTerm(m.GetTerm())
+		return m.GetTerm() > cl.barred && !newer(cl.floor, log)
+	}
+	if c.raft.BasicStatus().Lead != raft.None {
 		e.early, e.earlyAt = m, c.awake
 		return false
-	}
-	if m.GetType() == raftpb.MsgVote {
-		return m.GetTerm() > cl.barred && !newer(cl.floor, log)
 	}
 	// Nobody stands in term t+1 before a majority is durably in term t. Clearing relies on it.
 	c.adoptTerm(m.GetTerm() - 1)

@@ -30,6 +30,7 @@ func (c *Core) tickPulses() {
 		for _, p := range c.successors() {
 			successors = append(successors, p.ID)
 		}
+		c.election.successors = successors // If it is unseated, it stands after all of them.
 	}
 	for _, p := range c.contacts.all {
 		if _, retired := c.roster.Retirement(p.ID); !retired || c.present(p) {
