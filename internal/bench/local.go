@@ -32,8 +32,9 @@ type Local struct {
 	Dir string
 	// Flags are given to every node.
 	Flags []string
-	// ReaderCores, if set, is the GOMAXPROCS of each reader, as if it had a small machine of its own.
-	ReaderCores int
+	// SmallReaders gives each reader two cores and a low priority. Readers that would each have a
+	// machine of their own otherwise take the writers' time.
+	SmallReaders bool
 }
 
 // Name implements [System].
@@ -60,13 +61,13 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 	if err != nil {
 		return nil, err
 	}
-	c := &localCluster{batch: setup.Batch, dir: dir, keep: l.Dir != ""}
+	c := &localCluster{batch: setup.Batch, smallReaders: l.SmallReaders, dir: dir, keep: l.Dir != ""}
 	config := local.Config{
 		Binary: l.Binary, BucketBinary: cmp.Or(l.BucketBinary, self), Dir: dir, Flags: l.Flags, TLS: setup.Realistic,
 		Writers: setup.Writers, Readers: setup.Readers, Compactors: setup.Compactors,
 		Prepare: func(n *local.Node) error {
-			if n.Role == model.Reader && l.ReaderCores > 0 {
-				n.Env = append(n.Env, fmt.Sprint("GOMAXPROCS=", l.ReaderCores))
+			if n.Role == model.Reader && l.SmallReaders {
+				n.Env = append(n.Env, "GOMAXPROCS=2")
 			}
 			c.rig.Disk(n.Name).Set(c.disk)
 			return nil
@@ -87,13 +88,14 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 // localCluster adds what can be done to processes.
 type localCluster struct {
 	givenCluster
-	processes *local.Cluster
-	rig       *fault.Rig
-	disk      fault.DiskState // of a healthy node
-	access    Access
-	batch     bool
-	dir       string
-	keep      bool
+	processes    *local.Cluster
+	rig          *fault.Rig
+	disk         fault.DiskState // of a healthy node
+	access       Access
+	batch        bool
+	smallReaders bool
+	dir          string
+	keep         bool
 }
 
 func (c *localCluster) start(ctx context.Context, config local.Config) (err error) {
@@ -114,6 +116,13 @@ func (c *localCluster) start(ctx context.Context, config local.Config) (err erro
 }
 
 func (c *localCluster) dial(process *local.Node) (*keelsonNode, error) {
+	if c.smallReaders && process.Role == model.Reader {
+		const niceness = 10
+		// The group holds all of the process's threads.
+		if err := syscall.Setpriority(syscall.PRIO_PGRP, process.PID(), niceness); err != nil {
+			return nil, fmt.Errorf("lower the priority of %s: %w", process.Name, err)
+		}
+	}
 	node, err := c.access.dial(process.Name, process.URL(), c.batch)
 	node.process = func() Process { return Process{process.PID(), process.Data} }
 	return node, err

@@ -41,11 +41,7 @@ func (s *system) Start(ctx context.Context, setup bench.Setup, f bench.Fault) (b
 	if err != nil {
 		return nil, err
 	}
-	ports, err := local.New(local.Config{Dir: dir})
-	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(dir))
-	}
-	c := &cluster{system: s, ports: ports, setup: setup, dir: dir, slowDisks: setup.Realistic || f == bench.StallDisk, network: fault.NewNetwork()}
+	c := &cluster{system: s, setup: setup, dir: dir, slowDisks: setup.Realistic || f == bench.StallDisk, network: fault.NewNetwork()}
 	if setup.Realistic {
 		c.network.SetDelay(bench.RealisticRoundTrip / 2)
 		c.healthyDisk.Delay = bench.RealisticFsync
@@ -62,7 +58,6 @@ type cluster struct {
 	*system
 	setup       bench.Setup
 	dir         string
-	ports       *local.Cluster // has no nodes and is never started; it only reserves ports
 	network     *fault.Network
 	slowDisks   bool
 	healthyDisk fault.DiskState
@@ -246,6 +241,5 @@ func (c *cluster) Close() error {
 	}
 	stopping.Wait()
 	c.network.Close()
-	c.ports.Close()
 	return os.RemoveAll(c.dir)
 }

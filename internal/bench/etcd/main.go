@@ -24,7 +24,7 @@ import (
 type command struct {
 	bench.Options `embed:""`
 
-	Keelson  []string `type:"existingfile" placeholder:"PROGRAM" help:"Measure these keelson programs first, in the same run."`
+	Keelson  []string `type:"existingfile" placeholder:"PROGRAM" help:"Measure these keelson programs first, in the same run, with --small-readers."`
 	Timeouts []string `default:"default,tuned" enum:"default,tuned" help:"etcd's heartbeat and election timeouts: default (100 and 1,000 ms) or tuned (30 and 300 ms)."`
 
 	Watchers      bool          `help:"Make the readers watch the voters instead of being learners."`
@@ -50,7 +50,7 @@ func (c *command) measure(ctx context.Context) error {
 	}
 	var systems []bench.System
 	for _, binary := range c.Keelson {
-		systems = append(systems, bench.Local{Binary: binary, BucketBinary: c.Keelson[0]})
+		systems = append(systems, bench.Local{Binary: binary, BucketBinary: c.Keelson[0], SmallReaders: true})
 	}
 	for _, timeouts := range c.Timeouts {
 		systems = append(systems, &system{c, strings.TrimSpace(string(server)), timeouts})

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/bench"
 	"github.com/tidewell-grid/keelson/internal/fault"
+	"github.com/tidewell-grid/keelson/internal/local"
 )
 
 // selfSigned accepts the certificates that our own members make up on loopback.
@@ -29,6 +30,7 @@ type member struct {
 	*cluster
 	name, dir                           string
 	clientAddress, peerAddress, peerURL string
+	releasePorts                        func()
 	learner                             bool
 	id                                  atomic.Uint64
 	disk                                fault.Disk
@@ -41,12 +43,13 @@ func (c *cluster) newMember(learner bool) (m *member, err error) {
 	m = &member{cluster: c, name: fmt.Sprint("member-", c.named), learner: learner}
 	m.dir = filepath.Join(c.dir, m.name)
 	m.disk.Set(c.healthyDisk)
-	var advertised string
-	for _, address := range []*string{&m.clientAddress, &m.peerAddress, &advertised} {
-		if *address, err = c.ports.Bucket.ReserveAddress(); err != nil {
-			return nil, err
-		}
+	ports, release, err := local.ReservePorts(3)
+	if err != nil {
+		return nil, err
 	}
+	address := func(i int) string { return fmt.Sprint("127.0.0.1:", ports[i]) }
+	m.clientAddress, m.peerAddress, m.releasePorts = address(0), address(1), release
+	advertised := address(2)
 	if !c.setup.Realistic {
 		advertised = m.peerAddress
 	} else {
@@ -115,6 +118,7 @@ func (m *member) stop() {
 		_ = cmd.Wait()
 	}
 	m.conn.Close()
+	m.releasePorts()
 }
 
 func (m *member) answersPeers(ctx context.Context) error {
