@@ -157,6 +157,23 @@ func TestLongFilesDoNotWidenListings(t *testing.T) {
 	}
 }
 
+func TestANarrowListingOfShortFilesReadsFewOthers(t *testing.T) {
+	const step = 100e6
+	c := New(&packed.Map{})
+	c.Begin(1)
+	random := rand.New(rand.NewPCG(1, 1))
+	for i := range int64(5000) {
+		f := anyFile(random)
+		f.Table, f.Span = "a", model.Span{Min: i * step, Max: (i+1)*step - 1}
+		c.Swap([]model.File{f}, nil)
+	}
+	last := model.Span{Min: 4999 * step, Max: 5000*step - 1}
+	q := Query{Selection: model.Selection{Table: "a", Span: last}}
+	if read := len(slices.Collect(c.Current().files.Records(q.rangeIn(classOf(last))))); read > 9 {
+		t.Fatalf("read %d records to list one file", read)
+	}
+}
+
 func FuzzRecord(f *testing.F) {
 	var seed packed.Record
 	encode(&seed, new(anyFile(rand.New(rand.NewPCG(1, 1)))), 7)

@@ -39,8 +39,11 @@ func (v View) Files(q Query) iter.Seq[model.File] {
 // rows merges the classes. Each row is valid until the next.
 func (v View) rows(q Query) iter.Seq[*row] {
 	return func(yield func(*row) bool) {
-		scans := make([]*scan, 0, classes)
-		for class := range classes {
+		var scans []*scan
+		for class, reach := range v.classesOf(q.Table) {
+			if reach < q.Span.Min {
+				continue
+			}
 			if s := (&scan{records: v.files.Iterate(q.rangeIn(class))}); s.next(&q) {
 				scans = append(scans, s)
 			}

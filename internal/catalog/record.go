@@ -28,18 +28,18 @@ const (
 	// placeBytes is the length of minTime and id, which order a listing.
 	placeBytes = 8 + len(model.ID{})
 	// classes keep files of very different durations apart. See classOf.
-	classes = 8
+	classes = 16
 )
 
-// classOf returns the class of a span. Class 0 lasts up to 69 s, and each next 16 times as long.
+// classOf returns the class of a span. Class 0 lasts up to 0.5 ms, and each next 8 times as long.
 // A listing must look back by the longest span that it may meet. With one order for all, a single
 // file that covers a year would make every listing read a year.
 func classOf(span model.Span) int {
-	return max(0, bits.Len64(duration(span))-33) / 4
+	return max(0, bits.Len64(duration(span))-17) / 3
 }
 
 // longest returns the greatest duration in a class.
-func longest(class int) uint64 { return math.MaxUint64 >> (28 - 4*class) }
+func longest(class int) uint64 { return math.MaxUint64 >> (3 * (classes - 1 - class)) }
 
 func duration(span model.Span) uint64 { return uint64(span.Max) - uint64(span.Min) }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -48,22 +49,33 @@ func (v View) Tables() iter.Seq[string] {
 // with the first file, and may end later than the last.
 func (v View) Extent(table string) (extent model.Span, ok bool) {
 	extent = model.Span{Min: math.MaxInt64, Max: math.MinInt64}
-	for class := range classes {
-		from, to := appendClass(nil, table, class), appendClass(nil, table, class+1)
-		it := v.files.Iterate(packed.Range{From: from, To: to})
-		if !it.Next() {
-			continue
-		}
-		var first, last row
+	for class, reach := range v.classesOf(table) {
+		it := v.files.Iterate(packed.Range{From: appendClass(nil, table, class)})
+		it.Next()
+		var first row
 		first.read(&it.Record)
-		record, _ := v.files.Before(to)
-		last.read(&record)
-		start := binary.BigEndian.Uint64(last.place[:])
-		extent.Min = min(extent.Min, first.span.Min)
-		extent.Max = max(extent.Max, instant(start+min(longest(class), math.MaxUint64-start)))
-		ok = true
+		extent, ok = model.Span{Min: min(extent.Min, first.span.Min), Max: max(extent.Max, reach)}, true
 	}
 	return extent, ok
+}
+
+// classesOf yields the classes in which a table has files, each with a time that none of them outlasts.
+func (v View) classesOf(table string) iter.Seq2[int, int64] {
+	return func(yield func(int, int64) bool) {
+		limit := appendClass(make([]byte, 0, 64), table, classes)
+		class := len(limit) - 1
+		for {
+			last, ok := v.files.Before(limit)
+			if !ok || len(last.Key) != len(limit)+placeBytes || !bytes.HasPrefix(last.Key, limit[:class]) {
+				return
+			}
+			limit[class] = last.Key[class]
+			start := binary.BigEndian.Uint64(last.Key[class+1:])
+			if !yield(int(limit[class]), instant(start+min(longest(int(limit[class])), math.MaxUint64-start))) {
+				return
+			}
+		}
+	}
 }
 
 // Totals sums a set of files.

@@ -21,14 +21,13 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Command is the data of one log entry.
+// Command is the data of a log entry, unless that is a change to the catalog, which package state
+// encodes itself.
 type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Set when a client caused the command. Its first answer is remembered, and final.
 	Id []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	// A client's change to the catalog, as package state encodes it. Such a command has no kind.
-	Change []byte `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Tick
@@ -80,13 +79,6 @@ func (x *Command) GetVersion() uint32 {
 func (x *Command) GetId() []byte {
 	if x != nil {
 		return x.Id
-	}
-	return nil
-}
-
-func (x *Command) GetChange() []byte {
-	if x != nil {
-		return x.Change
 	}
 	return nil
 }
@@ -391,11 +383,10 @@ var File_keelson_log_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\x97\x02\n" +
+	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xff\x01\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
-	"\x06change\x18\x03 \x01(\fR\x06change\x12*\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12*\n" +
 	"\x04tick\x18\x04 \x01(\v2\x14.keelson.log.v1.TickH\x00R\x04tick\x127\n" +
 	"\x06roster\x18\x06 \x01(\v2\x1d.keelson.log.v1.RosterCommandH\x00R\x06roster\x121\n" +
 	"\x04jobs\x18\a \x01(\v2\x1b.keelson.log.v1.JobsCommandH\x00R\x04jobs\x12*\n" +

@@ -13,6 +13,7 @@ func (r *run) sorted(dst []uint16, within Range) []uint16 {
 	if within.To != nil {
 		last, _ = r.block.search(within.To)
 	}
+	dst = slices.Grow(dst, max(0, last-next)+len(r.marks))
 	takeBlockUpTo := func(end int) {
 		for ; next < end; next++ {
 			if !r.dead.has(next) {
@@ -66,6 +67,28 @@ func (r *run) sortedTail(ranks []uint64, within Range) []uint64 {
 		}
 	}
 	return ranks
+}
+
+// before returns the last live record whose key is below limit.
+func (r *run) before(limit []byte) (Record, bool) {
+	last, _ := r.block.search(limit)
+	for last--; last >= 0 && r.dead.has(last); {
+		last--
+	}
+	var greatest []byte
+	if last >= 0 {
+		greatest = r.read(last, nil).Key
+	}
+	for slot := r.slots() - 1; slot >= r.block.records; slot-- {
+		if key, _ := r.tailKey(slot); !r.dead.has(slot) && (last < 0 || bytes.Compare(key, greatest) > 0) && bytes.Compare(key, limit) < 0 {
+			last, greatest = slot, key
+		}
+	}
+	if last < 0 {
+		return Record{}, false
+	}
+	label, value := r.content(last)
+	return Record{greatest, label, value}, true
 }
 
 func (r *run) slotOf(ranked uint64) int { return r.block.records + int(byte(ranked)) }

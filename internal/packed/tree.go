@@ -87,8 +87,8 @@ func (n *node) before(limit []byte) (record Record, ok bool) {
 	for i := n.child(limit); i >= 0 && !ok; i-- {
 		if n.nodes != nil {
 			record, ok = n.nodes[i].before(limit)
-		} else if slots := n.runs[i].sorted(nil, Range{To: limit}); len(slots) > 0 {
-			record, ok = n.runs[i].read(int(slots[len(slots)-1]), nil), true
+		} else {
+			record, ok = n.runs[i].before(limit)
 		}
 	}
 	return record, ok

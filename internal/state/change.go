@@ -10,6 +10,7 @@ import (
 // A change is encoded by hand, because every replica decodes every one, and generated code would
 // make seven allocations a file. Numbers are uvarints, and text follows its length.
 //
+//	command   0, with which no protobuf message starts; the version as a byte; the id; change
 //	change    number of additions, number of removals, additions, removals
 //	identity  id, table, minTime as 8 bytes, maxTime - minTime
 //	addition  identity, key, shard, rows, bytes, meta
@@ -19,7 +20,7 @@ import (
 const minFileBytes = len(model.ID{}) + 1 + 8 + 1 + 1
 
 func encodeChange(c model.Change) []byte {
-	data := make([]byte, 0, 128*len(c.Add)+64*len(c.Remove))
+	data := append(append(make([]byte, 0, 32+128*len(c.Add)+64*len(c.Remove)), 0, Version), c.ID[:]...)
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(len(c.Add))), uint64(len(c.Remove)))
 	for i := range c.Add {
 		f := &c.Add[i]
@@ -45,8 +46,15 @@ func appendText[T string | []byte](data []byte, text T) []byte {
 	return append(binary.AppendUvarint(data, uint64(len(text))), text...)
 }
 
-// change undoes encodeChange, and reports whether data was well formed. The next call overwrites
-// the files.
+// cutChange splits a command that encodeChange of this version wrote.
+func cutChange(data []byte) (id model.ID, change []byte, ok bool) {
+	if len(data) < 2+len(id) || data[0] != 0 || data[1] != Version {
+		return id, nil, false
+	}
+	return model.ID(data[2:]), data[2+len(id):], true
+}
+
+// change decodes a change, and reports whether it was well formed. The next call overwrites the files.
 func (d *decoder) change(data []byte) (add, remove []model.File, ok bool) {
 	clear(d.files)
 	*d = decoder{data: data, text: string(data), files: d.files[:0]}

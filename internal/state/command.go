@@ -12,7 +12,7 @@ import (
 
 const (
 	// Version is the format of commands.
-	Version = 1
+	Version = 2
 	// MaxCommandBytes bounds the data of an entry.
 	MaxCommandBytes = 8 << 20
 )
@@ -24,6 +24,10 @@ func encode(cmd *logpb.Command) ([]byte, error) {
 	if err != nil {
 		return nil, model.Refuse(model.Invalid, "the request cannot be encoded: %v", err)
 	}
+	return bounded(data)
+}
+
+func bounded(data []byte) ([]byte, error) {
 	if len(data) > MaxCommandBytes {
 		return nil, model.Refuse(model.Invalid, "the request takes %d bytes in the log; the limit is %d", len(data), MaxCommandBytes)
 	}
@@ -44,7 +48,7 @@ func EncodeCommit(change model.Change) ([]byte, error) {
 	if err := change.Validate(); err != nil {
 		return nil, err
 	}
-	return encode(&logpb.Command{Id: change.ID[:], Change: encodeChange(change)})
+	return bounded(encodeChange(change))
 }
 
 // idOf returns the zero id, which is never valid, for bytes of the wrong length.
@@ -84,11 +88,14 @@ func EncodeClock(majorityWall time.Time, elapsed time.Duration, settings Setting
 // MayPropose reports whether a reader or compactor may cause a command: any that a client may, and
 // for a compactor its claims. Those all carry an id. A leader's own commands never do.
 func MayPropose(role model.Role, data []byte) bool {
+	if _, _, ok := cutChange(data); ok {
+		return true
+	}
 	var cmd logpb.Command
-	if proto.Unmarshal(data, &cmd) != nil || len(cmd.GetId()) == 0 {
+	if proto.Unmarshal(data, &cmd) != nil || cmd.Version != Version || len(cmd.GetId()) == 0 {
 		return false
 	}
 	jobs := cmd.GetJobs()
-	return cmd.GetKind() == nil || cmd.GetMark() != nil || jobs.GetOrder() != nil ||
+	return cmd.GetMark() != nil || jobs.GetOrder() != nil ||
 		role == model.Compactor && (jobs.GetClaim() != nil || jobs.GetEnd() != nil)
 }

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/oklog/ulid/v2"
 
-	"github.com/tidewell-grid/keelson/internal/logpb"
 	"github.com/tidewell-grid/keelson/internal/packed"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -24,13 +24,14 @@ const (
 // Refusals are remembered too. Consensus re-sends a command when the lead changes, so a second
 // copy can follow the first in the log. Judged afresh, it might be applied after the client was
 // told that it certainly had not been.
-func (s *State) once(id model.ID, body uint64, cmd *logpb.Command) Outcome {
+func (s *State) once(id model.ID, data []byte, apply func() error) Outcome {
 	if id.IsZero() {
 		return s.outcome(model.Refuse(model.Invalid, "the request has no id"))
 	}
 	if s.clock.expired(id) {
 		return Outcome{Position: s.position, Expired: true}
 	}
+	body := xxhash.Sum64(data)
 	if first, firstBody, ok := s.ids.answer(id); ok {
 		if firstBody != body {
 			return s.outcome(model.Refuse(model.Invalid, "id %s was already used, at index %d, by a request with another body", id, first.Index))
@@ -39,7 +40,7 @@ func (s *State) once(id model.ID, body uint64, cmd *logpb.Command) Outcome {
 	}
 	err := s.checkOpen(id)
 	if err == nil {
-		err = s.applyRequest(id, cmd)
+		err = apply()
 	}
 	outcome := s.outcome(err)
 	if s.clock.Wall == 0 || !s.clock.aheadBy(id, maxRemembered) {

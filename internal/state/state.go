@@ -6,7 +6,6 @@ package state
 import (
 	"fmt"
 
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/catalog"
@@ -64,8 +63,14 @@ func (s *State) Apply(e Entry) Outcome {
 	if len(e.Data) == 0 && !e.Reconfigures {
 		return s.outcome(nil)
 	}
+	if id, change, ok := cutChange(e.Data); ok && !e.Reconfigures {
+		return s.once(id, e.Data, func() error { return s.commit(id, change) })
+	}
 	var cmd logpb.Command
 	err := proto.Unmarshal(e.Data, &cmd)
+	if len(e.Data) >= 2 && e.Data[0] == 0 && e.Data[1] != Version {
+		cmd.Version, err = uint32(e.Data[1]), nil // a change of another format
+	}
 	switch {
 	case err != nil || cmd.Version == 0:
 		return s.outcome(model.Refuse(model.Invalid, "the log entry is not a command"))
@@ -75,7 +80,7 @@ func (s *State) Apply(e Entry) Outcome {
 	case e.Reconfigures && (cmd.GetRoster() == nil || len(cmd.Id) > 0):
 		return s.outcome(model.Refuse(model.Invalid, "only a roster command may change the configuration"))
 	case len(cmd.Id) > 0:
-		return s.once(idOf(cmd.Id), xxhash.Sum64(e.Data), &cmd)
+		return s.once(idOf(cmd.Id), e.Data, func() error { return s.applyRequest(&cmd) })
 	default:
 		return s.outcome(s.applyOwn(&cmd, e.Reconfigures))
 	}
@@ -98,10 +103,8 @@ func (s *State) applyOwn(cmd *logpb.Command, reconfigures bool) (err error) {
 }
 
 // applyRequest applies a command that a client caused.
-func (s *State) applyRequest(id model.ID, cmd *logpb.Command) (err error) {
+func (s *State) applyRequest(cmd *logpb.Command) (err error) {
 	switch kind := cmd.Kind.(type) {
-	case nil:
-		err = s.commit(id, cmd.Change)
 	case *logpb.Command_Mark:
 		s.mark()
 	case *logpb.Command_Jobs:

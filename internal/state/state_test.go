@@ -214,10 +214,12 @@ func TestOnlyTheRosterReconfigures(t *testing.T) {
 	}
 }
 
-func TestNewerFormatHalts(t *testing.T) {
-	data, _ := proto.Marshal(&logpb.Command{Version: state.Version + 1})
-	if o := statetest.New(t).Apply(data); o.Halt == nil || o.Refusal != nil {
-		t.Fatalf("got %+v", o)
+func TestAnotherFormatHalts(t *testing.T) {
+	command, _ := proto.Marshal(&logpb.Command{Version: state.Version + 1})
+	for _, data := range [][]byte{command, {0, state.Version + 1}} {
+		if o := statetest.New(t).Apply(data); o.Halt == nil || o.Refusal != nil || state.MayPropose(model.Reader, data) {
+			t.Fatalf("%q got %+v", data, o)
+		}
 	}
 }
 
