@@ -4,7 +4,7 @@ Every node holds every file: 10 million for the customer, 50 million at the desi
 keys. The catalog also had to give a view in constant time, load in a second or two, and never stall the Raft loop.
 
 All figures are from `go test ./internal/state -run - -bench Catalog -v -files N`, on a 32-core machine that other work kept at
-a load average of 5 to 130. One binary measured 5.0 and 7.5 µs for the same change a minute apart, so only runs made side by
+a load average of 5 to 320. One binary measured 5.0 and 7.5 µs for the same change a minute apart, so only runs made side by
 side are compared.
 
 ## What was built
@@ -22,7 +22,8 @@ are also its bytes in a snapshot. The files are one such map and the remembered 
 | Replacing 20,000 files by 20, median | 19, 32 ms | 24 ms | 20 ms |
 | Adding 20,000 files to 1,000 tables, median | 44, 77 ms | 75 ms | 20 ms |
 
-The last three miss. The profile is flat: no function has over 10%, and the largest share, a fifth, is finding a block and copying
+These were taken before the last change described below, which cut a fifth from a one-file change. The last three miss.
+The profile is flat: no function has over 10%, and the largest share, a fifth, is finding a block and copying
 the path to it after a view. A change is three insertions (the file, its id, the change's id) and two lookups.
 
 ## Rejected on paper
@@ -41,8 +42,13 @@ These were not built. The reasons are arithmetic.
 ## Long files
 
 A listing must look back by the longest span it may meet. Keeping the greatest `maxTime` of each block does not help: one file
-in a thousand that covers a year spoils every other block. So files are ordered within eight classes of duration, each 16 times
+in a thousand that covers a year spoils every other block. So files are ordered within sixteen classes of duration, each 8 times
 the last, and a listing merges them. `TestLongFilesDoNotWidenListings` lists 110 of 50,000 files and reads at most 112.
+
+**The wrong guess** was that nothing below a minute needed telling apart. There were eight classes, and the shortest looked back 69 s.
+The microbenchmark's files last a minute, so it showed nothing. On real processes at 16,000 changes/s, with files and listings of
+100 ms, skipping files took 57% of a reader's CPU. With classes down to 0.5 ms, and only those visited that a table has,
+the whole listing takes 24%, of which finding the classes is 10. Listing an hour takes as long as before.
 
 ## Repacking in step
 
@@ -56,6 +62,11 @@ That turned out to matter: a new leader's checkpoint reuses the packs of the old
 16 to 10 a change and made no difference that the noise let through: 7.5 against 7.4 µs. It helped the large swap, from 47 to
 39 ms, and stayed for that. Sorting tails as integers, copying unchanged stretches of a block whole, and a 16-bit tag for each
 record of a tail (5a0e423) did more. Side by side, three times, with both changes: 8.4, 7.8, 8.5 µs before and 6.2, 5.6, 6.3 after.
+
+Profiles on real processes then suggested that what is allocated counts most, since it is cold in the cache. A change still sat in a
+protobuf envelope, which copied it. With a fixed header instead, side by side: 5.8, 7.4, 5.7 µs before and 4.6, 5.9, 4.4 after.
+It still allocates 1.5 KB, mostly in repacked blocks, growing tails and copied paths. Appending to a tail that views share,
+with no copy of the path, is the next thing to try.
 
 ## The collector's headroom
 
