@@ -45,13 +45,7 @@ func reasonFor(status *api.GetStatusResponse) string {
 
 // Term returns the highest term in which any node has reported a leader.
 func (s *Stage) Term() uint64 {
-	s.Await("a leader is reported", func(ctx context.Context) error {
-		leader, err := s.Leader(ctx)
-		if err == nil {
-			s.observeStatus(ctx, leader)
-		}
-		return err
-	})
+	s.AwaitLeader()
 	return s.known().term
 }
 

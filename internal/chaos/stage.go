@@ -186,6 +186,7 @@ func (s *Stage) AwaitLeader(except ...*local.Node) *local.Node {
 		if err != nil {
 			return err
 		}
+		s.observeStatus(ctx, n)
 		if leader = n; slices.Contains(except, n) {
 			return fmt.Errorf("%s still leads", n.Name)
 		}

@@ -1,0 +1,53 @@
+package e2e_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/chaos"
+	"github.com/tidewell-grid/keelson/internal/fault"
+)
+
+// play runs a script against a cluster under load, and then checks every promise.
+func play(t *testing.T, writers int, script func(*chaos.Stage), flags ...string) {
+	t.Helper()
+	t.Parallel()
+	dir, err := os.MkdirTemp("", "keelson-chaos-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	stage, err := chaos.Start(t.Context(), chaos.Config{
+		Dir: dir, Writers: writers, Readers: 1, Compactors: 1, Flags: flags,
+		Seed: 1, Light: true, Slack: time.Second, Narration: t.Output(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stage.Close()
+	script(stage)
+	if err := stage.Finish().Err(); err != nil {
+		t.Fatalf("%v\nThe record and the logs: %s", err, filepath.Join(dir, "*.{json,log}"))
+	}
+	if err := os.RemoveAll(dir); err != nil {
+		t.Error(err)
+	}
+}
+
+func needDiskFaults(t *testing.T) {
+	t.Helper()
+	if !fault.DiskFaults {
+		t.Skip("disk faults need Linux")
+	}
+}
+
+func TestChaosScenarios(t *testing.T) {
+	for name, length := range map[string]time.Duration{
+		"random": 20 * time.Second, "reader-churn": 8 * time.Second, "overload": 8 * time.Second, "stale-leader": 0,
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 3, func(s *chaos.Stage) { chaos.Scenarios[name](s, length) })
+		})
+	}
+}

@@ -1,0 +1,117 @@
+package e2e_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/chaos"
+	"github.com/tidewell-grid/keelson/internal/chaos/promise"
+	"github.com/tidewell-grid/keelson/internal/local"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Each loss is followed by the death of another writer, so the cluster goes on only if the first
+// one votes again.
+func TestALostDiskIsReplacedUnattended(t *testing.T) {
+	for _, f := range []chaos.Fault{chaos.Wipe, chaos.Damage, chaos.RollBack, chaos.Twin} {
+		t.Run(f.Kind, func(t *testing.T) {
+			play(t, 3, func(s *chaos.Stage) {
+				victim := s.AwaitLeader()
+				end := s.Inflict(f, victim)
+				s.AwaitSaves()
+				s.Sleep(2 * time.Second)
+				end()
+				s.AwaitReady(victim)
+				defer s.Inflict(chaos.Kill, chaos.Except(s.Core(model.Writer), victim)[0])()
+				s.AwaitSaves()
+			})
+		})
+	}
+}
+
+func TestALostDiskNeverCompletesAMajority(t *testing.T) {
+	for name, wipe := range map[string]bool{"empty": true, "old": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 3, func(s *chaos.Stage) { s.Amnesia(wipe, vigil) })
+		})
+	}
+}
+
+func TestPowerLossOnEveryNodeLosesNothingSaved(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) {
+		for range 4 {
+			s.AwaitSaves()
+			s.PowerLoss(0)
+			s.AwaitReady(s.Nodes()...)
+		}
+		s.AwaitRun(s.Term())
+	})
+}
+
+func TestADirectoryServesOnlyItsRoleAndCluster(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) {
+		writer, reader := s.Core(model.Writer)[0], s.Core(model.Reader)[0]
+		expectRefusedStart(s, writer, "role", "--role", "reader")
+		expectRefusedStart(s, reader, "role", "--role", "writer")
+
+		other, err := local.Start(t.Context(), local.Config{Dir: t.TempDir(), Writers: 1})
+		if s.Expect(err == nil, "%v", err); err != nil {
+			return
+		}
+		defer other.Close()
+		stranger := other.Nodes()[0]
+		stranger.Kill()
+		expectRefusedStart(s, writer, "cluster", "--data", stranger.Data)
+		s.Expect(other.Start(t.Context()) == nil, "the other cluster's directory was harmed")
+	})
+}
+
+// expectRefusedStart restarts a node with other flags, and expects it to end and name the cause.
+func expectRefusedStart(s *chaos.Stage, n *local.Node, cause string, flags ...string) {
+	restart := s.Inflict(chaos.Kill, n)
+	usual := n.Flags
+	n.Flags = append(n.Flags, flags...)
+	s.Expect(errors.Join(os.Truncate(n.Log, 0), n.Start()) == nil, "%s did not start", n.Name)
+	s.Await(n.Name+" ends", func(context.Context) error {
+		if n.Running() {
+			return errors.New("it runs")
+		}
+		return nil
+	})
+	lines := strings.Split(n.LogTail(), "\n")
+	s.Expect(n.Wait() != nil && strings.Contains(lines[len(lines)-1], cause), "with %v, %s said:\n%s", flags, n.Name, n.LogTail())
+	n.Flags = usual
+	restart()
+	s.AwaitReady(n)
+}
+
+func TestDeadWritersAreKeptAndDeadReadersExpire(t *testing.T) {
+	play(t, 5, func(s *chaos.Stage) {
+		writers := s.Core(model.Writer)
+		s.Visit(0)
+		for _, n := range writers[:2] {
+			s.Inflict(chaos.Wipe, n)()
+			s.AwaitReady(n)
+		}
+		for _, n := range writers[2:4] {
+			defer s.Inflict(chaos.Kill, n)()
+		}
+		s.AwaitSaves()
+		awaitStatus(s, s.AwaitLeader(), "the status is true", func(status *api.GetStatusResponse) bool {
+			return status.FailureTolerance != nil && *status.FailureTolerance == 0 && len(local.Voters(status)) == 5 && len(status.Members) == 7
+		})
+	})
+}
+
+func TestWithNoMajorityEveryNodeRefusesAndReadersServe(t *testing.T) {
+	for _, f := range []chaos.Fault{chaos.Kill, chaos.Isolate} {
+		t.Run(f.Kind, func(t *testing.T) {
+			play(t, 3, func(s *chaos.Stage) { s.LoseMajority(f, 3*promise.NoticeWithin) })
+		})
+	}
+}

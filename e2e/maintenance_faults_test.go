@@ -1,0 +1,126 @@
+package e2e_test
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/chaos"
+	"github.com/tidewell-grid/keelson/internal/fault"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestMaintenanceOutlivesLeadersAndNoReaderTakesTheLead(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) {
+		for _, learner := range s.Core(model.Reader, model.Compactor) {
+			s.Expect(s.Transfer(learner) != nil, "the lead was transferred to %s", learner.Name)
+			leader := s.AwaitLeader()
+			restart := s.Inflict(chaos.Kill, leader)
+			s.AwaitRun(s.Term())
+			restart()
+			s.AwaitReady(leader)
+		}
+	})
+}
+
+// Slow links leave old heartbeat replies in flight, to reach the leader after it has been deposed.
+func TestOldHeartbeatRepliesVouchForNoRead(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) {
+		for range 3 {
+			leader := s.AwaitLeader()
+			var inbound []fault.Link
+			for _, follower := range chaos.Except(s.Core(model.Writer), leader) {
+				inbound = append(inbound, fault.Link{From: follower.Name, To: leader.Name})
+			}
+			heal := s.Rig.Network.Slow(100*time.Millisecond, inbound...)
+			s.Sleep(time.Second)
+			thaw := s.Inflict(chaos.Freeze, leader)
+			s.AwaitSaves()
+			s.Sleep(2 * time.Second)
+			thaw()
+			heal()
+			s.AwaitReady(leader)
+		}
+	})
+}
+
+func TestAFencedWriteStaysFencedAfterMoreTermsAndCollection(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) {
+		status := s.Depose(chaos.IsOutput, func() {}, func() {
+			s.Await("the lead moves again", func(context.Context) error {
+				return s.Transfer(chaos.Except(s.Core(model.Writer), s.AwaitLeader())[time.Now().UnixMilli()%2])
+			})
+			s.AwaitRun(s.Term())
+			s.Sleep(vigil) // twice the grace
+		})
+		s.Expect(status == http.StatusPreconditionFailed, "the bucket answered %d", status)
+	})
+}
+
+func TestARollupLandsOnceIfTheLeaderDiesAfterItsUpload(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) { dieAfterUpload(s, chaos.IsOutput)() })
+}
+
+func TestCountsHoldIfACompactorDiesAfterItsUpload(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) {
+		defer dieAfterUpload(s, chaos.IsCompaction)()
+		half := false
+		defer s.Rig.Bucket.Inject(fault.BucketFault{Status: http.StatusServiceUnavailable, Match: func(r fault.Request) bool {
+			half = half != chaos.IsDelete(r)
+			return half && chaos.IsDelete(r)
+		}}).Lift()
+		second, err := s.Add(model.Compactor)
+		s.Expect(err == nil, "%v", err)
+		upload := s.HoldNext(chaos.IsCompaction)
+		s.Expect(s.AwaitHit(upload).Node == second.Name, "the second compactor did not take over")
+		upload.Lift()
+		s.Sleep(vigil)
+	})
+}
+
+// dieAfterUpload kills the node that sends the next matching upload, and lets the upload land.
+func dieAfterUpload(s *chaos.Stage, match func(fault.Request) bool) (restart func()) {
+	upload := s.HoldNext(match)
+	defer upload.Lift()
+	if n := s.Node(s.AwaitHit(upload).Node); n != nil {
+		return s.Inflict(chaos.Kill, n)
+	}
+	return func() {}
+}
+
+func TestADeleteSurvivesACompactionThatReadBeforeIt(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) {
+		upload := s.HoldNext(chaos.IsCompaction)
+		s.AwaitHit(upload)
+		s.DeletePoints(model.Span{Max: time.Now().Add(time.Hour).UnixNano()})
+		upload.Lift()
+		s.Sleep(2 * time.Second)
+	})
+}
+
+// The reader's files are compacted away and deleted. It may fail a query, but not shorten one.
+func TestAReaderThatIsCutOffNeverAnswersInPart(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) {
+		s.AwaitRun(s.Term())
+		defer s.Inflict(chaos.Isolate, s.Core(model.Reader)[0])()
+		s.Sleep(2 * vigil)
+	})
+}
+
+func TestTheSweepCannotRaceWithALateCommit(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) {
+		writer := chaos.Except(s.Core(model.Writer), s.AwaitLeader())[0]
+		upload := s.HoldNext(func(r fault.Request) bool {
+			return r.Node == writer.Name && r.Method == http.MethodPut && !strings.HasPrefix(r.Key, "_keelson/")
+		})
+		key := s.AwaitHit(upload).Key
+		defer s.Inflict(chaos.Freeze, writer)()
+		upload.Lift()
+		sweep := s.HoldNext(func(r fault.Request) bool { return slices.Contains(r.Deletes, key) })
+		s.AwaitHit(sweep)
+		sweep.Lift()
+	}, "--id-horizon", "5s")
+}
