@@ -27,6 +27,7 @@ func TestMaintenanceOutlivesLeadersAndNoReaderTakesTheLead(t *testing.T) {
 }
 
 // Slow links leave old heartbeat replies in flight, to reach the leader after it has been deposed.
+// Nothing newer reaches it, so it wakes in the belief that it leads.
 func TestOldHeartbeatRepliesVouchForNoRead(t *testing.T) {
 	play(t, 3, func(s *chaos.Stage) {
 		for range 3 {
@@ -35,12 +36,17 @@ func TestOldHeartbeatRepliesVouchForNoRead(t *testing.T) {
 			for _, follower := range chaos.Except(s.Core(model.Writer), leader) {
 				inbound = append(inbound, fault.Link{From: follower.Name, To: leader.Name})
 			}
-			heal := s.Rig.Network.Slow(100*time.Millisecond, inbound...)
+			const delay = 50 * time.Millisecond
+			quicken := s.Rig.Network.Slow(delay, inbound...)
 			s.Sleep(time.Second)
 			thaw := s.Inflict(chaos.Freeze, leader)
+			s.Sleep(delay)
+			heal := s.Inflict(chaos.Deafen, leader)
 			s.AwaitSaves()
 			s.Sleep(2 * time.Second)
 			thaw()
+			s.Sleep(time.Second)
+			quicken()
 			heal()
 			s.AwaitReady(leader)
 		}

@@ -63,10 +63,9 @@ func (s *Stage) Finish() Report {
 	s.record(func(h *promise.History) { h.Load.End = time.Now() })
 	s.clients.Wait()
 	s.say("the load has stopped; waiting for maintenance to catch up")
+	s.readBackAll() // now too, in case maintenance never does
 	s.Await("maintenance has caught up", s.survey)
-	for _, n := range s.core {
-		s.Await(n.Name+" answers", func(ctx context.Context) error { return s.readBack(ctx, n) })
-	}
+	s.readBackAll()
 	failure := s.Err()
 	s.Close()
 
@@ -163,6 +162,12 @@ func (s *Stage) objects(ctx context.Context) (keys []string, err error) {
 		}
 	}
 	return keys, nil
+}
+
+func (s *Stage) readBackAll() {
+	for _, n := range s.core {
+		s.Await(n.Name+" answers", func(ctx context.Context) error { return s.readBack(ctx, n) })
+	}
 }
 
 // readBack records a node's own copy of every ledger and run, and a reader's of every point.
