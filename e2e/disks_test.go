@@ -44,9 +44,9 @@ func TestALostDiskNeverCompletesAMajority(t *testing.T) {
 
 func TestPowerLossOnEveryNodeLosesNothingSaved(t *testing.T) {
 	play(t, 3, func(s *chaos.Stage) {
-		for range 4 {
+		for i := range 4 {
 			s.AwaitSaves()
-			s.PowerLoss(0)
+			s.PowerLoss(i % 2)
 			s.AwaitReady(s.Nodes()...)
 		}
 		s.AwaitRun(s.Term())

@@ -16,11 +16,14 @@ import (
 // An episode takes the whole cluster, and may cost it the majority. It begins with every node
 // ready and no other fault in force.
 
-// PowerLoss cuts the power of every node at once. What they had not synced is lost.
-func (s *Stage) PowerLoss(length time.Duration) {
-	defer s.Announce("power loss on all", promise.Doubtful)()
+// PowerLoss cuts the power of every node at once. What they had not synced is lost. The given
+// number of writers stay down until the others have saved a change.
+func (s *Stage) PowerLoss(late int) {
+	ended := s.Announce("power loss on all", promise.Doubtful)
 	s.cutPower(s.core...)
-	s.Sleep(length)
+	s.revive(Except(s.core, s.shuffledWriters()[:late]...)...)
+	ended()
+	s.AwaitSaves()
 	s.revive(s.core...)
 }
 

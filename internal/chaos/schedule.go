@@ -36,6 +36,7 @@ func writerFaults() []Fault {
 // promises allow.
 type schedule struct {
 	*Stage
+	spare int
 	// cluster is held shared by a lane, and exclusively by an episode.
 	cluster sync.RWMutex
 	claims  sync.Mutex
@@ -46,9 +47,8 @@ type schedule struct {
 func (s *Stage) Random(length time.Duration) {
 	ctx, cancel := context.WithTimeout(s.ctx, length)
 	defer cancel()
-	sc := &schedule{Stage: s}
-	spare := (s.config.Writers - 1) / 2
-	lanes := append(slices.Repeat([]func(*rand.Rand){sc.failWriter}, spare), sc.failLearner, sc.disturb)
+	sc := &schedule{Stage: s, spare: (s.config.Writers - 1) / 2}
+	lanes := append(slices.Repeat([]func(*rand.Rand){sc.failWriter}, sc.spare), sc.failLearner, sc.disturb)
 	var running sync.WaitGroup
 	run := func(lane int, lock sync.Locker, least, most time.Duration, play func(*rand.Rand)) {
 		r := rand.New(rand.NewPCG(s.config.Seed, uint64(lane)))
@@ -85,7 +85,7 @@ func (sc *schedule) failWriter(r *rand.Rand) {
 	sc.victims = append(sc.victims, victim)
 	sc.claims.Unlock()
 
-	sc.play(pick(r, writerFaults()), victim, anyLength(r))
+	sc.play(r, pick(r, writerFaults()), victim)
 
 	sc.claims.Lock()
 	sc.victims = Except(sc.victims, victim)
@@ -94,14 +94,19 @@ func (sc *schedule) failWriter(r *rand.Rand) {
 
 func (sc *schedule) failLearner(r *rand.Rand) {
 	if learners := sc.Core(model.Reader, model.Compactor); len(learners) > 0 {
-		sc.play(pick(r, learnerFaults()), pick(r, learners), anyLength(r))
+		sc.play(r, pick(r, learnerFaults()), pick(r, learners))
 	}
 }
 
-func (sc *schedule) play(f Fault, n *local.Node, length time.Duration) {
+// play inflicts a fault, and now and then another while the node recovers from it.
+func (sc *schedule) play(r *rand.Rand, f Fault, n *local.Node) {
 	end := sc.Inflict(f, n)
-	sc.Sleep(length)
+	sc.Sleep(anyLength(r))
 	end()
+	if r.IntN(4) == 0 {
+		sc.Sleep(between(r, 0, 300*time.Millisecond))
+		sc.play(r, pick(r, []Fault{Kill, PowerCut, Freeze, Isolate, Wipe}), n)
+	}
 	sc.AwaitReady(n)
 }
 
@@ -127,7 +132,7 @@ func (sc *schedule) episode(r *rand.Rand) {
 	sc.AwaitReady(sc.core...)
 	length := between(r, 0, 4*time.Second)
 	episodes := []func(){
-		func() { sc.PowerLoss(length / 8) },
+		func() { sc.PowerLoss(sc.spare) },
 		func() { sc.PowerLoss(0) },
 		func() {
 			sc.LoseMajority(pick(r, []Fault{Kill, Freeze, Isolate}), 2*promise.NoticeWithin+sc.config.Slack)
@@ -135,9 +140,7 @@ func (sc *schedule) episode(r *rand.Rand) {
 		func() { sc.Shatter(length) },
 		func() { sc.AllAlike(pick(r, []Fault{BucketThrottled, BucketCut, SlowDisk, Starve}), anyLength(r)) },
 		func() { sc.BucketCrash(length) },
-	}
-	if sc.config.Writers >= 3 {
-		episodes = append(episodes, func() { sc.Amnesia(r.IntN(3) == 0, 3*time.Second+length) })
+		func() { sc.Amnesia(r.IntN(3) == 0, 3*time.Second+length) },
 	}
 	pick(r, episodes)()
 	sc.AwaitReady(sc.core...)

@@ -30,7 +30,7 @@ const (
 	patience = 60 * time.Second
 )
 
-// Config describes a run. Dir and Writers are required.
+// Config describes a run. It needs a Dir, at least three Writers and one of Readers.
 type Config struct {
 	// Binary is the keelson program under test. The default is this program.
 	Binary string
