@@ -144,7 +144,7 @@ func (s *Stage) engineFiles(ctx context.Context, n *local.Node) (map[model.ID]mo
 }
 
 // objects lists the bucket, past the proxies.
-func (s *Stage) objects(ctx context.Context) (keys []string, err error) {
+func (s *Stage) objects(ctx context.Context) (map[string]int64, error) {
 	store, err := bucket.Open(ctx, bucket.Config{
 		URL: s.Store.Location(), Endpoint: s.Store.URL,
 		Credentials: bucket.Credentials{AccessKeyID: s.Store.AccessKey, SecretAccessKey: s.Store.SecretKey},
@@ -152,16 +152,17 @@ func (s *Stage) objects(ctx context.Context) (keys []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	sizes := map[string]int64{}
 	for after, more := "", true; more; {
 		var page []bucket.Object
 		if page, more, err = store.List(ctx, "", after); err != nil {
 			return nil, err
 		}
 		for _, object := range page {
-			keys, after = append(keys, object.Key), object.Key
+			sizes[object.Key], after = object.Size, object.Key
 		}
 	}
-	return keys, nil
+	return sizes, nil
 }
 
 func (s *Stage) readBackAll() {

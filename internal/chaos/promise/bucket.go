@@ -100,10 +100,9 @@ func checkObjects(e evidence, v *Verdict) {
 			}
 		}
 	}
-	objects := slices.Sorted(slices.Values(e.Final.Objects))
 	for _, f := range e.Final.Live {
-		_, found := slices.BinarySearch(objects, f.Key)
-		v.expect(found, "%s is live and is not in the bucket", f.Key)
+		size, found := e.Final.Objects[f.Key]
+		v.expect(found && uint64(size) == f.Bytes, "%s is live with %d bytes, and the bucket holds %d", f.Key, f.Bytes, size)
 	}
 }
 

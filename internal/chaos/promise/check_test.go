@@ -56,7 +56,7 @@ func sound() *History {
 	window := model.Span{Min: t0, Max: t2}
 	last := Listing{read("ledger", 25, 50, 0), []File{{id(2), 20}, {id(5), 30}, {id(6), 40}}}
 	rollup := Query{read("rolled", 26, 50, 0), window, []Row{{t0, 2, 9}}}
-	live := model.File{ID: id(11), Key: "raw/" + id(11).String(), Table: "raw", Span: window}
+	live := model.File{ID: id(11), Key: "raw/" + id(11).String(), Table: "raw", Span: window, Bytes: 100}
 	return &History{
 		Setup: Setup{
 			Roles:   map[string]model.Role{"w1": model.Writer, "w2": model.Writer, "r1": model.Reader},
@@ -101,7 +101,7 @@ func sound() *History {
 			{Node: "w2", Interval: around(23), Status: 200, Deletes: []string{"raw/" + id(10).String() + ".parquet"}},
 		},
 		Faults: []Fault{{Interval: Interval{at(4), at(20)}, Majority: Lost, Spared: []string{"r1"}}},
-		Final:  Final{Listings: []Listing{last}, Rollups: []Query{rollup}, Objects: []string{live.Key}, Live: []model.File{live}},
+		Final:  Final{Listings: []Listing{last}, Rollups: []Query{rollup}, Objects: map[string]int64{live.Key: 100}, Live: []model.File{live}},
 	}
 }
 
@@ -140,7 +140,8 @@ var plants = map[string]map[string]func(*History){
 		"a delete is not rolled up": func(h *History) { h.Final.Rollups[0].Rows = []Row{{epoch.UnixNano(), 3, 11}} },
 		"an expired file stays":     func(h *History) { h.Retentions[1].Keep = time.Second },
 		"a delete stays pending":    func(h *History) { h.Final.Live[0].PendingDeletes = make([]model.Delete, 1) },
-		"garbage stays":             func(h *History) { h.Final.Objects = append(h.Final.Objects, h.Calls[4].Deletes...) },
+		"garbage stays":             func(h *History) { h.Final.Objects[h.Calls[4].Deletes[0]] = 100 },
+		"a dead key is sealed":      func(h *History) { h.Final.Objects[h.Calls[4].Deletes[0]] = 0 },
 	},
 	"old term": {
 		"an old gate passes":       func(h *History) { h.Calls = append(h.Calls, put("w1", 22, HeadKey, 1)) },
@@ -151,8 +152,9 @@ var plants = map[string]map[string]func(*History){
 		"the head is deleted":      func(h *History) { h.Calls[4].Deletes = []string{HeadKey} },
 	},
 	"live object": {
-		"a live object is deleted": func(h *History) { h.Calls[4].Deletes = h.Final.Objects },
+		"a live object is deleted": func(h *History) { h.Calls[4].Deletes = []string{h.Final.Live[0].Key} },
 		"a live object is absent":  func(h *History) { h.Final.Objects = nil },
+		"a live object is empty":   func(h *History) { h.Final.Objects[h.Final.Live[0].Key] = 0 },
 	},
 	"within 10 s": {
 		"a majority elects nobody": func(h *History) { h.Faults[0].Majority = Kept },

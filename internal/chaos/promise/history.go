@@ -218,8 +218,8 @@ type Final struct {
 	Listings []Listing
 	// Rollups covers the whole of each rollup's target.
 	Rollups []Query
-	// Objects holds the bucket's keys. Live holds the engine's files that were listed both before
-	// and after that.
-	Objects []string
+	// Objects holds the size of each object in the bucket. Live holds the engine's files that were
+	// listed both before and after that.
+	Objects map[string]int64
 	Live    []model.File
 }

@@ -76,9 +76,18 @@ func checkCaughtUp(e evidence, v *Verdict) {
 		v.expect(len(f.PendingDeletes) == 0 || e.source(f.Table) != "", "%s still has a pending delete", f.Key)
 	}
 	lastLive := e.lastLive()
-	for _, key := range e.Final.Objects {
-		if seen, listed := lastLive[idOf(key)]; listed {
+	for key, size := range e.Final.Objects {
+		// A seal that was held on its way may take a key that has been collected. It holds no data.
+		if seen, listed := lastLive[idOf(key)]; listed && (size > 0 || !e.sealedLate(key)) {
 			v.expect(seen.After(e.Load.End), "%s left the catalog after %s and is still in the bucket", key, stamp(seen))
 		}
 	}
+}
+
+// sealedLate reports whether a seal was sent before the key's deletion and arrived after it.
+func (h *History) sealedLate(key string) bool {
+	deletion := slices.IndexFunc(h.Calls, func(c Call) bool { return slices.Contains(c.Deletes, key) })
+	return deletion >= 0 && slices.ContainsFunc(h.Calls[deletion:], func(c Call) bool {
+		return c.Key == key && c.Size == 0 && c.Sent.Before(h.Calls[deletion].End)
+	})
 }
