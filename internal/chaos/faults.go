@@ -13,7 +13,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/fault"
 	"github.com/tidewell-grid/keelson/internal/local"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // Fault is something that can go wrong with one node. After its end the node runs again.
@@ -170,12 +169,12 @@ func (s *Stage) supervise(n *local.Node) {
 	})
 }
 
-// Transfer asks for the lead to pass to a node, whatever its role or state.
-func (s *Stage) Transfer(to *local.Node) error {
-	defer s.Announce("transfer to a "+string(to.Role), promise.Kept, to)()
+// Transfer asks a node for the lead to pass to the named one, or to the healthiest.
+func (s *Stage) Transfer(via *local.Node, to string) error {
+	defer s.Announce("request to transfer", promise.Kept, via)()
 	ctx, cancel := context.WithTimeout(s.ctx, attemptTimeout+s.config.Slack)
 	defer cancel()
-	cluster := api.NewClusterServiceClient(s.http, s.anyNode(model.Writer).URL())
-	_, err := call(ctx, cluster.TransferLeadership, &api.TransferLeadershipRequest{To: to.Name})
+	cluster := api.NewClusterServiceClient(s.http, via.URL())
+	_, err := call(ctx, cluster.TransferLeadership, &api.TransferLeadershipRequest{To: to})
 	return err
 }

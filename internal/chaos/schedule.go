@@ -122,7 +122,7 @@ func (sc *schedule) disturb(r *rand.Rand) {
 		sc.Rig.Bucket.SetLatency(fault.Latency{})
 		ended()
 	case 2:
-		_ = sc.Transfer(pick(r, sc.core)) // may be refused; the checkers judge what comes of it
+		_ = sc.Transfer(sc.anyNode(), pick(r, sc.core).Name) // may be refused; the checkers judge what comes of it
 	default:
 		sc.Sleep(anyLength(r) / 2)
 	}

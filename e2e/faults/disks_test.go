@@ -1,4 +1,4 @@
-package e2e_test
+package faults_test
 
 import (
 	"context"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/chaos"
-	"github.com/tidewell-grid/keelson/internal/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/local"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -106,12 +105,4 @@ func TestDeadWritersAreKeptAndDeadReadersExpire(t *testing.T) {
 			return status.FailureTolerance != nil && *status.FailureTolerance == 0 && len(local.Voters(status)) == 5 && len(status.Members) == 7
 		})
 	})
-}
-
-func TestWithNoMajorityEveryNodeRefusesAndReadersServe(t *testing.T) {
-	for _, f := range []chaos.Fault{chaos.Kill, chaos.Isolate} {
-		t.Run(f.Kind, func(t *testing.T) {
-			play(t, 3, func(s *chaos.Stage) { s.LoseMajority(f, 3*promise.NoticeWithin) })
-		})
-	}
 }

@@ -1,4 +1,6 @@
-package e2e_test
+// Package faults_test plays one fault at a time on a cluster under load. Besides its own
+// expectations, each test checks the whole record against every promise.
+package faults_test
 
 import (
 	"os"
@@ -8,7 +10,10 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/chaos"
 	"github.com/tidewell-grid/keelson/internal/fault"
+	"github.com/tidewell-grid/keelson/internal/local/localtest"
 )
+
+func TestMain(m *testing.M) { localtest.Main(m) }
 
 // play runs a script against a cluster under load, and then checks every promise.
 func play(t *testing.T, writers int, script func(*chaos.Stage), flags ...string) {

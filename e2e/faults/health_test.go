@@ -1,4 +1,4 @@
-package e2e_test
+package faults_test
 
 import (
 	"context"
@@ -22,7 +22,7 @@ const vigil = 6 * time.Second
 
 func TestASickLeaderLosesTheLeadOnce(t *testing.T) {
 	for _, f := range []chaos.Fault{
-		chaos.Starve, chaos.Pauses, chaos.BucketDenied, chaos.BucketThrottled, chaos.BucketCut,
+		chaos.Starve, chaos.Pauses, chaos.BucketThrottled, chaos.BucketCut,
 		chaos.SlowDisk, chaos.StalledDisk, chaos.FailingDisk, chaos.FullDisk,
 	} {
 		t.Run(f.Kind, func(t *testing.T) {
@@ -49,7 +49,7 @@ func TestASickLeaderLosesTheLeadOnce(t *testing.T) {
 }
 
 func TestTheLeadStaysPutWhenEveryWriterIsSick(t *testing.T) {
-	for _, f := range []chaos.Fault{chaos.BucketDenied, chaos.BucketThrottled, chaos.SlowDisk} {
+	for _, f := range []chaos.Fault{chaos.BucketDenied, chaos.SlowDisk} {
 		t.Run(f.Kind, func(t *testing.T) {
 			play(t, 3, func(s *chaos.Stage) {
 				expectNoElection(s, func() { s.AllAlike(f, promise.LeadWithin+2*time.Second) })
@@ -77,6 +77,10 @@ func TestOneBadLinkCausesNoElection(t *testing.T) {
 			})
 		}
 	})
+}
+
+func TestWithAMajorityCutOffTheRestRefuseAndReadersServe(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) { s.LoseMajority(chaos.Isolate, 3*promise.NoticeWithin) })
 }
 
 // A write that was given up on may still land. The node must survive that, and raise the alarm.

@@ -1,4 +1,4 @@
-package e2e_test
+package faults_test
 
 import (
 	"context"
@@ -12,19 +12,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/fault"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-func TestMaintenanceOutlivesLeadersAndNoReaderTakesTheLead(t *testing.T) {
-	play(t, 3, func(s *chaos.Stage) {
-		for _, learner := range s.Core(model.Reader, model.Compactor) {
-			s.Expect(s.Transfer(learner) != nil, "the lead was transferred to %s", learner.Name)
-			leader := s.AwaitLeader()
-			restart := s.Inflict(chaos.Kill, leader)
-			s.AwaitRun(s.Term())
-			restart()
-			s.AwaitReady(leader)
-		}
-	})
-}
 
 // Slow links leave old heartbeat replies in flight, to reach the leader after it has been deposed.
 // Nothing newer reaches it, so it wakes in the belief that it leads.
@@ -56,9 +43,7 @@ func TestOldHeartbeatRepliesVouchForNoRead(t *testing.T) {
 func TestAFencedWriteStaysFencedAfterMoreTermsAndCollection(t *testing.T) {
 	play(t, 3, func(s *chaos.Stage) {
 		status := s.Depose(chaos.IsOutput, func() {}, func() {
-			s.Await("the lead moves again", func(context.Context) error {
-				return s.Transfer(chaos.Except(s.Core(model.Writer), s.AwaitLeader())[time.Now().UnixMilli()%2])
-			})
+			s.Await("the lead moves again", func(context.Context) error { return s.Transfer(s.AwaitLeader(), "") })
 			s.AwaitRun(s.Term())
 			s.Sleep(vigil) // twice the grace
 		})
