@@ -2,6 +2,7 @@ package keelson
 
 import (
 	"context"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/model"
@@ -21,6 +22,7 @@ func (n *Node) maintain(ctx context.Context, executor model.Executor) error {
 		Runtime: maintenance.System(), Logger: n.config.Logger, Fenced: n.server.CountFencedWrite,
 	}
 	if n.config.Role == model.Compactor {
+		n.awaitCurrent(ctx)
 		maintenance.Compact(ctx, n.consensus, deps)
 		return nil
 	}
@@ -33,4 +35,15 @@ func (n *Node) maintain(ctx context.Context, executor model.Executor) error {
 		<-lead.Context().Done()
 	}
 	return nil
+}
+
+// awaitCurrent waits until the replica holds all that was saved before the call, or ctx ends. A
+// compactor starts from a checkpoint, which shows claims that have long ended and lacks newer ones.
+func (n *Node) awaitCurrent(ctx context.Context) {
+	for ctx.Err() == nil {
+		if _, _, err := n.server.Read(ctx, model.Freshness{Linearizable: true}); err == nil {
+			return
+		}
+		time.Sleep(probePause)
+	}
 }

@@ -72,6 +72,19 @@ func TestCountsHoldIfACompactorDiesAfterItsUpload(t *testing.T) {
 	})
 }
 
+// It starts from a checkpoint that is older than the claim. Waiting out the lease takes too long.
+func TestARestartedCompactorSealsTheClaimThatItLeftOpen(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) {
+		upload := s.HoldNext(chaos.IsCompaction)
+		defer upload.Lift()
+		key := s.AwaitHit(upload).Key
+		seal := s.HoldNext(func(r fault.Request) bool { return r.Key == key })
+		defer seal.Lift()
+		s.Inflict(chaos.Kill, s.Core(model.Compactor)[0])()
+		s.AwaitHit(seal)
+	})
+}
+
 // dieAfterUpload kills the node that sends the next matching upload, and lets the upload land.
 func dieAfterUpload(s *chaos.Stage, match func(fault.Request) bool) (restart func()) {
 	upload := s.HoldNext(match)

@@ -41,7 +41,7 @@ type shardHour struct {
 // watch has the times, by Clock.Wall, of an hour's last activity and of the next look at it.
 type watch struct{ active, next int64 }
 
-// Compact merges files until ctx ends.
+// Compact merges files until ctx ends. The replica must hold the claims of this node's earlier runs.
 func Compact(ctx context.Context, log Log, deps Deps) {
 	view, err := await(ctx, deps.Replica, started)
 	if err != nil || deps.Executor == nil {
