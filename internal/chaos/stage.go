@@ -41,7 +41,8 @@ type Config struct {
 	Flags []string
 	// Seed draws the faults and the load. The processes' timing is their own.
 	Seed uint64
-	// Light cuts the load to a quarter, for a small machine.
+	// Light suits a small or shared machine. It cuts the load to a quarter, and keeps the machine's
+	// disk from making a writer sick.
 	Light bool
 	// Slack is added to every promised time, for the delays of a busy machine.
 	Slack time.Duration
@@ -85,7 +86,7 @@ func Start(ctx context.Context, config Config) (*Stage, error) {
 		Writers: config.Writers, Readers: config.Readers, Compactors: config.Compactors,
 		Flags: append([]string{"--delete-grace", deleteGrace.String(), "--id-horizon", idHorizon.String()}, config.Flags...),
 	}
-	s.Rig = fault.Attach(&layout, fault.Layers{Links: true, Bucket: true, Disks: true, Observe: s.recordCall})
+	s.Rig = fault.Attach(&layout, fault.Layers{Links: true, Bucket: true, Disks: true, DetachDisks: config.Light, Observe: s.recordCall})
 	var err error
 	if s.Cluster, err = local.New(layout); err != nil {
 		s.Rig.Close()
@@ -138,6 +139,9 @@ func (s *Stage) must(err error) {
 // Await waits for the cluster to bring a condition about by itself. If it does not, that is an
 // incident and the run ends.
 func (s *Stage) Await(what string, check func(context.Context) error) {
+	if s.ctx.Err() != nil {
+		return
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
 	if err := local.Poll(ctx, check); err != nil && s.ctx.Err() == nil {

@@ -18,6 +18,10 @@ type DiskState struct {
 
 // Disk is the disk of the processes that it starts. The zero value is a healthy disk.
 type Disk struct {
+	// Detached, set before Start, answers each sync without the machine's disk, so that the only
+	// slowness is that of the state. A sync still decides what LoseUnsynced keeps.
+	Detached bool
+
 	mu      sync.Mutex
 	state   DiskState
 	changed chan struct{} // nil unless a call is stalled

@@ -32,6 +32,8 @@ type (
 	}
 )
 
+func (n notification) syncs() bool { return n.call == unix.SYS_FSYNC || n.call == unix.SYS_FDATASYNC }
+
 // Start starts the command, in place of cmd.Start, with its disk calls subject to d and its
 // data in dir. It needs Linux 5.19 and no privileges.
 //
@@ -111,7 +113,9 @@ func (d *Disk) supervise(listener int) {
 			}
 			if answer.errno == 0 {
 				d.unsynced.note(n)
-				answer.flags = unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE
+				if !d.Detached || !n.syncs() {
+					answer.flags = unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE
+				}
 			}
 			ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&answer))
 		})

@@ -12,6 +12,8 @@ import (
 // Layers chooses what stands between a cluster's nodes and the world. Each layer costs some CPU.
 type Layers struct {
 	Links, Bucket, Disks bool
+	// DetachDisks keeps the machine's own disk out of all syncs, the bucket's too; see [Disk].
+	DetachDisks bool
 	// Observe is the bucket's request log; see [NewBucket].
 	Observe func(Exchange)
 }
@@ -21,14 +23,15 @@ type Rig struct {
 	Network *Network
 	Bucket  *Bucket
 
-	mu    sync.Mutex
-	disks map[string]*Disk
+	detached bool
+	mu       sync.Mutex
+	disks    map[string]*Disk
 }
 
 // Attach sets the hooks of a cluster's config so that every node, also one added later, runs
 // behind the layers. An earlier Prepare hook runs after the rig's. Close the rig after the cluster.
 func Attach(config *local.Config, layers Layers) *Rig {
-	r := &Rig{Network: NewNetwork(), Bucket: NewBucket(layers.Observe), disks: map[string]*Disk{}}
+	r := &Rig{Network: NewNetwork(), Bucket: NewBucket(layers.Observe), detached: layers.DetachDisks, disks: map[string]*Disk{}}
 	prepare := config.Prepare
 	config.Prepare = func(n *local.Node) error {
 		if err := r.interpose(n, layers); err != nil || prepare == nil {
@@ -38,7 +41,7 @@ func Attach(config *local.Config, layers Layers) *Rig {
 	}
 	if layers.Disks {
 		config.Launch = func(p *local.Process, cmd *exec.Cmd) error {
-			if cmd.Args[1] == "bucket" {
+			if cmd.Args[1] == "bucket" && !layers.DetachDisks {
 				return cmd.Start()
 			}
 			return r.Disk(p.Name).Start(cmd, p.Data)
@@ -67,7 +70,7 @@ func (r *Rig) Disk(node string) *Disk {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.disks[node] == nil {
-		r.disks[node] = &Disk{}
+		r.disks[node] = &Disk{Detached: r.detached}
 	}
 	return r.disks[node]
 }

@@ -60,7 +60,7 @@ func (u *unsynced) note(n notification) {
 		return
 	}
 	switch p := u.files[inode(info)]; {
-	case n.call == unix.SYS_FSYNC || n.call == unix.SYS_FDATASYNC:
+	case n.syncs():
 		u.files[inode(info)] = &pending{syncedSize: info.Size()}
 	case n.call == unix.SYS_PWRITE64 && p != nil:
 		old := extent{int64(n.args[3]), make([]byte, n.args[2])}
