@@ -16,7 +16,7 @@ import (
 type Tail struct{ Entries, Bytes uint64 }
 
 // DefaultTail outlasts the loading of a large catalog at the design's rate of change.
-var DefaultTail = Tail{Entries: 400_000, Bytes: 256 << 20}
+var DefaultTail = Tail{Entries: 400_000, Bytes: 96 << 20}
 
 // laggardFactor stretches the tail while a live peer still needs it, so that a slow snapshot does
 // not end behind the log again.
