@@ -23,6 +23,7 @@ type fakeNode struct {
 	executor *executor
 
 	policy     model.Policy
+	expired    sync.Map // tables that keep nothing
 	overloaded bool
 	// onCommit and onUpload stand between the engine and the real effect, if they are set.
 	onCommit func(change model.Change, apply func()) error
@@ -41,8 +42,14 @@ func newFakeNode() *fakeNode {
 	return n
 }
 
-func (n *fakeNode) Policy(string) model.Policy { return n.policy }
-func (n *fakeNode) Overloaded() bool           { return n.overloaded }
+func (n *fakeNode) Policy(table string) model.Policy {
+	if _, ok := n.expired.Load(table); ok {
+		return model.Policy{Cutoff: math.MaxInt64}
+	}
+	return n.policy
+}
+
+func (n *fakeNode) Overloaded() bool { return n.overloaded }
 
 func (n *fakeNode) Commit(_ context.Context, change model.Change) (model.Position, error) {
 	if err := change.Validate(); err != nil {

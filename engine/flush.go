@@ -149,16 +149,25 @@ func (f *flusher) upload(ctx context.Context, object tableObject) (model.File, e
 	}
 }
 
+// errCommitRefused marks a refusal that is not the client's fault, whatever its reason: the cluster
+// may be halted, or this writer's clock wrong. InfluxDB's clients drop the points after a 400 or 422.
+var errCommitRefused = errors.New("nothing was written")
+
 // commit relies on the node to repeat the change, with its id, while the outcome is in doubt.
 func (f *flusher) commit(ctx context.Context, change model.Change) error {
 	_, err := f.catalog.Commit(ctx, change)
-	if _, refused := errors.AsType[*model.Refusal](err); refused {
-		return fmt.Errorf("nothing was written: %w", err)
+	if err == nil {
+		return nil
 	}
-	if err != nil {
+	if _, refused := errors.AsType[*model.Refusal](err); !refused {
 		return fmt.Errorf("the points may or may not have been saved, and writing them again is safe: %w", err)
 	}
-	return nil
+	for _, file := range change.Add {
+		if file.Span.Max < f.catalog.Policy(file.Table).Cutoff {
+			return fmt.Errorf("nothing was written: a point of table %q %w: %w", file.Table, points.ErrExpired, err)
+		}
+	}
+	return fmt.Errorf("%w: %w", errCommitRefused, err)
 }
 
 // pause reports whether it waited the whole time.

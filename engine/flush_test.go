@@ -60,6 +60,7 @@ func TestRefusedWriteDoesNotFailItsFlush(t *testing.T) {
 		n.onCommit = func(change model.Change, apply func()) error {
 			for _, file := range change.Add {
 				if file.Table == "old" {
+					n.expired.Store("old", true)
 					return model.Refuse(model.Precondition, "expired")
 				}
 			}
@@ -71,6 +72,16 @@ func TestRefusedWriteDoesNotFailItsFlush(t *testing.T) {
 			t.Fatalf("statuses %v, sum %v", statuses, sum)
 		}
 	})
+}
+
+func TestClientIsToldToRetryAfterAFaultOfTheCluster(t *testing.T) {
+	for _, refusal := range []error{model.Refuse(model.Precondition, "halted"), model.Refuse(model.Invalid, "the id is ahead")} {
+		n := newFakeNode()
+		n.onCommit = func(model.Change, func()) error { return refusal }
+		if reply := n.post("m f=1 1"); reply.Code != http.StatusServiceUnavailable || reply.Header().Get("Retry-After") == "" {
+			t.Errorf("%v: %d %s", refusal, reply.Code, reply.Body)
+		}
+	}
 }
 
 func TestWritesThatAreOnlyTooWideTogetherAreSaved(t *testing.T) {

@@ -114,9 +114,9 @@ func writeError(w http.ResponseWriter, err error) {
 	switch {
 	case errors.Is(err, errTooLarge):
 		status, reply.Code = http.StatusRequestEntityTooLarge, "request too large"
-	case errors.Is(err, points.ErrExpired), reason == model.Precondition:
+	case errors.Is(err, points.ErrExpired):
 		status, reply.Code = http.StatusUnprocessableEntity, "unprocessable entity"
-	case reason == model.Invalid:
+	case reason == model.Invalid && !errors.Is(err, errCommitRefused):
 		status, reply.Code = http.StatusBadRequest, "invalid"
 	case reason == model.Overloaded:
 		status, reply.Code = http.StatusTooManyRequests, "too many requests"
