@@ -1,0 +1,3 @@
+module github.com/tidewell-grid/keelson/verify
+
+go 1.26.0

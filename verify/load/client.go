@@ -1,0 +1,162 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tidewell-grid/keelson/verify/record"
+)
+
+// Client makes single attempts: it never retries, and never turns to another node.
+type Client struct{ http http.Client }
+
+// message is a request in Connect's JSON.
+type message = map[string]any
+
+// NewClient returns a client that presents the credential in a directory, unless that is empty.
+func NewClient(credentials string) (*Client, error) {
+	transport := &http.Transport{MaxIdleConnsPerHost: 64}
+	if credentials != "" {
+		pair, err := tls.LoadX509KeyPair(filepath.Join(credentials, "tls.crt"), filepath.Join(credentials, "tls.key"))
+		if err != nil {
+			return nil, err
+		}
+		authority, err := os.ReadFile(filepath.Join(credentials, "ca.crt"))
+		if err != nil {
+			return nil, err
+		}
+		roots := x509.NewCertPool()
+		roots.AppendCertsFromPEM(authority)
+		// Every node's certificate names localhost, whichever hosts it was made for.
+		transport.TLSClientConfig = &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: roots, ServerName: "localhost"}
+	}
+	return &Client{http.Client{Transport: transport}}, nil
+}
+
+// Call makes one RPC, such as "ClusterService/GetStatus".
+func (c *Client) Call(ctx context.Context, node, method string, request, reply any) *record.Failure {
+	body, _ := json.Marshal(request)
+	return c.post(ctx, node+"/keelson.v1."+method, "application/json", body, func(r *http.Response) error {
+		return json.NewDecoder(r.Body).Decode(reply)
+	})
+}
+
+// Get fetches a page and discards it.
+func (c *Client) Get(ctx context.Context, url string) *record.Failure {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	return send(&c.http, request, nil)
+}
+
+func (c *Client) post(ctx context.Context, url, contentType string, body []byte, read func(*http.Response) error) *record.Failure {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	request.Header.Set("Content-Type", contentType)
+	return send(&c.http, request, read)
+}
+
+// send passes a successful response to read, if that is not nil.
+func send(client *http.Client, request *http.Request, read func(*http.Response) error) *record.Failure {
+	response, err := client.Do(request)
+	if err != nil {
+		netErr, ok := errors.AsType[*net.OpError](err)
+		return &record.Failure{Message: err.Error(), Unsent: ok && netErr.Op == "dial"}
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return failureIn(response)
+	}
+	if read != nil {
+		if err := read(response); err != nil {
+			return &record.Failure{Message: err.Error()}
+		}
+	}
+	io.Copy(io.Discard, response.Body) //nolint:errcheck // only so that the connection is reused
+	return nil
+}
+
+func failureIn(response *http.Response) *record.Failure {
+	body, _ := io.ReadAll(response.Body)
+	var answer struct {
+		Code, Message string
+		Details       []struct{ Type, Value string }
+	}
+	if json.Unmarshal(body, &answer) != nil {
+		answer.Message = string(body)
+	}
+	fail := &record.Failure{HTTP: response.StatusCode, Code: answer.Code, Message: answer.Message}
+	for _, detail := range answer.Details {
+		value, _ := base64.RawStdEncoding.DecodeString(strings.TrimRight(detail.Value, "="))
+		if detail.Type == "keelson.v1.Refused" && len(value) >= 2 {
+			fail.Refused, fail.Reason = true, string(value[2:]) // after the field's tag and length
+		}
+	}
+	return fail
+}
+
+// newID returns a ULID of the present.
+func newID() string {
+	var raw [16]byte
+	big.NewInt(time.Now().UnixMilli()).FillBytes(raw[:6])
+	rand.Read(raw[6:])
+	crockford := func(r rune) rune {
+		return rune("0123456789ABCDEFGHJKMNPQRSTVWXYZ"[strings.IndexRune("0123456789abcdefghijklmnopqrstuv", r)])
+	}
+	return strings.Map(crockford, fmt.Sprintf("%026s", new(big.Int).SetBytes(raw[:]).Text(32)))
+}
+
+// duration is a protobuf Duration in JSON.
+type duration time.Duration
+
+func (d duration) MarshalText() ([]byte, error) {
+	return fmt.Appendf(nil, "%.3fs", time.Duration(d).Seconds()), nil
+}
+
+func (d *duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = duration(parsed)
+	return err
+}
+
+// position is the reply to a change.
+type position struct {
+	Index uint64 `json:",string"`
+	Term  uint64 `json:",string"`
+}
+
+// read is the label in a reply.
+type read struct {
+	position
+	Staleness                      *duration
+	Linearizable, StalenessUnknown bool
+}
+
+func (r read) label(sent record.Time) record.Label {
+	label := record.Label{Sent: sent, Index: r.Index, Term: r.Term, Linearizable: r.Linearizable, Unknown: r.StalenessUnknown}
+	if r.Staleness != nil {
+		label.Bounded, label.Staleness = true, time.Duration(*r.Staleness)
+	}
+	return label
+}
+
+// wanting adds the options of a read to its request.
+func wanting(want record.Want, request message) message {
+	request["linearizable"], request["minIndex"] = want.Linearizable, want.MinIndex
+	if want.MaxStaleness > 0 {
+		request["maxStaleness"] = duration(want.MaxStaleness)
+	}
+	return request
+}

@@ -1,0 +1,198 @@
+// Command verify checks Keelson's promises from outside. It shares no code with Keelson, and knows
+// only what the documentation says.
+//
+//	verify local -keelson BINARY    start a cluster, and inject faults under load
+//	verify remote -urls URL,URL     load a running cluster, whose faults come from elsewhere
+//	verify check -record FILE       check the record of an earlier run
+//
+// It ends with one line of JSON. The exit code is 1 if a promise was broken, and 2 if it could not tell.
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tidewell-grid/keelson/verify/check"
+	"github.com/tidewell-grid/keelson/verify/load"
+	"github.com/tidewell-grid/keelson/verify/record"
+	"github.com/tidewell-grid/keelson/verify/rig"
+)
+
+var errBroken = errors.New("a promise was broken")
+
+type options struct {
+	record, events            string
+	duration, settle          time.Duration
+	rate                      float64
+	keelson                   string
+	writers                   int
+	seed                      uint64
+	urls, credentials, bucket string
+	grace, skew               time.Duration
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx, os.Args[1:], os.Stdout)
+	stop()
+	if errors.Is(err, errBroken) {
+		os.Exit(1)
+	} else if err != nil {
+		log.Print(err)
+		os.Exit(2)
+	}
+}
+
+func run(ctx context.Context, args []string, out io.Writer) error {
+	modes := map[string]func(context.Context, options) error{"local": local, "remote": remote, "check": func(context.Context, options) error { return nil }}
+	if len(args) == 0 || modes[args[0]] == nil {
+		return errors.New("usage: verify local|remote|check [-help]")
+	}
+	o, err := parse(args[0], args[1:])
+	if err != nil {
+		return err
+	}
+	if err := modes[args[0]](ctx, o); err != nil {
+		return err
+	}
+	return judge(o, out)
+}
+
+func parse(mode string, args []string) (o options, err error) {
+	flags := flag.NewFlagSet(mode, flag.ExitOnError)
+	flags.StringVar(&o.record, "record", "record.jsonl.gz", "the record's `file`")
+	flags.StringVar(&o.events, "events", "", "a `file` of lines \"UNIX-SECONDS up|down|unsure\" about the majority, read after the run")
+	if mode != "check" {
+		flags.DurationVar(&o.duration, "duration", 3*time.Minute, "how long the load lasts")
+		flags.DurationVar(&o.settle, "settle", 3*time.Minute, "how long the cluster may then take to catch up")
+		flags.Float64Var(&o.rate, "rate", 1, "a factor on the load, which is about 400 requests a second")
+	}
+	switch mode {
+	case "local":
+		flags.StringVar(&o.keelson, "keelson", "keelson", "the `program` to check")
+		flags.IntVar(&o.writers, "writers", 3, "3, 5 or 7")
+		flags.Uint64Var(&o.seed, "seed", 1, "draws the faults")
+	case "remote":
+		flags.StringVar(&o.urls, "urls", "", "the nodes, separated by commas; their --id-horizon must be a minute or more")
+		flags.StringVar(&o.credentials, "credentials", "", "the admin `directory` from keelson init")
+		flags.StringVar(&o.bucket, "bucket", "", "the `URL` ENDPOINT/BUCKET/PREFIX, with keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+		flags.DurationVar(&o.grace, "grace", 0, "the writers' --delete-grace; needed with -bucket")
+		flags.DurationVar(&o.skew, "skew", 0, "how far a majority of the writers' clocks may be ahead of this machine's")
+	}
+	switch err = flags.Parse(args); {
+	case flags.NArg() > 0:
+		err = fmt.Errorf("unexpected argument %q", flags.Arg(0))
+	case mode != "check" && o.rate <= 0:
+		err = errors.New("-rate must be positive")
+	case mode == "local" && o.writers != 3 && o.writers != 5 && o.writers != 7:
+		err = errors.New("-writers must be 3, 5 or 7")
+	case mode == "remote" && (o.urls == "" || o.bucket != "" && o.grace <= 0):
+		err = errors.New("remote needs -urls, and -grace with -bucket")
+	}
+	return o, err
+}
+
+// local leaves the nodes' logs beside the record.
+func local(ctx context.Context, o options) error {
+	dir, err := os.MkdirTemp(filepath.Dir(o.record), "cluster-")
+	if err != nil {
+		return err
+	}
+	cluster, err := rig.Start(ctx, o.keelson, filepath.Join(dir, "dev"), o.writers)
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	log.Printf("the cluster is in %s", dir)
+	o.grace = rig.Grace
+	return drive(ctx, o, cluster.URLs(), cluster.Store(), func(ctx context.Context, l *load.Load) error {
+		return cluster.Inject(ctx, l.Client, l.Record, o.seed)
+	})
+}
+
+func remote(ctx context.Context, o options) error {
+	var bucket *load.Bucket
+	if o.bucket != "" {
+		bucket = &load.Bucket{URL: o.bucket, Region: cmp.Or(os.Getenv("AWS_REGION"), "us-east-1"), Key: os.Getenv("AWS_ACCESS_KEY_ID"), Secret: os.Getenv("AWS_SECRET_ACCESS_KEY")}
+	}
+	urls := strings.FieldsFunc(o.urls, func(r rune) bool { return r == ',' || r == ' ' })
+	for i, url := range urls {
+		if !strings.HasPrefix(url, "http://") && !strings.HasPrefix(url, "https://") {
+			return fmt.Errorf("%q does not start with http:// or https://", url)
+		}
+		urls[i] = strings.TrimSuffix(url, "/")
+	}
+	return drive(ctx, o, urls, bucket, func(ctx context.Context, _ *load.Load) error {
+		<-ctx.Done()
+		return nil
+	})
+}
+
+// drive records a run. The load lasts until faults returns, which it is asked to after the duration.
+func drive(ctx context.Context, o options, urls []string, bucket *load.Bucket, faults func(context.Context, *load.Load) error) (err error) {
+	client, err := load.NewClient(o.credentials)
+	if err != nil {
+		return err
+	}
+	setup := load.Tables()
+	setup.Grace, setup.Skew = o.grace, o.skew
+	w, err := record.Create(o.record, setup)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, ctx.Err(), w.Close()) }()
+	l := &load.Load{Nodes: urls, Client: client, Bucket: bucket, Record: w, Rate: o.rate, Settle: o.settle}
+	if err := l.Prepare(ctx); err != nil {
+		return err
+	}
+	log.Printf("load for %v", o.duration)
+	timed, cancel := context.WithTimeout(ctx, o.duration)
+	defer cancel()
+	loading, stop := context.WithCancel(ctx)
+	failed := make(chan error, 1)
+	go func() {
+		failed <- faults(timed, l)
+		stop()
+	}()
+	l.Run(loading)
+	if err := <-failed; err != nil {
+		return err
+	}
+	log.Print("waiting for maintenance to catch up")
+	l.Finish(ctx)
+	return nil
+}
+
+func judge(o options, out io.Writer) error {
+	r, err := record.Read(o.record)
+	if err == nil && o.events != "" {
+		err = r.AddEvents(o.events)
+	}
+	if err != nil {
+		return err
+	}
+	report := check.All(r)
+	fmt.Fprintf(out, "%-50s %12s %7s\n", "PROMISE", "OBSERVATIONS", "BROKEN")
+	for _, v := range report.Promises {
+		fmt.Fprintf(out, "%-50s %12d %7d\n", v.Promise, v.Observations, v.Broken)
+		for _, example := range v.Examples {
+			fmt.Fprintf(out, "    %s\n", example)
+		}
+	}
+	if err := json.NewEncoder(out).Encode(report); err != nil || report.Broken == 0 {
+		return err
+	}
+	return errBroken
+}
