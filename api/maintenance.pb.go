@@ -793,9 +793,11 @@ type Policy struct {
 	// Where it was last set.
 	Index uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	// How long its oldest due work has waited.
-	Late          *durationpb.Duration `protobuf:"bytes,9,opt,name=late,proto3" json:"late,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Late *durationpb.Duration `protobuf:"bytes,9,opt,name=late,proto3" json:"late,omitempty"`
+	// Of a rollup: the files added to its frozen windows, whose rows there it does not count.
+	UncountedFiles uint64 `protobuf:"varint,10,opt,name=uncounted_files,json=uncountedFiles,proto3" json:"uncounted_files,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -889,6 +891,13 @@ func (x *Policy) GetLate() *durationpb.Duration {
 		return x.Late
 	}
 	return nil
+}
+
+func (x *Policy) GetUncountedFiles() uint64 {
+	if x != nil {
+		return x.UncountedFiles
+	}
+	return 0
 }
 
 type ListPoliciesRequest struct {
@@ -1773,7 +1782,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x10ListRunsResponse\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.keelson.v1.RunR\x04runs\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12$\n" +
-	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xb6\x02\n" +
+	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xdf\x02\n" +
 	"\x06Policy\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12-\n" +
@@ -1783,7 +1792,9 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05delay\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12\x16\n" +
 	"\x06paused\x18\a \x01(\bR\x06paused\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12-\n" +
-	"\x04late\x18\t \x01(\v2\x19.google.protobuf.DurationR\x04late\"+\n" +
+	"\x04late\x18\t \x01(\v2\x19.google.protobuf.DurationR\x04late\x12'\n" +
+	"\x0funcounted_files\x18\n" +
+	" \x01(\x04R\x0euncountedFiles\"+\n" +
 	"\x13ListPoliciesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"l\n" +
 	"\x14ListPoliciesResponse\x12.\n" +

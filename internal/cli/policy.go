@@ -120,6 +120,9 @@ func printPolicies(out io.Writer, policies []*api.Policy) {
 		if p.Paused {
 			state = "paused"
 		}
+		if p.UncountedFiles > 0 {
+			state += fmt.Sprintf("; files in frozen windows, not counted: %d", p.UncountedFiles)
+		}
 		rows.row(p.Kind, p.Table, rule, state, roughly(p.Late.AsDuration()), p.Index)
 	}
 	rows.flush()

@@ -8,9 +8,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Admit refuses a client's change if it adds a file that has already expired, or removes one
-// without naming all of its pending deletes. The files to remove are the catalog's records, with
-// the PendingDeletes that the client named.
+// Admit refuses a client's change if it adds a file that has already expired, removes one without
+// naming all of its pending deletes, or replaces one without naming its expired spans. The files to
+// remove are the catalog's records, with the PendingDeletes and Expired that the client named.
 func (s *State) Admit(add, remove []model.File, clock Clock) error {
 	if err := s.halted(); err != nil {
 		return err
@@ -25,7 +25,11 @@ func (s *State) Admit(add, remove []model.File, clock Clock) error {
 		}
 	}
 	for name, files := range byTable(remove) {
-		if err := s.Table(name).checkNamed(files); err != nil {
+		err := s.Table(name).checkNamed(files)
+		if err == nil && len(add) > 0 {
+			err = s.Table(name).checkExpiredNamed(files)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -60,6 +64,19 @@ func (t *Table) checkNamed(files []model.File) error {
 	return nil
 }
 
+// checkExpiredNamed keeps a copy, which gets a later index, from bringing back expired rows.
+func (t *Table) checkExpiredNamed(files []model.File) error {
+	for i := range files {
+		for _, span := range t.expiredOf(&files[i]) {
+			if !slices.ContainsFunc(files[i].Expired, func(named model.Span) bool { return named.Covers(span) }) {
+				return model.Refuse(model.Conflict, "the rows of file %s from %s to %s have expired, which the change does not name: list the file again and leave them out",
+					files[i].ID, FormatTime(span.Min), FormatTime(span.Max))
+			}
+		}
+	}
+	return nil
+}
+
 // Record notes a change that has been applied to the catalog. Nothing says that a client's swap
 // keeps the same rows, so unlike a compaction it changes the inputs of its windows.
 func (s *State) Record(add, remove []model.File, at model.Position, clock Clock) {
@@ -77,7 +94,20 @@ func (s *State) Record(add, remove []model.File, at model.Position, clock Clock)
 			}
 		}
 	}
+	s.countUncounted(add)
 	s.bury(remove, clock)
+}
+
+// countUncounted notes the files that reach into frozen windows, as a backfill may once retention
+// has been lengthened. They are saved, but nothing tells which of their rows the rollup holds.
+func (s *State) countUncounted(add []model.File) {
+	for name, files := range byTable(add) {
+		for i := range files {
+			if t := s.Table(name); t.frozen.len() > 0 && t.frozen.overlaps(align(files[i].Span, t.Rollup.Window)) {
+				s.edit(name).Uncounted++
+			}
+		}
+	}
 }
 
 // byTable yields each run of neighbouring files that are of one table.

@@ -55,18 +55,23 @@ func (v *View) Annotator(table string) *Table { return v.Table(table) }
 
 // Annotate tells a file of the table which of its rows a read must hide.
 func (t *Table) Annotate(f *model.File) {
-	f.PendingDeletes, f.Expired = nil, nil
+	f.PendingDeletes, f.Expired = nil, t.expiredOf(f)
 	deletes := t.deletesAfter(f.Index)
 	for i := range deletes {
 		if deletes[i].Touches(f) {
 			f.PendingDeletes = append(f.PendingDeletes, deletes[i].Delete)
 		}
 	}
+}
+
+// expiredOf returns the parts of a file that have expired since it was added.
+func (t *Table) expiredOf(f *model.File) (spans []model.Span) {
 	for s := range t.expired.within(f.Span) {
 		if s.Index > f.Index {
-			f.Expired = append(f.Expired, Clip(s.Span, f.Span))
+			spans = append(spans, Clip(s.Span, f.Span))
 		}
 	}
+	return spans
 }
 
 // checkUnchanged refuses to replace a file with a copy if rows of it were hidden after the copy

@@ -71,7 +71,7 @@ func (s *State) edit(name string) *Table {
 		return t
 	default:
 		t = new(*t)
-		t.dirty.shared, t.expired.shared = true, true
+		t.dirty.shared, t.expired.shared, t.frozen.shared = true, true, true
 	}
 	t.generation = s.generation
 	s.byName[t.Name] = t

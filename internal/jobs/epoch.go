@@ -15,8 +15,8 @@ func (s *State) BeginEpoch(restore *logpb.Tenure, lost []model.File, clock Clock
 	s.holdSweep(true)
 	// A lost rollup is made again. The rollup of lost raw data stays: it is the better record.
 	for _, file := range lost {
-		if source := s.Table(file.Table).source; s.Table(source).Rollup.GetInto() == file.Table {
-			s.edit(source).markDirty(file.Span, restore.Index, clock.Wall)
+		if source := s.feeder(s.Table(file.Table)); source != nil {
+			s.edit(source.Name).markDirty(file.Span, restore.Index, clock.Wall)
 		}
 	}
 }

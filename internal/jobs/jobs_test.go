@@ -214,6 +214,35 @@ func TestNothingIsDeletedEarlyOrCondemnedWhileItCouldLive(t *testing.T) {
 	p.must(p.end(sweep, &logpb.JobResult{Orphans: []string{orphan.Key}}))
 }
 
+func TestAClientsSwapDoesNotUncoverExpiredRows(t *testing.T) {
+	p := newPlanner(t)
+	old := p.minuteAgo(2 * time.Hour)
+	stale, spare := p.add("raw", jobs.Hull(old, p.minuteAgo(0))), p.add("raw", jobs.Hull(old, p.minuteAgo(0)))
+	correction := p.add("raw", old)
+	p.must(p.retain("raw", time.Hour))
+	p.must(p.end(p.open(p.job(jobs.Retention, "raw", old)), dropping(correction)))
+
+	swap := func(listed model.File) error {
+		return p.Apply(p.Encode(model.Change{Add: []model.File{p.File("raw", "0", listed.Span)}, Remove: []model.File{listed}})).Err()
+	}
+	p.refused(swap(stale), model.Conflict, "expired")
+	p.Commit(nil, []model.File{spare}) // with no copy, nothing can return
+	for _, listed := range slices.Collect(p.State.View().Files(model.Selection{Table: "raw", Span: model.AllTime()})) {
+		p.must(swap(listed))
+	}
+}
+
+func TestNoKeyIsBothCondemnableAndRegistrable(t *testing.T) {
+	p := newPlanner(t)
+	file := p.File("raw", "0", p.minuteAgo(0))
+	p.Pass(state.DefaultHorizon + 500*time.Microsecond) // the horizon is within the id's millisecond
+	condemned := p.end(p.open(p.job(jobs.Sweep, "", model.Span{})), &logpb.JobResult{Orphans: []string{file.Key}}) == nil
+	registered := p.Apply(p.Encode(model.Change{Add: []model.File{file}})).Err() == nil
+	if condemned == registered {
+		t.Errorf("condemned: %t, registered: %t", condemned, registered)
+	}
+}
+
 func TestRollupPoliciesThatWouldMiscountAreRefused(t *testing.T) {
 	p := newPlanner(t)
 	p.must(p.rollUp("raw", "minutes", time.Minute))
@@ -266,7 +295,7 @@ func TestTheEndsOfTimeAreWindowsToo(t *testing.T) {
 	if len(due) != 1 || due[0].Min != math.MinInt64 || table.InputIndex(model.Span{Min: math.MaxInt64, Max: math.MaxInt64}) == 0 {
 		t.Errorf("due: %v", due)
 	}
-	if late := table.Late(jobs.Rollup, p.State.View(), p.Now); late > time.Second {
+	if late := p.jobs().Late(table, jobs.Rollup, p.State.View(), p.Now); late > time.Second {
 		t.Errorf("a file that has just arrived is %s late", late)
 	}
 }
@@ -387,7 +416,7 @@ func BenchmarkExpiry(b *testing.B) {
 		var landings []time.Duration
 		for view := p.State.View(); view.Catalog().Len() > 0; view = p.State.View() {
 			var batch []model.File
-			for _, file := range view.Jobs().Table("raw").Expirable(view, view.Clock().Now) {
+			for _, file := range view.Jobs().Expirable(view.Jobs().Table("raw"), view, view.Clock().Now) {
 				if batch = append(batch, file); len(batch) == jobs.MaxFiles {
 					break
 				}

@@ -106,7 +106,7 @@ func (s *State) setPolicy(order *logpb.Order, policy *logpb.Policy, env Env) err
 		return err
 	}
 	if policy.Kind == Rollup {
-		if err := s.checkTarget(order.Table, policy, env.Catalog); err != nil {
+		if err := s.checkTarget(order.Table, policy, env); err != nil {
 			return err
 		}
 	}
@@ -144,7 +144,7 @@ func (s *State) putPolicy(table string, kind Kind, policy *logpb.Policy) *Table 
 	if kind == Retention {
 		t.Retention = policy
 	} else if t.Rollup = policy; policy == nil {
-		t.dirty = newTimeline()
+		t.dirty, t.frozen, t.Uncounted = newTimeline(), newTimeline(), 0
 	}
 	return t
 }

@@ -19,7 +19,7 @@ func (t *Table) markDirty(span model.Span, index uint64, wall int64) model.Span 
 	if t.dirty.len() >= maxStretches {
 		span = t.joinNeighbours(span)
 	}
-	for thawed := range t.expired.gaps(span, t.Rollup.Window) {
+	for thawed := range t.frozen.gaps(span, t.Rollup.Window) {
 		since := wall
 		for old := range t.dirty.within(thawed) {
 			since = min(since, t.dueAt(old))
@@ -99,7 +99,7 @@ func (t *Table) rollupLate(now int64) time.Duration {
 func (v *View) FrozenRollups(table string, span model.Span) (frozen []string) {
 	for t := v.Table(table); t.Rollup != nil; t = v.Table(t.Rollup.Into) {
 		span = align(span, t.Rollup.Window)
-		if len(frozen) > 0 || t.expired.overlaps(span) {
+		if len(frozen) > 0 || t.frozen.overlaps(span) {
 			frozen = append(frozen, t.Rollup.Into)
 		}
 	}
@@ -115,7 +115,7 @@ func (s *State) checkRollup(job *logpb.Job) error {
 	switch {
 	case align(span, t.Rollup.Window) != span:
 		return model.Refuse(model.Invalid, "the rollup does not cover whole windows")
-	case t.expired.overlaps(span):
+	case t.frozen.overlaps(span):
 		return model.Refuse(model.Conflict, "the window at %s is frozen", FormatTime(span.Min))
 	case t.InputIndex(span) == 0:
 		return model.Refuse(model.Conflict, "the window at %s has already landed for its inputs", FormatTime(span.Min))
@@ -179,32 +179,35 @@ func earlierRollups(catalog Catalog, table string, span model.Span) (whole []mod
 }
 
 // checkTarget refuses a rollup policy under which rows would be counted twice or in the wrong window.
-func (s *State) checkTarget(table string, policy *logpb.Policy, catalog Catalog) error {
+func (s *State) checkTarget(table string, policy *logpb.Policy, env Env) error {
 	for next := policy.Into; next != ""; next = s.Table(next).Rollup.GetInto() {
 		if next == table {
 			return model.Refuse(model.Invalid, "rolling %q up into %q would form a cycle", table, policy.Into)
 		}
 	}
 	fed := func(t *Table) bool {
-		return t.source != "" && (s.Table(t.source).Rollup.GetInto() == t.Name || hasFiles(catalog, t.Name))
+		return t.source != "" && (s.Table(t.source).Rollup.GetInto() == t.Name || hasFiles(env.Catalog, t.Name, model.AllTime()))
 	}
 	from, into, window := s.Table(table), s.Table(policy.Into), time.Duration(policy.Window)
 	switch {
 	case fed(into) && into.source != table:
 		return model.Refuse(model.Precondition, "table %q holds the rollups of %q; choose another", into.Name, into.source)
-	case into.source == table && policy.Window%into.grain != 0 && hasFiles(catalog, into.Name):
+	case into.source == table && policy.Window%into.grain != 0 && hasFiles(env.Catalog, into.Name, model.AllTime()):
 		return model.Refuse(model.Precondition, "table %q holds windows of %s, which cannot be split into windows of %s; roll up into a new table",
 			into.Name, time.Duration(into.grain), window)
 	case fed(from) && policy.Window%from.grain != 0:
 		return model.Refuse(model.Precondition, "table %q holds windows of %s, and %s is not a multiple of that", table, time.Duration(from.grain), window)
 	case into.Rollup != nil && into.Rollup.Window%policy.Window != 0:
 		return model.Refuse(model.Precondition, "table %q is itself rolled up by %s, which is not a multiple of %s", into.Name, time.Duration(into.Rollup.Window), window)
+	case from.frozenUnder(policy, env.Catalog).overlaps(Window(env.Clock.Wall, policy.Window)):
+		return model.Refuse(model.Precondition, "table %q holds rollups of rows that have expired from the present window of %s, which could take no more writes; roll up into a new table",
+			into.Name, window)
 	}
 	return s.checkRoom(policy.Into)
 }
 
-func hasFiles(catalog Catalog, table string) bool {
-	for range catalog.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+func hasFiles(catalog Catalog, table string, span model.Span) bool {
+	for range catalog.Files(model.Selection{Table: table, Span: span}) {
 		return true
 	}
 	return false
@@ -215,8 +218,55 @@ func hasFiles(catalog Catalog, table string) bool {
 func (s *State) restartRollup(t *Table, env Env) {
 	into := s.edit(t.Rollup.Into)
 	into.source, into.grain = t.Name, t.Rollup.Window
-	t.dirty = newTimeline()
+	t.dirty, t.frozen, t.Uncounted = newTimeline(), *t.frozenUnder(t.Rollup, env.Catalog), 0
 	t.markData(model.AllTime(), env)
+}
+
+// frozenUnder returns what a new rollup policy must leave alone: the expired spans of which its
+// target holds rollups. Any other window is rolled up from the rows that it has left.
+func (t *Table) frozenUnder(policy *logpb.Policy, catalog Catalog) *timeline {
+	frozen := newTimeline()
+	for s := range t.expired.within(model.AllTime()) {
+		if last := Window(s.Max, policy.Window); last.Min > s.Min && !hasFiles(catalog, policy.Into, last) {
+			s.Max = last.Min - 1
+		}
+		if hasFiles(catalog, policy.Into, align(s.Span, policy.Window)) {
+			frozen.put(s)
+		}
+	}
+	return &frozen
+}
+
+// feeder returns the table that is rolled up into this one, or nil.
+func (v *View) feeder(t *Table) *Table {
+	if source := v.Table(t.source); source.Rollup != nil && source.Rollup.Into == t.Name {
+		return source
+	}
+	return nil
+}
+
+// current yields the parts of a span in which a table's rollup has nothing left to read. In a chain
+// that includes the rows which the rollups before it have yet to deliver.
+func (v *View) current(t *Table, span model.Span) iter.Seq[model.Span] {
+	return func(yield func(model.Span) bool) {
+		if t.Rollup == nil {
+			yield(span)
+		} else {
+			v.yieldClean(t, span, t.Rollup.Window, yield)
+		}
+	}
+}
+
+func (v *View) yieldClean(t *Table, span model.Span, window int64, yield func(model.Span) bool) bool {
+	if t == nil {
+		return yield(span)
+	}
+	for clean := range t.dirty.gaps(span, window) {
+		if !v.yieldClean(v.feeder(t), clean, window, yield) {
+			return false
+		}
+	}
+	return true
 }
 
 // markData makes a span dirty, as far as there are rows to roll up or rollups to revise.

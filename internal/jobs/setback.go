@@ -79,7 +79,7 @@ func (s *State) setBack(job *logpb.Job, failure string, env Env) {
 	s.clearSetbacks(job, clock)
 	s.setbacks = appendLatest(s.setbacks, setback, maxSetbacks)
 	if job.Kind == Collection && Parked(setback) {
-		s.requeue(job.CollectBelow, clock)
+		s.requeue(setback, clock)
 	}
 }
 

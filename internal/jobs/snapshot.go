@@ -41,6 +41,7 @@ func (v *View) proto() *logpb.JobsState {
 		table := &logpb.TableState{
 			Name: t.Name, Retention: t.Retention, Rollup: t.Rollup,
 			Dirty: t.dirty.proto(), Expired: t.expired.proto(), Source: t.source, Grain: t.grain,
+			Frozen: t.frozen.proto(), Uncounted: t.Uncounted,
 		}
 		for _, d := range t.Deletes {
 			table.Deletes = append(table.Deletes, d.Record)
@@ -110,7 +111,7 @@ func (s *State) load(parts [][]byte) (err error) {
 
 func (t *Table) load(stored *logpb.TableState) error {
 	t.Retention, t.Rollup, t.source, t.grain = stored.Retention, stored.Rollup, stored.Source, stored.Grain
-	if t.Rollup.GetWindow() <= 0 && (t.Rollup != nil || len(stored.Dirty) > 0) || t.source != "" && t.grain <= 0 {
+	if t.Rollup.GetWindow() <= 0 && (t.Rollup != nil || len(stored.Dirty)+len(stored.Frozen) > 0) || t.source != "" && t.grain <= 0 {
 		return errors.New("a rollup has no window")
 	}
 	for _, record := range stored.Deletes {
@@ -118,6 +119,8 @@ func (t *Table) load(stored *logpb.TableState) error {
 	}
 	t.dirty.load(stored.Dirty)
 	t.expired.load(stored.Expired)
+	t.frozen.load(stored.Frozen)
+	t.Uncounted = stored.Uncounted
 	return nil
 }
 

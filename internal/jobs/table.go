@@ -12,13 +12,18 @@ type Table struct {
 	Retention, Rollup *logpb.Policy
 	// Deletes are pending, in the order of the log.
 	Deletes []PendingDelete
+	// Uncounted is the number of files that were added to frozen windows.
+	Uncounted uint64
 
 	// dirty holds the whole windows that wait for a rollup, each with its input index. None of
 	// them is frozen.
 	dirty timeline
 	// expired holds the spans in which retention has dropped files, with the index at which it
-	// last did. A window that overlaps one is frozen.
+	// last did.
 	expired timeline
+	// frozen holds the expired spans that have a rollup, which their raw data can no longer give
+	// again. A window that overlaps one is never rolled up.
+	frozen timeline
 	// source is the table that was last rolled up into this one, by windows of size grain.
 	source string
 	grain  int64
@@ -28,7 +33,7 @@ type Table struct {
 }
 
 func newTable(name string) *Table {
-	return &Table{Name: name, dirty: newTimeline(), expired: newTimeline()}
+	return &Table{Name: name, dirty: newTimeline(), expired: newTimeline(), frozen: newTimeline()}
 }
 
 // blank stands for every table that maintenance knows nothing about.

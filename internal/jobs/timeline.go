@@ -89,7 +89,7 @@ func (t *timeline) last(instant int64) (Stretch, bool) {
 func (t *timeline) gaps(span model.Span, window int64) iter.Seq[model.Span] {
 	return func(yield func(model.Span) bool) {
 		rest := span
-		for s := range t.within(span) {
+		for s := range t.within(align(span, window)) {
 			taken := align(s.Span, window)
 			if taken.Min > rest.Min && !yield(model.Span{Min: rest.Min, Max: taken.Min - 1}) {
 				return

@@ -73,7 +73,8 @@ func (s *State) buryKey(key string, clock Clock) {
 	s.tombstones.push(s.scratch)
 }
 
-// checkCollection lets a job delete only the oldest tombstones, and only after their grace.
+// checkCollection lets a job delete only the oldest tombstones, and only after their grace. It gives
+// the job their numbers as its span, so that a failure is known by the keys which it concerns.
 func (s *State) checkCollection(job *logpb.Job, clock Clock) error {
 	if first := s.tombstones.first; job.CollectBelow > first && job.CollectBelow <= min(s.tombstones.end, first+MaxCollect) {
 		for tombstone := range s.Tombstones() {
@@ -81,6 +82,7 @@ func (s *State) checkCollection(job *logpb.Job, clock Clock) error {
 				break
 			}
 			if tombstone.Number+1 == job.CollectBelow {
+				job.MinTime, job.MaxTime = int64(first), int64(tombstone.Number)
 				return nil
 			}
 		}
@@ -88,10 +90,11 @@ func (s *State) checkCollection(job *logpb.Job, clock Clock) error {
 	return model.Refuse(model.Conflict, "the tombstones below number %d are not a batch that is due", job.CollectBelow)
 }
 
-// requeue moves the oldest tombstones to the back, so that an object which the bucket will not
-// delete blocks no other.
-func (s *State) requeue(below uint64, clock Clock) {
-	before := s.View
+// requeue moves the tombstones of a parked collection to the back, so that an object which the bucket
+// will not delete blocks no other. The setback goes with them, and stays until they are deleted. It
+// belongs to no term, since a new grace takes the place of its back-off.
+func (s *State) requeue(parked *logpb.Setback, clock Clock) {
+	before, below := s.View, parked.Job.CollectBelow
 	for tombstone := range before.Tombstones() {
 		if tombstone.Number >= below {
 			break
@@ -99,6 +102,8 @@ func (s *State) requeue(below uint64, clock Clock) {
 		s.buryKey(tombstone.Key, clock)
 	}
 	s.tombstones.forget(below)
+	parked.Job, parked.Term = proto.CloneOf(parked.Job), 0
+	parked.Job.MinTime, parked.Job.MaxTime = int64(before.tombstones.end), int64(s.tombstones.end)-1
 }
 
 // Sweep returns the progress of the search for orphans. The caller must not change it.
@@ -124,7 +129,8 @@ func (v *View) Barred(key string, clock Clock) bool {
 }
 
 func (v *View) barred(key string, id model.ID, clock Clock) bool {
-	return id.Timestamp().Before(time.Unix(0, clock.Horizon)) &&
+	// Ids count milliseconds, and one of the horizon's own millisecond is still accepted.
+	return id.Timestamp().Before(time.Unix(0, clock.Horizon).Truncate(time.Millisecond)) &&
 		!slices.ContainsFunc(v.open, func(job *logpb.Job) bool { return slices.Contains(job.Outputs, key) })
 }
 

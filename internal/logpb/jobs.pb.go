@@ -734,14 +734,15 @@ func (x *Intent) GetJobs() []*Job {
 }
 
 type Job struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Kind    JobKind                `protobuf:"varint,2,opt,name=kind,proto3,enum=keelson.log.v1.JobKind" json:"kind,omitempty"`
-	Node    string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
-	Table   string                 `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
-	Shard   string                 `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
-	MinTime int64                  `protobuf:"varint,6,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
-	MaxTime int64                  `protobuf:"varint,7,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind  JobKind                `protobuf:"varint,2,opt,name=kind,proto3,enum=keelson.log.v1.JobKind" json:"kind,omitempty"`
+	Node  string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Table string                 `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
+	Shard string                 `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	// A collection's are set at apply, to the numbers of its first and last tombstones.
+	MinTime int64 `protobuf:"varint,6,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime int64 `protobuf:"varint,7,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
 	// The index of the policy or delete that the job carries out.
 	Cause uint64 `protobuf:"varint,8,opt,name=cause,proto3" json:"cause,omitempty"`
 	// The fresh keys that it may write.
@@ -1627,6 +1628,8 @@ type TableState struct {
 	Expired       []*TableState_Stretch  `protobuf:"bytes,6,rep,name=expired,proto3" json:"expired,omitempty"`
 	Source        string                 `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
 	Grain         int64                  `protobuf:"varint,8,opt,name=grain,proto3" json:"grain,omitempty"`
+	Frozen        []*TableState_Stretch  `protobuf:"bytes,9,rep,name=frozen,proto3" json:"frozen,omitempty"`
+	Uncounted     uint64                 `protobuf:"varint,10,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1713,6 +1716,20 @@ func (x *TableState) GetSource() string {
 func (x *TableState) GetGrain() int64 {
 	if x != nil {
 		return x.Grain
+	}
+	return 0
+}
+
+func (x *TableState) GetFrozen() []*TableState_Stretch {
+	if x != nil {
+		return x.Frozen
+	}
+	return nil
+}
+
+func (x *TableState) GetUncounted() uint64 {
+	if x != nil {
+		return x.Uncounted
 	}
 	return 0
 }
@@ -2259,7 +2276,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\vcheckpoints\x18\x0f \x03(\v2\x1a.keelson.log.v1.CheckpointR\vcheckpoints\x1a.\n" +
 	"\x04Tape\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xce\x03\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xa8\x04\n" +
 	"\n" +
 	"TableState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
@@ -2269,7 +2286,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05dirty\x18\x05 \x03(\v2\".keelson.log.v1.TableState.StretchR\x05dirty\x12<\n" +
 	"\aexpired\x18\x06 \x03(\v2\".keelson.log.v1.TableState.StretchR\aexpired\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x14\n" +
-	"\x05grain\x18\b \x01(\x03R\x05grain\x1ak\n" +
+	"\x05grain\x18\b \x01(\x03R\x05grain\x12:\n" +
+	"\x06frozen\x18\t \x03(\v2\".keelson.log.v1.TableState.StretchR\x06frozen\x12\x1c\n" +
+	"\tuncounted\x18\n" +
+	" \x01(\x04R\tuncounted\x1ak\n" +
 	"\aStretch\x12\x19\n" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x12\x14\n" +
@@ -2357,11 +2377,12 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	4,  // 30: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
 	21, // 31: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.TableState.Stretch
 	21, // 32: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.TableState.Stretch
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	21, // 33: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.TableState.Stretch
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }

@@ -108,6 +108,23 @@ func TestAnObjectThatCannotBeDeletedBlocksNoOther(t *testing.T) {
 	})
 }
 
+func TestAnObjectThatCannotBeDeletedStaysParkedUntilItGoes(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		files := c.expiredFiles(2 * firstCollectRate)
+		leader := c.elect(func(n *node) { n.locked = files[0].Key })
+		parked := func() bool { return slices.ContainsFunc(c.setbacks(), jobs.Parked) }
+		c.until("it is parked", time.Minute, parked)
+		for range 300 {
+			time.Sleep(time.Second)
+			if !parked() {
+				c.t.Fatal("the object is still there, and nothing says so")
+			}
+		}
+		leader.set(func(n *node) { n.locked = "" })
+		c.until("it goes", 2*settings.Grace, func() bool { return c.size(files[0].Key) < 0 && !parked() })
+	})
+}
+
 func TestAPausedWritersCommitIsRefusedOrItsObjectIsThere(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.elect()

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,14 +77,24 @@ func TestAPausedCompactionDoesNotUncoverExpiredRows(t *testing.T) {
 }
 
 func TestAnotherCompactorTakesOverAfterTheLease(t *testing.T) {
-	for _, call := range []string{"create", "propose land output"} {
-		t.Run("frozen before "+call, func(t *testing.T) {
+	for name, test := range map[string]struct {
+		freeze func(*freezer, string) option
+		at     string
+		// late is the call that follows the thaw, and answer is what it must be told.
+		late, answer string
+	}{
+		"before its upload": {(*freezer).before, "create", "create", bucket.ErrPrecondition.Error()},
+		"after its upload":  {(*freezer).after, "create", "propose land output", "the job is not open"},
+		// The lease outlasts this test's horizon, so a command that was already made has expired.
+		"while it lands": {(*freezer).before, "propose land output", "propose land output", model.ErrOutcomeExpired.Error()},
+	} {
+		t.Run("frozen "+name, func(t *testing.T) {
 			scenario(t, func(c *cluster) {
-				c.write("raw", point(0, "a", 1))
-				c.write("raw", point(1, "a", 2))
+				inputs := []model.File{c.write("raw", point(0, "a", 1)), c.write("raw", point(1, "a", 2))}
 				freezer := c.newFreezer()
-				first := c.compactor("first", freezer.before(call))
+				first := c.compactor("first", test.freeze(freezer, test.at))
 				freezer.await()
+				reserved := c.view().Jobs().Open()[0].Outputs[0]
 				c.elect(on("delete", once(failWith(bucket.ErrThrottled))))
 				c.compactor("second")
 				time.Sleep(jobs.Lease - time.Second)
@@ -95,9 +106,12 @@ func TestAnotherCompactorTakesOverAfterTheLease(t *testing.T) {
 				time.Sleep(3 * settings.Horizon)
 				c.equal("files", c.files("raw"), merged)
 				c.equal("values", c.values("raw"), []int{1, 2})
-				if late := first.answers(call); len(late) == 0 || slices.Contains(late, nil) {
-					t.Errorf("the late call got %v", late)
+				late := first.answers(test.late)
+				if len(late) == 0 || slices.ContainsFunc(late, func(err error) bool { return !strings.Contains(fmt.Sprint(err), test.answer) }) {
+					t.Errorf("the late call got %v, want %q", late, test.answer)
 				}
+				c.equal("the inputs' sizes", []int{c.size(inputs[0].Key), c.size(inputs[1].Key)}, []int{-1, -1})
+				c.equal("the abandoned output is left", c.size(reserved) > 0, false)
 			})
 		})
 	}

@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/jobs"
@@ -26,7 +27,7 @@ func (l *leader) expire(ctx context.Context, table string, _ *lane) time.Duratio
 		if !active(t.Retention) || len(l.obstacles(view, jobs.Retention, table)) > 0 {
 			return obstacleRest
 		}
-		span, dropped := planExpiry(t, files, view.Clock().Now)
+		span, dropped := planExpiry(view.Jobs().Expirable(t, files, view.Clock().Now))
 		files.files -= len(dropped)
 		if len(dropped) == 0 {
 			return files.rest(idleRest + time.Duration(view.Jobs().TableCount())*probeRest)
@@ -42,9 +43,9 @@ func (l *leader) expire(ctx context.Context, table string, _ *lane) time.Duratio
 }
 
 // planExpiry picks the oldest files that may be dropped, from one stretch of current rollups.
-func planExpiry(t *jobs.Table, files jobs.Lister, now int64) (span model.Span, dropped []*logpb.JobResult_Input) {
+func planExpiry(expirable iter.Seq2[model.Span, model.File]) (span model.Span, dropped []*logpb.JobResult_Input) {
 	var stretch model.Span
-	for current, file := range t.Expirable(files, now) {
+	for current, file := range expirable {
 		if len(dropped) == 0 {
 			stretch, span = current, file.Span
 		}

@@ -239,8 +239,10 @@ type node struct {
 	around func(ctx context.Context, op, key string, call func() error) error
 	// forwards makes a deposed leader's commands reach the log all the same.
 	forwards bool
-	calls    []answer
-	gates    []error
+	// locked is a key that the bucket refuses to delete, and with it the rest of its batch.
+	locked string
+	calls  []answer
+	gates  []error
 }
 
 type option = func(*node)
@@ -377,6 +379,10 @@ func (n *node) Swap(ctx context.Context, key string, body []byte, old string) (s
 }
 
 func (n *node) Delete(ctx context.Context, keys []string) error {
+	var locked bool
+	if n.set(func(n *node) { locked = slices.Contains(keys, n.locked) }); locked {
+		return errors.New("object is locked")
+	}
 	return n.through(ctx, "delete", fmt.Sprint(len(keys), " from ", keys[0]), func() error { return n.c.store.Delete(n.c.ctx, keys) })
 }
 

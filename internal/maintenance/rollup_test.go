@@ -15,7 +15,7 @@ import (
 
 func (c *cluster) late(table string, kind jobs.Kind) time.Duration {
 	view := c.view()
-	return view.Jobs().Table(table).Late(kind, view, time.Now())
+	return view.Jobs().Late(view.Jobs().Table(table), kind, view, time.Now())
 }
 
 func TestEachWindowLandsOnceItIsDue(t *testing.T) {
@@ -83,6 +83,7 @@ func TestAFrozenWindowKeepsItsRollup(t *testing.T) {
 		c.retain("raw", 24*time.Hour)
 		c.write("raw", point(-10*time.Hour, "a", 8), point(-3*time.Hour, "a", 16))
 		c.await("sums", 8, 3)
+		c.equal("files that the rollup is known to miss", c.view().Jobs().Table("raw").Uncounted, 1)
 	})
 }
 

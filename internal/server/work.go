@@ -70,11 +70,12 @@ func policiesOf(view *state.View, table string, now time.Time) (policies []*api.
 			if p == nil || !wanted(table, t.Name) {
 				continue
 			}
-			policy := &api.Policy{Kind: jobs.KindName(kind), Table: t.Name, Into: p.Into, Paused: p.Paused, Index: p.Index, Late: durationpb.New(t.Late(kind, view, now))}
+			policy := &api.Policy{Kind: jobs.KindName(kind), Table: t.Name, Into: p.Into, Paused: p.Paused, Index: p.Index, Late: durationpb.New(view.Jobs().Late(t, kind, view, now))}
 			if kind == jobs.Retention {
 				policy.Keep = durationpb.New(time.Duration(p.Keep))
 			} else {
 				policy.Window, policy.Delay = durationpb.New(time.Duration(p.Window)), durationpb.New(time.Duration(p.Delay))
+				policy.UncountedFiles = t.Uncounted
 			}
 			policies = append(policies, policy)
 		}

@@ -20,7 +20,7 @@ import (
 )
 
 // Version is the format of manifests and of all that they name.
-const Version = 2
+const Version = 3
 
 var (
 	// ErrNone says that there is no snapshot.

@@ -12,12 +12,16 @@ import (
 //
 //	command   0, with which no protobuf message starts; the version as a byte; the id; change
 //	change    number of additions, number of removals, additions, removals
-//	identity  id, table, minTime as 8 bytes, maxTime - minTime
+//	span      minTime as 8 bytes, maxTime - minTime
+//	identity  id, table, span
 //	addition  identity, key, shard, rows, bytes, meta
-//	removal   identity, number of pending deletes, their ids
+//	removal   identity, number of pending deletes, their ids, number of expired spans, those spans
 //
 // A removal has no key: what is deleted is always what the catalog holds.
-const minFileBytes = len(model.ID{}) + 1 + 8 + 1 + 1
+const (
+	minSpanBytes = 8 + 1
+	minFileBytes = len(model.ID{}) + 1 + minSpanBytes + 1
+)
 
 func encodeChange(c model.Change) []byte {
 	data := append(append(make([]byte, 0, 32+128*len(c.Add)+64*len(c.Remove)), 0, Version), c.ID[:]...)
@@ -33,13 +37,20 @@ func encodeChange(c model.Change) []byte {
 		for _, d := range f.PendingDeletes {
 			data = append(data, d.ID[:]...)
 		}
+		data = binary.AppendUvarint(data, uint64(len(f.Expired)))
+		for _, span := range f.Expired {
+			data = appendSpan(data, span)
+		}
 	}
 	return data
 }
 
 func appendIdentity(data []byte, f *model.File) []byte {
-	data = binary.LittleEndian.AppendUint64(appendText(append(data, f.ID[:]...), f.Table), uint64(f.Span.Min))
-	return binary.AppendUvarint(data, uint64(f.Span.Max-f.Span.Min))
+	return appendSpan(appendText(append(data, f.ID[:]...), f.Table), f.Span)
+}
+
+func appendSpan(data []byte, span model.Span) []byte {
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(data, uint64(span.Min)), uint64(span.Max-span.Min))
 }
 
 func appendText[T string | []byte](data []byte, text T) []byte {
@@ -62,15 +73,16 @@ func (d *decoder) change(data []byte) (add, remove []model.File, ok bool) {
 	d.files = slices.Grow(d.files, added+removed)[:added+removed]
 	for i := range d.files {
 		f := &d.files[i]
-		f.ID, f.Table = d.id(), d.string()
-		f.Span.Min = int64(binary.LittleEndian.Uint64(d.fixed(8)))
-		f.Span.Max = f.Span.Min + int64(d.number())
+		f.ID, f.Table, f.Span = d.id(), d.string(), d.span()
 		if i < added {
 			f.Key, f.Shard, f.Rows, f.Bytes, f.Meta = d.string(), d.string(), d.number(), d.number(), d.fixed(d.count(1))
 			continue
 		}
 		for range d.count(len(model.ID{})) {
 			f.PendingDeletes = append(f.PendingDeletes, model.Delete{ID: d.id()})
+		}
+		for range d.count(minSpanBytes) {
+			f.Expired = append(f.Expired, d.span())
 		}
 	}
 	return d.files[:added], d.files[added:], !d.failed && d.at == len(data)
@@ -111,6 +123,11 @@ func (d *decoder) fixed(length int) []byte {
 }
 
 func (d *decoder) id() model.ID { return model.ID(d.fixed(len(model.ID{}))) }
+
+func (d *decoder) span() model.Span {
+	start := int64(binary.LittleEndian.Uint64(d.fixed(8)))
+	return model.Span{Min: start, Max: start + int64(d.number())}
+}
 
 func (d *decoder) string() string {
 	length := d.count(1)

@@ -12,7 +12,7 @@ import (
 
 const (
 	// Version is the format of commands.
-	Version = 2
+	Version = 3
 	// MaxCommandBytes bounds the data of an entry.
 	MaxCommandBytes = 8 << 20
 )

@@ -30,7 +30,7 @@ func (s *State) commit(id model.ID, data []byte) error {
 		if !ok {
 			return model.Refuse(model.Conflict, "file %s is not live in table %q with that minTime and maxTime", named.ID, named.Table)
 		}
-		live.PendingDeletes = named.PendingDeletes
+		live.PendingDeletes, live.Expired = named.PendingDeletes, named.Expired
 		change.Remove[i] = live
 	}
 	if err := s.jobs.Admit(change.Add, change.Remove, jobs.Clock(s.clock)); err != nil {

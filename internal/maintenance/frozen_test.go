@@ -1,0 +1,71 @@
+package maintenance
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/jobs"
+	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestRetentionInAChainWaitsForTheRollupThatFeedsIt(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "minutes", Window: int64(time.Minute), Delay: int64(10 * time.Second)}}})
+		c.rollUp("minutes", "hours", time.Hour)
+		c.retain("minutes", 30*time.Minute)
+		c.write("raw", point(-time.Hour, "a", 1))
+		c.write("raw", point(-time.Second, "a", 2)) // due only after its hour is
+		c.elect()
+		c.await("hours", 1)
+		c.await("hours", 3)
+		c.await("minutes", 2)
+	})
+}
+
+// expiringHour goes to the middle of an hour whose first row has expired.
+func (c *cluster) expiringHour() {
+	c.write("raw", point(0, "a", 1))
+	c.retain("raw", 10*time.Minute)
+	c.elect()
+	time.Sleep(30 * time.Minute)
+	c.equal("raw", c.values("raw"), []int{})
+}
+
+func TestANewRollupTakesAWindowThatHasBegunToExpire(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.expiringHour()
+		c.write("raw", point(29*time.Minute, "a", 2))
+		c.rollUp("raw", "hours", time.Hour)
+		c.write("raw", point(30*time.Minute, "a", 4))
+		time.Sleep(30 * time.Minute)
+		c.await("hours", 6)
+		c.await("raw")
+	})
+}
+
+func TestAWiderWindowThatWouldFreezeThePresentIsRefused(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		c.expiringHour()
+		_, err := c.tryOrder(&logpb.Order{Table: "raw", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "sums", Window: int64(time.Hour)}}})
+		c.refused(err, model.Precondition, "new table")
+		c.write("raw", point(30*time.Minute, "a", 4))
+	})
+}
+
+func TestARollupThatIsSetAgainKeepsWhatItCannotRecompute(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Hour)
+		c.write("raw", point(-3*time.Hour, "a", 1))
+		c.write("raw", point(-2*time.Hour-time.Minute, "a", 2))
+		c.elect()
+		c.await("sums", 3)
+		c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
+		c.retain("raw", 150*time.Minute)
+		c.await("raw", 2)
+		c.rollUp("raw", "sums", time.Hour)
+		time.Sleep(time.Minute)
+		c.equal("sums", c.values("sums"), []int{3})
+	})
+}
