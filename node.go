@@ -2,6 +2,7 @@ package keelson
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"time"
@@ -30,11 +31,12 @@ type Node struct {
 	replica   *replica.Replica
 	consensus *consensus.Node
 	server    *server.Server
-	stopped   atomic.Bool
+	// used is set by Run or Close, whichever comes first.
+	used, stopped atomic.Bool
 }
 
 // Open checks the configuration and the bucket, binds the address and opens the data directory.
-// Nothing is served until Run, which is also what releases them.
+// Nothing is served until Run. Run releases them when it returns; a node that is not run needs Close.
 func Open(ctx context.Context, config Config) (*Node, error) {
 	config = config.withDefaults()
 	if err := config.validate(); err != nil {
@@ -91,6 +93,9 @@ func (n *Node) assemble(ctx context.Context, credentials *identity.Credentials) 
 // The executor reads the database's files for rollups, deletes and compaction. If it is nil, the
 // node reads none: retention still runs, and a delete drops only the files that it covers whole.
 func (n *Node) Run(ctx context.Context, executor model.Executor) error {
+	if n.used.Swap(true) {
+		return errors.New("the node has already been run or closed")
+	}
 	n.config.Logger.Info("serving", "role", n.config.Role, "url", n.URL(), "bucket", n.config.Bucket)
 	defer n.stopped.Store(true)
 	group, ctx := errgroup.WithContext(ctx)
@@ -103,6 +108,18 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	})
 	group.Go(func() error { return n.maintain(ctx, executor) })
 	return group.Wait()
+}
+
+// Close releases the address and the data directory of a node that has not been run. After a call
+// to Run it does nothing, so it can be deferred: a running node stops when its context ends.
+func (n *Node) Close() error {
+	if n.used.Swap(true) {
+		return nil
+	}
+	n.stopped.Store(true)
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	return errors.Join(n.listener.Close(), n.consensus.Run(ended)) // which unlocks the directory
 }
 
 func (n *Node) handOver(ctx context.Context) {

@@ -51,6 +51,24 @@ func TestOpenNamesWhatIsWrong(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsNotRunCanBeClosed(t *testing.T) {
+	config := loneWriter()
+	first, err := keelson.Open(t.Context(), config)
+	check(err)
+	check(first.Close())
+	if first.Run(t.Context(), nil) == nil {
+		t.Error("a closed node ran")
+	}
+	config.Listen = strings.TrimPrefix(first.URL(), "http://")
+	second, err := keelson.Open(t.Context(), config)
+	check(err)
+	defer run(second)()
+	awaitReady(second)
+	check(second.Close())
+	_, err = second.Commit(t.Context(), model.Change{ID: model.NewID(), Add: []model.File{windFile()}})
+	check(err)
+}
+
 func TestAStoreThatProvesUnfitLaterStopsTheNode(t *testing.T) {
 	var up atomic.Bool
 	careless := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

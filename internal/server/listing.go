@@ -79,9 +79,8 @@ func (s *Server) findListing(ctx context.Context, req *api.ListFilesRequest) (l 
 		if err != nil {
 			return l, after, err
 		}
-		l.selection = selection
+		l.selection, l.readAt = selection, time.Now()
 		l.view, l.read, err = s.Select(ctx, selection, fresh)
-		l.readAt = time.Now()
 		return l, after, err
 	}
 	id, encoded, _ := strings.Cut(req.PageToken, ".")

@@ -163,3 +163,22 @@ func TestWatchHasNoGapAndEndsWhenTheNodeStops(t *testing.T) {
 	}
 	t.Error("the watch ended with no error")
 }
+
+func TestAWatchOnACutOffNodeSendsWhatItHasAndEnds(t *testing.T) {
+	r := start(t)
+	_, at := r.add("wind", 1)
+	r.replica.Confirm(at.Index, time.Now().Add(-2*maxStaleness))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	var events int
+	for _, err := range r.client(client.Config{}).Watch(ctx, "wind", 0) {
+		if err != nil {
+			r.expectRefusal(err, model.Stale)
+			break
+		}
+		events++
+	}
+	if events != 1 {
+		t.Errorf("got %d events, want 1", events)
+	}
+}
