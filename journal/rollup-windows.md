@@ -27,7 +27,7 @@ costs time; a missed one is a wrong answer. Only a compactor's swap is exempt.
 
 **Frozen windows.** A write that is not yet expired can fall into a window whose start is. Its rollup could never count it,
 so it is refused as expired. After retention is lengthened, a backfill into a frozen window is accepted, and its rollup
-stays as it was. That is a real limit.
+stays as it was. That is a real limit; [the review](review.md) weighs it.
 
 ## The cost of a commit
 
