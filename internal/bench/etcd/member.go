@@ -79,7 +79,10 @@ func (m *member) dial() (*grpc.ClientConn, error) {
 func (m *member) Name() string { return m.name }
 
 func (m *member) Process() bench.Process {
-	return bench.Process{PID: m.process.Load().Process.Pid, Dir: m.dir}
+	if cmd := m.process.Load(); cmd != nil {
+		return bench.Process{PID: cmd.Process.Pid, Dir: m.dir}
+	}
+	return bench.Process{}
 }
 
 func (m *member) start() error {
