@@ -8,6 +8,7 @@ Done by reading, by someone who wrote none of it. Each fault below had a test th
 | **A new rollup stopped ingest.** On a table that kept less than one window, it found the present window frozen, and every write was refused until the window ended. | A window is frozen only if it has a rollup to protect. A policy that would still freeze the present is refused. | `TestANewRollupTakesAWindowThatHasBegunToExpire`, `TestAWiderWindowThatWouldFreezeThePresentIsRefused` |
 | **The sweep could condemn a key that was then registered.** It compared an id with the horizon in nanoseconds, and a commit did in milliseconds. | Both count milliseconds. | `TestNoKeyIsBothCondemnableAndRegistrable` |
 | **A client's swap brought expired rows back**, and with them overwritten values. | A removal carries its expired spans, and apply checks them as it does pending deletes. | `TestAClientsSwapDoesNotUncoverExpiredRows` |
+| **After a restore, one late point replaced the rollup of lost raw data**, and a delete erased it. | A restore freezes those windows. | `TestARestoreKeepsTheRollupOfRawDataThatIsLost` |
 | **An object that could not be deleted went silent.** The next batch that succeeded cleared its alarm. | The parked job follows its tombstones. | `TestAnObjectThatCannotBeDeletedStaysParkedUntilItGoes` |
 | **A watch on a cut-off node passed for a quiet table.** | It ends with `stale` after 30 s, and the client moves on. | `TestAWatchOnACutOffNodeSendsWhatItHasAndEnds` |
 

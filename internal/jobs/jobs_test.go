@@ -232,6 +232,24 @@ func TestAClientsSwapDoesNotUncoverExpiredRows(t *testing.T) {
 	}
 }
 
+func TestARestoreKeepsTheRollupOfRawDataThatIsLost(t *testing.T) {
+	p := newPlanner(t)
+	p.must(p.rollUp("raw", "sums", time.Minute))
+	rolled, waiting := p.minuteAgo(time.Hour), p.minuteAgo(time.Minute)
+	lost := []model.File{p.add("raw", rolled), p.add("raw", waiting)}
+	job, output := p.job(jobs.Rollup, "raw", rolled), p.File("sums", model.RollupShard, rolled)
+	job.Outputs = []string{output.Key}
+	p.must(p.end(p.open(job), &logpb.JobResult{InputIndex: lost[0].Index, Outputs: []*logpb.JobResult_Output{
+		{Key: output.Key, Shard: output.Shard, MinTime: rolled.Min, MaxTime: rolled.Max},
+	}}))
+
+	p.State.BeginEpoch(state.Epoch{Number: 2, Position: model.Position{Index: 1000, Term: p.Term}, Began: p.Now}, lost)
+	p.Pass(time.Second)
+	p.add("raw", rolled) // a late point, which is all that a revision would count
+	p.refused(p.intend(p.Term, p.job(jobs.Rollup, "raw", rolled)), model.Conflict, "frozen")
+	p.open(p.job(jobs.Rollup, "raw", waiting))
+}
+
 func TestNoKeyIsBothCondemnableAndRegistrable(t *testing.T) {
 	p := newPlanner(t)
 	file := p.File("raw", "0", p.minuteAgo(0))

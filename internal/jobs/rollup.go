@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/logpb"
@@ -222,11 +223,11 @@ func (s *State) restartRollup(t *Table, env Env) {
 	t.markData(model.AllTime(), env)
 }
 
-// frozenUnder returns what a new rollup policy must leave alone: the expired spans of which its
-// target holds rollups. Any other window is rolled up from the rows that it has left.
+// frozenUnder returns what a new rollup policy must leave alone: the frozen or expired spans of which
+// its target holds rollups. Any other window is rolled up from the rows that it has left.
 func (t *Table) frozenUnder(policy *logpb.Policy, catalog Catalog) *timeline {
 	frozen := newTimeline()
-	for s := range t.expired.within(model.AllTime()) {
+	for _, s := range slices.AppendSeq(slices.Collect(t.frozen.within(model.AllTime())), t.expired.within(model.AllTime())) {
 		if last := Window(s.Max, policy.Window); last.Min > s.Min && !hasFiles(catalog, policy.Into, last) {
 			s.Max = last.Min - 1
 		}

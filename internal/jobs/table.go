@@ -21,8 +21,8 @@ type Table struct {
 	// expired holds the spans in which retention has dropped files, with the index at which it
 	// last did.
 	expired timeline
-	// frozen holds the expired spans that have a rollup, which their raw data can no longer give
-	// again. A window that overlaps one is never rolled up.
+	// frozen holds the spans whose rollups cannot be made again, since raw data has expired or was
+	// lost. A window that overlaps one is never rolled up.
 	frozen timeline
 	// source is the table that was last rolled up into this one, by windows of size grain.
 	source string
