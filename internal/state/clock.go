@@ -54,9 +54,10 @@ func (c Clock) tick(t *logpb.Tick, formed bool) Clock {
 	return c
 }
 
-// confirm jumps to a time that both an operator and the voters vouch for. The horizon follows at
-// the next tick.
+// confirm jumps to a time that both an operator and the voters vouch for. The horizon keeps its
+// distance, by which the sweep paces itself.
 func (c Clock) confirm(wall int64) Clock {
-	c.Now = max(c.Now, min(wall, c.Wall))
+	jump := max(0, min(wall, c.Wall)-c.Now)
+	c.Now, c.Horizon = c.Now+jump, c.Horizon+jump
 	return c
 }

@@ -15,7 +15,7 @@ const (
 	// MaxAhead is how far the time in an id may be ahead of the voters' clock.
 	MaxAhead = 5 * time.Minute
 	// maxRemembered bounds how far ahead an id may be for its refusal to be remembered. One that is
-	// further would stay in memory too long, and no copy of it is in flight until it becomes valid.
+	// further would stay in memory too long.
 	maxRemembered = 24 * time.Hour
 )
 
@@ -45,6 +45,8 @@ func (s *State) once(id model.ID, data []byte, apply func() error) Outcome {
 	outcome := s.outcome(err)
 	if s.clock.Wall == 0 || !s.clock.aheadBy(id, maxRemembered) {
 		s.ids.remember(id, body, outcome)
+	} else {
+		outcome.Position = model.Position{} // The clock may be put right while another copy is on its way.
 	}
 	return outcome
 }
@@ -75,8 +77,11 @@ func milliseconds(ns int64) uint64 { return uint64(ns) / uint64(time.Millisecond
 
 func (c Clock) expired(id model.ID) bool { return id.Time() < milliseconds(c.Horizon) }
 
+// reached is the latest time vouched for. One slow clock in a bare majority sets Wall back, but not Now.
+func (c Clock) reached() int64 { return max(c.Wall, c.Now) }
+
 func (c Clock) aheadBy(id model.ID, d time.Duration) bool {
-	return id.Time() > milliseconds(c.Wall)+milliseconds(int64(d))
+	return id.Time() > milliseconds(c.reached())+milliseconds(int64(d))
 }
 
 func (c Clock) checkNotAhead(what string, id model.ID) error {
@@ -84,7 +89,7 @@ func (c Clock) checkNotAhead(what string, id model.ID) error {
 		return nil
 	}
 	return model.Refuse(model.Invalid, "%s %s was made at %s, over %s ahead of the cluster's clock %s",
-		what, id, stamp(id.Timestamp()), MaxAhead, stamp(time.Unix(0, c.Wall)))
+		what, id, stamp(id.Timestamp()), MaxAhead, stamp(time.Unix(0, c.reached())))
 }
 
 func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }

@@ -6,7 +6,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Outcome is the answer to a command. A retry gets the first answer, with its position.
+// Outcome is the answer to a command. A retry gets the first answer, with its position. A
+// refusal with no position is not remembered, and so speaks for this copy alone.
 type Outcome struct {
 	model.Position
 	// Refusal is set if the command changed nothing.

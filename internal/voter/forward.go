@@ -87,10 +87,6 @@ func (c *Core) receiveAnswers(m *peerpb.Answers) {
 			continue
 		}
 		delete(c.requests.forwarded, a.GetSeq())
-		if at, err := a.Result(); at.Index == 0 && err != nil {
-			r.fail(err) // It never reached the log, which says nothing of an earlier attempt.
-		} else {
-			r.answer(at, err)
-		}
+		r.conclude(a.Result())
 	}
 }

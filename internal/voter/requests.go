@@ -64,6 +64,15 @@ func (r *request) answer(at model.Position, err error) {
 	r.done(at, err)
 }
 
+// conclude passes on a result. An error with no position says nothing of an earlier attempt.
+func (r *request) conclude(at model.Position, err error) {
+	if at.Index == 0 && err != nil {
+		r.fail(err)
+	} else {
+		r.answer(at, err)
+	}
+}
+
 // fail gives up. It is no refusal if an earlier attempt may have been applied.
 func (r *request) fail(err error) {
 	if r.inDoubt {
@@ -186,7 +195,7 @@ func (c *Core) answerApplied(entries []state.Entry, outcomes []state.Outcome) {
 		r := t.placed[0]
 		t.placed[0], t.placed = nil, t.placed[1:]
 		outcome := outcomes[r.index-entries[0].Index]
-		r.answer(outcome.Position, outcome.Err())
+		r.conclude(outcome.Position, outcome.Err())
 	}
 }
 
