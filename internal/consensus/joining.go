@@ -46,10 +46,13 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 		}
 		return id, false, nil
 	}
-	// An identity with no cluster has never spoken to a peer, so it is as good as new.
+	// An identity with no cluster may be an early copy of one that went on to vote, so it is not fresh.
 	for {
 		if id.Cluster, err = n.join(ctx, id); err == nil {
-			return id, true, n.dir.writeIdentity(id)
+			return id, fresh, n.dir.writeIdentity(id)
+		}
+		if errors.Is(err, discovery.ErrBehind) {
+			return id, false, fmt.Errorf("%w: %w", voter.ErrStartOver, err)
 		}
 		if errors.Is(err, discovery.ErrVersion) {
 			return id, false, err
