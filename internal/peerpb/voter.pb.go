@@ -237,7 +237,12 @@ type Pulse struct {
 	// The sender's disk has stopped, so it can acknowledge nothing.
 	Stalled bool `protobuf:"varint,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Nanoseconds since a bucket probe last failed.
-	FailedAgo     int64 `protobuf:"varint,21,opt,name=failed_ago,json=failedAgo,proto3" json:"failed_ago,omitempty"`
+	FailedAgo int64 `protobuf:"varint,21,opt,name=failed_ago,json=failedAgo,proto3" json:"failed_ago,omitempty"`
+	// The sender could win no election, whatever its log.
+	Sidelined bool `protobuf:"varint,22,opt,name=sidelined,proto3" json:"sidelined,omitempty"`
+	// When it was sent, by the sender's own clock, and the same of the last pulse from the receiver.
+	Sent          int64 `protobuf:"varint,23,opt,name=sent,proto3" json:"sent,omitempty"`
+	Echo          int64 `protobuf:"varint,24,opt,name=echo,proto3" json:"echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +420,27 @@ func (x *Pulse) GetStalled() bool {
 func (x *Pulse) GetFailedAgo() int64 {
 	if x != nil {
 		return x.FailedAgo
+	}
+	return 0
+}
+
+func (x *Pulse) GetSidelined() bool {
+	if x != nil {
+		return x.Sidelined
+	}
+	return false
+}
+
+func (x *Pulse) GetSent() int64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
+func (x *Pulse) GetEcho() int64 {
+	if x != nil {
+		return x.Echo
 	}
 	return 0
 }
@@ -793,7 +819,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x03cpu\x18\x01 \x01(\x01R\x03cpu\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x01R\x04disk\x12\x16\n" +
 	"\x06bucket\x18\x03 \x01(\x01R\x06bucket\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\xa9\x05\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\"\xef\x05\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12-\n" +
@@ -822,7 +848,10 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"successors\x12\x18\n" +
 	"\astalled\x18\x14 \x01(\bR\astalled\x12\x1d\n" +
 	"\n" +
-	"failed_ago\x18\x15 \x01(\x03R\tfailedAgo\"\x93\x01\n" +
+	"failed_ago\x18\x15 \x01(\x03R\tfailedAgo\x12\x1c\n" +
+	"\tsidelined\x18\x16 \x01(\bR\tsidelined\x12\x12\n" +
+	"\x04sent\x18\x17 \x01(\x03R\x04sent\x12\x12\n" +
+	"\x04echo\x18\x18 \x01(\x03R\x04echo\"\x93\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x125\n" +

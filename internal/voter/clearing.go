@@ -104,7 +104,7 @@ type answers struct {
 	term   uint64
 	// led is set if the leader of term answered.
 	led bool
-	// last is the newest log, and liveLast the newest among peers that are still present.
+	// last is the newest log, and liveLast the newest among peers that could still win with it.
 	last, liveLast model.Position
 }
 
@@ -123,7 +123,7 @@ func (c *Core) answers() answers {
 		}
 		a.led = a.led || pulse.GetTerm() == a.term && pulse.GetLeader() == p.ID
 		a.last = newest(a.last, pulse.GetLast().Model())
-		if c.present(p) {
+		if c.present(p) && !pulse.GetSidelined() {
 			a.liveLast = newest(a.liveLast, pulse.GetLast().Model())
 		}
 	}
@@ -201,7 +201,7 @@ func (c *Core) clearByPeers(a answers) {
 }
 
 // clearByWitnesses also lowers a floor that was set by an uncommitted entry of a peer that has since
-// gone, which would otherwise keep the remaining majority from ever electing.
+// gone or been sidelined, which would otherwise keep the remaining majority from ever electing.
 func (c *Core) clearByWitnesses(a answers) {
 	cl := &c.clearing
 	if c.awake >= cl.nextTestify {

@@ -23,6 +23,9 @@ type contact struct {
 	boot      uint64
 	connected bool
 	heard     time.Duration
+	// rival is the last other process to claim its id, and rivalSince is when that began.
+	rival      uint64
+	rivalSince time.Duration
 	// givenUp is set from when this node gave up on it as a leader until it is heard again.
 	givenUp bool
 	// pulse is the newest from that process, and pulsed is when it came.
@@ -66,7 +69,7 @@ func (c *Core) honour(from Sender) *contact {
 	p := c.contacts.byID[from.ID]
 	if p.boot != from.Boot {
 		if c.present(p) {
-			c.World.Send(from.Member, &peerpb.Pulse{Objection: peerpb.Objection_OBJECTION_DUPLICATE})
+			c.objectToRival(p, from)
 			return nil
 		}
 		*p = contact{Member: from.Member, boot: from.Boot}
@@ -77,6 +80,17 @@ func (c *Core) honour(from Sender) *contact {
 	}
 	p.connected, p.heard, p.givenUp = true, c.awake, false
 	return p
+}
+
+// objectToRival tells a second process so, once the first has answered a pulse sent since the second
+// appeared. To be heard is no proof of life: a slow link delivers a dead process's words for long.
+func (c *Core) objectToRival(p *contact, rival Sender) {
+	if p.rival != rival.Boot {
+		p.rival, p.rivalSince = rival.Boot, c.awake
+	}
+	if pulse := c.answer(p.ID); time.Duration(pulse.GetEcho()) > p.rivalSince {
+		c.World.Send(rival.Member, &peerpb.Pulse{YourBoot: rival.Boot, Objection: peerpb.Objection_OBJECTION_DUPLICATE})
+	}
 }
 
 // Disconnected reports that a peer closed its connection, as it does when its process ends.

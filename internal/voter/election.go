@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -131,12 +132,16 @@ func (c *Core) rank() int {
 	return len(before)
 }
 
-// voted gives a real vote, for this node or another, time to be counted.
+// voted gives a real vote, for this node or another, time to be counted. Writers that disagree on
+// their ranks could split every vote in step, so from the second on each also waits a time of its own.
 func (c *Core) voted() {
 	e := &c.election
 	c.noticeLeaderless()
 	e.ballot = min(max(firstBallot, 2*e.ballot), maxBallot)
 	e.next = c.awake + e.ballot + time.Duration(c.rank())*e.ballot/2
+	if e.ballot > firstBallot {
+		e.next += time.Duration(rand.NewPCG(c.Boot, c.term()).Uint64() % uint64(e.ballot/2))
+	}
 }
 
 // stand campaigns when it is this node's turn, and again each step until the others agree.
@@ -165,6 +170,12 @@ func (c *Core) holdsBack() bool {
 // eligible reports whether this node could stand in the next term.
 func (c *Core) eligible() bool {
 	return c.trusted() && !c.leaving && c.voters.Has(c.Self.ID)
+}
+
+// sidelined reports whether this node could win no election, whatever its log.
+func (c *Core) sidelined() bool {
+	heard := func(id uint64) bool { return id == c.Self.ID || c.present(c.contacts.byID[id]) }
+	return c.stalled() || c.leaving || !c.voters.Has(c.Self.ID) || !c.voters.Quorum(heard)
 }
 
 // considerVote reports whether a request for a vote or pre-vote may reach Raft.

@@ -72,8 +72,11 @@ func (c *Core) pulseFor(to *contact, match uint64) *peerpb.Pulse {
 		OldVoters:    c.voters.Old,
 		Reconfigured: c.roster.Reconfigured,
 		Stalled:      c.stalled(),
+		Sidelined:    c.sidelined(),
 		Trusted:      c.trusted(),
 		Fence:        c.clearing.fence(),
+		Sent:         int64(c.awake),
+		Echo:         to.pulse.GetSent(),
 		YourBoot:     to.boot,
 		YourMatch:    peerpb.NewPosition(model.Position{Index: match, Term: matchTerm}),
 		Objection:    c.objectionTo(to),
@@ -101,7 +104,10 @@ func (c *Core) objectionTo(p *contact) peerpb.Objection {
 }
 
 func (c *Core) receivePulse(from *contact, pulse *peerpb.Pulse) {
-	if objection := pulse.GetObjection(); objection != peerpb.Objection_OBJECTION_NONE {
+	switch objection := pulse.GetObjection(); {
+	case objection == peerpb.Objection_OBJECTION_DUPLICATE && pulse.GetYourBoot() != c.Boot:
+		return // It answers the last words of an earlier process at this address.
+	case objection != peerpb.Objection_OBJECTION_NONE:
 		c.heedObjection(from, objection)
 		return
 	}
