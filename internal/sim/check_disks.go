@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/peerpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// votes is every promise that an id has made, whatever has become of its disk since.
+type votes struct {
+	// writers holds every id that a writer has run under.
+	writers []uint64
+	leaders map[uint64]uint64
+	// cast is whom an id has voted for in a term, and logs is what a candidate stood with.
+	cast map[ballot]uint64
+	logs map[ballot]model.Position
+	// forgotten is the newest saved entry that an id had made durable when its disk was rolled back.
+	forgotten map[uint64]model.Position
+}
+
+type ballot struct{ id, term uint64 }
+
+func newVotes() votes {
+	return votes{
+		leaders: map[uint64]uint64{}, cast: map[ballot]uint64{}, logs: map[ballot]model.Position{}, forgotten: map[uint64]model.Position{},
+	}
+}
+
+func (c *Cluster) notePromises(id uint64) {
+	for _, entry := range slices.Backward(c.history.entries) {
+		if at := entry.view.Position(); slices.Contains(c.history.holders[at], id) {
+			c.votes.forgotten[id] = at
+			return
+		}
+	}
+}
+
+// checkMessage sees all that a writer sends.
+func (c *Cluster) checkMessage(w *writer, message proto.Message) {
+	switch m := message.(type) {
+	case *raftpb.Message:
+		if m.GetType() == raftpb.MsgVote {
+			c.votes.logs[ballot{m.GetFrom(), m.GetTerm()}] = model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}
+		} else if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() {
+			c.checkVote(m.GetFrom(), m.GetTerm(), m.GetTo())
+		}
+	case *peerpb.Pulse:
+		if w.node.disk.lacking {
+			c.noteRecovery(w, m)
+		}
+	}
+}
+
+func (c *Cluster) checkVote(voter, term, candidate uint64) {
+	v := &c.votes
+	if earlier := v.cast[ballot{voter, term}]; earlier != 0 && earlier != candidate {
+		c.violate(Disks, "%x voted for both %x and %x in term %d", voter, earlier, candidate, term)
+	}
+	v.cast[ballot{voter, term}] = candidate
+	log, stood := v.logs[ballot{candidate, term}]
+	if owed := v.forgotten[voter]; stood && (log.Term < owed.Term || log.Term == owed.Term && log.Index < owed.Index) {
+		c.violate(Disks, "%x had acknowledged entry %v before its rollback, and voted in term %d for a log that ends at %v", voter, owed, term, log)
+	}
+}
+
+// noteRecovery counts on a disk again once its node is ready, as an operator would.
+func (c *Cluster) noteRecovery(w *writer, pulse *peerpb.Pulse) {
+	n, id := w.node, w.self.ID
+	if n.removing || !w.witnessed || !pulse.GetTrusted() || time.Duration(pulse.GetStaleness()) == model.UnknownStaleness ||
+		!slices.Contains(c.history.voters.New, id) || w.core.Status().Waiting != "" {
+		return
+	}
+	if owed := c.votes.forgotten[id]; pulse.GetApplied() < owed.Index {
+		c.violate(Disks, "%s is ready at index %d, and had acknowledged %d before its rollback", n.Name, pulse.GetApplied(), owed.Index)
+	}
+	if n.disk.rolledBack {
+		c.note(n.Name, "a rolled-back disk catches up under its old id")
+	}
+	n.disk.lacking, n.disk.rolledBack = false, false
+}

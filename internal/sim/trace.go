@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+)
+
+// absorb adds to the digest, which differs between two runs unless they are the same.
+func (c *Cluster) absorb(value uint64) {
+	c.digest = (c.digest ^ value ^ uint64(c.now)<<16) * 0x100000001b3
+}
+
+func (c *Cluster) tracef(who, format string, args ...any) {
+	if c.Trace != nil {
+		fmt.Fprintf(c.Trace, "%10.6f %-11s %s\n", c.now.Seconds(), who, fmt.Sprintf(format, args...))
+	}
+}
+
+// note counts and traces something notable.
+func (c *Cluster) note(who, what string) {
+	c.Reached[what]++
+	c.tracef(who, "%s", what)
+}
+
+// recorder takes a node's log. What production code logs is the evidence that it reached a path.
+type recorder struct{ node *Node }
+
+func (recorder) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
+func (r recorder) WithAttrs([]slog.Attr) slog.Handler             { return r }
+func (r recorder) WithGroup(string) slog.Handler                  { return r }
+
+func (r recorder) Handle(_ context.Context, record slog.Record) error {
+	c, what := r.node.c, record.Message
+	var details strings.Builder
+	for attr := range record.Attrs {
+		if cause, ok := attr.Value.Any().(string); ok && (attr.Key == "by" || attr.Key == "reason") {
+			what += ": " + cause
+		} else if c.Trace != nil {
+			details.WriteString(" " + attr.String())
+		}
+	}
+	c.Reached[what]++
+	c.tracef(r.node.Name, "%s%s", what, details.String())
+	return nil
+}
