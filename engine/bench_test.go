@@ -49,7 +49,9 @@ func perPoint(b *testing.B, lines int, work func() (bytes int, err error)) {
 func BenchmarkIngest(b *testing.B) {
 	text, n := flushText(0), newFakeNode()
 	perPoint(b, linesPerFlush, func() (int, error) {
-		objects, err := (&flusher{catalog: n}).encode([]write{parsed(b, text)})
+		w := parsed(b, text)
+		defer w.tables[turbines.Table(0)].Reset()
+		objects, err := (&flusher{catalog: n}).encode([]write{w})
 		return len(objects[0].Body), err
 	})
 }

@@ -127,6 +127,7 @@ func (f *flusher) encode(writes []write) (objects []tableObject, err error) {
 }
 
 func encodeFresh(frame *points.Frame) (model.Output, error) {
+	defer frame.Reset()
 	frame.DropOverwritten()
 	schema := parquetfile.SchemaOf(frame)
 	if columns := len(schema) - 1; columns > points.MaxColumns || columns*len(frame.Rows) > maxFileSlots {

@@ -57,7 +57,11 @@ func (q *flushQueue) save(client context.Context, tables map[string]*points.Fram
 		q.start()
 	}
 	q.mu.Unlock()
-	return <-w.done
+	err := <-w.done
+	for _, frame := range tables {
+		frame.Reset()
+	}
+	return err
 }
 
 // startAndPause needs the lock.

@@ -54,8 +54,8 @@ type scan struct {
 	seed    maphash.Seed
 	passes  []pass
 	decoder parquetfile.Decoder
-	// held has the rows that are not yet final. The others are spare memory.
-	held, final, rest points.Frame
+	// held has the rows that are not yet final.
+	held points.Frame
 }
 
 // pass is one sweep, over the points in span whose hash ends in the given bits.
@@ -142,18 +142,14 @@ func (s *scan) decode(ctx context.Context, p *pass, g rowGroup) error {
 
 // settle hands on the rows before a time, which no row group that is still to come can hold.
 func (s *scan) settle(p *pass, before int64) error {
+	var final points.Frame
+	defer final.Reset()
 	s.held.DropOverwritten()
-	s.final.Reset()
-	s.sift(func(row points.Row) *points.Frame {
-		if row.Time < before {
-			return &s.final
-		}
-		return &s.rest
-	})
+	s.keep(func(row points.Row) bool { return row.Time >= before }, &final)
 	if s.held.Size() > s.memory.overlap && p.splits < maxSplits {
 		s.split(p, before)
 	}
-	return s.visit(&s.final)
+	return s.visit(&final)
 }
 
 // split leaves half of the pass's points, from a time on, to a later pass.
@@ -161,19 +157,20 @@ func (s *scan) split(p *pass, from int64) {
 	p.span.Min = max(p.span.Min, from)
 	s.passes = append(s.passes, pass{p.span, p.splits + 1, p.bits | 1<<p.splits})
 	p.splits++
-	s.sift(func(row points.Row) *points.Frame {
-		if s.inPass(p, row) {
-			return &s.rest
-		}
-		return nil
-	})
+	s.keep(func(row points.Row) bool { return s.inPass(p, row) }, nil)
 }
 
-// sift scatters the held rows, and goes on holding those that were sent to s.rest.
-func (s *scan) sift(target func(points.Row) *points.Frame) {
-	s.rest.Reset()
-	s.held.Scatter(target)
-	s.held, s.rest = s.rest, s.held
+// keep goes on holding the chosen rows, and moves the others to a frame unless that is nil.
+func (s *scan) keep(chosen func(points.Row) bool, others *points.Frame) {
+	var kept points.Frame
+	s.held.Scatter(func(row points.Row) *points.Frame {
+		if chosen(row) {
+			return &kept
+		}
+		return others
+	})
+	s.held.Reset()
+	s.held = kept
 }
 
 func (s *scan) inPass(p *pass, row points.Row) bool {

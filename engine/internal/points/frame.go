@@ -52,15 +52,7 @@ type Field struct {
 
 // Add appends a cell that is not Text.
 func (f *Field) Add(row uint32, kind Kind, bits uint64) {
-	f.Cells = append(roomy(f.Cells), Cell{row, kind, bits})
-}
-
-// roomy doubles a full slice. Left to append, a large one is copied about four times over.
-func roomy[T any](s []T) []T {
-	if len(s) < cap(s) {
-		return s
-	}
-	return slices.Grow(s, len(s))
+	f.Cells = cellSlices.append(f.Cells, Cell{row, kind, bits})
 }
 
 // AddText appends a Text cell.
@@ -83,7 +75,7 @@ func (f *Frame) AddRow(row Row) uint32 {
 	if len(f.Rows) == 0 || f.Rows[len(f.Rows)-1].Series != row.Series {
 		f.seriesBytes += len(row.Series)
 	}
-	f.Rows = append(roomy(f.Rows), row)
+	f.Rows = rowSlices.append(f.Rows, row)
 	return uint32(len(f.Rows) - 1)
 }
 
@@ -110,15 +102,13 @@ func (f *Frame) Size() int {
 	return size
 }
 
-// Reset empties the frame, and keeps the memory of the fields that were in use.
+// Reset empties the frame and recycles its memory.
 func (f *Frame) Reset() {
-	f.Rows, f.seriesBytes = f.Rows[:0], 0
-	for name, field := range f.Fields {
-		if len(field.Cells) == 0 {
-			delete(f.Fields, name)
-		}
-		*field = Field{Cells: field.Cells[:0]}
+	rowSlices.put(f.Rows)
+	for _, field := range f.Fields {
+		cellSlices.put(field.Cells)
 	}
+	*f = Frame{}
 }
 
 // Scatter appends each row that has a cell to the frame that target picks for it, unless that is nil.
