@@ -50,6 +50,10 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	if n.store, err = bucket.Open(ctx, bucket.Config{URL: config.Bucket, Endpoint: config.S3Endpoint}); err != nil {
 		return nil, err
 	}
+	// Until it listens, clients are turned away at once instead of waiting out the bucket.
+	if err := n.probeAtStart(ctx); err != nil {
+		return nil, err
+	}
 	if n.listener, err = net.Listen("tcp", config.Listen); err != nil {
 		return nil, err
 	}
@@ -63,9 +67,6 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 func (n *Node) assemble(ctx context.Context, credentials *identity.Credentials) (err error) {
 	c := &n.config
 	if c.Advertise, err = c.address(n.listener.Addr().(*net.TCPAddr).Port); err != nil {
-		return err
-	}
-	if err := n.probeAtStart(ctx); err != nil {
 		return err
 	}
 	var peers peer.Credentials
