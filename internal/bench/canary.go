@@ -12,8 +12,11 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// canaryEvery is the pace of the deletes that keep maintenance busy between faults.
-const canaryEvery = 250 * time.Millisecond
+const (
+	// canaryEvery is the pace of the deletes that keep maintenance busy between faults.
+	canaryEvery = 250 * time.Millisecond
+	canaryStock = 64
+)
 
 // canaries make maintenance fall due on demand. A canary is a saved file. A user delete that covers
 // it is due the moment that it is saved, unlike retention and rollups, which wait for a clock. The
@@ -21,13 +24,13 @@ const canaryEvery = 250 * time.Millisecond
 type canaries struct {
 	*run
 	table string
-	ready chan save
+	ready chan model.File
 	// landed holds how long each delete of the stream took, from its schedule.
 	landed atomic.Pointer[samples]
 }
 
 func newCanaries(r *run) *canaries {
-	c := &canaries{run: r, table: r.prefix + "_deleted", ready: make(chan save, 32)}
+	c := &canaries{run: r, table: r.prefix + "_deleted", ready: make(chan model.File, canaryStock)}
 	c.landed.Store(&samples{})
 	return c
 }
@@ -35,17 +38,21 @@ func newCanaries(r *run) *canaries {
 // stock saves files ahead, so that a canary is at hand while nothing can be saved.
 func (c *canaries) stock(ctx context.Context) {
 	random := rand.New(rand.NewPCG(c.Seed, 1))
-	for turn := 0; ; turn++ {
-		own := spanAround(c.began.Add(-time.Duration(turn)*slot).UnixNano(), slot)
-		file := newFile(random, c.table, "s", own)
-		at, _, err := c.commit(ctx, model.Change{ID: newID(), Add: []model.File{file}}, turn, eagerPatience)
-		if err != nil {
+	for turn, at := 0, c.began; ; turn++ {
+		change := model.Change{ID: newID()}
+		for range canaryStock {
+			at = at.Add(-slot)
+			change.Add = append(change.Add, newFile(random, c.table, "s", spanAround(at.UnixNano(), slot)))
+		}
+		if _, _, err := c.commit(ctx, change, turn, eagerPatience); err != nil {
 			return
 		}
-		select {
-		case c.ready <- save{Position: at, file: file}:
-		case <-ctx.Done():
-			return
+		for _, file := range change.Add {
+			select {
+			case c.ready <- file:
+			case <-ctx.Done():
+				return
+			}
 		}
 	}
 }
@@ -67,13 +74,13 @@ func (c *canaries) stream(ctx context.Context) {
 func (c *canaries) erase(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	var canary save
+	var canary model.File
 	select {
 	case canary = <-c.ready:
 	case <-ctx.Done():
 		return fmt.Errorf("no file could be saved for a delete: %w", ctx.Err())
 	}
-	id, of, turn := newID(), slotOf(canary.file), rand.IntN(1<<16)
+	id, of, turn := newID(), slotOf(canary), rand.IntN(1<<16)
 	var index uint64
 	_, err := tryInTurn(ctx, c.writers, turn, eagerPatience, func(ctx context.Context, writer Node) (err error) {
 		index, err = writer.(maintainer).Delete(ctx, id, of)
@@ -85,7 +92,7 @@ func (c *canaries) erase(ctx context.Context) error {
 		_, err = tryInTurn(ctx, c.readers, turn, giveUpAfter, func(ctx context.Context, reader Node) error {
 			files, at, err := reader.List(ctx, of, index)
 			if err == nil {
-				c.judge(reader, canary.file, id, files, at)
+				c.judge(reader, canary, id, files, at)
 				index, gone = at+1, len(files) == 0
 			}
 			return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -73,6 +74,7 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 			return nil
 		},
 	}
+	layers.Observe = c.countRequest
 	c.rig = fault.Attach(&config, layers)
 	if setup.Realistic {
 		c.disk.Delay = RealisticFsync
@@ -96,6 +98,18 @@ type localCluster struct {
 	smallReaders bool
 	dir          string
 	keep         bool
+
+	bucketWrites, bucketReads atomic.Int64
+}
+
+func (c *localCluster) countRequest(e fault.Exchange) {
+	switch {
+	case len(e.Deletes) > 0: // S3 does not charge for these.
+	case e.Method == http.MethodPut || e.Key == "":
+		c.bucketWrites.Add(1)
+	default:
+		c.bucketReads.Add(1)
+	}
 }
 
 func (c *localCluster) start(ctx context.Context, config local.Config) (err error) {
@@ -179,8 +193,6 @@ func (c *localCluster) RemoveReader(_ context.Context, reader Node) error {
 	reader.(*keelsonNode).close()
 	return c.processes.Node(reader.Name()).Wipe()
 }
-
-func (c *localCluster) bucketDir() string { return c.processes.Bucket.Data }
 
 func (c *localCluster) Close() error {
 	if c.processes != nil {

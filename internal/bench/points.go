@@ -18,7 +18,7 @@ const (
 	maxBatchLines    = 5000 // what InfluxDB advises
 	queriesPerSecond = 20
 	queryWidth       = time.Second
-	rollupWindow     = 30 * time.Second
+	rollupWindow     = time.Minute
 	rollupDelay      = 2 * time.Second
 	keepPoints       = 3 * time.Minute
 	// writePatience allows for an upload as well as a commit.
@@ -51,6 +51,7 @@ type points struct {
 type pointTally struct {
 	saved, retried, failed atomic.Int64
 	write, query           samples
+	liveFiles              int     // at the end
 	rollup                 samples // from the end of a window until a reader has its whole rollup
 }
 
@@ -211,6 +212,18 @@ func (p *points) followRollup(ctx context.Context, in *period) {
 	t.rollup.add(time.Since(time.Unix(0, in.span.Max)))
 }
 
+// liveFiles counts the files of the busiest table, which shows whether compaction keeps up.
+func (p *points) liveFiles(ctx context.Context) (n int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	defer cancel()
+	_, err = tryInTurn(ctx, p.readers, 0, askTimeout, func(ctx context.Context, reader Node) error {
+		files, _, err := reader.List(ctx, model.Selection{Table: p.table(0), Span: model.AllTime()}, 0)
+		n = len(files)
+		return err
+	})
+	return n, err
+}
+
 func (p *points) expectTotal(table string, in *period, got, want total) {
 	p.verdicts.expect(got == want, func() string {
 		return fmt.Sprintf("a query of %s in %v gave %+v; the saved points make %+v", table, in.span, got, want)
@@ -222,6 +235,7 @@ func (t *pointTally) addTo(row *Row, length time.Duration) {
 	row.latency("write", &t.write)
 	row.latency("query", &t.query)
 	row.spread("rollup_after_window", &t.rollup)
+	row.count("busiest_table_files", int64(t.liveFiles))
 	row.trouble("writes_retried", t.retried.Load())
 	row.trouble("engine_failed", t.failed.Load())
 }

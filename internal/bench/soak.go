@@ -29,8 +29,8 @@ func (r *run) soak(ctx context.Context) error {
 			row.add("minute", time.Since(began).Minutes())
 			addFootprint(&row, "writer", r.writers)
 			addFootprint(&row, "reader", r.readers)
-			if b, ok := r.cluster.(interface{ bucketDir() string }); ok {
-				row.mib("bucket", diskUsed(b.bucketDir()))
+			if c, ok := r.cluster.(*localCluster); ok {
+				row.mib("bucket", diskUsed(c.processes.Bucket.Data))
 			}
 			r.publish(s.row(row))
 			for _, table := range r.traffic.tables {

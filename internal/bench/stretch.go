@@ -21,6 +21,22 @@ type stretch struct {
 	// leader is what the writer that led at the start used. It is nil if that is not known.
 	leader  *usage
 	machine float64 // busy cores
+	bucket  requestCounts
+}
+
+// requestCounts is what the nodes asked of the bucket, in the classes that S3 prices.
+type requestCounts struct{ writesAndLists, reads int64 }
+
+func (c requestCounts) minus(o requestCounts) requestCounts {
+	return requestCounts{c.writesAndLists - o.writesAndLists, c.reads - o.reads}
+}
+
+// bucketRequests is zero unless a proxy stands before the bucket.
+func (r *run) bucketRequests() requestCounts {
+	if c, ok := r.cluster.(*localCluster); ok {
+		return requestCounts{c.bucketWrites.Load(), c.bucketReads.Load()}
+	}
+	return requestCounts{}
 }
 
 // observe measures the load while a function runs.
@@ -41,8 +57,9 @@ func (l *load) observe(ctx context.Context, do func() error) (stretch, error) {
 	go func() { gaps <- l.watchGaps(ctx, watching, term) }()
 	s.tally, err = l.during(func() error {
 		process, busy := leader.Process(), busyCores()
-		before := usageOf(process)
+		before, requests := usageOf(process), l.bucketRequests()
 		err := do()
+		s.bucket = l.bucketRequests().minus(requests)
 		s.leader, s.machine = usageOf(process).since(before), busy()
 		if l.canaries != nil {
 			l.canaries.landed.Store(&samples{})
@@ -54,6 +71,9 @@ func (l *load) observe(ctx context.Context, do func() error) (stretch, error) {
 	})
 	stop()
 	s.gaps = <-gaps
+	if l.points != nil && err == nil {
+		s.points.liveFiles, err = l.points.liveFiles(ctx)
+	}
 	return s, err
 }
 
@@ -96,6 +116,10 @@ func (s stretch) fullRow(row Row) Row {
 		row.add("leader_cores", s.leader.cpu.Seconds()/s.length.Seconds())
 		row.mib("leader_written_per_s", s.leader.written/s.length.Seconds())
 		row.mib("leader_memory", s.leader.memory)
+	}
+	if s.bucket != (requestCounts{}) {
+		row.add("bucket_writes_per_s", float64(s.bucket.writesAndLists)/s.length.Seconds())
+		row.add("bucket_reads_per_s", float64(s.bucket.reads)/s.length.Seconds())
 	}
 	row.add("machine_cores", s.machine)
 	row.ms("generator_lag_p99", s.lag.p99())
