@@ -1,6 +1,6 @@
 # A review of maintenance, state, engine and server
 
-Done by reading, by someone who wrote none of it. Each fault below had a test that failed before its fix.
+Done by reading, by someone who wrote none of it. Each fault below, but for the engine's, was shown here by a test that failed before its fix.
 
 | Fault | Fix | Test |
 |---|---|---|
@@ -10,6 +10,8 @@ Done by reading, by someone who wrote none of it. Each fault below had a test th
 | **A client's swap brought expired rows back**, and with them overwritten values. | A removal carries its expired spans, and apply checks them as it does pending deletes. | `TestAClientsSwapDoesNotUncoverExpiredRows` |
 | **After a restore, one late point replaced the rollup of lost raw data**, and a delete erased it. | A restore freezes those windows. | `TestARestoreKeepsTheRollupOfRawDataThatIsLost` |
 | **An object that could not be deleted went silent.** The next batch that succeeded cleared its alarm. | The parked job follows its tombstones. | `TestAnObjectThatCannotBeDeletedStaysParkedUntilItGoes` |
+| **A delete that was never attempted raised no alarm**, as under a leader that cannot pass the gate. | The problem `delete_late`, after an hour. | `TestProblems` |
+| **Good points were answered 400 or 422**, which clients drop, when the cluster was halted or the writer's clock was wrong. | The engine's author changed the answer to one that is retried. | in package `engine` |
 | **A watch on a cut-off node passed for a quiet table.** | It ends with `stale` after 30 s, and the client moves on. | `TestAWatchOnACutOffNodeSendsWhatItHasAndEnds` |
 
 Two more had no failing test. A node that was opened and never run could not be released, so it has `Close`. The later pages of a listing
@@ -25,6 +27,8 @@ aged their label from just after the read, so a pause between the two would have
 - **Seals go after 30 days.** A later write makes only an orphan: its job is closed and its id is past the horizon.
 - **A reader's key can forward any client change.** Any node takes changes, so any node vouches for its clients. It cannot open or end a
   leader's job: apply refuses that (`TestAnotherNodeCannotActAsTheLeader`).
+- **A table that has ever expired a file or held rollups keeps one of the 16,384 places** for tables with policies. Its record is what
+  protects the rollups if a policy is set again.
 - **A write that got no answer may land late** and win. It is concurrent with all that follows, and line protocol has no id to order it by.
 
 ## Two fault tests that their author had changed

@@ -75,7 +75,7 @@ groups:
       - alert: KeelsonNeedsAttention
         expr: |
           max by (job, kind) (
-            keelson_problems{kind=~"job_parked|collection_late|sweep_held|clock_behind"}
+            keelson_problems{kind=~"job_parked|delete_late|collection_late|sweep_held|clock_behind"}
             and on (job, instance) instance:keelson_witness
           ) > 0
         for: 10m

@@ -12,6 +12,7 @@ import (
 // problem. These are the limits past which a person should look.
 const (
 	maxLateness       = 5 * time.Minute
+	maxDeleteAge      = time.Hour
 	maxCollectionLag  = time.Hour
 	maxClockLag       = 15 * time.Minute
 	maxStaleness      = 30 * time.Second
@@ -30,6 +31,7 @@ const (
 	halted         = "halted"
 	policyLate     = "policy_late"
 	jobParked      = "job_parked"
+	deleteLate     = "delete_late"
 	collectionLate = "collection_late"
 	sweepHeld      = "sweep_held"
 	clockBehind    = "clock_behind"
@@ -38,7 +40,7 @@ const (
 
 var problemKinds = []string{
 	noLeader, notReady, stale, writerDown, writerStalled, writersSick,
-	halted, policyLate, jobParked, collectionLate, sweepHeld, clockBehind, badCredentials,
+	halted, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, clockBehind, badCredentials,
 }
 
 type problems []*api.Problem
@@ -123,6 +125,10 @@ func (p *problems) inMaintenance(status *api.GetStatusResponse) {
 	for _, job := range work.GetJobs() {
 		if job.State == "parked" {
 			p.add(jobParked, "Job %s, a %s of %q, is parked after %d attempts: %s", job.Id, job.Kind, job.Table, job.Attempts, job.StuckOn)
+		}
+		// A delete has no policy to be late, and one that is never attempted is never parked.
+		if age := status.Time.AsTime().Sub(job.Since.AsTime()); job.State == "pending" && job.StuckOn == "" && age > maxDeleteAge {
+			p.add(deleteLate, "Delete %s of %q has been pending for %v. Its rows are hidden, and still in the bucket.", job.Id, job.Table, age.Round(time.Second))
 		}
 	}
 	if late := work.GetCollectionLate().AsDuration(); late > maxCollectionLag {

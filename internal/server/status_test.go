@@ -97,6 +97,13 @@ func TestProblems(t *testing.T) {
 		{halted, func(s *api.GetStatusResponse) { s.Work.Halted = "rolled back" }},
 		{policyLate, func(s *api.GetStatusResponse) { s.Policies = []*api.Policy{{Late: hours}, {}} }},
 		{jobParked, func(s *api.GetStatusResponse) { s.Work.Jobs = []*api.Job{{State: "parked"}} }},
+		{deleteLate, func(s *api.GetStatusResponse) {
+			s.Time, s.Work.Jobs = api.TimeOf(int64(hours.AsDuration())), []*api.Job{
+				{State: "pending", Since: api.TimeOf(0)},
+				{State: "pending", Since: api.TimeOf(0), StuckOn: "files of another database"},
+				{State: "pending", Since: api.TimeOf(int64(hours.AsDuration()))},
+			}
+		}},
 		{collectionLate, func(s *api.GetStatusResponse) { s.Work.CollectionLate = hours }},
 		{sweepHeld, func(s *api.GetStatusResponse) { s.Work.SweepHeld = true }},
 		{clockBehind, func(s *api.GetStatusResponse) { s.Work.ClockBehind = hours }},
