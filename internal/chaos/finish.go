@@ -2,13 +2,7 @@ package chaos
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"net/http"
-	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -22,38 +16,6 @@ import (
 const surveySpan = 20 * time.Second
 
 var linearizable = model.Freshness{Linearizable: true}
-
-// Report is the result of a run.
-type Report struct {
-	Seed    uint64  `json:"seed"`
-	Seconds float64 `json:"seconds"`
-	// Faults and Operations are counts by kind.
-	FaultCount int            `json:"faultCount"`
-	Faults     map[string]int `json:"faults"`
-	Operations map[string]int `json:"operations"`
-	Terms      int            `json:"terms"`
-	// WorstGapMs is the longest time without a new save while a majority was up and connected.
-	WorstGapMs int64             `json:"worstGapMs"`
-	Verdicts   []promise.Verdict `json:"verdicts"`
-	// Failure says why the run ended early.
-	Failure string `json:"failure,omitempty"`
-	// Evidence is the file that holds the record of a run that failed.
-	Evidence string `json:"evidence,omitempty"`
-}
-
-// Err describes each broken promise. It is nil if the run came to its end and kept them all.
-func (r Report) Err() error {
-	var errs []error
-	if r.Failure != "" {
-		errs = append(errs, errors.New(r.Failure))
-	}
-	for _, v := range r.Verdicts {
-		if v.Violations > 0 {
-			errs = append(errs, fmt.Errorf("broken %d times: %s\n  %s", v.Violations, v.Promise, strings.Join(v.Examples, "\n  ")))
-		}
-	}
-	return errors.Join(errs...)
-}
 
 // Finish stops the load, waits for the cluster to catch up, reads everything back, closes the
 // stage and checks the record. All faults must have ended.
@@ -189,60 +151,4 @@ func (s *Stage) readBack(ctx context.Context, n *local.Node) error {
 		}
 	}
 	return s.observeRuns(ctx, n)
-}
-
-func summarize(h *promise.History) Report {
-	r := Report{
-		Seconds: h.Load.End.Sub(h.Load.Start).Round(time.Second).Seconds(), Verdicts: promise.Check(h),
-		FaultCount: len(h.Faults), Faults: map[string]int{}, Operations: countOperations(h),
-	}
-	for _, f := range h.Faults {
-		r.Faults[f.Kind]++
-	}
-	for _, gap := range h.Gaps() {
-		r.WorstGapMs = max(r.WorstGapMs, gap.End.Sub(gap.Start).Milliseconds())
-	}
-	return r
-}
-
-func countOperations(h *promise.History) map[string]int {
-	counts := map[string]int{"deletes": len(h.Deletes), "bucket writes": len(h.Calls)}
-	outcome := map[bool]string{true: "answered", false: "failed"}
-	for _, c := range h.Changes {
-		for _, a := range c.Attempts {
-			counts["commits "+string(a.Outcome)]++
-		}
-	}
-	for _, w := range h.Writes {
-		counts["writes "+string(w.Outcome)]++
-	}
-	for _, l := range h.Listings {
-		counts["listings "+outcome[l.Error == ""]]++
-	}
-	for _, q := range h.Queries {
-		counts["queries "+outcome[q.Error == ""]]++
-	}
-	for _, w := range h.Watches {
-		counts["watch events"] += len(w.Events)
-	}
-	for _, r := range h.Runs {
-		counts[r.Kind+" runs"]++
-	}
-	for _, c := range h.Calls {
-		if strings.HasPrefix(c.Node, string(model.Compactor)) && c.Size > 0 && !strings.HasPrefix(c.Key, "_keelson/") {
-			counts["compactor uploads"]++
-		}
-		if c.Status == http.StatusPreconditionFailed && (c.Output || c.Key == promise.HeadKey) {
-			counts["fenced writes"]++
-		}
-	}
-	return counts
-}
-
-func saveHistory(h *promise.History, path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(json.NewEncoder(file).Encode(h), file.Close())
 }

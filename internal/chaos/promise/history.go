@@ -204,7 +204,8 @@ const (
 
 // Fault is one injected fault.
 type Fault struct {
-	Kind    string
+	Kind string
+	// Targets is empty for a fault of the whole cluster.
 	Targets []string
 	Interval
 	Majority Majority

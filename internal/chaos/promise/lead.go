@@ -33,24 +33,39 @@ func checkRoles(e evidence, v *Verdict) {
 
 // checkLead judges the lead by its use: new changes are saved.
 func checkLead(e evidence, v *Verdict) {
-	for _, gap := range e.Gaps() {
+	for _, gap := range e.SaveGaps() {
 		v.expect(gap.End.Sub(gap.Start) <= LeadWithin+e.Slack,
 			"nothing was saved from %s to %s, with a majority up and connected", stamp(gap.Start), stamp(gap.End))
 	}
 }
 
-// Gaps returns the stretches in which a majority was up and connected and no new change was saved.
-func (h *History) Gaps() []Interval {
-	// Each mark covers time that is no part of a gap.
-	marks := []Interval{{h.Load.End, forever}}
-	for _, f := range h.Faults {
-		if f.Majority != Kept {
-			marks = append(marks, f.Interval)
-		}
-	}
+// SaveGaps returns the stretches in which a majority was up and connected and no new change was saved.
+func (h *History) SaveGaps() []Interval {
+	var saves []Interval
 	for _, c := range h.Changes {
 		if first := c.Attempts[0]; first.Outcome == Saved {
-			marks = append(marks, Interval{first.End, first.End})
+			saves = append(saves, Interval{first.End, first.End})
+		}
+	}
+	return h.gaps(saves, func(f Fault) bool { return f.Majority != Kept })
+}
+
+// MaintenanceGaps returns the stretches in which no maintenance was seen to land, although no fault
+// had struck the whole cluster.
+func (h *History) MaintenanceGaps() []Interval {
+	var runs []Interval
+	for _, r := range h.Runs {
+		runs = append(runs, Interval{r.Seen, r.Seen})
+	}
+	return h.gaps(runs, func(f Fault) bool { return f.Majority != Kept || len(f.Targets) == 0 })
+}
+
+// gaps returns the time under load that is covered neither by a mark nor by a fault that excuses it.
+func (h *History) gaps(marks []Interval, excuses func(Fault) bool) []Interval {
+	marks = append(marks, Interval{h.Load.End, forever})
+	for _, f := range h.Faults {
+		if excuses(f) {
+			marks = append(marks, f.Interval)
 		}
 	}
 	slices.SortFunc(marks, func(a, b Interval) int { return a.Start.Compare(b.Start) })
