@@ -18,15 +18,28 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 // play runs a script against a cluster under load, and then checks every promise.
 func play(t *testing.T, writers int, script func(*chaos.Stage), flags ...string) {
 	t.Helper()
+	playWith(t, chaos.Config{Writers: writers, Flags: flags}, script)
+}
+
+// playOnHealthyDisks is for tests that count elections, which a busy disk would rightly cause.
+func playOnHealthyDisks(t *testing.T, script func(*chaos.Stage)) {
+	t.Helper()
+	playWith(t, chaos.Config{Writers: 3, DetachDisks: true}, script)
+}
+
+func playWith(t *testing.T, config chaos.Config, script func(*chaos.Stage)) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("faults take time")
+	}
 	t.Parallel()
 	dir, err := os.MkdirTemp("", "keelson-chaos-")
 	if err != nil {
 		t.Fatal(err)
 	}
-	stage, err := chaos.Start(t.Context(), chaos.Config{
-		Dir: dir, Writers: writers, Readers: 1, Compactors: 1, Flags: flags,
-		Seed: 1, Light: true, Slack: time.Second, Narration: t.Output(),
-	})
+	config.Dir, config.Readers, config.Compactors = dir, 1, 1
+	config.Seed, config.Light, config.Slack, config.Narration = 1, true, time.Second, t.Output()
+	stage, err := chaos.Start(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}

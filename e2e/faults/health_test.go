@@ -29,7 +29,7 @@ func TestASickLeaderLosesTheLeadOnce(t *testing.T) {
 			if strings.HasSuffix(f.Kind, "disk") {
 				needDiskFaults(t)
 			}
-			play(t, 3, func(s *chaos.Stage) {
+			playOnHealthyDisks(t, func(s *chaos.Stage) {
 				sick, began := s.AwaitLeader(), time.Now()
 				defer s.Inflict(f, sick)()
 				successor := s.AwaitLeader(sick)
@@ -51,7 +51,7 @@ func TestASickLeaderLosesTheLeadOnce(t *testing.T) {
 func TestTheLeadStaysPutWhenEveryWriterIsSick(t *testing.T) {
 	for _, f := range []chaos.Fault{chaos.BucketDenied, chaos.SlowDisk} {
 		t.Run(f.Kind, func(t *testing.T) {
-			play(t, 3, func(s *chaos.Stage) {
+			playOnHealthyDisks(t, func(s *chaos.Stage) {
 				expectNoElection(s, func() { s.AllAlike(f, promise.LeadWithin+2*time.Second) })
 			})
 		})
@@ -59,7 +59,7 @@ func TestTheLeadStaysPutWhenEveryWriterIsSick(t *testing.T) {
 }
 
 func TestOneBadLinkCausesNoElection(t *testing.T) {
-	play(t, 3, func(s *chaos.Stage) {
+	playOnHealthyDisks(t, func(s *chaos.Stage) {
 		leader := s.AwaitLeader()
 		follower := chaos.Except(s.Core(model.Writer), leader)[0]
 		both := fault.Between(leader.Name, follower.Name)
@@ -86,7 +86,7 @@ func TestWithAMajorityCutOffTheRestRefuseAndReadersServe(t *testing.T) {
 // A write that was given up on may still land. The node must survive that, and raise the alarm.
 func TestALongHeldSyncRaisesAnAlarmAndCostsOneTerm(t *testing.T) {
 	needDiskFaults(t)
-	play(t, 3, func(s *chaos.Stage) {
+	playOnHealthyDisks(t, func(s *chaos.Stage) {
 		stalled, term, began := s.AwaitLeader(), s.Term(), time.Now()
 		release := s.Inflict(chaos.StalledDisk, stalled)
 		awaitStatus(s, s.AwaitLeader(stalled), "the stall is reported", func(status *api.GetStatusResponse) bool {

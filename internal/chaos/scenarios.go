@@ -72,6 +72,7 @@ func (s *Stage) Overload(length time.Duration) {
 	s.say("%s answered 429 to %d writes", victim.Name, shed)
 	s.Expect(shed > 0, "%s never shed ingest", victim.Name)
 	s.Expect(!slices.Contains(leaders, victim.Name), "%s won the lead back while it was sick: %v", victim.Name, leaders)
+	// The flood loads the machine that all writers share, so the successor may fall sick once too.
 	s.Expect(len(leaders) <= 1, "the lead moved on: %v", leaders)
 }
 
@@ -168,7 +169,11 @@ func (s *Stage) Depose(match func(fault.Request) bool, before, meanwhile func())
 		}
 		return i >= 0
 	})
-	s.say("the bucket answers %d to %s's old %s %s%s", status, stale.Name, request.Method, request.Key, strings.Join(request.Deletes, " "))
+	what := "PUT of " + request.Key
+	if IsDelete(request) {
+		what = fmt.Sprintf("DELETE of %d dead keys", len(request.Deletes))
+	}
+	s.say("the bucket answers %d to %s's old %s", status, stale.Name, what)
 	return status
 }
 

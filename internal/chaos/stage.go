@@ -41,9 +41,10 @@ type Config struct {
 	Flags []string
 	// Seed draws the faults and the load. The processes' timing is their own.
 	Seed uint64
-	// Light suits a small or shared machine. It cuts the load to a quarter, and keeps the machine's
-	// disk from making a writer sick.
+	// Light cuts the load to a quarter, for a small machine.
 	Light bool
+	// DetachDisks keeps the machine's own disk from making a writer sick.
+	DetachDisks bool
 	// Slack is added to every promised time, for the delays of a busy machine.
 	Slack time.Duration
 	// Narration, if set, gets a line for each fault and each change of leader.
@@ -86,7 +87,7 @@ func Start(ctx context.Context, config Config) (*Stage, error) {
 		Writers: config.Writers, Readers: config.Readers, Compactors: config.Compactors,
 		Flags: append([]string{"--delete-grace", deleteGrace.String(), "--id-horizon", idHorizon.String()}, config.Flags...),
 	}
-	s.Rig = fault.Attach(&layout, fault.Layers{Links: true, Bucket: true, Disks: true, DetachDisks: config.Light, Observe: s.recordCall})
+	s.Rig = fault.Attach(&layout, fault.Layers{Links: true, Bucket: true, Disks: true, DetachDisks: config.DetachDisks, Observe: s.recordCall})
 	var err error
 	if s.Cluster, err = local.New(layout); err != nil {
 		s.Rig.Close()

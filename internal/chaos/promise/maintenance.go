@@ -88,6 +88,6 @@ func checkCaughtUp(e evidence, v *Verdict) {
 func (h *History) sealedLate(key string) bool {
 	deletion := slices.IndexFunc(h.Calls, func(c Call) bool { return slices.Contains(c.Deletes, key) })
 	return deletion >= 0 && slices.ContainsFunc(h.Calls[deletion:], func(c Call) bool {
-		return c.Key == key && c.Size == 0 && c.Sent.Before(h.Calls[deletion].End)
+		return c.Key == key && c.Size == 0 && c.succeeded() && c.Sent.Before(h.Calls[deletion].End)
 	})
 }
