@@ -245,8 +245,10 @@ func (x *GetStateHashRequest) GetIndex() uint64 {
 type GetStateHashResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answering node.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Hash          string `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Hash string `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	// Covers what only writers keep, such as the answer to each id. Empty on other nodes.
+	VerdictHash   string `protobuf:"bytes,3,opt,name=verdict_hash,json=verdictHash,proto3" json:"verdict_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *GetStateHashResponse) GetName() string {
 func (x *GetStateHashResponse) GetHash() string {
 	if x != nil {
 		return x.Hash
+	}
+	return ""
+}
+
+func (x *GetStateHashResponse) GetVerdictHash() string {
+	if x != nil {
+		return x.VerdictHash
 	}
 	return ""
 }
@@ -526,8 +535,10 @@ type Audit_Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Empty if the member gave none.
-	Hash          string `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Failure       string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	Hash    string `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Failure string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Given by writers only.
+	VerdictHash   string `protobuf:"bytes,4,opt,name=verdict_hash,json=verdictHash,proto3" json:"verdict_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +594,13 @@ func (x *Audit_Replica) GetFailure() string {
 	return ""
 }
 
+func (x *Audit_Replica) GetVerdictHash() string {
+	if x != nil {
+		return x.VerdictHash
+	}
+	return ""
+}
+
 var File_keelson_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_keelson_v1_recovery_proto_rawDesc = "" +
@@ -598,10 +616,11 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x11MarkStateResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"+\n" +
 	"\x13GetStateHashRequest\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\">\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"a\n" +
 	"\x14GetStateHashResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\tR\x04hash\"\x14\n" +
+	"\x04hash\x18\x02 \x01(\tR\x04hash\x12!\n" +
+	"\fverdict_hash\x18\x03 \x01(\tR\vverdictHash\"\x14\n" +
 	"\x12AuditBucketRequest\"\x86\x03\n" +
 	"\x13AuditBucketResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
@@ -617,15 +636,16 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\aorphans\x18\n" +
 	" \x03(\tR\aorphans\x12\x1d\n" +
 	"\n" +
-	"sweep_held\x18\v \x01(\bR\tsweepHeld\"\xda\x01\n" +
+	"sweep_held\x18\v \x01(\bR\tsweepHeld\"\xfd\x01\n" +
 	"\x05Audit\x127\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1f.keelson.v1.AuditBucketResponseR\x06bucket\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +
-	"\breplicas\x18\x03 \x03(\v2\x19.keelson.v1.Audit.ReplicaR\breplicas\x1aK\n" +
+	"\breplicas\x18\x03 \x03(\v2\x19.keelson.v1.Audit.ReplicaR\breplicas\x1an\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure2\xc1\x02\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\x12!\n" +
+	"\fverdict_hash\x18\x04 \x01(\tR\vverdictHash2\xc1\x02\n" +
 	"\x0fRecoveryService\x12A\n" +
 	"\x06Backup\x12\x19.keelson.v1.BackupRequest\x1a\x1a.keelson.v1.BackupResponse0\x01\x12H\n" +
 	"\tMarkState\x12\x1c.keelson.v1.MarkStateRequest\x1a\x1d.keelson.v1.MarkStateResponse\x12Q\n" +

@@ -53,9 +53,11 @@ func (s *session) compareReplicas(ctx context.Context) (*api.Audit, error) {
 	for _, m := range status.Members {
 		replica := &api.Audit_Replica{Name: m.Name}
 		audit.Replicas = append(audit.Replicas, replica)
-		group.Go(func() (err error) {
-			if replica.Hash, err = s.hashOf(ctx, m, mark.Index); err != nil {
+		group.Go(func() error {
+			if answer, err := s.hashOf(ctx, m, mark.Index); err != nil {
 				replica.Failure = strings.ToValidUTF8(err.Error(), "")
+			} else {
+				replica.Hash, replica.VerdictHash = answer.Hash, answer.VerdictHash
 			}
 			return ctx.Err()
 		})
@@ -63,28 +65,28 @@ func (s *session) compareReplicas(ctx context.Context) (*api.Audit, error) {
 	return audit, group.Wait()
 }
 
-func (s *session) hashOf(ctx context.Context, m *api.Member, index uint64) (string, error) {
+func (s *session) hashOf(ctx context.Context, m *api.Member, index uint64) (*api.GetStateHashResponse, error) {
 	node, err := s.only(m.Address)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer node.Close()
 	answer, err := call(ctx, node, node.Recovery.GetStateHash, &api.GetStateHashRequest{Index: index})
 	if refusal := api.RefusalIn(err); refusal != nil {
-		return "", refusal
+		return nil, refusal
 	}
 	if err == nil && answer.Name != m.Name {
-		return "", fmt.Errorf("%s answers at its address", answer.Name)
+		return nil, fmt.Errorf("%s answers at its address", answer.Name)
 	}
-	return answer.GetHash(), err
+	return answer, err
 }
 
-// namesByHash groups the members that gave a hash.
-func namesByHash(audit *api.Audit) map[string][]string {
+// namesBy groups the members that gave a hash.
+func namesBy(hashOf func(*api.Audit_Replica) string, audit *api.Audit) map[string][]string {
 	groups := map[string][]string{}
 	for _, r := range audit.Replicas {
-		if r.Hash != "" {
-			groups[r.Hash] = append(groups[r.Hash], r.Name)
+		if hash := hashOf(r); hash != "" {
+			groups[hash] = append(groups[hash], r.Name)
 		}
 	}
 	return groups
@@ -95,8 +97,11 @@ func verdictOf(audit *api.Audit) error {
 	if n := audit.Bucket.MissingCount + audit.Bucket.WrongSizeCount; n > 0 {
 		findings = append(findings, "the bucket lacks "+count(n, "live file")+" as listed")
 	}
-	if len(namesByHash(audit)) > 1 {
+	if len(namesBy((*api.Audit_Replica).GetHash, audit)) > 1 {
 		findings = append(findings, "the replicas differ")
+	}
+	if len(namesBy((*api.Audit_Replica).GetVerdictHash, audit)) > 1 {
+		findings = append(findings, "the writers remember different ids; --json shows which")
 	}
 	if slices.ContainsFunc(audit.Replicas, func(r *api.Audit_Replica) bool { return r.Hash == "" }) {
 		findings = append(findings, "not every member was compared")
@@ -108,7 +113,7 @@ func verdictOf(audit *api.Audit) error {
 }
 
 func printAudit(out io.Writer, audit *api.Audit) {
-	groups := namesByHash(audit)
+	groups := namesBy((*api.Audit_Replica).GetHash, audit)
 	for _, hash := range slices.Sorted(maps.Keys(groups)) {
 		if names := groups[hash]; len(groups) == 1 {
 			fmt.Fprintf(out, "The same state at index %d on %s.\n", audit.Index, count(len(names), "member"))

@@ -179,6 +179,7 @@ func (c *Core) Loaded(s *state.State, err error) {
 		c.load()
 		return
 	}
+	s.Follow()
 	c.Replica.Restore(s)
 	c.checkRoster()
 	c.subscribe()

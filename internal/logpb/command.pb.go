@@ -227,9 +227,11 @@ func (x *Tick) GetGrace() int64 {
 
 // Mark, as a command, is empty. In the state it holds the hash that a replica had at that command.
 type Mark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Hash  uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	// Absent on a learner.
+	VerdictHash   *uint64 `protobuf:"fixed64,3,opt,name=verdict_hash,json=verdictHash,proto3,oneof" json:"verdict_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,17 +280,26 @@ func (x *Mark) GetHash() uint64 {
 	return 0
 }
 
+func (x *Mark) GetVerdictHash() uint64 {
+	if x != nil && x.VerdictHash != nil {
+		return *x.VerdictHash
+	}
+	return 0
+}
+
 // Summary is the small part of the replicated state.
 type Summary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Roster        *Roster                `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
-	Wall          int64                  `protobuf:"varint,4,opt,name=wall,proto3" json:"wall,omitempty"`
-	Now           int64                  `protobuf:"varint,5,opt,name=now,proto3" json:"now,omitempty"`
-	Horizon       int64                  `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Grace         int64                  `protobuf:"varint,7,opt,name=grace,proto3" json:"grace,omitempty"`
-	Marks         []*Mark                `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Roster  *Roster                `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	Wall    int64                  `protobuf:"varint,4,opt,name=wall,proto3" json:"wall,omitempty"`
+	Now     int64                  `protobuf:"varint,5,opt,name=now,proto3" json:"now,omitempty"`
+	Horizon int64                  `protobuf:"varint,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Grace   int64                  `protobuf:"varint,7,opt,name=grace,proto3" json:"grace,omitempty"`
+	Marks   []*Mark                `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty"`
+	// Set in a learner's state, which lacks the ids made before this time.
+	IdFloor       int64 `protobuf:"varint,9,opt,name=id_floor,json=idFloor,proto3" json:"id_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +390,13 @@ func (x *Summary) GetMarks() []*Mark {
 	return nil
 }
 
+func (x *Summary) GetIdFloor() int64 {
+	if x != nil {
+		return x.IdFloor
+	}
+	return 0
+}
+
 var File_keelson_log_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_command_proto_rawDesc = "" +
@@ -396,10 +414,12 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x18\n" +
 	"\aelapsed\x18\x02 \x01(\x03R\aelapsed\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12\x14\n" +
-	"\x05grace\x18\x04 \x01(\x03R\x05grace\"0\n" +
+	"\x05grace\x18\x04 \x01(\x03R\x05grace\"i\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xe5\x01\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12&\n" +
+	"\fverdict_hash\x18\x03 \x01(\x06H\x00R\vverdictHash\x88\x01\x01B\x0f\n" +
+	"\r_verdict_hash\"\x80\x02\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
@@ -408,7 +428,8 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x03now\x18\x05 \x01(\x03R\x03now\x12\x18\n" +
 	"\ahorizon\x18\x06 \x01(\x03R\ahorizon\x12\x14\n" +
 	"\x05grace\x18\a \x01(\x03R\x05grace\x12*\n" +
-	"\x05marks\x18\b \x03(\v2\x14.keelson.log.v1.MarkR\x05marksB1Z/github.com/tidewell-grid/keelson/internal/logpbb\x06proto3"
+	"\x05marks\x18\b \x03(\v2\x14.keelson.log.v1.MarkR\x05marks\x12\x19\n" +
+	"\bid_floor\x18\t \x01(\x03R\aidFloorB1Z/github.com/tidewell-grid/keelson/internal/logpbb\x06proto3"
 
 var (
 	file_keelson_log_v1_command_proto_rawDescOnce sync.Once
@@ -459,6 +480,7 @@ func file_keelson_log_v1_command_proto_init() {
 		(*Command_Jobs)(nil),
 		(*Command_Mark)(nil),
 	}
+	file_keelson_log_v1_command_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -24,7 +24,7 @@ const (
 	// PathPrefix is where a node's peer handler is mounted.
 	PathPrefix = "/keelson.peer/"
 	// protocol names the version of the handshake and of every frame.
-	protocol         = "keelson-peer/1"
+	protocol         = "keelson-peer/2"
 	handshakeTimeout = 2 * time.Second
 )
 

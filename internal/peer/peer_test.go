@@ -88,7 +88,7 @@ func TestTheHandshakeNamesWhatItRefuses(t *testing.T) {
 
 func TestAnotherVersionIsRefused(t *testing.T) {
 	request := httptest.NewRequest(http.MethodGet, PathPrefix+"control", nil)
-	request.Header.Set("Upgrade", "keelson-peer/2")
+	request.Header.Set("Upgrade", "keelson-peer/99")
 	response := httptest.NewRecorder()
 	if _, _, err := (Endpoint{}).Accept(response, request, model.Writer); err == nil || !strings.Contains(response.Body.String(), "speaks "+protocol) {
 		t.Fatalf("got %v and %q", err, response.Body)

@@ -72,7 +72,8 @@ type Entries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Data  [][]byte               `protobuf:"bytes,3,rep,name=data,proto3" json:"data,omitempty"`
+	// An entry that changed nothing, such as a refused change or a second copy of one, has no data.
+	Data [][]byte `protobuf:"bytes,3,rep,name=data,proto3" json:"data,omitempty"`
 	// They came in Raft configuration changes.
 	Reconfigures  bool `protobuf:"varint,4,opt,name=reconfigures,proto3" json:"reconfigures,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -63,11 +63,15 @@ func (r recoveryService) GetStateHash(ctx context.Context, req *connect.Request[
 	if err != nil {
 		return nil, err
 	}
-	hash, ok := view.HashAt(req.Msg.Index)
-	if !ok {
+	mark := view.MarkAt(req.Msg.Index)
+	if mark == nil {
 		return nil, model.Refuse(model.NotFound, "index %d is not one of the latest marks", req.Msg.Index)
 	}
-	return connect.NewResponse(&api.GetStateHashResponse{Name: r.s.consensus.Status().Self.Name, Hash: fmt.Sprintf("%016x", hash)}), nil
+	res := &api.GetStateHashResponse{Name: r.s.consensus.Status().Self.Name, Hash: fmt.Sprintf("%016x", mark.Hash)}
+	if mark.VerdictHash != nil {
+		res.VerdictHash = fmt.Sprintf("%016x", mark.GetVerdictHash())
+	}
+	return connect.NewResponse(res), nil
 }
 
 func (r recoveryService) AuditBucket(ctx context.Context, _ *connect.Request[api.AuditBucketRequest]) (*connect.Response[api.AuditBucketResponse], error) {

@@ -56,4 +56,7 @@ func (c *Cluster) checkState(n *Node, view *state.View) {
 	if hash := view.Hash(); hash != truth.hash {
 		c.violate(Reads, "%s has hash %x at index %d, where the history has %x", n.Name, hash, index, truth.hash)
 	}
+	if n.writer != nil && view.VerdictHash() != truth.view.VerdictHash() {
+		c.violate(Reads, "%s remembers other ids at index %d than the history does", n.Name, index)
+	}
 }

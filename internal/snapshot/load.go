@@ -37,7 +37,7 @@ func (m *Manifest) Load(ctx context.Context, width int, fetch Fetch) (*state.Sta
 	if err != nil {
 		return nil, damaged("%v", err)
 	}
-	if hash := s.View().Hash(); hash != m.hash {
+	if hash := hashOf(s.View()); hash != m.hash {
 		return nil, damaged("the state has hash %016x, but was saved with %016x", hash, m.hash)
 	}
 	return s, nil

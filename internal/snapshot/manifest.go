@@ -20,7 +20,7 @@ import (
 )
 
 // Version is the format of manifests and of all that they name.
-const Version = 3
+const Version = 4
 
 var (
 	// ErrNone says that there is no snapshot.

@@ -45,7 +45,7 @@ func (p *Pack) buffers() *net.Buffers {
 func Plan(view *state.View, base *Manifest) (*Manifest, []*Pack) {
 	sections := sectionsOf(view)
 	p := planner{
-		manifest: &Manifest{summary: view.Summary(), hash: view.Hash()},
+		manifest: &Manifest{summary: view.Summary(), hash: hashOf(view)},
 		placed:   map[packed.Digest]location{},
 	}
 	if base != nil {
@@ -66,6 +66,8 @@ func Plan(view *state.View, base *Manifest) (*Manifest, []*Pack) {
 	}
 	return p.manifest, p.fresh
 }
+
+func hashOf(view *state.View) uint64 { return view.Hash() ^ view.VerdictHash() }
 
 func sectionsOf(view *state.View) (sections [][]packed.Part) {
 	for _, m := range view.Maps() {

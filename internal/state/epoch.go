@@ -23,10 +23,11 @@ type Epoch struct {
 //
 // The horizon moves up to the restore. The lost history may have answered any earlier id, or
 // condemned any earlier key, and this state does not know which. Destructive time stays behind, as
-// after any outage.
+// after any outage. If the state was a learner's, the horizon also passes the ids that it lacks.
 func (s *State) BeginEpoch(e Epoch, lost []model.File) {
 	s.position, s.roster.Epoch, s.marks = e.Position, e.Number, nil
-	s.clock.Wall, s.clock.Horizon = e.Began.UnixNano(), max(s.clock.Horizon, e.Began.UnixNano())
+	s.clock.Wall, s.clock.Horizon = e.Began.UnixNano(), max(s.clock.Horizon, e.Began.UnixNano(), s.ids.floor)
+	s.ids.floor = 0
 	s.catalog.Begin(e.Index)
 	s.catalog.Swap(nil, lost)
 	s.jobs.BeginEpoch(&logpb.Tenure{Term: e.Term, Nonce: e.Nonce, Index: e.Index}, lost, jobs.Clock(s.clock))

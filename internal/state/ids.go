@@ -31,6 +31,9 @@ func (s *State) once(id model.ID, data []byte, apply func() error) Outcome {
 	if s.clock.expired(id) {
 		return Outcome{Position: s.position, Expired: true}
 	}
+	if !s.ids.covers(id) {
+		return s.outcome(apply()) // A writer has found that this is the first copy.
+	}
 	body := xxhash.Sum64(data)
 	if first, firstBody, ok := s.ids.answer(id); ok {
 		if firstBody != body {
@@ -100,7 +103,11 @@ func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 //	a file     has no value
 //	a request  has the hash of its body, its index and term, and any refusal's message; the label
 //	           is the refusal's reason
-type memory struct{ records *packed.Map }
+type memory struct {
+	records *packed.Map
+	// floor is zero on a writer. A learner keeps no id that was made before it.
+	floor int64
+}
 
 const (
 	fileKind byte = iota
@@ -116,15 +123,22 @@ func memoryKey(id model.ID, kind byte) (key [len(model.ID{}) + 1]byte) {
 	return key
 }
 
+func (m memory) covers(id model.ID) bool { return id.Time() >= milliseconds(m.floor) }
+
 func (m memory) used(id model.ID) bool {
+	if !m.covers(id) {
+		return false
+	}
 	key := memoryKey(id, fileKind)
 	_, ok := m.records.Get(key[:])
 	return ok
 }
 
 func (m memory) use(id model.ID) {
-	key := memoryKey(id, fileKind)
-	m.records.Insert(packed.Record{Key: key[:]})
+	if m.covers(id) {
+		key := memoryKey(id, fileKind)
+		m.records.Insert(packed.Record{Key: key[:]})
+	}
 }
 
 func (m memory) remember(id model.ID, body uint64, o Outcome) {
@@ -154,7 +168,10 @@ func (m memory) answer(id model.ID) (o Outcome, body uint64, ok bool) {
 	return o, body, true
 }
 
-func (m memory) forgetBefore(horizon int64) {
-	limit := ulid.MustNew(milliseconds(horizon), nil) // an id holds any time that nanoseconds can
+func (m *memory) forget(c Clock) {
+	if m.floor != 0 {
+		m.floor = c.learnersFloor()
+	}
+	limit := ulid.MustNew(milliseconds(max(c.Horizon, m.floor)), nil) // an id holds any time that nanoseconds can
 	m.records.Trim(limit[:], forgetStep)
 }

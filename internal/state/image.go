@@ -20,12 +20,13 @@ import (
 func (v *View) Summary() *logpb.Summary {
 	return &logpb.Summary{
 		Index: v.position.Index, Term: v.position.Term, Roster: v.roster.Proto(),
-		Wall: v.clock.Wall, Now: v.clock.Now, Horizon: v.clock.Horizon, Grace: int64(v.clock.Grace), Marks: v.marks,
+		Wall: v.clock.Wall, Now: v.clock.Now, Horizon: v.clock.Horizon, Grace: int64(v.clock.Grace),
+		Marks: v.marks, IdFloor: v.idFloor,
 	}
 }
 
 // Maps returns the large parts of the state.
-func (v *View) Maps() []packed.View { return []packed.View{v.catalog.Records(), v.ids} }
+func (v *View) Maps() []packed.View { return []packed.View{v.catalog.Records(), v.ids, v.voids} }
 
 // JobParts returns the stored form of the jobs.
 func (v *View) JobParts() (parts []packed.Part) {
@@ -40,33 +41,36 @@ func (v *View) JobParts() (parts []packed.Part) {
 	return parts
 }
 
-// Hash covers the whole state, and is equal on all replicas at one position. It reads no files,
-// but takes a millisecond or so.
+// Hash is equal on all replicas at one position. With VerdictHash, it covers the whole state but
+// the marks. It reads no files, but takes a millisecond or so.
 func (v *View) Hash() uint64 {
-	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(v.Summary())
+	summary := v.Summary()
+	summary.Marks, summary.IdFloor = nil, 0
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(summary)
 	if err != nil {
 		panic(err) // all of its text came out of a protobuf message
 	}
-	for _, m := range v.Maps() {
-		data = binary.LittleEndian.AppendUint64(data, m.Hash())
-	}
+	data = binary.LittleEndian.AppendUint64(data, v.catalog.Records().Hash())
 	for _, part := range v.JobParts() {
 		data = append(data, part.Digest[:]...)
 	}
 	return xxhash.Sum64(data)
 }
 
+// VerdictHash covers the ids and the void entries. It is equal on all writers at one position.
+func (v *View) VerdictHash() uint64 { return v.ids.Hash() + v.voids.Hash() }
+
 // Load rebuilds a state from its stored form, which it keeps. It refuses a roster in which anyone
 // but a writer votes.
 func Load(summary *logpb.Summary, maps []*packed.Map, jobParts [][]byte) (*State, error) {
-	if len(maps) != 2 {
-		return nil, fmt.Errorf("the state has %d maps, not 2", len(maps))
+	if len(maps) != 3 {
+		return nil, fmt.Errorf("the state has %d maps, not 3", len(maps))
 	}
 	members, err := roster.FromProto(summary.GetRoster())
 	if err != nil {
 		return nil, fmt.Errorf("roster: %w", err)
 	}
-	if min(summary.GetWall(), summary.GetNow(), summary.GetHorizon()) < 0 {
+	if min(summary.GetWall(), summary.GetNow(), summary.GetHorizon(), summary.GetIdFloor()) < 0 {
 		return nil, fmt.Errorf("the clock is before 1970")
 	}
 	maintenance, err := jobs.Load(jobParts)
@@ -78,7 +82,8 @@ func Load(summary *logpb.Summary, maps []*packed.Map, jobParts [][]byte) (*State
 		roster:   members,
 		clock:    Clock{summary.GetWall(), summary.GetNow(), summary.GetHorizon(), time.Duration(summary.GetGrace())},
 		catalog:  catalog.New(maps[0]),
-		ids:      memory{maps[1]},
+		ids:      memory{maps[1], summary.GetIdFloor()},
+		voids:    maps[2],
 		jobs:     maintenance,
 		marks:    summary.GetMarks(),
 	}, nil

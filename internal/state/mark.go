@@ -17,16 +17,20 @@ func EncodeMark(id model.ID) []byte {
 }
 
 func (s *State) mark() {
-	mark := &logpb.Mark{Index: s.position.Index, Hash: s.View().Hash()}
+	view := s.View()
+	mark := &logpb.Mark{Index: s.position.Index, Hash: view.Hash()}
+	if s.ids.floor == 0 {
+		mark.VerdictHash = new(view.VerdictHash())
+	}
 	s.marks = append(slices.Clone(s.marks[max(0, len(s.marks)+1-keptMarks):]), mark)
 }
 
-// HashAt returns the hash that was noted at a recent mark.
-func (v *View) HashAt(index uint64) (uint64, bool) {
+// MarkAt returns what was noted at a recent mark, or nil. It must not be modified.
+func (v *View) MarkAt(index uint64) *logpb.Mark {
 	for _, mark := range v.marks {
 		if mark.Index == index {
-			return mark.Hash, true
+			return mark
 		}
 	}
-	return 0, false
+	return nil
 }

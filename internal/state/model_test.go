@@ -64,13 +64,22 @@ func verdictOf(o state.Outcome) string {
 	return "saved"
 }
 
-// A second replica follows the same log through restarts from snapshots.
+// A second writer follows the same log through restarts from snapshots, and feeds a learner.
 func TestStateMatchesOracle(outer *testing.T) {
 	rapid.Check(outer, func(t *rapid.T) {
 		l := statetest.New(outer)
 		ticked := l.Now
 		follower := throughSnapshot(t, l.State)
-		l.Observe = func(e state.Entry) { follower.Apply(e) }
+		var learner *state.State
+		join := func(t *rapid.T) {
+			learner = throughSnapshot(t, follower)
+			learner.Follow()
+		}
+		join(t)
+		l.Observe = func(e state.Entry) {
+			follower.Apply(e)
+			learner.Apply(fed(follower.View(), e))
+		}
 		o := oracle{map[model.ID]bool{}, map[model.ID]bool{}, map[model.ID]answer{}}
 		skews := rapid.SampledFrom([]time.Duration{0, 0, 0, 0, 0, -14 * time.Minute, -16 * time.Minute, 4 * time.Minute, 6 * time.Minute})
 		known := files(l.File("t", "0", minute))
@@ -107,20 +116,25 @@ func TestStateMatchesOracle(outer *testing.T) {
 				ticked = l.Now
 			},
 			"restart": func(t *rapid.T) { follower = throughSnapshot(t, follower) },
+			"join":    join,
 			"": func(t *rapid.T) {
 				live := map[model.ID]bool{}
 				for _, f := range listAll(follower.View(), "t") {
 					live[f.ID] = true
 				}
-				if !maps.Equal(live, o.live) || follower.View().Hash() != l.State.View().Hash() {
+				leader := l.State.View()
+				if !maps.Equal(live, o.live) || follower.View().Hash() != leader.Hash() || follower.View().VerdictHash() != leader.VerdictHash() {
 					t.Fatal("the follower differs from the oracle or the leader")
+				}
+				if learner.View().Hash() != leader.Hash() {
+					t.Fatal("the learner differs from the leader")
 				}
 			},
 		})
 	})
 }
 
-func throughSnapshot(t *rapid.T, s *state.State) *state.State {
+func throughSnapshot(t rapid.TB, s *state.State) *state.State {
 	var stream bytes.Buffer
 	if err := snapshot.Write(&stream, s.View()); err != nil {
 		t.Fatal(err)

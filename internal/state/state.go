@@ -32,6 +32,7 @@ type State struct {
 	clock    Clock
 	catalog  *catalog.Catalog
 	ids      memory
+	voids    *packed.Map
 	jobs     *jobs.State
 	marks    []*logpb.Mark
 
@@ -44,7 +45,8 @@ func New(r roster.Roster) *State {
 		position: model.Position{Index: 1, Term: 1},
 		roster:   r,
 		catalog:  catalog.New(&packed.Map{}),
-		ids:      memory{&packed.Map{}},
+		ids:      memory{records: &packed.Map{}},
+		voids:    &packed.Map{},
 		jobs:     jobs.New(),
 	}
 }
@@ -60,6 +62,14 @@ func (s *State) Edits() catalog.Edits { return s.catalog.Edits() }
 func (s *State) Apply(e Entry) Outcome {
 	s.position = model.Position{Index: e.Index, Term: e.Term}
 	s.catalog.Begin(e.Index)
+	outcome := s.apply(e)
+	if len(e.Data) > 0 && (outcome.Refusal != nil || outcome.Expired || outcome.Index != e.Index) {
+		s.voids.Insert(packed.Record{Key: voidKey(e.Index)})
+	}
+	return outcome
+}
+
+func (s *State) apply(e Entry) Outcome {
 	if len(e.Data) == 0 && !e.Reconfigures {
 		return s.outcome(nil)
 	}
@@ -91,7 +101,8 @@ func (s *State) applyOwn(cmd *logpb.Command, reconfigures bool) (err error) {
 	switch kind := cmd.Kind.(type) {
 	case *logpb.Command_Tick:
 		s.clock = s.clock.tick(kind.Tick, s.roster.Formed)
-		s.ids.forgetBefore(s.clock.Horizon)
+		s.ids.forget(s.clock)
+		s.forgetVoids()
 	case *logpb.Command_Roster:
 		s.roster, err = s.roster.Apply(kind.Roster, s.position, reconfigures)
 	case *logpb.Command_Jobs:

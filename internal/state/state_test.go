@@ -151,9 +151,7 @@ func TestMarksShowAReplicaThatDiverged(t *testing.T) {
 		b.Commit(planted, nil)
 		index := a.Apply(state.EncodeMark(a.ID())).Index
 		b.Apply(state.EncodeMark(b.ID()))
-		first, found := a.State.View().HashAt(index)
-		second, _ := b.State.View().HashAt(index)
-		return found && first == second
+		return a.State.View().MarkAt(index).Hash == b.State.View().MarkAt(index).Hash
 	}
 	if !agreeAfter(0) || agreeAfter(1) {
 		t.Fatal("the hashes must be equal until one row differs")
@@ -223,7 +221,7 @@ func TestAnotherFormatHalts(t *testing.T) {
 	}
 }
 
-// Whatever the data, two replicas agree, and a command that is not applied edits no file.
+// Whatever the data, two writers and a learner agree, and a command that is not applied edits no file.
 func FuzzApply(f *testing.F) {
 	prepare := func(t testing.TB) (*statetest.Log, []model.File) {
 		l := statetest.New(t)
@@ -237,10 +235,14 @@ func FuzzApply(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		a, _ := prepare(t)
 		b, _ := prepare(t)
+		learner := learnerOf(t, a)
 		for _, data := range [][]byte{first, second, first} {
 			outcome := a.Apply(data)
 			if !reflect.DeepEqual(outcome, b.Apply(data)) || a.State.View().Hash() != b.State.View().Hash() {
 				t.Fatal("the replicas disagree")
+			}
+			if learner.View().Hash() != a.State.View().Hash() {
+				t.Fatal("the learner disagrees")
 			}
 			if outcome.Err() != nil && len(a.State.Edits()) > 0 {
 				t.Fatalf("files changed despite %v", outcome.Err())

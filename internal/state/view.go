@@ -19,13 +19,15 @@ type View struct {
 	clock    Clock
 	catalog  catalog.View
 	ids      packed.View
+	idFloor  int64
+	voids    packed.View
 	jobs     *jobs.View
 	marks    []*logpb.Mark
 }
 
 // View returns the present state, in constant time.
 func (s *State) View() *View {
-	return &View{s.position, s.roster, s.clock, s.catalog.Freeze(), s.ids.records.Freeze(), s.jobs.Freeze(), s.marks}
+	return &View{s.position, s.roster, s.clock, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks}
 }
 
 // Position returns the place of the last entry applied.

@@ -40,6 +40,9 @@ func (l *Log) Following(after model.Position, applied uint64) (*peerpb.Entries, 
 		}
 		batch.Data = append(batch.Data, entry.Data)
 	}
+	if !l.core.Replica.View().BlankVoids(batch.First, batch.Data) {
+		return nil, ErrGap
+	}
 	return batch, nil
 }
 
