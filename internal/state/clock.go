@@ -55,9 +55,12 @@ func (c Clock) tick(t *logpb.Tick, formed bool) Clock {
 }
 
 // confirm jumps to a time that both an operator and the voters vouch for. The horizon keeps its
-// distance, by which the sweep paces itself.
+// distance, by which the sweep paces itself, unless a restore has put it ahead already.
 func (c Clock) confirm(wall int64) Clock {
 	jump := max(0, min(wall, c.Wall)-c.Now)
-	c.Now, c.Horizon = c.Now+jump, c.Horizon+jump
+	if c.Horizon < c.Now {
+		c.Horizon += jump
+	}
+	c.Now += jump
 	return c
 }

@@ -186,6 +186,15 @@ func TestDestructiveTime(t *testing.T) {
 	}
 }
 
+func TestConfirmingTheClockAfterARestoreExpiresNoNewID(t *testing.T) {
+	l := statetest.New(t)
+	l.Now = l.Now.Add(24 * time.Hour)
+	l.State.BeginEpoch(state.Epoch{Number: 2, Position: model.Position{Index: 1e9, Term: l.Term}, Began: l.Now}, nil)
+	l.Pass(time.Second)
+	mustSave(t, l.Apply(confirmClock(l, l.Now)))
+	l.Commit(l.Traffic(1), nil)
+}
+
 func TestPagesAreOfOneView(t *testing.T) {
 	l := statetest.New(t)
 	l.Fill(5000)
