@@ -21,14 +21,14 @@ fields to a line (`go test -bench . -cpu 1 ./engine`; the range over runs on a s
 That puts a window at 11 to 17 core-seconds, plus the bucket's requests, and tables are rolled up side by side. Partial sums were
 never built. Each scan uses one core, and a node runs scans on at most a quarter of its cores.
 
-The limit that remains is one table's window on one core: about 7 million points/s in a single table. Lines of one field should be
+The limit that remains is one table's window on one core, which by that table is about 7 million points/s in a single table. Lines of one field should be
 several times dearer for each point, as most of the cost is by row. That was not measured.
 
 ## What the profiles showed
 
 - **Interning was a wrong guess.** Series were interned with package `unique`, to make them cheap to hash and compare. On a real
   reader the lookup took 40% of all processor time, since each one follows several cold pointers. A private cache in front of it
-  changed nothing measurable. Plain strings made a query about 40% faster, and removed code.
+  changed nothing measurable. Plain strings took a query from about 710 to 440 ns a row (two runs each), and removed code.
 - **Frames were too large.** At 16 MiB a query of 480,000 rows allocated 208 MB. At 1 MiB it allocates about 40 MB and takes half
   the time. Rewrites keep large frames, as each becomes a row group.
 - **Ingest made 210 bytes of garbage for each point**, and a writer collected more than once a second. With the machine
