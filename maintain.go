@@ -2,9 +2,9 @@ package keelson
 
 import (
 	"context"
-	"time"
 
 	"github.com/tidewell-grid/keelson/internal/maintenance"
+	"github.com/tidewell-grid/keelson/internal/sleep"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -44,6 +44,6 @@ func (n *Node) awaitCurrent(ctx context.Context) {
 		if _, _, err := n.server.Read(ctx, model.Freshness{Linearizable: true}); err == nil {
 			return
 		}
-		time.Sleep(probePause)
+		sleep.For(ctx, probePause)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/sleep"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -36,10 +37,8 @@ func (n *Node) probeAtStart(ctx context.Context) error {
 // awaitProbe returns nil once the store has passed.
 func (n *Node) awaitProbe(ctx context.Context) error {
 	for !n.probed {
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, probePause) {
 			return ctx.Err()
-		case <-time.After(probePause):
 		}
 		err := n.probe(ctx, probeTimeout)
 		if errors.Is(err, bucket.ErrUnfit) {

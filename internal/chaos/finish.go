@@ -115,14 +115,11 @@ func (s *Stage) objects(ctx context.Context) (map[string]int64, error) {
 		return nil, err
 	}
 	sizes := map[string]int64{}
-	for after, more := "", true; more; {
-		var page []bucket.Object
-		if page, more, err = store.List(ctx, "", after); err != nil {
+	for object, err := range bucket.Objects(ctx, store, "") {
+		if err != nil {
 			return nil, err
 		}
-		for _, object := range page {
-			sizes[object.Key], after = object.Size, object.Key
-		}
+		sizes[object.Key] = object.Size
 	}
 	return sizes, nil
 }

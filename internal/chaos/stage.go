@@ -19,6 +19,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/fault"
 	"github.com/tidewell-grid/keelson/internal/local"
+	"github.com/tidewell-grid/keelson/internal/sleep"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -206,14 +207,7 @@ func (s *Stage) Core(roles ...model.Role) []*local.Node {
 }
 
 // Sleep waits, unless the run ends first.
-func (s *Stage) Sleep(d time.Duration) { sleep(s.ctx, d) }
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-}
+func (s *Stage) Sleep(d time.Duration) { sleep.For(s.ctx, d) }
 
 func (s *Stage) record(add func(*promise.History)) {
 	s.mu.Lock()

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/logstore"
 	"github.com/tidewell-grid/keelson/internal/peer"
 	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/internal/sleep"
 	"github.com/tidewell-grid/keelson/internal/snapshot"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/voter"
@@ -58,7 +59,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 			return id, false, err
 		}
 		n.announce(fmt.Sprintf("looking for the cluster in the bucket: %v", err))
-		if !pause(ctx, claimRetry) {
+		if !sleep.For(ctx, claimRetry) {
 			return id, false, ctx.Err()
 		}
 	}

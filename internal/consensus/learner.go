@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/follow"
 	"github.com/tidewell-grid/keelson/internal/peer"
 	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/internal/sleep"
 )
 
 const (
@@ -75,7 +76,7 @@ func (l *learner) with(event func(*follow.Core)) bool {
 func (l *learner) introduce(m roster.Member) { l.with(func(c *follow.Core) { c.Introduce(m) }) }
 
 func (l *learner) rememberWriters(ctx context.Context, id identity) error {
-	for pause(ctx, time.Second) {
+	for sleep.For(ctx, time.Second) {
 		r := l.node.cfg.Replica.Roster()
 		if writers := r.Writers(); r.Epoch == id.Epoch && !slices.Equal(writers, id.Writers) {
 			id.Writers = writers

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/peer"
 	"github.com/tidewell-grid/keelson/internal/peerpb"
 	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/internal/sleep"
 )
 
 // A link to a peer is two one-way connections, so that heartbeats and votes never queue behind data.
@@ -97,7 +98,7 @@ func (ls *links) keepLane(ctx context.Context, to roster.Member, lane string, qu
 		} else if rejection, ok := errors.AsType[*peer.Rejection](err); ok {
 			ls.rejected(to, rejection)
 		}
-		pause(ctx, redialInterval)
+		sleep.For(ctx, redialInterval)
 		for len(queue) > 0 {
 			<-queue
 		}
@@ -138,20 +139,10 @@ func pump(ctx context.Context, conn *peer.Conn, queue <-chan proto.Message) {
 // keepAlive answers an incoming lane until it closes.
 func keepAlive(ctx context.Context, conn *peer.Conn) {
 	defer conn.Close()
-	for pause(ctx, keepaliveInterval) && conn.Send(&peerpb.Keepalive{}) == nil {
+	for sleep.For(ctx, keepaliveInterval) && conn.Send(&peerpb.Keepalive{}) == nil {
 		if conn.Flush() != nil {
 			return
 		}
-	}
-}
-
-// pause waits, and reports whether ctx is still alive.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/peerpb"
 	"github.com/tidewell-grid/keelson/internal/replica"
 	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/internal/sleep"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/voter"
 	"github.com/tidewell-grid/keelson/model"
@@ -180,7 +181,7 @@ func (n *Node) Resign(ctx context.Context) error {
 				done(model.Position{}, errLeading)
 			}
 		})
-		if !errors.Is(err, errLeading) || !pause(ctx, time.Millisecond) {
+		if !errors.Is(err, errLeading) || !sleep.For(ctx, time.Millisecond) {
 			break
 		}
 	}

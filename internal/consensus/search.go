@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/discovery"
 	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/internal/sleep"
 )
 
 const (
@@ -31,7 +32,7 @@ func (n *Node) search(ctx context.Context, cluster discovery.Cluster, introduce 
 		default:
 			lost = true
 		}
-		if !pause(ctx, wait) {
+		if !sleep.For(ctx, wait) {
 			return nil
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewell-grid/keelson/internal/logstore"
+	"github.com/tidewell-grid/keelson/internal/sleep"
 	"github.com/tidewell-grid/keelson/internal/snapshot"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/voter"
@@ -112,7 +113,7 @@ func (s *storage) save(view *state.View) (uint64, error) {
 // keepSnapshots saves the state from time to time, and trims the log on disk as it is in memory.
 func (w *writer) keepSnapshots() error {
 	saved, savedAt := w.progress().Commit.Index, time.Now()
-	for pause(w.ctx, time.Second) {
+	for sleep.For(w.ctx, time.Second) {
 		applied := w.progress().Commit.Index
 		if applied <= saved || applied-saved < snapshotEntries && time.Since(savedAt) < snapshotInterval {
 			continue

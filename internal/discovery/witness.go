@@ -44,21 +44,16 @@ func witnessKey(id uint64) string { return fmt.Sprintf("%s%016x", witnessPrefix,
 // Witnesses returns the witnesses of a cluster.
 func Witnesses(ctx context.Context, store bucket.Store, cluster Cluster) ([]Witness, error) {
 	var witnesses []Witness
-	for after, more := "", true; more; {
-		var page []bucket.Object
-		var err error
-		if page, more, err = store.List(ctx, witnessPrefix, after); err != nil {
-			return nil, fmt.Errorf("list %s: %w", witnessPrefix, err)
+	for object, err := range bucket.Objects(ctx, store, witnessPrefix) {
+		if err != nil {
+			return nil, err
 		}
-		for _, object := range page {
-			after = object.Key
-			w, _, err := read[Witness](ctx, store, object.Key)
-			if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-				return nil, err
-			}
-			if w.Cluster == cluster {
-				witnesses = append(witnesses, w)
-			}
+		w, _, err := read[Witness](ctx, store, object.Key)
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return nil, err
+		}
+		if w.Cluster == cluster {
+			witnesses = append(witnesses, w)
 		}
 	}
 	return witnesses, nil

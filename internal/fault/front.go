@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/sleep"
 )
 
 const (
@@ -53,10 +55,8 @@ func (f *front) accept(listener net.Listener) {
 // awaitRevival listens once the node does. It returns nil if the network was closed.
 func (f *front) awaitRevival() net.Listener {
 	for died := time.Now(); ; {
-		select {
-		case <-f.network.ctx.Done():
+		if !sleep.For(f.network.ctx, min(revivalPoll+time.Since(died)/100, time.Second)) {
 			return nil
-		case <-time.After(min(revivalPoll+time.Since(died)/100, time.Second)):
 		}
 		if !f.alive() {
 			continue

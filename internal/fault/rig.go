@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/local"
+	"github.com/tidewell-grid/keelson/internal/sleep"
 )
 
 // Layers chooses what stands between a cluster's nodes and the world. Each layer costs some CPU.
@@ -92,10 +93,7 @@ func Starve(p *local.Process, stopped, running time.Duration) (heal func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	phase := func(enter func(), length time.Duration) {
 		enter()
-		select {
-		case <-time.After(length):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, length)
 	}
 	var cycling sync.WaitGroup
 	cycling.Go(func() {

@@ -1,9 +1,10 @@
 package local
 
 import (
+	"bytes"
 	"encoding/json"
-	"os"
 
+	"github.com/tidewell-grid/keelson/internal/durable"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -53,8 +54,5 @@ func (c *Cluster) WriteManifest(file string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(file+".new", append(text, '\n'), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(file+".new", file)
+	return durable.WriteFile(file, bytes.NewReader(append(text, '\n')))
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"sync"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/sleep"
 )
 
 // System is the Runtime of a real process.
@@ -17,10 +19,7 @@ func (system) Read(p []byte) (int, error) { return rand.Read(p) }
 func (system) NewGroup() Group            { return new(sync.WaitGroup) }
 
 func (system) Sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
+	sleep.For(ctx, d)
 	return ctx.Err()
 }
 

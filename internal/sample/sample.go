@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/sleep"
 	"github.com/tidewell-grid/keelson/internal/turbines"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -75,12 +76,7 @@ func setPolicies(ctx context.Context, policies api.MaintenanceServiceClient) err
 // when they work again. Readings that no writer takes are dropped.
 func Feed(ctx context.Context, writers []string, report func(error)) {
 	failing := false
-	for last := time.Now().Add(-period); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(period):
-		}
+	for last := time.Now().Add(-period); sleep.For(ctx, period); {
 		now := time.Now()
 		err := send(ctx, writers, readings(last, now))
 		last = now
