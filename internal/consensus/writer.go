@@ -155,7 +155,7 @@ func (w *writer) loop(core *voter.Core) error {
 			lastTerm, lastLeader = term, leader
 			w.publish(core)
 		}
-		w.node.leads.set(w, core.Lead())
+		w.node.leads.set(w, core.LeadingTerm())
 	}
 }
 

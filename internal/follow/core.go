@@ -1,4 +1,4 @@
-// Package follow makes the decisions of a reader or compactor, and of the writer that feeds it.
+// Package follow makes the decisions of a reader or compactor.
 //
 // Such a learner is a committed member that replicates the whole log, but it stands outside Raft's
 // configuration: it starts from a checkpoint, pulls committed entries from a follower, and holds no
@@ -27,9 +27,6 @@ const (
 	TickInterval = 100 * time.Millisecond
 	// maxStride is the most that one tick adds to the awake clock, which every timeout counts.
 	maxStride = 2 * TickInterval
-
-	maxAsks     = 64
-	reloadAfter = 300 * time.Millisecond
 )
 
 // World carries out a Core's decisions. No method blocks or calls back into the Core.
@@ -77,21 +74,6 @@ type Core struct {
 
 	ready   bool
 	stopped error
-}
-
-type ask struct {
-	seq uint64
-	at  time.Time
-}
-
-// loading tracks the whole state, which a learner needs at start and whenever it falls off the log.
-type loading struct {
-	// held is set while the replica has a state that the log is believed to continue.
-	held, busy bool
-	// attempts counts the loads since the log last continued. They alternate between the bucket and a
-	// writer, so that neither a dead bucket nor an old checkpoint can trap a learner.
-	attempts int
-	retryAt  time.Duration
 }
 
 // New returns a learner that knows no writer yet. now is monotonic.
@@ -145,44 +127,6 @@ func (c *Core) apply(m *peerpb.Entries) {
 		c.stopped = outcomes[len(outcomes)-1].Halt
 	}
 	c.loading.attempts = 0
-}
-
-func (c *Core) load() {
-	l := &c.loading
-	switch {
-	case l.held || l.busy || c.awake < l.retryAt:
-	case l.attempts%2 == 0:
-		l.busy, l.attempts = true, l.attempts+1
-		c.World.LoadCheckpoint()
-	case c.sources.feed == nil || c.news == nil:
-		if c.awake-l.retryAt > time.Second {
-			l.attempts++ // No writer answers, so the bucket is the only hope.
-		}
-	case c.sources.current == c.bestSource(): // which is not the leader, if there is any other
-		l.busy, l.attempts = true, l.attempts+1
-		c.World.LoadSnapshot(c.sources.current.Member)
-	}
-}
-
-// Loaded answers a load. A state older than the one being served is of no use.
-func (c *Core) Loaded(s *state.State, err error) {
-	l := &c.loading
-	if err == nil && c.ready && s.Position().Index < c.Replica.Position().Index {
-		err = fmt.Errorf("it ends at index %d, which this node has passed", s.Position().Index)
-	}
-	l.busy, l.held = false, err == nil
-	if err != nil {
-		c.Logger.Info("could not load the catalog", "error", err)
-		if l.retryAt = c.awake; l.attempts%2 == 0 {
-			l.retryAt += reloadAfter
-		}
-		c.load()
-		return
-	}
-	s.Follow()
-	c.Replica.Restore(s)
-	c.checkRoster()
-	c.subscribe()
 }
 
 func (c *Core) subscribe() {

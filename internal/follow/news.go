@@ -16,7 +16,13 @@ const (
 	caughtUpWithin = time.Second
 	// readyWithoutLeader is when it stops waiting for that and serves what it has.
 	readyWithoutLeader = 2 * time.Second
+	maxAsks            = 64
 )
+
+type ask struct {
+	seq uint64
+	at  time.Time
+}
 
 func (c *Core) ask() {
 	if c.sources.feed == nil {
@@ -60,7 +66,7 @@ func (c *Core) receiveNews(m *peerpb.News) {
 func (c *Core) Status() roster.Status {
 	_, read := c.Replica.Read(c.now)
 	s := roster.Status{
-		Self: c.Self, Term: max(c.news.GetTerm(), read.Term), Waiting: c.waiting(read), Tolerance: -1, Queued: c.requests.count(),
+		Self: c.Self, Term: max(c.news.GetTerm(), read.Term), Waiting: c.waiting(read), Tolerance: -1,
 		Near: map[uint64]roster.Report{},
 	}
 	current := c.news != nil && c.awake-c.newsAt < newsLifetime

@@ -26,10 +26,10 @@ const (
 // source is a writer that could feed this learner.
 type source struct {
 	roster.Member
-	// failed is when it last failed, plus shunFor so that zero means never.
-	failed  time.Duration
-	dialing bool
-	dialed  time.Duration
+	// shunnedUntil is zero unless it has failed since it last opened a feed.
+	shunnedUntil time.Duration
+	dialing      bool
+	dialed       time.Duration
 }
 
 type sources struct {
@@ -49,11 +49,14 @@ func (c *Core) Introduce(m roster.Member) {
 
 func (ss *sources) learn(m roster.Member, recent bool) {
 	i := slices.IndexFunc(ss.all, func(s *source) bool { return s.ID == m.ID })
-	switch {
-	case i < 0:
+	if i < 0 {
 		ss.all = append(ss.all[max(0, len(ss.all)+1-maxSources):], &source{Member: m})
-	case recent || ss.all[i].failed != 0 && ss.all[i] != ss.current && !ss.all[i].dialing:
-		ss.all[i].Address = m.Address
+		return
+	}
+	s := ss.all[i]
+	// An address that has failed gives way even to one that may be older.
+	if failed := s.shunnedUntil != 0 && s != ss.current && !s.dialing; recent || failed {
+		s.Address = m.Address
 	}
 }
 
@@ -61,7 +64,7 @@ func (ss *sources) learn(m roster.Member, recent bool) {
 func (c *Core) cost(s *source) int {
 	report, known := c.reports[s.ID]
 	switch {
-	case c.awake < s.failed:
+	case c.awake < s.shunnedUntil:
 		return 4
 	case c.news != nil && (!known || !report.Live):
 		return 3
@@ -85,7 +88,7 @@ func (c *Core) bestSource() *source {
 	for _, s := range c.sources.all {
 		if best == nil || cmp.Or(
 			cmp.Compare(c.cost(s), c.cost(best)),
-			cmp.Compare(max(s.failed, c.awake), max(best.failed, c.awake)),
+			cmp.Compare(max(s.shunnedUntil, c.awake), max(best.shunnedUntil, c.awake)),
 			cmp.Compare(affinity(s), affinity(best)),
 		) < 0 {
 			best = s
@@ -96,6 +99,24 @@ func (c *Core) bestSource() *source {
 
 // steer keeps the learner on the best source. A working feed is closed only once its successor is open.
 func (c *Core) steer() {
+	c.judgeFeed()
+	for _, s := range c.sources.all {
+		if s.dialing && c.awake-s.dialed >= dialPatience && c.awake >= s.shunnedUntil {
+			c.shun(s)
+		}
+	}
+	best := c.bestSource()
+	if best == nil || best == c.sources.current || best.dialing {
+		return
+	}
+	if justFailed := best.shunnedUntil != 0 && c.awake-best.dialed < TickInterval; !justFailed {
+		best.dialing, best.dialed = true, c.awake
+		c.World.Dial(best.Member)
+	}
+}
+
+// judgeFeed shuns a source that is silent or names no leader.
+func (c *Core) judgeFeed() {
 	ss := &c.sources
 	patience := max(firstFeedPatience, ss.patience)
 	switch {
@@ -104,25 +125,14 @@ func (c *Core) steer() {
 		ss.patience = min(2*patience, maxFeedPatience)
 		c.shun(ss.current)
 		c.replaceFeed(nil, nil)
-	case c.awake-max(c.led, ss.opened) > staleSource && c.awake >= ss.current.failed:
+	case c.awake-max(c.led, ss.opened) > staleSource && c.awake >= ss.current.shunnedUntil:
 		c.shun(ss.current) // It may be cut off from a leader that the others have.
 	case c.awake-ss.opened > 2*maxFeedPatience:
 		ss.patience = 0
 	}
-	for _, s := range ss.all {
-		if s.dialing && c.awake-s.dialed >= dialPatience && c.awake >= s.failed {
-			c.shun(s)
-		}
-	}
-	best := c.bestSource()
-	if best == nil || best == ss.current || best.dialing || best.failed != 0 && c.awake-best.dialed < TickInterval {
-		return
-	}
-	best.dialing, best.dialed = true, c.awake
-	c.World.Dial(best.Member)
 }
 
-func (c *Core) shun(s *source) { s.failed = c.awake + shunFor }
+func (c *Core) shun(s *source) { s.shunnedUntil = c.awake + shunFor }
 
 // Dialed answers World.Dial. The feed is nil if it failed.
 func (c *Core) Dialed(id uint64, feed Feed) {
@@ -134,7 +144,7 @@ func (c *Core) Dialed(id uint64, feed Feed) {
 			c.shun(s)
 			c.steer()
 		} else if c.sources.feed == nil || s == c.bestSource() {
-			s.failed = 0
+			s.shunnedUntil = 0
 			c.replaceFeed(s, feed)
 			return
 		}

@@ -17,8 +17,6 @@ type Status struct {
 	Waiting string
 	// Tolerance is how many more voters can fail with a majority left; negative with no majority.
 	Tolerance int
-	// Queued counts the changes that this node has accepted and not yet answered.
-	Queued int
 	// Near holds what is known of each writer and of this node, by id. Fleet, on a writer, holds the
 	// same of the readers and compactors. Neither may be changed.
 	Near, Fleet map[uint64]Report

@@ -89,8 +89,8 @@ func (c *Cluster) Select(match func(*Node) bool) (nodes []*Node) {
 func (c *Cluster) Leader() (leader *Node) {
 	var highest uint64
 	for _, n := range c.Nodes {
-		if n.writer != nil && n.writer.core.Lead() > highest {
-			leader, highest = n, n.writer.core.Lead()
+		if n.writer != nil && n.writer.core.LeadingTerm() > highest {
+			leader, highest = n, n.writer.core.LeadingTerm()
 		}
 	}
 	return leader

@@ -114,7 +114,7 @@ func (w *writer) flush() {
 	if w.core.Busy() {
 		w.flushSoon()
 	}
-	w.followLead(w.core.Lead())
+	w.followLead(w.core.LeadingTerm())
 }
 
 func (w *writer) hasState() bool { return w.core.Progress().Commit.Index > 0 }

@@ -37,16 +37,16 @@ const (
 type clearing struct {
 	restarted, cleared bool
 	// highest is the highest term in the first sufficient set of answers; zero until then.
-	highest  uint64
+	highest uint64
+	// sufficed is when those answers were in.
 	sufficed time.Duration
 	// barred is the term that the node was cleared into. It casts no vote there.
 	barred uint64
-	floor  model.Position
+	// floor is the oldest log that it may vote for.
+	floor model.Position
 
 	testimony   *Testimony
 	nextTestify time.Duration
-
-	firstObjection, lastObjection time.Duration
 }
 
 // Testimony is what the witnesses in the bucket say, once this disk has passed its own.
@@ -59,7 +59,8 @@ type Testimony struct {
 // Testified answers World.Testify.
 func (c *Core) Testified(t Testimony) { c.clearing.testimony = &t }
 
-// fence returns the term that leaderless peers are asked to adopt, or zero.
+// fence returns the term that leaderless peers are asked to adopt, or zero. It shuts out a silent
+// leader, and has nothing to do with the fence in the bucket.
 func (cl *clearing) fence() uint64 {
 	if cl.cleared || cl.highest == 0 {
 		return 0
@@ -67,8 +68,8 @@ func (cl *clearing) fence() uint64 {
 	return cl.highest + 1
 }
 
-// answer returns the peer's pulse if it was made after this process started.
-func (c *Core) answer(id uint64) *peerpb.Pulse {
+// answerFrom returns the peer's pulse if it was made after this process started.
+func (c *Core) answerFrom(id uint64) *peerpb.Pulse {
 	if p := c.contacts.byID[id]; p != nil && p.pulse.GetYourBoot() == c.Boot {
 		return p.pulse
 	}
@@ -78,16 +79,20 @@ func (c *Core) answer(id uint64) *peerpb.Pulse {
 // takesPartWith reports whether Raft may hear from a peer. After a restart a writer must have
 // answered first, so that what it saw this node acknowledge has been checked.
 func (c *Core) takesPartWith(p *contact) bool {
-	return c.clearing.cleared && (!c.clearing.restarted || c.answer(p.ID) != nil)
+	return c.clearing.cleared && (!c.clearing.restarted || c.answerFrom(p.ID) != nil)
 }
 
 // checkAcknowledged stops a node whose disk is behind what its leader saw it acknowledge.
 func (c *Core) checkAcknowledged(from *contact) {
-	pulse := c.answer(from.ID)
+	pulse := c.answerFrom(from.ID)
 	match := pulse.GetYourMatch().Model()
 	if pulse.GetLeader() == from.ID && pulse.GetTerm() >= c.term() && c.log.lacks(match) {
-		c.stop(fmt.Errorf("%w: %s saw it acknowledge entry %d, which it lacks", ErrStartOver, from.Name, match.Index))
+		c.stopForLostEntry(from, match.Index)
 	}
+}
+
+func (c *Core) stopForLostEntry(leader *contact, index uint64) {
+	c.stop(fmt.Errorf("%w: %s saw it acknowledge entry %d, which it lacks", ErrStartOver, leader.Name, index))
 }
 
 // helpClear shuts out a silent leader for a restarted peer, if this node has none either.
@@ -111,7 +116,7 @@ type answers struct {
 func (c *Core) answers() answers {
 	a, reconfigured := answers{voters: c.voters, term: max(c.term(), 1)}, c.roster.Reconfigured
 	for _, p := range c.contacts.all {
-		pulse := c.answer(p.ID)
+		pulse := c.answerFrom(p.ID)
 		if pulse == nil {
 			continue
 		}
@@ -143,7 +148,7 @@ func (c *Core) suffice(voters roster.Voters, above uint64) bool {
 // the rest that may be old copies. That is this node and any not yet trusted, but at most a minority.
 func (c *Core) doubts(half []uint64, above uint64) (silent, suspect int) {
 	for _, id := range half {
-		switch answer := c.answer(id); {
+		switch answer := c.answerFrom(id); {
 		case id != c.Self.ID && answer.GetTerm() <= above:
 			silent++
 		case !answer.GetTrusted():
@@ -163,25 +168,31 @@ func (c *Core) allAnswered(voters roster.Voters, suspects int) bool {
 
 // trusted reports whether this disk holds everything that it can ever have promised.
 func (c *Core) trusted() bool {
-	cl := &c.clearing
-	return cl.cleared && c.disk.term >= cl.barred && !newer(cl.floor, c.last)
+	return c.reachedFloor() && c.disk.term >= c.clearing.barred
 }
 
+// reachedFloor reports whether this node is cleared, and could vote for its own log.
+func (c *Core) reachedFloor() bool { return c.clearing.cleared && !newer(c.clearing.floor, c.last) }
+
 func (c *Core) tickClearing() {
-	cl := &c.clearing
-	if cl.cleared && !newer(cl.floor, c.last) {
+	if c.reachedFloor() {
 		return
 	}
 	a := c.answers()
-	if !cl.cleared {
+	if !c.clearing.cleared {
 		c.clearByPeers(a)
 	}
-	// The witnesses are the weaker evidence, so they count only where this node would complete a majority.
-	reached := func(id uint64) bool { return id == c.Self.ID || c.answer(id) != nil && c.present(c.contacts.byID[id]) }
-	alone := a.voters.Quorum(func(id uint64) bool { return id == c.Self.ID })
-	if stuck := !cl.cleared || newer(cl.floor, c.last); stuck && (alone || a.voters.Quorum(reached) && c.leaderSilence() >= witnessAfter) {
+	if !c.reachedFloor() && c.needsWitnesses(a.voters) {
 		c.clearByWitnesses(a)
 	}
+}
+
+// needsWitnesses holds only where this node would complete a majority that has no leader, because
+// the witnesses are the weaker evidence.
+func (c *Core) needsWitnesses(voters roster.Voters) bool {
+	self := func(id uint64) bool { return id == c.Self.ID }
+	reached := func(id uint64) bool { return self(id) || c.answerFrom(id) != nil && c.present(c.contacts.byID[id]) }
+	return voters.Quorum(self) || voters.Quorum(reached) && c.leaderSilence() >= witnessAfter
 }
 
 func (c *Core) clearByPeers(a answers) {
@@ -192,10 +203,13 @@ func (c *Core) clearByPeers(a answers) {
 	if cl.highest == 0 {
 		cl.highest, cl.sufficed = a.term, c.awake
 	}
-	switch waited := c.awake-cl.sufficed >= lastAnswerPatience; {
+	waited := c.awake-cl.sufficed >= lastAnswerPatience
+	// A leader that holds a lost acknowledgement has answered too, or is behind enough of its peers.
+	noHiddenLeader := a.led || c.suffice(a.voters, cl.highest)
+	switch {
 	case c.allAnswered(a.voters, 1):
 		c.clear("all peers", a.term, a.last)
-	case c.allAnswered(a.voters, roster.MaxWriters), waited && (a.led || c.suffice(a.voters, cl.highest)):
+	case c.allAnswered(a.voters, roster.MaxWriters), waited && noHiddenLeader:
 		c.clear("peers", max(a.term, cl.highest+1), a.last)
 	}
 }
@@ -225,11 +239,4 @@ func (c *Core) clear(by string, term uint64, floor model.Position) {
 	c.adoptTerm(term)
 	c.contacts.pulseSoon()
 	c.Logger.Info("cleared to take part", "by", by, "term", term)
-}
-
-func newest(a, b model.Position) model.Position {
-	if newer(b, a) {
-		return b
-	}
-	return a
 }

@@ -82,17 +82,6 @@ func (c *Core) honour(from Sender) *contact {
 	return p
 }
 
-// objectToRival tells a second process so, once the first has answered a pulse sent since the second
-// appeared. To be heard is no proof of life: a slow link delivers a dead process's words for long.
-func (c *Core) objectToRival(p *contact, rival Sender) {
-	if p.rival != rival.Boot {
-		p.rival, p.rivalSince = rival.Boot, c.awake
-	}
-	if pulse := c.answer(p.ID); time.Duration(pulse.GetEcho()) > p.rivalSince {
-		c.World.Send(rival.Member, &peerpb.Pulse{YourBoot: rival.Boot, Objection: peerpb.Objection_OBJECTION_DUPLICATE})
-	}
-}
-
 // Disconnected reports that a peer closed its connection, as it does when its process ends.
 func (c *Core) Disconnected(from Sender) {
 	if p := c.contacts.byID[from.ID]; p != nil && p.boot == from.Boot {

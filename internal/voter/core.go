@@ -4,6 +4,10 @@
 //
 // One goroutine owns a Core. It passes in what happened (Tick, Receive, Submit, Written and the
 // like) and then calls Flush, which acts through the World.
+//
+// To read it, start with core.go and ready.go, which drive the Raft library. A change goes through
+// requests.go and forward.go. The lead moves by election.go and handover.go, as health.go advises.
+// The roster follows membership.go and learners.go, and a restart must pass clearing.go.
 package voter
 
 import (
@@ -90,16 +94,17 @@ type Core struct {
 	// unapplied holds committed entries for the next Flush.
 	unapplied []*raftpb.Message
 
-	contacts contacts
-	learners learners
-	disk     disk
-	requests requests
-	reads    reads
-	health   health
-	clearing clearing
-	election election
-	jitter   jitter
-	catchUp  catchUp
+	contacts   contacts
+	learners   learners
+	disk       disk
+	requests   requests
+	reads      reads
+	health     health
+	clearing   clearing
+	objections objections
+	election   election
+	jitter     jitter
+	catchUp    catchUp
 	// tenure is nil unless this node leads.
 	tenure  *tenure
 	leaving bool
@@ -242,9 +247,4 @@ func (c *Core) adoptRoster() {
 	for _, m := range c.roster.Writers() {
 		c.Introduce(m)
 	}
-}
-
-// newer reports whether a log that ends at a is more up to date than one that ends at b.
-func newer(a, b model.Position) bool {
-	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
 }

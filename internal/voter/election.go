@@ -13,6 +13,8 @@ import (
 
 const (
 	heartbeatInterval = 20 * time.Millisecond
+	// usualSilence allows for one lost heartbeat.
+	usualSilence = 2*heartbeatInterval + TickInterval
 	// quorumCheckInterval is how often a leader makes sure that a majority still answers.
 	quorumCheckInterval = 750 * time.Millisecond
 
@@ -50,10 +52,13 @@ type election struct {
 	successors []uint64
 
 	// leaderless holds from the loss of a leader until another is heard. The rest is of that time.
-	leaderless  bool
+	leaderless bool
+	// since is when it began, and next when this node is to stand.
 	since, next time.Duration
-	ballot      time.Duration
-	yielded     bool
+	// ballot is the time that the last real vote was given.
+	ballot time.Duration
+	// yielded is set once this node has put off its turn for another candidate.
+	yielded bool
 	// early is a pre-vote that came just before this node lost the leader too.
 	early   *raftpb.Message
 	earlyAt time.Duration
@@ -68,7 +73,7 @@ func (c *Core) heardLeader(m *raftpb.Message) {
 	if m.GetTerm() < c.raft.BasicStatus().GetTerm() {
 		return
 	}
-	if gap := c.leaderSilence(); m.GetTerm() == e.heardTerm && gap > 2*heartbeatInterval+TickInterval {
+	if gap := c.leaderSilence(); m.GetTerm() == e.heardTerm && gap > usualSilence {
 		c.noteSilence(gap)
 		c.Logger.Info("the leader was silent", "for", gap, "patience", c.patience())
 	}
@@ -162,8 +167,12 @@ func (c *Core) stand() {
 // a limited time, since it may hold the only log that can win.
 func (c *Core) holdsBack() bool {
 	mine := c.health.held
-	return mine.Sick() && c.awake-c.election.since < sickHoldBack && slices.ContainsFunc(c.contacts.all, func(p *contact) bool {
-		return c.live(p.ID) && p.pulse.GetEligible() && p.pulse.GetLeader() != p.ID && 2*healthOf(p).Strain() <= mine.Strain()
+	if !mine.Sick() || c.awake-c.election.since >= sickHoldBack {
+		return false
+	}
+	return slices.ContainsFunc(c.contacts.all, func(p *contact) bool {
+		couldStand := c.live(p.ID) && p.pulse.GetEligible() && p.pulse.GetLeader() != p.ID
+		return couldStand && clearlyBetter(healthOf(p), mine)
 	})
 }
 

@@ -63,7 +63,8 @@ func (c *Core) successors() []*contact {
 	// A peer that trails the log would keep changes waiting, however healthy it is. The cost is
 	// coarse so that noise does not change the order, on which the followers must agree.
 	cost := func(p *contact) float64 {
-		return math.Floor(4 * (healthOf(p).Strain() + min(ratio(time.Duration(p.pulse.GetStaleness()), time.Second), maxStrain)))
+		lag := min(ratio(time.Duration(p.pulse.GetStaleness()), time.Second), maxStrain)
+		return math.Floor(4 * (healthOf(p).Strain() + lag))
 	}
 	slices.SortStableFunc(able, func(a, b *contact) int { return cmp.Compare(cost(a), cost(b)) })
 	return able
@@ -84,11 +85,11 @@ func (c *Core) handOverFor(r *request, name, reason string) bool {
 	switch {
 	case c.tenure.handover != nil:
 		return false
-	case r.tried == c.term():
+	case r.handoverTerm == c.term():
 		err = errors.New("the chosen writer did not take over in time")
 	default:
 		if err = c.handOver(name, reason); err == nil {
-			r.tried, r.inDoubt = c.term(), true
+			r.handoverTerm, r.inDoubt = c.term(), true
 			return false
 		}
 		if c.successorExpected(name) && c.awake-r.since < peerpb.GapPatience {
@@ -147,19 +148,26 @@ func (c *Core) steerHandover() {
 func (c *Core) handOverIfSick() {
 	mine := c.health.current
 	strain, source := mine.Worst()
-	if strain < 1 || !c.troubleIsLocal() && c.awake-c.tenure.began < c.coolDown() {
+	if strain < 1 {
+		return
+	}
+	if coolingDown := c.awake-c.tenure.began < c.coolDown(); coolingDown && !c.troubleIsLocal() {
 		return
 	}
 	for _, p := range c.successors() {
 		theirs := healthOf(p)
-		// A peer that has not probed since the bucket failed here does not know yet that it is well.
-		unproven := source == "bucket" && c.health.probe.failing &&
-			time.Duration(p.pulse.GetProbedAgo())+c.awake-p.pulsed >= c.health.probe.lasted(c.awake)
-		if 2*theirs.Strain() <= strain && theirs.Disk < 1 && !unproven {
+		if clearlyBetter(theirs, mine) && theirs.Disk < 1 && (source != "bucket" || c.reachesBucket(p)) {
 			c.beginHandover(p, reasonSick+source, true)
 			return
 		}
 	}
+}
+
+// reachesBucket reports whether a peer has probed the bucket since this node's probes began to fail.
+// Until then it does not know that it is well.
+func (c *Core) reachesBucket(p *contact) bool {
+	probedAgo := time.Duration(p.pulse.GetProbedAgo()) + c.awake - p.pulsed
+	return !c.health.probe.failing || probedAgo < c.health.probe.lasted(c.awake)
 }
 
 // troubleIsLocal reports a sickness that cannot be the lead's own load following it around: a

@@ -15,6 +15,12 @@ const (
 	sickBucketOutage = 1200 * time.Millisecond
 )
 
+// The strains at which ingest is shed. For the CPU that is well before the writer is sick.
+const (
+	shedCPU  = 0.6
+	shedDisk = 2
+)
+
 const (
 	// recent is the time constant of the means.
 	recent = 2 * time.Second
@@ -105,7 +111,10 @@ func ratio(a, b time.Duration) float64 { return float64(a) / float64(b) }
 
 func healthOf(p *contact) roster.Health { return p.pulse.GetHealth().Model() }
 
-// Overloaded reports whether ingest should be shed, which starts well before the node is sick.
+// clearlyBetter leaves a margin, so that the lead does not move between two writers that are alike.
+func clearlyBetter(theirs, mine roster.Health) bool { return 2*theirs.Strain() <= mine.Strain() }
+
+// Overloaded reports whether ingest should be shed to keep consensus running.
 func (c *Core) Overloaded() bool {
-	return c.health.current.CPU >= 0.6 || c.health.current.Disk >= 2 || c.requests.count() > maxRequests/2
+	return c.health.current.CPU >= shedCPU || c.health.current.Disk >= shedDisk || c.requests.held > maxRequests/2
 }

@@ -26,8 +26,9 @@ const (
 type learners struct {
 	byID map[uint64]*learner
 	// changed is set when the roster has yet to follow a learner that this node feeds.
-	changed               bool
-	nextAttendance, quiet time.Duration
+	changed bool
+	// nextAttendance is when the full report is due, and nextChange the soonest that a change is told.
+	nextAttendance, nextChange time.Duration
 	// reports is replaced, never changed, since Status hands it out.
 	reports map[uint64]roster.Report
 }
@@ -66,10 +67,10 @@ func (c *Core) learner(id uint64) *learner {
 func (c *Core) tickAttendance() {
 	ls := &c.learners
 	full := c.awake >= ls.nextAttendance
-	if !full && (!ls.changed || c.awake < ls.quiet) {
+	if !full && (!ls.changed || c.awake < ls.nextChange) {
 		return
 	}
-	ls.changed, ls.quiet = false, c.awake+enrolInterval/5
+	ls.changed, ls.nextChange = false, c.awake+enrolInterval/5
 	if full {
 		ls.nextAttendance = c.awake + attendanceInterval
 		maps.DeleteFunc(ls.byID, func(_ uint64, l *learner) bool { return c.awake-l.heard > 2*expireAfter })
@@ -128,11 +129,12 @@ func (c *Core) enrol() {
 	}
 	t.nextEnrol = c.awake + enrolInterval
 	enrol, attending := &logpb.Enrol{}, map[string]bool{}
+	room := roster.MaxMembers - roster.MaxWriters - len(c.roster.Members)
 	for _, id := range slices.Sorted(maps.Keys(c.learners.byID)) {
 		l := c.learners.byID[id]
 		if m, member := c.roster.Member(id); member {
 			attending[m.Name] = attending[m.Name] || c.attending(l)
-		} else if c.attending(l) && l.Role != model.Writer && l.Validate() == nil && len(c.roster.Members)+len(enrol.GetAdd()) < roster.MaxMembers-roster.MaxWriters {
+		} else if len(enrol.GetAdd()) < room && c.mayEnrol(l) {
 			enrol.Add = append(enrol.Add, l.Proto())
 		}
 	}
@@ -144,6 +146,10 @@ func (c *Core) enrol() {
 	if len(enrol.GetAdd())+len(enrol.GetRemove()) > 0 && c.propose(enrolment(enrol)) {
 		t.enrolIndex = c.last.Index
 	}
+}
+
+func (c *Core) mayEnrol(l *learner) bool {
+	return c.attending(l) && l.Role != model.Writer && l.Validate() == nil
 }
 
 // learnerGone reports whether a member has left, has expired, or is back under a new id. Silence

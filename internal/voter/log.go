@@ -3,6 +3,7 @@ package voter
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,7 +16,7 @@ import (
 // Tail bounds the log that is kept behind the applied index, for peers that fall behind.
 type Tail struct{ Entries, Bytes uint64 }
 
-// DefaultTail outlasts the loading of a large catalog at the design's rate of change.
+// DefaultTail outlasts the loading of a large catalog at 2,000 changes a second.
 var DefaultTail = Tail{Entries: 400_000, Bytes: 96 << 20}
 
 // laggardFactor stretches the tail while a live peer still needs it, so that a slow snapshot does
@@ -119,7 +120,7 @@ func (c *Core) trimLog() {
 	if within(laggardFactor) && (c.laggardNeeds(through) || c.learnerNeeds(through)) {
 		return
 	}
-	dropped, err := l.Entries(first, through+1, ^uint64(0))
+	dropped, err := l.Entries(first, through+1, math.MaxUint64)
 	must(err)
 	l.bytes -= payload(dropped)
 	must(l.Compact(through))
@@ -144,6 +145,18 @@ func payload(entries []*raftpb.Entry) (bytes uint64) {
 
 func positionOf(e *raftpb.Entry) model.Position {
 	return model.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+}
+
+// newer reports whether a log that ends at a is more up to date than one that ends at b.
+func newer(a, b model.Position) bool {
+	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
+}
+
+func newest(a, b model.Position) model.Position {
+	if newer(b, a) {
+		return b
+	}
+	return a
 }
 
 // must panics on an error that only a broken invariant can cause.

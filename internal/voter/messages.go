@@ -1,8 +1,6 @@
 package voter
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -29,7 +27,7 @@ func (c *Core) receiveRaft(from *contact, m *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		// A heartbeat never names more than this node has acknowledged.
 		if m.GetTerm() >= c.term() && m.GetCommit() > c.last.Index {
-			c.stop(fmt.Errorf("%w: %s saw it acknowledge entry %d, which it lacks", ErrStartOver, from.Name, m.GetCommit()))
+			c.stopForLostEntry(from, m.GetCommit())
 			return
 		}
 		c.heardLeader(m)

@@ -36,15 +36,17 @@ func (c *Core) noteSilence(gap time.Duration) {
 // seen, so each election that proves needless makes the next less likely. When every successor is
 // starved too, an election cannot help, and it is as long as it can be.
 func (c *Core) patience() time.Duration {
-	starved := func(id uint64) bool {
-		if id == c.Self.ID {
-			return c.health.held.CPU >= 1
-		}
-		p := c.contacts.byID[id]
-		return p == nil || healthOf(p).CPU >= 1
-	}
-	if successors := c.election.successors; len(successors) > 0 && !slices.ContainsFunc(successors, func(id uint64) bool { return !starved(id) }) {
+	if successors := c.election.successors; len(successors) > 0 && !slices.ContainsFunc(successors, c.hasCPU) {
 		return maxPatience
 	}
 	return min(max(minPatience, patienceMargin*c.jitter.decayed(c.awake)), maxPatience)
+}
+
+// hasCPU reports whether the writer with this id is known, and is not starved.
+func (c *Core) hasCPU(id uint64) bool {
+	if id == c.Self.ID {
+		return c.health.held.CPU < 1
+	}
+	p := c.contacts.byID[id]
+	return p != nil && healthOf(p).CPU < 1
 }

@@ -1,8 +1,6 @@
 package voter
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -12,11 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	pulseInterval = 50 * time.Millisecond
-	// A peer that lags may object to a process that has rightly taken over, but not for this long.
-	objectionPatience = 3 * time.Second
-)
+const pulseInterval = 50 * time.Millisecond
 
 func (c *Core) tickPulses() {
 	if c.awake < c.contacts.nextPulse {
@@ -90,19 +84,6 @@ func (c *Core) leaderInDurableTerm() uint64 {
 	return c.lead
 }
 
-func (c *Core) objectionTo(p *contact) peerpb.Objection {
-	if retired, ok := c.roster.Retirement(p.ID); ok {
-		if retired.Replaced {
-			return peerpb.Objection_OBJECTION_REPLACED
-		}
-		return peerpb.Objection_OBJECTION_REMOVED
-	}
-	if c.tenure != nil && c.nameTaken(p) {
-		return peerpb.Objection_OBJECTION_NAME_TAKEN
-	}
-	return peerpb.Objection_OBJECTION_NONE
-}
-
 func (c *Core) receivePulse(from *contact, pulse *peerpb.Pulse) {
 	switch objection := pulse.GetObjection(); {
 	case objection == peerpb.Objection_OBJECTION_DUPLICATE && pulse.GetYourBoot() != c.Boot:
@@ -119,22 +100,4 @@ func (c *Core) receivePulse(from *contact, pulse *peerpb.Pulse) {
 	}
 	c.checkAcknowledged(from)
 	c.helpClear(pulse)
-}
-
-func (c *Core) heedObjection(from *contact, objection peerpb.Objection) {
-	cl := &c.clearing
-	if cl.lastObjection == 0 || c.awake-cl.lastObjection > 2*liveWindow {
-		cl.firstObjection = c.awake
-	}
-	cl.lastObjection = c.awake
-	switch persistent := c.awake-cl.firstObjection > objectionPatience; {
-	case objection == peerpb.Objection_OBJECTION_REPLACED:
-		c.stop(fmt.Errorf("%w: another directory has replaced it", ErrStartOver))
-	case objection == peerpb.Objection_OBJECTION_REMOVED:
-		c.stop(errors.New("an operator removed this writer; to join again, start it with an empty directory"))
-	case objection == peerpb.Objection_OBJECTION_DUPLICATE && persistent:
-		c.stop(fmt.Errorf("%s hears another process running on a copy of this directory", from.Name))
-	case objection == peerpb.Objection_OBJECTION_NAME_TAKEN && persistent:
-		c.stop(fmt.Errorf("the name %s belongs to another member", c.Self.Name))
-	}
 }

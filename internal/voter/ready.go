@@ -11,6 +11,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+const stalledAfter = 2 * time.Second
+
 // Write is one atomic record. It always carries the whole hard state, because the commit index is
 // safety state: a log that holds two configuration changes must also show that the first committed.
 type Write struct {
@@ -136,7 +138,7 @@ func (c *Core) diskStall() time.Duration {
 }
 
 // stalled reports a disk that is not merely slow. Its writer no longer counts toward a majority.
-func (c *Core) stalled() bool { return c.diskStall() > 2*time.Second }
+func (c *Core) stalled() bool { return c.diskStall() > stalledAfter }
 
 func (c *Core) deliver(responses []*raftpb.Message) {
 	for _, m := range responses {

@@ -18,6 +18,7 @@ const (
 	maxBatchBytes   = 1 << 20
 	// answerPatience is how long a request waits for a leader that has a majority.
 	answerPatience = 5 * time.Second
+	expiryInterval = 5 * TickInterval
 )
 
 var (
@@ -42,9 +43,11 @@ type request struct {
 	// inDoubt is set once an attempt may have been applied.
 	inDoubt bool
 	since   time.Duration
-	index   uint64
-	tried   uint64
-	owner   *requests
+	// index is its place in the log, once it is placed.
+	index uint64
+	// handoverTerm is the last term in which it started a handover. It gets one in each.
+	handoverTerm uint64
+	owner        *requests
 }
 
 type requests struct {
@@ -55,8 +58,6 @@ type requests struct {
 	held, bytes int
 	nextExpiry  time.Duration
 }
-
-func (rs *requests) count() int { return rs.held }
 
 // answer passes on the verdict of the state machine or the leader, which covers earlier attempts.
 func (r *request) answer(at model.Position, err error) {
@@ -204,7 +205,7 @@ func (c *Core) expireRequests() {
 	if c.awake < rs.nextExpiry {
 		return
 	}
-	rs.nextExpiry = c.awake + 5*TickInterval
+	rs.nextExpiry = c.awake + expiryInterval
 	patience, cause := peerpb.GapPatience, peerpb.ErrNoMajority
 	if c.leader() != nil || c.tenure != nil && c.accepting() {
 		patience, cause = answerPatience, errNoAnswer

@@ -12,7 +12,7 @@ import (
 func (c *Core) Status() roster.Status {
 	s := roster.Status{
 		Self: c.Self, Term: c.term(), Leading: c.tenure != nil, Waiting: c.waiting(),
-		Tolerance: c.voters.Spare(c.live), Queued: c.requests.count(), Fleet: c.learners.reports,
+		Tolerance: c.voters.Spare(c.live), Fleet: c.learners.reports,
 		Near: map[uint64]roster.Report{c.Self.ID: {
 			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.health.held,
 		}},

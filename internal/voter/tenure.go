@@ -107,8 +107,8 @@ func (c *Core) majorityClock() time.Time {
 	return time.Unix(0, readings[roster.Majority(len(c.voters.New))-1])
 }
 
-// Lead returns the term that this node leads, once it has applied an entry of that term; else zero.
-func (c *Core) Lead() uint64 {
+// LeadingTerm returns the term that this node leads, once it has applied an entry of that term; else zero.
+func (c *Core) LeadingTerm() uint64 {
 	if c.appliedOwnEntry() && c.formed() {
 		return c.term()
 	}
