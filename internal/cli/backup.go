@@ -68,13 +68,6 @@ func readBackup(path string) (*state.State, error) {
 	return s, nil
 }
 
-// only returns a session with one node.
-func (s *session) only(url string) (*session, error) {
-	one := *s.remote
-	one.URL = []string{url}
-	return one.ProvideSession(s.Console)
-}
-
 // furthest returns a session with the node that has applied the most.
 func (s *session) furthest(ctx context.Context) (best *session, failures error) {
 	var applied uint64

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"text/tabwriter"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/chaos"
@@ -66,10 +65,11 @@ func (c *chaosCommand) Run(ctx context.Context, console *Console) (err error) {
 	chaos.Scenarios[c.Scenario](stage, c.Duration)
 	report := stage.Finish()
 
-	table := tabwriter.NewWriter(console.Err, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nPROMISE\tCHECKS\tVIOLATIONS")
+	fmt.Fprintln(console.Err)
+	verdicts := newTable(console.Err, "PROMISE", "CHECKS", "VIOLATIONS")
 	for _, v := range report.Verdicts {
-		fmt.Fprintf(table, "%s\t%d\t%d\n", v.Promise, v.Checked, v.Violations)
+		verdicts.row(v.Promise, v.Checked, v.Violations)
 	}
-	return errors.Join(table.Flush(), json.NewEncoder(console.Out).Encode(report), report.Err())
+	verdicts.flush()
+	return errors.Join(json.NewEncoder(console.Out).Encode(report), report.Err())
 }

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -19,20 +16,6 @@ type readFlags struct {
 	Linearizable bool           `help:"See every change that was saved before this command."`
 	MinIndex     uint64         `placeholder:"N" help:"Wait until the node has applied this index."`
 	MaxStaleness *time.Duration `placeholder:"DURATION" help:"Fail rather than give an older answer."`
-}
-
-func optionalTime(t *time.Time) *timestamppb.Timestamp {
-	if t == nil {
-		return nil
-	}
-	return timestamppb.New(*t)
-}
-
-func optionalDuration(d *time.Duration) *durationpb.Duration {
-	if d == nil {
-		return nil
-	}
-	return durationpb.New(*d)
 }
 
 // describeRead words an answer's label.

@@ -24,10 +24,6 @@ type memberCommand struct {
 	remote
 }
 
-func (s *session) status(ctx context.Context) (*api.GetStatusResponse, error) {
-	return call(ctx, s, s.Cluster.GetStatus, &api.GetStatusRequest{})
-}
-
 // awaitStatus asks for the status until it meets want, and after limit returns want's complaint.
 func (s *session) awaitStatus(ctx context.Context, limit time.Duration, want func(*api.GetStatusResponse) error) (*api.GetStatusResponse, error) {
 	for deadline := time.Now().Add(limit); ; time.Sleep(statusInterval) {

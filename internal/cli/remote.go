@@ -91,3 +91,14 @@ func (s *session) show(answer proto.Message, text func()) error {
 func (s *session) showf(answer proto.Message, format string, args ...any) error {
 	return s.show(answer, func() { fmt.Fprintf(s.Out, format+"\n", args...) })
 }
+
+// only returns a session with one node.
+func (s *session) only(url string) (*session, error) {
+	one := *s.remote
+	one.URL = []string{url}
+	return one.ProvideSession(s.Console)
+}
+
+func (s *session) status(ctx context.Context) (*api.GetStatusResponse, error) {
+	return call(ctx, s, s.Cluster.GetStatus, &api.GetStatusRequest{})
+}

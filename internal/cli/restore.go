@@ -14,12 +14,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 )
 
-// shownFindings is how many items of a list the text shows. JSON has more.
-const shownFindings = 10
-
 type restoreCommand struct {
-	Bucket        string `required:"" env:"KEELSON_BUCKET" placeholder:"s3://BUCKET/PREFIX" help:"The cluster's place in object storage. Keys come from the usual AWS_* settings."`
-	S3Endpoint    string `name:"s3-endpoint" env:"KEELSON_S3_ENDPOINT" placeholder:"URL" help:"A store other than Amazon S3."`
+	place
 	From          string `type:"path" placeholder:"FILE" help:"A file from keelson backup. The default is the newest checkpoint in the bucket."`
 	ExpectWriters int    `placeholder:"N" help:"How many writers must vote before the restored cluster takes changes. The default is what the old one was founded with."`
 	DryRun        bool   `short:"n" help:"Report what would be lost, and change nothing."`
@@ -97,18 +93,6 @@ func printLosses(out io.Writer, r recovery.Report) {
 	printFindings(out, "Objects that the catalog will not list, which hold the rows written or compacted since", uint64(len(r.Unlisted)), r.Unlisted, func(o recovery.Object) string {
 		return fmt.Sprintf("%s  (%s, written %s)", printable(o.Key), formatBytes(uint64(o.Bytes)), o.Modified.Format(time.RFC3339))
 	})
-}
-
-// printFindings prints a count and the first few items, which may be fewer than total.
-func printFindings[T any](out io.Writer, heading string, total uint64, items []T, describe func(T) string) {
-	fmt.Fprintf(out, "%s: %d\n", heading, total)
-	items = items[:min(len(items), shownFindings)]
-	for _, item := range items {
-		fmt.Fprintf(out, "  %s\n", describe(item))
-	}
-	if rest := total - uint64(len(items)); rest > 0 {
-		fmt.Fprintf(out, "  and %d more; see --json\n", rest)
-	}
 }
 
 func printNextSteps(out io.Writer, start recovery.Point) {

@@ -10,14 +10,19 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// place holds the flags that say where a cluster's bucket is.
+type place struct {
+	Bucket     string `required:"" env:"KEELSON_BUCKET" placeholder:"s3://BUCKET/PREFIX" help:"The cluster's place in object storage. Keys come from the usual AWS_* settings."`
+	S3Endpoint string `name:"s3-endpoint" env:"KEELSON_S3_ENDPOINT" placeholder:"URL" help:"A store other than Amazon S3."`
+}
+
 type serveCommand struct {
-	Role          string `required:"" env:"KEELSON_ROLE" placeholder:"ROLE" help:"writer, reader or compactor. A data directory keeps its role for good."`
-	Name          string `env:"KEELSON_NAME" help:"Unique within the cluster. The default is the host's name."`
-	Listen        string `required:"" env:"KEELSON_LISTEN" placeholder:"HOST:PORT" help:"The one address for clients and peers. Off loopback it needs --credentials."`
-	Advertise     string `env:"KEELSON_ADVERTISE" placeholder:"HOST:PORT" help:"Where peers reach this node. The default is --listen, with the host's name for a wildcard."`
-	Data          string `required:"" env:"KEELSON_DATA" type:"path" placeholder:"DIR" help:"The data directory."`
-	Bucket        string `required:"" env:"KEELSON_BUCKET" placeholder:"s3://BUCKET/PREFIX" help:"The cluster's place in object storage. Keys come from the usual AWS_* settings."`
-	S3Endpoint    string `name:"s3-endpoint" env:"KEELSON_S3_ENDPOINT" placeholder:"URL" help:"A store other than Amazon S3."`
+	Role      string `required:"" env:"KEELSON_ROLE" placeholder:"ROLE" help:"writer, reader or compactor. A data directory keeps its role for good."`
+	Name      string `env:"KEELSON_NAME" help:"Unique within the cluster. The default is the host's name."`
+	Listen    string `required:"" env:"KEELSON_LISTEN" placeholder:"HOST:PORT" help:"The one address for clients and peers. Off loopback it needs --credentials."`
+	Advertise string `env:"KEELSON_ADVERTISE" placeholder:"HOST:PORT" help:"Where peers reach this node. The default is --listen, with the host's name for a wildcard."`
+	Data      string `required:"" env:"KEELSON_DATA" type:"path" placeholder:"DIR" help:"The data directory."`
+	place
 	Credentials   string `env:"KEELSON_CREDENTIALS" type:"path" placeholder:"DIR" help:"The directory that keelson init made for this role. It turns on TLS and access control."`
 	ExpectWriters int    `env:"KEELSON_EXPECT_WRITERS" default:"3" help:"How many writers must vote before a new cluster takes changes."`
 	lifetimes

@@ -104,3 +104,18 @@ func count[N int | uint32 | uint64](n N, noun string) string {
 	}
 	return fmt.Sprintf("%d %ss", n, noun)
 }
+
+// shownFindings is how many items of a list the text shows. JSON has more.
+const shownFindings = 10
+
+// printFindings prints a count and the first few items, which may be fewer than total.
+func printFindings[T any](out io.Writer, heading string, total uint64, items []T, describe func(T) string) {
+	fmt.Fprintf(out, "%s: %d\n", heading, total)
+	items = items[:min(len(items), shownFindings)]
+	for _, item := range items {
+		fmt.Fprintf(out, "  %s\n", describe(item))
+	}
+	if rest := total - uint64(len(items)); rest > 0 {
+		fmt.Fprintf(out, "  and %d more; see --json\n", rest)
+	}
+}

@@ -19,7 +19,7 @@ const (
 	hearsayLifetime = 250 * time.Millisecond
 )
 
-// hearsay gives a learner the leader's news of the members, which it does not get by itself. It
+// hearsay gives a learner the leader's news of the other learners, which no feed carries. It
 // asks only when someone looks, so an unwatched fleet costs the leader nothing.
 type hearsay struct {
 	client *http.Client

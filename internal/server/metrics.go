@@ -56,9 +56,6 @@ func (m metrics) countChange(began time.Time, err error) {
 // CountFencedWrite records that the fence stopped one of this node's writes.
 func (s *Server) CountFencedWrite() { s.metrics.fencedWrites.Inc() }
 
-// Metrics is where the node's other parts register their own metrics.
-func (s *Server) Metrics() prometheus.Registerer { return s.metrics.registry }
-
 // statusCollector exports the status.
 type statusCollector struct {
 	server *Server
