@@ -57,14 +57,14 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	if n.listener, err = net.Listen("tcp", config.Listen); err != nil {
 		return nil, err
 	}
-	if err := n.assemble(ctx, credentials); err != nil {
+	if err := n.assemble(credentials); err != nil {
 		n.listener.Close()
 		return nil, err
 	}
 	return n, nil
 }
 
-func (n *Node) assemble(ctx context.Context, credentials *identity.Credentials) (err error) {
+func (n *Node) assemble(credentials *identity.Credentials) (err error) {
 	c := &n.config
 	if c.Advertise, err = c.address(n.listener.Addr().(*net.TCPAddr).Port); err != nil {
 		return err
@@ -73,7 +73,7 @@ func (n *Node) assemble(ctx context.Context, credentials *identity.Credentials) 
 	if credentials != nil {
 		peers = credentials
 	}
-	n.consensus, err = consensus.Open(ctx, consensus.Config{
+	n.consensus, err = consensus.Open(consensus.Config{
 		Name: c.Name, Role: c.Role, Address: c.Advertise, Dir: c.Dir, ExpectWriters: c.ExpectWriters,
 		Settings: state.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace},
 		Bucket:   n.store, Replica: n.replica, Credentials: peers, Load: c.Load, Logger: c.Logger,
@@ -118,9 +118,7 @@ func (n *Node) Close() error {
 		return nil
 	}
 	n.stopped.Store(true)
-	ended, cancel := context.WithCancel(context.Background())
-	cancel()
-	return errors.Join(n.listener.Close(), n.consensus.Run(ended)) // which unlocks the directory
+	return errors.Join(n.listener.Close(), n.consensus.Close())
 }
 
 func (n *Node) handOver(ctx context.Context) {

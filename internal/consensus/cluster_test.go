@@ -76,7 +76,7 @@ func (c *cluster) open(name string, role model.Role, dir string) (*node, error) 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	c.must(err)
 	n := &node{replica: replica.New(), ended: make(chan error, 1)}
-	n.Node, err = consensus.Open(c.Context(), consensus.Config{
+	n.Node, err = consensus.Open(consensus.Config{
 		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers,
 		Bucket: c.bucket, Replica: n.replica, Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 	})

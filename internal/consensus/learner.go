@@ -104,31 +104,32 @@ func (l *learner) tickAll(ctx context.Context) (err error) {
 }
 
 // Dial implements follow.World.
-func (l *learner) Dial(to roster.Member) {
+func (l *learner) Dial(to roster.Member) { go l.receiveFrom(to) }
+
+// receiveFrom opens a feed, and passes what it carries to the Core until it closes.
+func (l *learner) receiveFrom(source roster.Member) {
+	conn, err := l.endpoint.Dial(l.ctx, source, feedPurpose)
+	if err != nil {
+		if rejection, ok := errors.AsType[*peer.Rejection](err); ok {
+			l.node.rejected(source, rejection)
+		}
+		l.with(func(c *follow.Core) { c.Dialed(source.ID, nil) })
+		return
+	}
+	feed := newOutbox(l.ctx, conn, feedBacklog)
 	go func() {
-		conn, err := l.endpoint.Dial(l.ctx, to, feedPurpose)
-		if err != nil {
-			if rejection, ok := errors.AsType[*peer.Rejection](err); ok {
-				l.node.rejected(to, rejection)
-			}
-			l.with(func(c *follow.Core) { c.Dialed(to.ID, nil) })
-			return
-		}
-		feed := newOutbox(l.ctx, conn, feedBacklog)
-		go func() {
-			pump(feed.ctx, conn, feed.queue)
-			feed.Close()
-		}()
-		l.with(func(c *follow.Core) { c.Dialed(to.ID, feed) })
-		for {
-			m, err := conn.Receive()
-			if err != nil {
-				break
-			}
-			l.with(func(c *follow.Core) { c.Receive(feed, m) })
-		}
-		l.with(func(c *follow.Core) { c.Lost(feed) })
+		pump(feed.ctx, conn, feed.queue)
+		feed.Close()
 	}()
+	l.with(func(c *follow.Core) { c.Dialed(source.ID, feed) })
+	for {
+		m, err := conn.Receive()
+		if err != nil {
+			break
+		}
+		l.with(func(c *follow.Core) { c.Receive(feed, m) })
+	}
+	l.with(func(c *follow.Core) { c.Lost(feed) })
 }
 
 // LoadCheckpoint implements follow.World.

@@ -145,11 +145,3 @@ func keepAlive(ctx context.Context, conn *peer.Conn) {
 		}
 	}
 }
-
-// signal wakes the receiver of a channel with room for one, unless a wake is pending.
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}

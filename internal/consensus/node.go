@@ -15,12 +15,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewell-grid/keelson/internal/bucket"
-	"github.com/tidewell-grid/keelson/internal/follow"
 	"github.com/tidewell-grid/keelson/internal/peer"
-	"github.com/tidewell-grid/keelson/internal/peerpb"
 	"github.com/tidewell-grid/keelson/internal/replica"
 	"github.com/tidewell-grid/keelson/internal/roster"
-	"github.com/tidewell-grid/keelson/internal/sleep"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/voter"
 	"github.com/tidewell-grid/keelson/model"
@@ -59,8 +56,8 @@ type Node struct {
 	rejections rate.Sometimes
 }
 
-// Open locks the data directory and checks that it is this node's. Run releases it.
-func Open(_ context.Context, cfg Config) (*Node, error) {
+// Open locks the data directory and checks that it is this node's. Run or Close releases it.
+func Open(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, leads: leads{changed: make(chan struct{})}, rejections: rate.Sometimes{Interval: 10 * time.Second}}
 	if err := n.member(identity{ID: 1}).Validate(); err != nil {
 		return nil, err
@@ -72,17 +69,21 @@ func Open(_ context.Context, cfg Config) (*Node, error) {
 	if n.dir, err = openDirectory(cfg.Dir); err != nil {
 		return nil, err
 	}
-	if _, err := n.dir.readIdentity(cfg.Name, cfg.Role); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, voter.ErrStartOver) {
-		return nil, errors.Join(err, n.dir.lock.Close())
+	_, err = n.dir.readIdentity(cfg.Name, cfg.Role)
+	if curedByRun := errors.Is(err, fs.ErrNotExist) || errors.Is(err, voter.ErrStartOver); err != nil && !curedByRun {
+		return nil, errors.Join(err, n.Close())
 	}
 	n.announce("starting")
 	return n, nil
 }
 
+// Close releases the data directory of a node that is not run.
+func (n *Node) Close() error { return n.dir.lock.Close() }
+
 // Run takes part in the cluster until ctx ends. A directory that proves damaged or old is set aside,
 // and the node joins again under a new id.
 func (n *Node) Run(ctx context.Context) error {
-	defer n.dir.lock.Close()
+	defer n.Close()
 	for {
 		err := n.runOnce(ctx)
 		if ctx.Err() != nil {
@@ -130,93 +131,4 @@ func (n *Node) Status() roster.Status { return *n.status.Load() }
 func (n *Node) Overloaded() bool {
 	w := n.writer.Load()
 	return w != nil && w.overloaded.Load()
-}
-
-// Propose saves an idempotent command through whichever node leads, waiting out a short gap. After
-// a *model.Refusal it was certainly not applied.
-func (n *Node) Propose(ctx context.Context, command []byte) (model.Position, error) {
-	return n.submit(ctx, &peerpb.Op{Command: command})
-}
-
-// ReadIndex returns an index at or above every change that was saved before the call.
-func (n *Node) ReadIndex(ctx context.Context) (uint64, error) {
-	at, err := n.submit(ctx, &peerpb.Op{Read: true})
-	return at.Index, err
-}
-
-// Transfer moves the lead to the named writer, or with no name to the best, and returns its term.
-func (n *Node) Transfer(ctx context.Context, to string) (uint64, error) {
-	at, err := n.submit(ctx, &peerpb.Op{Transfer: &peerpb.Transfer{To: to}})
-	return at.Term, err
-}
-
-// Remove takes a member out of the cluster for good, and returns an index at which it is gone.
-func (n *Node) Remove(ctx context.Context, name string) (uint64, error) {
-	index, err := n.ReadIndex(ctx)
-	if err == nil {
-		err = n.cfg.Replica.WaitApplied(ctx, index)
-	}
-	if err != nil {
-		return 0, err
-	}
-	m, ok := n.cfg.Replica.Roster().Named(name)
-	if !ok {
-		return 0, model.Refuse(model.NotFound, "no member is named %q", name)
-	}
-	at, err := n.submit(ctx, &peerpb.Op{Remove: m.ID})
-	return at.Index, err
-}
-
-// Resign hands the lead over, if this node has it, and keeps the node from taking it again. Changes
-// are still passed on, so that requests can drain.
-func (n *Node) Resign(ctx context.Context) error {
-	n.resigning.Store(true)
-	errLeading := errors.New("still leading")
-	w := n.writer.Load()
-	for w != nil {
-		_, err := w.call(ctx, func(c *voter.Core, done voter.Done) {
-			if c.Resign(); c.Resigned() {
-				done(model.Position{}, nil)
-			} else {
-				done(model.Position{}, errLeading)
-			}
-		})
-		if !errors.Is(err, errLeading) || !sleep.For(ctx, time.Millisecond) {
-			break
-		}
-	}
-	return ctx.Err()
-}
-
-func (n *Node) submit(ctx context.Context, op *peerpb.Op) (model.Position, error) {
-	if w := n.writer.Load(); w != nil {
-		return w.call(ctx, func(c *voter.Core, done voter.Done) { c.Submit(op, done) })
-	}
-	if l := n.learner.Load(); l != nil {
-		return await(ctx, l.ctx, func(done func(model.Position, error)) bool {
-			return l.with(func(c *follow.Core) { c.Submit(op, done) })
-		})
-	}
-	return model.Position{}, model.Refuse(model.NoMajority, "%s is not in the cluster yet: %s", n.cfg.Name, n.Status().Waiting)
-}
-
-// await makes a request of a Core that lives as long as running, and waits for the answer. start
-// reports false if the Core never saw it.
-func await(ctx, running context.Context, start func(done func(model.Position, error)) bool) (model.Position, error) {
-	type result struct {
-		at  model.Position
-		err error
-	}
-	answer := make(chan result, 1)
-	if !start(func(at model.Position, err error) { answer <- result{at, err} }) {
-		return model.Position{}, model.Refuse(model.Unreachable, "the node is stopping")
-	}
-	select {
-	case a := <-answer:
-		return a.at, a.err
-	case <-ctx.Done():
-		return model.Position{}, ctx.Err()
-	case <-running.Done():
-		return model.Position{}, errors.New("the node stopped before the outcome was known")
-	}
 }

@@ -115,7 +115,8 @@ func (w *writer) keepSnapshots() error {
 	saved, savedAt := w.progress().Commit.Index, time.Now()
 	for sleep.For(w.ctx, time.Second) {
 		applied := w.progress().Commit.Index
-		if applied <= saved || applied-saved < snapshotEntries && time.Since(savedAt) < snapshotInterval {
+		due := applied >= saved+snapshotEntries || applied > saved && time.Since(savedAt) >= snapshotInterval
+		if !due {
 			continue
 		}
 		var err error

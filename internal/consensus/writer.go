@@ -104,7 +104,7 @@ func (n *Node) newWriter(ctx context.Context, id identity, storage *storage) *wr
 
 // call passes a request to the Core and waits for its answer.
 func (w *writer) call(ctx context.Context, request func(*voter.Core, voter.Done)) (model.Position, error) {
-	return await(ctx, w.ctx, func(done func(model.Position, error)) bool {
+	return await(ctx, w.ctx, func(done voter.Done) bool {
 		return w.tell(func(c *voter.Core) { request(c, done) })
 	})
 }
@@ -194,3 +194,11 @@ func (w *writer) Fetch(from roster.Member, minIndex uint64) {
 
 // Testify implements voter.World.
 func (w *writer) Testify() { signal(w.wantTestimony) }
+
+// signal wakes the receiver of a channel with room for one, unless a wake is pending.
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

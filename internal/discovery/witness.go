@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/bucket"
 	"github.com/tidewell-grid/keelson/internal/roster"
@@ -119,17 +120,18 @@ func Testify(ctx context.Context, store bucket.Store, own Witness) (newest Progr
 	if err != nil {
 		return newest, err
 	}
-	err = errors.New("this directory has no witness in the bucket")
+	i := slices.IndexFunc(witnesses, func(w Witness) bool { return w.Writer == own.Writer })
+	if i < 0 {
+		return newest, errors.New("this directory has no witness in the bucket")
+	}
+	if stored := witnesses[i]; stored.Boot != own.Boot && stored.Writes > own.Writes {
+		return newest, ErrBehind
+	}
 	for _, w := range witnesses {
-		if w.Writer == own.Writer {
-			if err = nil; w.Boot != own.Boot && w.Writes > own.Writes {
-				return newest, ErrBehind
-			}
-		}
 		newest.Term = max(newest.Term, w.Term)
 		if w.Commit.Index > newest.Commit.Index {
 			newest.Commit = w.Commit
 		}
 	}
-	return newest, err
+	return newest, nil
 }

@@ -24,9 +24,9 @@ func (v Voters) Quorum(in func(id uint64) bool) bool { return v.Spare(in) >= 0 }
 // Spare returns how many of the voters for which in holds could be lost with a quorum left. It is
 // negative if they are no quorum.
 func (v Voters) Spare(in func(id uint64) bool) int {
-	spare := Count(v.New, in) - Majority(len(v.New))
+	spare := count(v.New, in) - Majority(len(v.New))
 	if v.Joint() {
-		spare = min(spare, Count(v.Old, in)-Majority(len(v.Old)))
+		spare = min(spare, count(v.Old, in)-Majority(len(v.Old)))
 	}
 	return spare
 }
@@ -34,8 +34,8 @@ func (v Voters) Spare(in func(id uint64) bool) int {
 // Majority returns the size of a majority of n voters.
 func Majority(n int) int { return n/2 + 1 }
 
-// Count returns the number of ids for which in holds.
-func Count(ids []uint64, in func(id uint64) bool) int {
+// count returns the number of ids for which in holds.
+func count(ids []uint64, in func(id uint64) bool) int {
 	n := 0
 	for _, id := range ids {
 		if in(id) {
