@@ -124,7 +124,7 @@ func (s *Stage) pointSender(table string, points []promise.Point) sender {
 	}
 }
 
-// post sends line protocol. A 4xx answer is a refusal; a 429 must say when to come back.
+// post sends line protocol. An answer that claims to be a refusal is held to it.
 func (s *Stage) post(ctx context.Context, n *local.Node, lines []byte) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.URL()+"/api/v2/write", bytes.NewReader(lines))
 	if err != nil {
@@ -143,6 +143,8 @@ func (s *Stage) post(ctx context.Context, n *local.Node, lines []byte) error {
 		return model.Refuse(model.Overloaded, "%s", message)
 	case code/100 == 4:
 		return model.Refuse(model.Invalid, "%s: %s", reply.Status, message)
+	case bytes.Contains(message, []byte("nothing was written")):
+		return model.Refuse(model.Precondition, "%s: %s", reply.Status, message)
 	}
 	return fmt.Errorf("%s: %s", reply.Status, message)
 }
