@@ -1,0 +1,67 @@
+# Checking the promises on real processes
+
+The simulator runs the decisions. It does not run the wiring, the files, the sockets or the engine, and five of the seven bugs
+below were there. So `keelson chaos` treats a node as a black box.
+
+## Faults from outside
+
+**Disks.** The candidates were FUSE, a loop device, and a seccomp filter. Only the filter was built. It needs no privileges, no
+mount and no helper program: one locked thread takes the filter and starts the node, and the kernel then asks the harness about
+each `fsync`. The same notifications give power loss. The harness keeps each file's size at its last sync, and the bytes that
+each `pwrite` replaced, and puts them back after the kill. It cannot undo a rename.
+
+**Links.** A proxy that accepts and then closes would hide a crash, which peers learn of from a refused connection. So a node's
+front listens only while the node does. Opening it eagerly failed 3 of 36 tests with "address in use"; the likely cause is a
+child, forked at that moment, that still held the socket with which the port had been probed.
+
+## Making answers checkable
+
+- Every change adds a file with a new id, and removes only files that were listed. The listings then tell whether a change in
+  doubt was applied, so the checker knows the exact catalog at every index.
+- Every point has its own millisecond. A query at that resolution shows each point alone, and each is judged as a register
+  that writes, deletes and expiry set. Bounds on sums would let a lost point hide behind a doubled one.
+- Porcupine's memory grows with the square of a history, so it gets 2,000 operations at a time.
+- A leader is judged by saves, not by what the status claims. One fault in twelve lasts 12 s, or healing would hide a miss.
+
+## Bugs planted in the real binary
+
+| Plant | Test | Caught by |
+|---|---|---|
+| Acknowledge before the sync | power loss on all | 52 answers that did not match their index, and 7 other checks |
+| Skip the seal | stale leader | 200 to an old term's upload |
+| Staleness labeled at 90% | a reader cut off | 12 labels, 10 points |
+| An old disk votes | lost disk in a bare majority | 174 answers that did not match their index, and 5 other checks |
+| The leader confirms no read | old heartbeat replies | **Missed at first.** Then porcupine, and 18 labels |
+
+The miss: a thawed leader found the new term waiting in its sockets, and stepped down before it served a read. The test now cuts
+it off first. The two plants that lost data did not trip the check for lost data, because the run gave up on maintenance before
+its closing reads. It now reads first.
+
+## Bugs found
+
+| Bug | Seen as | Fix |
+|---|---|---|
+| The maintenance of a term never returned when the term ended. | Rollups stopped for good, with no error, once a former leader led again. SIGTERM hung. | The loop ends with its context. Another test found this in the same minutes. |
+| `identity.json` had no checksum. | One flipped bit stopped a node for good: "has format 3", "belongs to write?-4". | It is checksummed, and a damaged one is set aside. |
+| A replacement writer was ready while the configuration was still joint with its dead self. | Wipe one of three, wait for `/readyz`, kill another: nothing saved for 90 s. A rollout does just that. | Ready only once the joint configuration is left. |
+| A voter whose sync had hung for 90 s raised no alarm. | No problem in the status, and the others were "safe to stop". | `writer_stalled`. |
+| A learner paired the newest term with the previous leader's name. | Two leaders for one term in `GetStatus`, after almost every election. | It names a leader only from news of that term. |
+| A starved leader was unseated and then elected itself. | Three terms for one episode. A follower gave its pre-vote, heard the leader again, and dropped the real vote. | It honours that vote, and an unseated leader stands last. |
+| A restarted compactor settled its claims from a checkpoint. | Empty objects came back under collected keys. Its really open claims waited out their lease. | It catches up first. |
+
+One more came from reading: a restarted writer that was cleared but had not caught up vouched for another, so two old disks of
+five could lose a change. The model of clearing found the same.
+
+Not fixed: a follower that has just been cut off has synced nothing, so its disk looks healthy. On a machine with six runnable
+threads to a core, a leader with one slow write handed over to it. No promise is broken, but the test of one bad link counts that
+election.
+
+## Mistakes in the tests
+
+Each was corrected after it failed, and the correction was reviewed apart from its author.
+
+- A paged listing was judged by its last page's label, to which `maxStaleness` does not apply.
+- The count of leaders after a fault could include the one from before it.
+- The directory from another cluster also had another name, and was refused for that.
+- The tests that count elections took the machine's disk to be healthy. Their syncs no longer reach it. The first correction did
+  that for every test, and the review sent it back.
