@@ -21,6 +21,10 @@ const (
 	// cost of a feed depend on the bytes and not on the number of changes.
 	minFeedPace = 1500 * time.Microsecond
 	pacePerFeed = 40 * time.Microsecond
+	// Under load the pace also grows with the last batch. Waking a learner costs as much as applying
+	// 50 changes, and a larger batch copies less of its catalog for each.
+	pacePerEntry = 40 * time.Microsecond
+	maxLoadPace  = 10 * time.Millisecond
 	// feedTimeout closes the feed of a learner that has stopped asking.
 	feedTimeout = 10 * time.Second
 	// feedBacklog holds an answer to every request that a learner may have in flight, and some news.
@@ -55,15 +59,20 @@ func (fs *feeds) wakeAll() (count int) {
 }
 
 func (w *writer) paceFeeds() error {
-	for {
-		changed := w.cfg.Replica.Changed()
-		time.Sleep(max(minFeedPace, time.Duration(w.feeds.wakeAll())*pacePerFeed))
+	for sent := w.cfg.Replica.Position().Index; ; {
+		changed, applied := w.cfg.Replica.Changed(), w.cfg.Replica.Position().Index
+		time.Sleep(feedPace(w.feeds.wakeAll(), applied-sent))
+		sent = applied
 		select {
 		case <-changed:
 		case <-w.ctx.Done():
 			return nil
 		}
 	}
+}
+
+func feedPace(feeds int, entries uint64) time.Duration {
+	return max(minFeedPace, time.Duration(feeds)*pacePerFeed) + time.Duration(min(entries, uint64(maxLoadPace/pacePerEntry)))*pacePerEntry
 }
 
 // serveFeed serves one learner. It keeps no entries of its own for it, only a place in the shared
