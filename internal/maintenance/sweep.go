@@ -28,6 +28,9 @@ const (
 	sweepPace = time.Millisecond
 	// foundingSlack allows for a bucket whose clock is behind the writers'.
 	foundingSlack = time.Minute
+	// idSlack allows for an uploader whose clock is behind. A name that reads as an id from longer
+	// before the founding is another program's, as a zero-padded number or a hexadecimal hash may be.
+	idSlack = 365 * 24 * time.Hour
 )
 
 // sweepPass is what a leader remembers between the jobs of one pass over the bucket.
@@ -106,8 +109,9 @@ func (l *leader) list(ctx context.Context, prefix, after string) ([]bucket.Objec
 // seal that must stay.
 func suspect(o bucket.Object, view *state.View) bool {
 	id, err := model.KeyID(o.Key)
+	founded := time.Unix(0, view.Jobs().Sweep().Founded)
 	return err == nil && view.Jobs().Barred(o.Key, clockOf(view)) &&
-		o.Modified.After(time.Unix(0, view.Jobs().Sweep().Founded).Add(-foundingSlack)) &&
+		o.Modified.After(founded.Add(-foundingSlack)) && id.Timestamp().After(founded.Add(-idSlack)) &&
 		!isKeptSeal(o, id, view)
 }
 
