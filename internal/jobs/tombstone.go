@@ -19,11 +19,11 @@ const MaxCollect = 32_000
 const stampBytes = 8
 
 // Tombstone is a key that can never be live again. Tombstones are numbered in the order of the log,
-// which is also the order of their times.
+// and are deleted in that order.
 type Tombstone struct {
 	Number uint64
 	Key    string
-	// At is on the destructive clock.
+	// At is when its grace starts, on the destructive clock.
 	At int64
 }
 
@@ -68,8 +68,11 @@ func (s *State) bury(files []model.File, clock Clock) {
 	}
 }
 
+// buryKey starts the grace later by the destructive clock's lag, which that clock makes up at twice
+// the speed of time. One grace is the most that it can gain, and so all that a wrong Wall can cost.
 func (s *State) buryKey(key string, clock Clock) {
-	s.scratch = append(binary.BigEndian.AppendUint64(s.scratch[:0], uint64(clock.Now)), key...)
+	at := plus(clock.Now, min(max(0, clock.Wall-clock.Now), int64(clock.Grace)))
+	s.scratch = append(binary.BigEndian.AppendUint64(s.scratch[:0], uint64(at)), key...)
 	s.tombstones.push(s.scratch)
 }
 

@@ -57,6 +57,27 @@ func TestAStaleListingCanBeReadThroughoutTheGrace(t *testing.T) {
 	})
 }
 
+func TestTheGraceIsWholeWhileTheClockCatchesUpAfterAnOutage(t *testing.T) {
+	for _, outage := range []time.Duration{settings.Grace / 3, 10 * settings.Grace} {
+		t.Run(outage.String(), func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				file := c.write("raw", point(0, "a", 1))
+				c.locked(func() { c.leaderless = true })
+				time.Sleep(outage)
+				c.locked(func() { c.leaderless = false })
+				c.elect()
+				time.Sleep(time.Second)
+				_, err := c.commit(nil, []model.File{file})
+				c.check(err)
+
+				time.Sleep(settings.Grace - time.Second)
+				c.equal("the object went within its grace", c.size(file.Key) < 0, false)
+				c.until("it goes", 3*time.Second, func() bool { return c.size(file.Key) < 0 })
+			})
+		})
+	}
+}
+
 // limiter answers 503 beyond a number of batch deletes in each second.
 func limiter(perSecond int, refusals *int) func(context.Context, func() error) error {
 	var mu sync.Mutex
@@ -161,6 +182,7 @@ func TestTheSweepTouchesOnlyThisClustersOrphans(t *testing.T) {
 		kept = append(kept,
 			c.put("notes.txt", "x"), c.put(model.OwnPrefix+name(time.Hour), "x"), c.put("seal/"+name(SealLife-time.Hour), ""),
 			c.put("guest/"+HeadKey, "x"), c.put("guest/data/"+name(time.Hour), "x"), c.put("fast/"+name(-time.Hour), "x"),
+			c.put("invoices/00000000000000000000012345.pdf", "x"), c.put("hashes/00A1F3C2D4E5B6978812345678ABCDEF", "x"),
 			c.write("raw", point(0, "a", 1)).Key)
 		orphans := []string{c.put("seal/"+name(SealLife+time.Hour), "")}
 		for range 2 * jobs.MaxFiles {

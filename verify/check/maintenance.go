@@ -101,16 +101,17 @@ func headRises(h *history, v *Verdict) {
 	}
 }
 
-// listedObjectsExist allows an object to go half the grace after its file was last known to be
-// live, because the clock of deletion runs at twice the speed of time while it catches up.
+// listedObjectsExist allows an object to go once the grace has passed since its file was last known
+// to be live. The writers read their clocks only now and then, and clocks that jump can halve it.
 func listedObjectsExist(h *history, v *Verdict) {
+	grace := max(h.Grace/2, h.Grace-h.Skew-time.Second)
 	for _, op := range h.ops[record.Object] {
-		if age := op.Got - freshAsOf(op.Labels[0]); op.OK() || op.Missing() && age < h.Grace/2 {
+		if age := op.Got - freshAsOf(op.Labels[0]); op.OK() || op.Missing() && age < grace {
 			v.observe(op.OK() && op.Size == op.Value, op, "%s was live %v ago with %d bytes, and has %d", op.ID, age, op.Value, op.Size)
 		}
 	}
 	for _, op := range h.ops[record.Query] {
-		if op.Want.Linearizable && op.Got-op.Sent < h.Grace/2 {
+		if op.Want.Linearizable && op.Got-op.Sent < grace {
 			v.observe(!op.RefusedAs("object_gone"), op, "%+v", op.Fail)
 		}
 	}

@@ -39,6 +39,7 @@ var faults = []fault{
 	{"roll a reader back", func(in *injector) error { return in.loseDisk(in.withRole("reader")[0], rollBack) }},
 	{"tempt a wiped writer", func(in *injector) error { return in.tempt(wipe) }},
 	{"tempt a rolled-back writer", func(in *injector) error { return in.tempt(rollBack) }},
+	{"tempt a rolled-back writer with no bucket", func(in *injector) error { return in.tempt(rollBack, in.Bucket) }},
 }
 
 type injector struct {
@@ -227,7 +228,7 @@ func (in *injector) loseDisk(p *process, lose loss) error {
 
 // tempt saves changes on a bare majority, and takes one of those disks away. It then runs that
 // writer with those that lack the changes. They are a majority by count, and must elect nobody.
-func (in *injector) tempt(lose loss) error {
+func (in *injector) tempt(lose loss, alsoDown ...*process) error {
 	writers := in.some(in.writers, len(in.writers))
 	victim, behind := writers[0], writers[1:1+in.spare()]
 	strike, err := lose(victim)
@@ -239,7 +240,7 @@ func (in *injector) tempt(lose loss) error {
 		return nil
 	}
 	in.record.Note(record.Event, record.Unsure)
-	halt(syscall.SIGKILL, writers...)
+	halt(syscall.SIGKILL, slices.Concat(writers, alsoDown)...)
 	if err := errors.Join(strike(), in.start(victim), in.start(behind...)); err != nil {
 		return err
 	}
