@@ -16,8 +16,10 @@ func (s *State) commit(id model.ID, data []byte) error {
 		return model.Refuse(model.Invalid, "the change is malformed")
 	}
 	change := model.Change{ID: id, Add: add, Remove: remove}
-	if err := change.Validate(); err != nil {
-		return err
+	if !s.follows() {
+		if err := change.Validate(); err != nil {
+			return err
+		}
 	}
 	for i := range change.Add {
 		if err := s.checkUnused(change.Add[i].ID); err != nil {

@@ -22,6 +22,8 @@ const (
 // Follow makes this a learner's state. From now on it must be given no data for a void entry.
 func (s *State) Follow() { s.ids.floor, s.voids = s.clock.learnersFloor(), &packed.Map{} }
 
+func (s *State) follows() bool { return s.ids.floor != 0 }
+
 func (c Clock) learnersFloor() int64 { return max(c.Now, c.Now+int64(learnersLead)) }
 
 // BlankVoids drops the data of the void ones among applied entries, given the index of the first.

@@ -19,7 +19,7 @@ func EncodeMark(id model.ID) []byte {
 func (s *State) mark() {
 	view := s.View()
 	mark := &logpb.Mark{Index: s.position.Index, Hash: view.Hash()}
-	if s.ids.floor == 0 {
+	if !s.follows() {
 		mark.VerdictHash = new(view.VerdictHash())
 	}
 	s.marks = append(slices.Clone(s.marks[max(0, len(s.marks)+1-keptMarks):]), mark)

@@ -57,7 +57,7 @@ func (s *State) Position() model.Position { return s.position }
 // Edits returns what the last entry did to the catalog. The next Apply overwrites it.
 func (s *State) Edits() catalog.Edits { return s.catalog.Edits() }
 
-// Apply applies the next entry. It accepts any data, and never takes time in proportion
+// Apply applies the next entry. On a writer it accepts any data. It never takes time in proportion
 // to the catalog.
 func (s *State) Apply(e Entry) Outcome {
 	s.position = model.Position{Index: e.Index, Term: e.Term}
