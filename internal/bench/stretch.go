@@ -2,6 +2,8 @@ package bench
 
 import (
 	"context"
+	"runtime"
+	"runtime/debug"
 	"time"
 )
 
@@ -147,9 +149,15 @@ func (r *run) steady(ctx context.Context) error {
 
 // ladder raises the rate until the worst reader's visible p99 has passed the limit twice running.
 func (r *run) ladder(ctx context.Context) error {
+	// At these rates one collection in the generator delays over a hundredth of a step's changes,
+	// so it collects between steps, unless its memory runs out.
+	const generatorMemory = 12 << 30
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(generatorMemory))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	var top float64
 	misses := 0
 	for _, rate := range r.Ladder {
+		runtime.GC()
 		err := r.underLoad(ctx, Pace{Rate: rate}, func(l *load) error {
 			s, err := l.observeFor(ctx, r.Duration)
 			if err != nil {
