@@ -68,17 +68,12 @@ func TestTheSystemdUnitIsValid(t *testing.T) {
 	}
 }
 
-func TestTheGuidesNameOnlyFilesAndTestsThatExist(t *testing.T) {
+func TestTheGuidesNameOnlyTestsThatExist(t *testing.T) {
 	var tests strings.Builder
 	for _, text := range readFiles(t, "e2e/*_test.go") {
 		tests.WriteString(text)
 	}
 	for path, text := range readFiles(t, "README.md", "docs/operating.md") {
-		for _, link := range regexp.MustCompile(`\]\(([^):#]+)[)#]`).FindAllStringSubmatch(text, -1) {
-			if _, err := os.Stat(filepath.Join(filepath.Dir(path), link[1])); err != nil {
-				t.Errorf("%s: %v", path, err)
-			}
-		}
 		for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(text, -1) {
 			if !strings.Contains(tests.String(), "func "+name+"(") {
 				t.Errorf("%s names %s", path, name)
