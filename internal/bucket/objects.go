@@ -24,3 +24,11 @@ func Objects(ctx context.Context, store Store, prefix string) iter.Seq2[Object, 
 		}
 	}
 }
+
+// Replace writes over the object that has the ETag, or with none creates it, and returns the new ETag.
+func Replace(ctx context.Context, store Store, key string, body []byte, etag string) (string, error) {
+	if etag == "" {
+		return store.Create(ctx, key, body)
+	}
+	return store.Swap(ctx, key, body, etag)
+}

@@ -110,15 +110,14 @@ func checkSummaries(t *rapid.T, v View, live []model.File) {
 	for _, table := range tables {
 		all := model.Selection{Table: table, Span: model.AllTime()}
 		extent, ok := v.Extent(table)
-		var want Totals
-		for _, f := range naiveQuery(live, Query{Selection: all}) {
-			want = Totals{want.Files + 1, want.Rows + f.Rows, want.Bytes + f.Bytes}
+		files := naiveQuery(live, Query{Selection: all})
+		for _, f := range files {
 			if !extent.Covers(f.Span) {
 				t.Fatalf("extent %v misses %v", extent, f.Span)
 			}
 		}
-		if got := v.Totals(all); got != want || ok != (want.Files > 0) {
-			t.Fatalf("table %q has totals %v and extent %v, want %v", table, got, ok, want)
+		if ok != (len(files) > 0) {
+			t.Fatalf("table %q has %d files and extent %v", table, len(files), ok)
 		}
 		if ok {
 			present = append(present, table)

@@ -78,17 +78,6 @@ func (v View) classesOf(table string) iter.Seq2[int, int64] {
 	}
 }
 
-// Totals sums a set of files.
-type Totals struct{ Files, Rows, Bytes uint64 }
-
-// Totals sums the selected files. It reads each of them.
-func (v View) Totals(selection model.Selection) (t Totals) {
-	for r := range v.rows(Query{Selection: selection}) {
-		t = Totals{t.Files + 1, t.Rows + r.rows, t.Bytes + r.bytes}
-	}
-	return t
-}
-
 // IDs yields the id of every file, in no useful order.
 func (v View) IDs() iter.Seq[model.ID] {
 	return func(yield func(model.ID) bool) {

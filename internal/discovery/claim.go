@@ -97,8 +97,5 @@ func write[T any](ctx context.Context, store bucket.Store, key string, value T, 
 	if err != nil {
 		return "", err
 	}
-	if etag == "" {
-		return store.Create(ctx, key, body)
-	}
-	return store.Swap(ctx, key, body, etag)
+	return bucket.Replace(ctx, store, key, body, etag)
 }

@@ -49,16 +49,18 @@ func names(checkpoints []*logpb.Checkpoint, key string) bool {
 // may name only its job's keys and those of the one before, so a condemned key never returns.
 func (s *State) landCheckpoint(job *logpb.Job, result *logpb.JobResult, env Env) error {
 	landed, previous := result.GetCheckpoint(), s.Checkpoint()
+	foreign := func(key string) bool {
+		return !slices.Contains(job.Outputs, key) && !slices.Contains(previous.GetKeys(), key)
+	}
+	inUse := func(key string) bool { return !s.StrayCheckpointKey(key, env.Clock) }
 	switch {
 	case landed == nil:
 		return model.Refuse(model.Invalid, "the job made no checkpoint")
-	case slices.ContainsFunc(landed.Keys, func(key string) bool {
-		return !slices.Contains(job.Outputs, key) && !slices.Contains(previous.GetKeys(), key)
-	}):
+	case slices.ContainsFunc(landed.Keys, foreign):
 		return model.Refuse(model.Conflict, "the checkpoint names an object that is neither its own nor the previous one's")
 	case len(result.Orphans) > 0 && s.sweep.Held:
 		return s.checkSweep()
-	case len(result.Orphans) > MaxFiles || slices.ContainsFunc(result.Orphans, func(key string) bool { return !s.StrayCheckpointKey(key, env.Clock) }):
+	case len(result.Orphans) > MaxFiles || slices.ContainsFunc(result.Orphans, inUse):
 		return model.Refuse(model.Invalid, "the checkpoint condemns too many keys, or one that is in use")
 	}
 	before := s.checkpoints

@@ -50,9 +50,6 @@ func (t *Table) deletesAfter(index uint64) []PendingDelete {
 	return t.Deletes[sort.Search(len(t.Deletes), func(i int) bool { return t.Deletes[i].Index > index }):]
 }
 
-// Annotator is Table, under the name by which listings use it.
-func (v *View) Annotator(table string) *Table { return v.Table(table) }
-
 // Annotate tells a file of the table which of its rows a read must hide.
 func (t *Table) Annotate(f *model.File) {
 	f.PendingDeletes, f.Expired = nil, t.expiredOf(f)

@@ -111,7 +111,8 @@ func (s *State) load(parts [][]byte) (err error) {
 
 func (t *Table) load(stored *logpb.TableState) error {
 	t.Retention, t.Rollup, t.source, t.grain = stored.Retention, stored.Rollup, stored.Source, stored.Grain
-	if t.Rollup.GetWindow() <= 0 && (t.Rollup != nil || len(stored.Dirty)+len(stored.Frozen) > 0) || t.source != "" && t.grain <= 0 {
+	rolledUp, fed := t.Rollup != nil || len(stored.Dirty)+len(stored.Frozen) > 0, t.source != ""
+	if rolledUp && t.Rollup.GetWindow() <= 0 || fed && t.grain <= 0 {
 		return errors.New("a rollup has no window")
 	}
 	for _, record := range stored.Deletes {

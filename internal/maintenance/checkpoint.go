@@ -41,8 +41,10 @@ type checkpointer struct {
 
 func checkpointDue(view *state.View) bool {
 	last := view.Jobs().Checkpoint()
-	return last == nil || time.Duration(view.Clock().Wall-last.Wall).Abs() >= checkpointInterval ||
-		view.Position().Index >= last.Index+checkpointEntries || uint64(view.Catalog().Len()) >= last.Files+checkpointFiles
+	return last == nil ||
+		time.Duration(view.Clock().Wall-last.Wall).Abs() >= checkpointInterval ||
+		view.Position().Index >= last.Index+checkpointEntries ||
+		uint64(view.Catalog().Len()) >= last.Files+checkpointFiles
 }
 
 // checkpoint writes what has changed since the last checkpoint.

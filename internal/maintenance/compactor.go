@@ -43,7 +43,7 @@ type watch struct{ active, next int64 }
 
 // Compact merges files until ctx ends. The replica must hold the claims of this node's earlier runs.
 func Compact(ctx context.Context, log Log, deps Deps) {
-	view, err := await(ctx, deps.Replica, started)
+	view, err := awaitStart(ctx, deps.Replica)
 	if err != nil || deps.Executor == nil {
 		return
 	}

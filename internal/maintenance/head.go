@@ -52,12 +52,8 @@ func ReadHead(ctx context.Context, store bucket.Store) (head Head, etag string, 
 func WriteHead(ctx context.Context, store bucket.Store, head Head, etag string) (string, error) {
 	head.Format = headFormat
 	body, err := json.Marshal(head)
-	switch {
-	case err != nil:
-	case etag == "":
-		etag, err = store.Create(ctx, HeadKey, body)
-	default:
-		etag, err = store.Swap(ctx, HeadKey, body, etag)
+	if err == nil {
+		etag, err = bucket.Replace(ctx, store, HeadKey, body, etag)
 	}
 	if err != nil {
 		return "", fmt.Errorf("write %s: %w", HeadKey, err)

@@ -48,7 +48,7 @@ type leader struct {
 // Lead runs the maintenance of one term. It returns when ctx ends, or when the cluster is halted.
 func Lead(ctx context.Context, term Term, deps Deps) {
 	for ctx.Err() == nil {
-		view, err := await(ctx, deps.Replica, started)
+		view, err := awaitStart(ctx, deps.Replica)
 		if err != nil {
 			return
 		}

@@ -200,14 +200,14 @@ func random(runtime Runtime) uint64 {
 	return binary.LittleEndian.Uint64(b[:])
 }
 
-// await returns the first view, from the present one on, that is ready.
-func await(ctx context.Context, replica Replica, ready func(*state.View) bool) (*state.View, error) {
+// awaitStart returns the first view, from the present one on, of a cluster that takes changes.
+func awaitStart(ctx context.Context, replica Replica) (*state.View, error) {
 	for next := uint64(0); ; {
 		if err := replica.WaitApplied(ctx, next); err != nil {
 			return nil, err
 		}
 		view := replica.View()
-		if ready(view) {
+		if view.Started() {
 			return view, nil
 		}
 		next = view.Position().Index + 1
@@ -215,6 +215,3 @@ func await(ctx context.Context, replica Replica, ready func(*state.View) bool) (
 }
 
 func clockOf(view *state.View) jobs.Clock { return jobs.Clock(view.Clock()) }
-
-// started reports whether the cluster has formed and its clock runs.
-func started(view *state.View) bool { return view.Started() }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/discovery"
 	"github.com/tidewell-grid/keelson/internal/logpb"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
+	"github.com/tidewell-grid/keelson/internal/sleep"
 	"github.com/tidewell-grid/keelson/internal/snapshot"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
@@ -118,8 +119,8 @@ func Survey(ctx context.Context, store bucket.Store, source *state.State, quiet 
 	if r.found, err = readTraces(ctx, store); err != nil {
 		return nil, err
 	}
-	if err := maintenance.System().Sleep(ctx, quiet); err != nil {
-		return nil, err
+	if !sleep.For(ctx, quiet) {
+		return nil, ctx.Err()
 	}
 	if err := r.checkStill(ctx); err != nil {
 		return nil, err

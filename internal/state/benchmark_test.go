@@ -93,7 +93,11 @@ func benchmarkSwap(b *testing.B, l *statetest.Log) {
 
 func benchmarkList(b *testing.B, l *statetest.Log) {
 	view := l.State.View()
-	hours := max(1, view.Catalog().Totals(model.Selection{Table: "table-000", Span: model.AllTime()}).Files/(16*60))
+	var files uint64
+	for range view.Files(model.Selection{Table: "table-000", Span: model.AllTime()}) {
+		files++
+	}
+	hours := max(1, files/(16*60))
 	listed := 0
 	measure(b, func() func() {
 		start := statetest.TrafficStart + int64(rand.Uint64N(hours))*int64(time.Hour)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -71,7 +72,7 @@ func Load(summary *logpb.Summary, maps []*packed.Map, jobParts [][]byte) (*State
 		return nil, fmt.Errorf("roster: %w", err)
 	}
 	if min(summary.GetWall(), summary.GetNow(), summary.GetHorizon(), summary.GetIdFloor()) < 0 {
-		return nil, fmt.Errorf("the clock is before 1970")
+		return nil, errors.New("the clock is before 1970")
 	}
 	maintenance, err := jobs.Load(jobParts)
 	if err != nil {

@@ -81,9 +81,9 @@ func (v *View) List(selection model.Selection, after catalog.Cursor, limit int) 
 
 func (v *View) query(q catalog.Query) iter.Seq[model.File] {
 	return func(yield func(model.File) bool) {
-		annotator := v.jobs.Annotator(q.Table)
+		table := v.jobs.Table(q.Table)
 		for f := range v.catalog.Files(q) {
-			if annotator.Annotate(&f); !yield(f) {
+			if table.Annotate(&f); !yield(f) {
 				return
 			}
 		}
