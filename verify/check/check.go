@@ -10,7 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/verify/record"
 )
 
-// promises are the checks, by the design's number where it has one.
+// promises are the checks, by the promise's number where it has one.
 var promises = []struct {
 	name  string
 	check func(*history, *Verdict)
