@@ -139,12 +139,11 @@ func (c *Core) Dialed(id uint64, feed Feed) {
 	i := slices.IndexFunc(c.sources.all, func(s *source) bool { return s.ID == id })
 	if i >= 0 {
 		s := c.sources.all[i]
-		s.dialing = false
+		s.dialing, s.shunnedUntil = false, 0 // If it seemed slow, this node may have been paused.
 		if feed == nil {
 			c.shun(s)
 			c.steer()
 		} else if c.sources.feed == nil || s == c.bestSource() {
-			s.shunnedUntil = 0
 			c.replaceFeed(s, feed)
 			return
 		}

@@ -36,10 +36,11 @@ func (c *Core) receiveSnapshot(leader *contact, m *raftpb.Message) {
 	if u.busy || c.awake < u.retryAt {
 		return
 	}
-	// Followers come first, to spare the leader. Each failure moves on to the next source.
+	// Followers come first, to spare the leader. Each failure moves on to the next source. Two that
+	// are both behind must not wait for each other.
 	var sources []*contact
 	for _, p := range c.contacts.all {
-		if p != leader && c.live(p.ID) && p.pulse.GetLeader() == leader.ID && p.pulse.GetEligible() {
+		if p != leader && c.live(p.ID) && p.pulse.GetLeader() == leader.ID && p.pulse.GetEligible() && c.caughtUp(p) {
 			sources = append(sources, p)
 		}
 	}

@@ -91,6 +91,8 @@ type Core struct {
 	applied model.Position
 	roster  roster.Roster
 	voters  roster.Voters
+	// seated is the index at which this node first found itself a settled voter, or zero.
+	seated uint64
 	// unapplied holds committed entries for the next Flush.
 	unapplied []*raftpb.Message
 
@@ -108,7 +110,9 @@ type Core struct {
 	// tenure is nil unless this node leads.
 	tenure  *tenure
 	leaving bool
-	stopped error
+	// benchedUntil keeps a writer whose entries did not get through from leading again at once.
+	benchedUntil time.Duration
+	stopped      error
 }
 
 // New starts a Core as a follower. now is monotonic.
@@ -130,7 +134,7 @@ func New(cfg Config, stored Stored, now time.Time) (*Core, error) {
 		return nil, err
 	}
 	c.hard, _, _ = c.log.InitialState()
-	c.disk.term, c.last = c.hard.GetTerm(), c.log.last()
+	c.disk.term, c.disk.commit, c.last = c.hard.GetTerm(), c.hard.GetCommit(), c.log.last()
 	c.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        cfg.Self.ID,
 		Storage:                   c.log,
@@ -244,6 +248,9 @@ func (c *Core) restore(s *state.State) {
 func (c *Core) adoptRoster() {
 	c.roster = c.Replica.Roster()
 	c.voters = c.roster.Voters()
+	if self, _ := c.roster.Member(c.Self.ID); self.Seat == roster.Voter && c.seated == 0 {
+		c.seated = c.applied.Index
+	}
 	for _, m := range c.roster.Writers() {
 		c.Introduce(m)
 	}

@@ -95,6 +95,7 @@ func (c *Core) tickElection() {
 	case c.tenure != nil:
 		c.election.heardLeader = c.awake
 		c.raft.Tick()
+		c.abdicateIfStuck()
 	case c.lead != raft.None && c.leaderSilence() >= c.patience():
 		c.forgetLeader(reasonSilence)
 	}
@@ -178,13 +179,17 @@ func (c *Core) holdsBack() bool {
 
 // eligible reports whether this node could stand in the next term.
 func (c *Core) eligible() bool {
-	return c.trusted() && !c.leaving && c.voters.Has(c.Self.ID)
+	return c.trusted() && c.willing()
+}
+
+func (c *Core) willing() bool {
+	return !c.leaving && c.awake >= c.benchedUntil && c.voters.Has(c.Self.ID)
 }
 
 // sidelined reports whether this node could win no election, whatever its log.
 func (c *Core) sidelined() bool {
 	heard := func(id uint64) bool { return id == c.Self.ID || c.present(c.contacts.byID[id]) }
-	return c.stalled() || c.leaving || !c.voters.Has(c.Self.ID) || !c.voters.Quorum(heard)
+	return c.stalled() || !c.willing() || !c.voters.Quorum(heard)
 }
 
 // considerVote reports whether a request for a vote or pre-vote may reach Raft.

@@ -156,6 +156,9 @@ func (c *Core) handOverIfSick() {
 	}
 	for _, p := range c.successors() {
 		theirs := healthOf(p)
+		if (source == "cpu" || source == "load") && time.Duration(p.pulse.GetEcho()) <= c.health.well {
+			return // A pause or a surge may have struck all at once, which only a report made since can show.
+		}
 		if clearlyBetter(theirs, mine) && theirs.Disk < 1 && (source != "bucket" || c.reachesBucket(p)) {
 			c.beginHandover(p, reasonSick+source, true)
 			return
@@ -203,10 +206,10 @@ func (c *Core) handoverNote() []byte {
 }
 
 // acceptHandover reports whether a leader's call to campaign may reach Raft. That campaign skips
-// the pre-vote, so one that comes late, when this log has fallen behind, must not start.
+// the pre-vote, so one that comes late, when the leader has gone on past the call's index, must not start.
 func (c *Core) acceptHandover(m *raftpb.Message) bool {
 	var note logpb.Reign
-	if !c.eligible() || m.GetTerm() != c.term() || proto.Unmarshal(m.GetContext(), &note) != nil {
+	if !c.eligible() || m.GetTerm() != c.term() || m.GetIndex() < c.last.Index || proto.Unmarshal(m.GetContext(), &note) != nil {
 		return false
 	}
 	c.election.reason, c.election.forHealth = note.GetReason(), note.GetForHealth()

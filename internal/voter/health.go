@@ -35,6 +35,8 @@ const (
 type health struct {
 	// current decides whether a leader should go; held, whether a writer should be its successor.
 	current, held roster.Health
+	// well is when it was last not sick.
+	well time.Duration
 
 	lostTime, diskWait float64
 	probe, gate        outage
@@ -98,6 +100,9 @@ func (h *health) tick(awake, elapsed, diskStall time.Duration) {
 	// A stall has no cap, so in time any writer with a working disk is clearly better.
 	h.current.Disk = max(ratio(diskStall, sickDiskStall), min(h.diskWait, maxStrain))
 	h.current.Bucket = min(ratio(max(h.probe.lasted(awake), h.gate.lasted(h.gate.last)), sickBucketOutage), maxStrain)
+	if !h.current.Sick() {
+		h.well = awake
+	}
 
 	decay := math.Exp2(-ratio(min(elapsed, maxStride), recoveryHalfLife))
 	hold := func(held, current float64) float64 { return max(held*decay, min(current, maxStrain)) }

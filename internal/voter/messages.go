@@ -65,11 +65,14 @@ func (c *Core) adoptTerm(term uint64) {
 func (c *Core) sendRaft(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgTimeoutNow:
-		m.Context = c.handoverNote()
+		m.Context, m.Index = c.handoverNote(), new(c.last.Index)
 	case raftpb.MsgSnap:
 		// The message is only a hint. Raft repeats it each heartbeat until the peer has caught up,
 		// so losing it, or the peer, leaves nothing to clean up.
 		c.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+		if c.tenure != nil {
+			c.tenure.stuckSince = c.awake // The majority may have to wait for this peer.
+		}
 	}
 	if to := c.contacts.byID[m.GetTo()]; to != nil {
 		c.World.Send(to.Member, m)

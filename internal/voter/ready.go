@@ -27,8 +27,8 @@ type Write struct {
 // heartbeat, and so that a leader whose disk has stalled can still hand over.
 type disk struct {
 	pending []pendingWrite
-	// term is the durable term.
-	term uint64
+	// term and commit are the durable ones.
+	term, commit uint64
 }
 
 type pendingWrite struct {
@@ -123,7 +123,7 @@ func (c *Core) Written(n int) {
 			c.catchUp.busy = false
 		}
 		c.log.append(w.Entries)
-		c.disk.term = w.HardState.GetTerm()
+		c.disk.term, c.disk.commit = w.HardState.GetTerm(), w.HardState.GetCommit()
 		c.deliver(w.responses)
 	}
 	clear(done)

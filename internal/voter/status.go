@@ -43,7 +43,7 @@ func (c *Core) waiting() string {
 		return "too few writers have answered, and the bucket has not yet vouched for this disk"
 	case !member:
 		return "waiting for a leader to admit this node"
-	case self.Seat != roster.Voter:
+	case self.Seat != roster.Voter, c.disk.commit < c.seated: // Until then a restart would be joint again.
 		return "catching up before it votes"
 	case !c.formed():
 		return c.notFormed()

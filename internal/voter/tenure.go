@@ -12,7 +12,14 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 )
 
-const clockInterval = 250 * time.Millisecond
+const (
+	clockInterval = 250 * time.Millisecond
+	// stuckAfter is how long a leader with an able majority may commit nothing.
+	stuckAfter = 2 * time.Second
+	// benchFor is how long it then stays out of elections: long enough for restarted peers to turn to
+	// the witnesses, and for another leader to fail in the same way.
+	benchFor = witnessAfter + stuckAfter + time.Second
+)
 
 // tenure is the state of a leader. It lasts one term.
 type tenure struct {
@@ -32,6 +39,10 @@ type tenure struct {
 	// enrolIndex is the same for readers and compactors.
 	enrolIndex uint64
 	nextEnrol  time.Duration
+
+	// commit is the commit index, and stuckSince is when it last moved or had a reason not to.
+	commit     uint64
+	stuckSince time.Duration
 
 	handover     *handover
 	nextHandover time.Duration
@@ -61,6 +72,26 @@ func (c *Core) govern() {
 	c.steerHandover()
 	c.reconcile()
 	c.enrol()
+}
+
+// abdicateIfStuck ends a term whose heartbeats get through while its entries do not, as on a link
+// that loses large packets. No peer can catch up for a handover, and the library cannot step down.
+func (c *Core) abdicateIfStuck() {
+	t, commit := c.tenure, c.hard.GetCommit()
+	able := func(id uint64) bool {
+		if id == c.Self.ID {
+			return c.health.held.Disk < 1
+		}
+		p := c.contacts.byID[id]
+		return c.present(p) && p.pulse.GetLeader() == c.Self.ID && healthOf(p).Disk < 1
+	}
+	if commit != t.commit || commit == c.last.Index || !c.voters.Quorum(able) {
+		t.commit, t.stuckSince = commit, c.awake
+	} else if c.awake-t.stuckSince >= stuckAfter {
+		c.Logger.Warn("giving up the lead, since no entry gets through")
+		c.adoptTerm(c.term() + 1)
+		c.benchedUntil = c.awake + benchFor
+	}
 }
 
 // accepting reports whether an entry appended now is likely to commit. Holding a change back, where
