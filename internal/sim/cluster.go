@@ -95,11 +95,7 @@ func (c *Cluster) trueTime() time.Time { return epoch.Add(c.now + c.leapt) }
 
 // Run lets time pass, unless a promise has been broken.
 func (c *Cluster) Run(d time.Duration) {
-	defer func() {
-		if problem := recover(); problem != nil {
-			c.violate(Panic, "%v\n%s", problem, debug.Stack())
-		}
-	}()
+	defer c.catchPanic()
 	end := c.now + d
 	for c.violation == nil && len(c.events) > 0 && c.events[0].at <= end {
 		e := heap.Pop(&c.events).(*event)
@@ -110,6 +106,12 @@ func (c *Cluster) Run(d time.Duration) {
 		}
 	}
 	c.now = end
+}
+
+func (c *Cluster) catchPanic() {
+	if problem := recover(); problem != nil && problem != (unwound{}) {
+		c.violate(Panic, "%v\n%s", problem, debug.Stack())
+	}
 }
 
 // Until runs for at most limit, in steps, and reports whether the condition came to hold.

@@ -92,7 +92,7 @@ func newScenario(seed uint64, trace io.Writer, traceMessages bool) *scenario {
 
 // restore ends what faults have done to a machine.
 func (s *scenario) restore(n *Node) {
-	n.Skew, n.Load, n.Sync, n.ambush = 0, 0, s.sync, nil
+	n.Skew, n.Load, n.Sync, n.narrow, n.ambush = 0, 0, s.sync, false, nil
 	n.BucketLatency, n.BucketTrouble, n.BucketDown = s.bucketLatency, s.bucketTrouble, false
 	n.StallDisk(false)
 	n.Resume()

@@ -20,6 +20,7 @@ var (
 	first    = flag.Uint64("from", 1, "the first seed")
 	seeds    = flag.Uint64("seeds", 300, "how many seeds to run")
 	failures = flag.Int("failures", 20, "stop after this many seeds have failed")
+	promise  = flag.String("promise", "", "count only the failures of this check")
 	replay   = flag.Uint64("seed", 0, "the seed whose trace TestReplay prints")
 	messages = flag.Bool("messages", false, "trace every message too")
 )
@@ -41,7 +42,7 @@ func (s *sweep) add(r Result) (failed int) {
 	for path := range r.Reached {
 		s.reached[path]++
 	}
-	if violation, ok := errors.AsType[*Violation](r.Err); ok {
+	if violation, ok := errors.AsType[*Violation](r.Err); ok && strings.HasPrefix(violation.Promise, *promise) {
 		s.violations = append(s.violations, violation)
 	}
 	return len(s.violations)

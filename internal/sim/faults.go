@@ -17,7 +17,7 @@ type fault func(s *scenario, n *Node)
 var faults = []fault{
 	crash, powerOff, terminate, blackOut,
 	pause, stutter, overload, ambush,
-	isolate, cutOneWay, cutOneLink, split, resetConnections,
+	isolate, cutOneWay, cutOneLink, split, loseLargeMessages, resetConnections,
 	slowDisk, stallDisk, wipe, rollBack, rollBack,
 	troubleBucket, cutBucket, slowBucket,
 	skewClock, leap,
@@ -25,7 +25,7 @@ var faults = []fault{
 }
 
 // exileFaults are those that a minority may keep once the others have stopped.
-var exileFaults = []fault{crash, powerOff, pause, isolate, cutOneWay, stallDisk}
+var exileFaults = []fault{crash, powerOff, pause, isolate, cutOneWay, loseLargeMessages, stallDisk}
 
 // strike injects faults until the calm. Half of them go to the leader.
 func (s *scenario) strike() {
@@ -180,6 +180,12 @@ func split(s *scenario, _ *Node) {
 	s.sever("split", func(from, to *Node) bool { return sides>>from.index&1 != sides>>to.index&1 })
 }
 
+func loseLargeMessages(s *scenario, n *Node) {
+	s.note(n.Name, "large messages are lost")
+	n.narrow = true
+	s.undo(func() { n.narrow = false })
+}
+
 func resetConnections(s *scenario, n *Node) {
 	s.note(n.Name, "reset")
 	for _, peer := range s.Nodes {
@@ -280,7 +286,7 @@ func leap(s *scenario, _ *Node) {
 }
 
 func transfer(s *scenario, _ *Node) {
-	op := &peerpb.Op{Transfer: &peerpb.Transfer{To: pick(s.Cluster, "", s.anyNode().Name, pick(s.Cluster, s.writers()...).Name)}}
+	op := Transfer(pick(s.Cluster, "", s.anyNode().Name, pick(s.Cluster, s.writers()...).Name))
 	s.tracef("fault", "transfer to %q", op.GetTransfer().GetTo())
 	s.anyNode().Submit(op, func(_ model.Position, err error) { s.count("transfer", err) })
 }

@@ -20,8 +20,6 @@ func (p *process) join() {
 	}
 	for d.cluster.Epoch == 0 {
 		switch cluster, err := p.findCluster(); {
-		case p.dead:
-			return
 		case err == nil:
 			d.cluster = cluster
 		case errors.Is(err, discovery.ErrBehind):

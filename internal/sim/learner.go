@@ -78,15 +78,13 @@ func (l *learner) Dial(to roster.Member) {
 			f.writer, w.feeds = w, append(w.feeds, f)
 			return nil
 		})
-		switch {
-		case l.dead:
-		case err != nil || f.lost:
+		if err != nil || f.lost {
 			l.core.Dialed(to.ID, nil)
-		default:
-			l.c.tracef(l.node.Name, "has a feed from %s", to.Name)
-			l.feeds = append(l.feeds, f)
-			l.core.Dialed(to.ID, f)
+			return
 		}
+		l.c.tracef(l.node.Name, "has a feed from %s", to.Name)
+		l.feeds = append(l.feeds, f)
+		l.core.Dialed(to.ID, f)
 	})
 }
 
@@ -101,19 +99,13 @@ func (l *learner) LoadCheckpoint() {
 		if err == nil {
 			l.c.note(l.node.Name, "a learner loads a checkpoint")
 		}
-		l.loaded(unlessFailed(loaded, err), err)
+		l.core.Loaded(unlessFailed(loaded, err), err)
 	})
 }
 
 // LoadSnapshot implements follow.World.
 func (l *learner) LoadSnapshot(from roster.Member) {
-	l.spawn(func() { l.loaded(l.fetchSnapshot(from, 0)) })
-}
-
-func (l *learner) loaded(s *state.State, err error) {
-	if !l.dead {
-		l.core.Loaded(s, err)
-	}
+	l.spawn(func() { l.core.Loaded(l.fetchSnapshot(from, 0)) })
 }
 
 // feed is a learner's connection to a writer. Each direction keeps its order until it is lost.

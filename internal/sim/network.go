@@ -106,6 +106,9 @@ func (w *writer) Send(to roster.Member, m proto.Message) {
 	case *peerpb.Forward, *peerpb.Answers:
 		lane, repeatable = &l.data, false // A refusal is final only because no request is repeated.
 	}
+	if w.node.narrow && lane == &l.data {
+		return
+	}
 	if c.chance(c.Disorder) {
 		late := proto.Clone(m)
 		if c.chance(0.7) {

@@ -31,6 +31,8 @@ type Node struct {
 	BucketLatency time.Duration
 	BucketTrouble float64
 	BucketDown    bool
+	// Served counts the snapshots that it has sent.
+	Served int
 	// Exit is why its last process ended by itself.
 	Exit error
 
@@ -40,6 +42,8 @@ type Node struct {
 	disk   disk
 	// dark is set while the machine has no power, and so refuses no connection.
 	dark bool
+	// narrow is set while only small messages leave it.
+	narrow bool
 	// ambush, if set, is called as a task is about to call the bucket, the log or a peer.
 	ambush func()
 	// removing is set while an operator's request to remove it is open.

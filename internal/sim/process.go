@@ -82,7 +82,9 @@ func (p *process) kill() {
 	p.end()
 }
 
-// unwind lets every task return. Once the context has ended, none of them reaches the world.
+// unwound is the panic with which a task ends where it waits.
+type unwound struct{}
+
 func (p *process) unwind() {
 	p.kill()
 	for _, t := range p.tasks {
@@ -98,6 +100,7 @@ func (p *process) spawn(body func()) {
 	}
 	t := &task{ctx: p.ctx, ready: func() bool { return true }}
 	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
+		defer p.c.catchPanic()
 		t.yield = yield
 		body()
 	})
@@ -130,11 +133,17 @@ func (p *process) runTasks() {
 func (p *process) await(ctx context.Context, ready func() bool) error {
 	t := p.running
 	t.ctx, t.ready = ctx, ready
-	if alive := t.yield(struct{}{}); alive && ready() {
+	if !t.yield(struct{}{}) {
+		panic(unwound{})
+	}
+	if ready() {
 		return nil
 	}
 	return ctx.Err()
 }
+
+// wait cannot fail, since a dead process runs no task.
+func (p *process) wait(ready func() bool) { _ = p.await(p.ctx, ready) }
 
 // answer parks the running task until start's callback is given a result.
 func (p *process) answer(ctx context.Context, start func(done func(error))) (err error) {
@@ -143,9 +152,7 @@ func (p *process) answer(ctx context.Context, start func(done func(error))) (err
 	}
 	if p.node.ambush != nil {
 		p.node.ambush()
-		if _ = p.await(p.ctx, func() bool { return true }); p.dead { // A pause takes hold here.
-			return ctx.Err()
-		}
+		p.wait(func() bool { return true }) // A pause takes hold here.
 	}
 	answered := false
 	start(func(result error) {
@@ -200,7 +207,7 @@ func (g *group) Go(body func()) {
 	})
 }
 
-func (g *group) Wait() { _ = g.p.await(g.p.ctx, func() bool { return g.running == 0 }) } // It fails only in a dead process.
+func (g *group) Wait() { g.p.wait(func() bool { return g.running == 0 }) }
 
 func (p *process) NewSemaphore(permits int) maintenance.Semaphore {
 	return &semaphore{p: p, permits: permits}

@@ -123,9 +123,8 @@ func (w *writer) resign() {
 	w.tell((*voter.Core).Resign)
 	ctx, cancel := w.WithTimeout(w.ctx, resignPatience)
 	defer cancel()
-	if _ = w.await(ctx, w.core.Resigned); !w.dead { // It stops either way.
-		w.node.halt("stop", false)
-	}
+	_ = w.await(ctx, w.core.Resigned) // It stops either way.
+	w.node.halt("stop", false)
 }
 
 // hangUp closes every connection.
@@ -156,6 +155,7 @@ func (p *process) fetchSnapshot(from roster.Member, minIndex uint64) (*state.Sta
 			return err
 		}
 		view = source.View()
+		source.node.Served++
 		return source.Sleep(ctx, p.c.between(time.Millisecond, 300*time.Millisecond))
 	})
 	if err != nil {
@@ -176,7 +176,7 @@ func (w *writer) Testify() {
 		defer cancel()
 		newest, err := discovery.Testify(ctx, w.bucket(), w.witness)
 		switch w.testifying = false; {
-		case err != nil || w.dead:
+		case err != nil:
 		case w.node.disk.rolledBack:
 			// A witness cannot tell a copy made since its last probe from the real disk. The run stays
 			// within that stated limit by going on as if the copy had been older.
@@ -196,7 +196,7 @@ func (w *writer) probeBucket() {
 		began, progress := w.c.now, w.core.Progress()
 		ctx, cancel := w.WithTimeout(w.ctx, timeout)
 		err := keeper.Raise(ctx, discovery.Progress{Writes: w.node.disk.writes, Term: progress.Term, Commit: progress.Commit})
-		if cancel(); errors.Is(err, discovery.ErrBehind) && !w.dead {
+		if cancel(); errors.Is(err, discovery.ErrBehind) {
 			w.node.failWitness(err)
 			return
 		}

@@ -1,0 +1,155 @@
+package voter_test
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/peerpb"
+	"github.com/tidewell-grid/keelson/internal/replica"
+	"github.com/tidewell-grid/keelson/internal/sim"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/internal/voter"
+)
+
+// losses are the ways in which a disk loses what was written since a backup.
+var losses = map[string]func(*sim.Node, sim.Directory){
+	"wiped":       func(n *sim.Node, _ sim.Directory) { n.Wipe() },
+	"rolled back": (*sim.Node).RollBack,
+}
+
+func TestALostDiskIsReplacedUnderTheSameLeader(t *testing.T) {
+	for name, lose := range losses {
+		t.Run(name, func(t *testing.T) {
+			s, leader, followers := start(t, writers(3))
+			n := followers[0]
+			id, backup := n.ID(), n.Backup()
+			s.Commit(leader).Succeeds(promptly)
+
+			lose(n, backup)
+			n.Start()
+			s.HoldTerm(2 * time.Second)
+			s.AwaitReady(n)
+			equal(t, "its old id votes", s.View().Roster().Voters().Has(id), false)
+		})
+	}
+}
+
+func TestALostDiskHelpsNoLaggingWriterToWin(t *testing.T) {
+	for name, lose := range losses {
+		t.Run(name, func(t *testing.T) {
+			s, leader, followers := start(t, writers(3))
+			n, lagging, backup := followers[0], followers[1], followers[0].Backup()
+			s.Isolate(lagging)
+			s.Commit(leader).Succeeds(promptly)
+			s.Run(1200 * ms) // The witnesses have seen it.
+
+			leader.PowerOff()
+			lose(n, backup)
+			n.Start()
+			s.Heal()
+			s.Hold("nobody leads", 15*time.Second, func() bool { return s.Leader() == nil })
+			leader.Start()
+			s.AwaitReady(s.Nodes...)
+		})
+	}
+}
+
+func TestACopyFromBeforeTheDirectoryJoinedStartsOver(t *testing.T) {
+	s, _, _ := start(t, writers(3))
+	n := s.Nodes[0]
+	n.Wipe()
+	n.Start()
+	s.Run(ms)
+	early := n.Backup()
+	s.AwaitReady(n)
+	s.Run(2 * time.Second)
+
+	n.RollBack(early)
+	n.Start()
+	s.AwaitReady(n)
+	equal(t, "starts over", s.Reached["start over"], 1)
+}
+
+func TestACommitIndexBeyondTheLogStartsOver(t *testing.T) {
+	genesis := statetest.Genesis()
+	cfg := voter.Config{Self: genesis.View().Roster().Members[0], Replica: replica.New(), Logger: slog.New(slog.DiscardHandler)}
+	_, err := voter.New(cfg, voter.Stored{State: genesis, HardState: &raftpb.HardState{Commit: new(uint64(9))}}, time.Time{})
+	equal(t, "starts over", errors.Is(err, voter.ErrStartOver), true)
+}
+
+func TestAllWritersRestartWithoutTheBucket(t *testing.T) {
+	s, _, _ := start(t, writers(5))
+	for _, n := range s.Nodes {
+		n.PowerOff()
+		n.BucketDown = true
+		n.Start()
+	}
+	s.Await("a leader", 500*ms, func() bool { return s.Leader() != nil })
+}
+
+func TestABareMajorityThatRestartsWaitsForTheWitnessesAndSaysSo(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	leader.PowerOff()
+	for _, n := range followers {
+		n.PowerOff()
+		n.BucketDown = true
+		n.Start()
+	}
+	s.Hold("nobody leads", 5*time.Second, func() bool { return s.Leader() == nil })
+	equal(t, "it names the bucket", strings.Contains(followers[0].Status().Waiting, "bucket"), true)
+
+	followers[0].BucketDown, followers[1].BucketDown = false, false
+	s.Await("a leader", time.Second, func() bool { return s.Leader() != nil })
+}
+
+func TestTheLongerLogOfAWriterThatCannotWinBarsNoElection(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	s.Isolate(leader)
+	for _, n := range followers {
+		n.PowerOff()
+	}
+	s.Commit(leader).IsInDoubt()
+	leader.StallDisk(true)
+	s.Heal()
+	for _, n := range followers {
+		n.Start()
+	}
+	s.AwaitSuccessor(leader, 5*time.Second)
+}
+
+func TestASecondProcessOnACopyIsTurnedAway(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	twin, objections := followers[0].Sender(), 0
+	twin.Boot++
+	s.Intercept = func(_, _ *sim.Node, m proto.Message) bool {
+		if pulse, ok := m.(*peerpb.Pulse); ok && pulse.GetObjection() == peerpb.Objection_OBJECTION_DUPLICATE && pulse.GetYourBoot() == twin.Boot {
+			objections++
+		}
+		return false
+	}
+	for range 100 {
+		leader.Deliver(twin, &peerpb.Pulse{})
+		leader.Deliver(twin, &raftpb.Message{Type: raftpb.MsgVote.Enum(), From: &twin.ID, To: new(leader.ID()), Term: new(uint64(99))})
+		s.HoldTerm(50 * ms)
+	}
+	atMost(t, "messages that it sent without an objection", 200-objections, 10)
+	equal(t, "the first process runs", followers[0].Up(), true)
+}
+
+func TestTheLateWordsOfADeadProcessDoNotStopItsSuccessor(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	n, dead := followers[0], followers[0].Sender()
+	n.PowerOff()
+	n.Start()
+	for range 100 {
+		leader.Deliver(dead, &peerpb.Pulse{})
+		s.Run(100 * ms)
+	}
+	s.AwaitReady(n)
+}
