@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// checkpointTimeout is when a learner gives up on a slow bucket and asks a writer.
-	checkpointTimeout = time.Minute
 	// leaveGrace lets a stopping learner's last word reach its writer.
 	leaveGrace = 5 * time.Millisecond
 )
@@ -135,9 +133,9 @@ func (l *learner) receiveFrom(source roster.Member) {
 // LoadCheckpoint implements follow.World.
 func (l *learner) LoadCheckpoint() {
 	go func() {
-		ctx, cancel := context.WithTimeout(l.ctx, checkpointTimeout)
-		defer cancel()
-		loaded, err := checkpoint.Load(ctx, l.node.cfg.Bucket, l.epoch)
+		// Only each request has a timeout. One for the whole load would throw a large catalog away
+		// when it is nearly there.
+		loaded, err := checkpoint.Load(l.ctx, l.node.cfg.Bucket, l.epoch)
 		l.with(func(c *follow.Core) { c.Loaded(loaded, err) })
 	}()
 }
