@@ -1,7 +1,7 @@
 # Checking the promises on real processes
 
-The simulator runs the decisions. It does not run the wiring, the files, the sockets or the engine, and five of the seven bugs
-below were there. So `keelson chaos` treats a node as a black box.
+The simulator runs the decisions. It does not run the wiring, the files, the sockets or the engine. So `keelson chaos`
+treats a node as a black box.
 
 ## Faults from outside
 
@@ -11,7 +11,7 @@ each `fsync`. The same notifications give power loss. The harness keeps each fil
 each `pwrite` replaced, and puts them back after the kill. It cannot undo a rename.
 
 **Links.** A proxy that accepts and then closes would hide a crash, which peers learn of from a refused connection. So a node's
-front listens only while the node does. Opening it eagerly failed 3 of 36 tests with "address in use"; the likely cause is a
+front listens only while the node does. Opening it eagerly failed three tests with "address in use"; the likely cause is a
 child, forked at that moment, that still held the socket with which the port had been probed.
 
 ## Making answers checkable
@@ -45,7 +45,7 @@ its closing reads. It now reads first.
 | `identity.json` had no checksum. | One flipped bit stopped a node for good: "has format 3", "belongs to write?-4". | It is checksummed, and a damaged one is set aside. |
 | A replacement writer was ready while the configuration was still joint with its dead self. | Wipe one of three, wait for `/readyz`, kill another: nothing saved for 90 s. A rollout does just that. | Ready only once the joint configuration is left. |
 | A voter whose sync had hung for 90 s raised no alarm. | No problem in the status, and the others were "safe to stop". | `writer_stalled`. |
-| A learner paired the newest term with the previous leader's name. | Two leaders for one term in `GetStatus`, after almost every election. | It names a leader only from news of that term. |
+| A learner paired the newest term with the previous leader's name. | Two leaders for one term in `GetStatus`, just after elections. | It names a leader only from news of that term. |
 | A starved leader was unseated and then elected itself. | Three terms for one episode. A follower gave its pre-vote, heard the leader again, and dropped the real vote. | It honours that vote, and an unseated leader stands last. |
 | A restarted compactor settled its claims from a checkpoint. | Empty objects came back under collected keys. Its really open claims waited out their lease. | It catches up first. |
 
