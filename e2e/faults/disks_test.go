@@ -52,6 +52,14 @@ func TestPowerLossOnEveryNodeLosesNothingSaved(t *testing.T) {
 	})
 }
 
+func TestNodesThatTheLogLeftBehindCatchUp(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) {
+		s.Outrun(chaos.Kill)
+		s.AwaitReady(s.Nodes()...)
+		s.PowerLoss(1)
+	})
+}
+
 func TestADirectoryServesOnlyItsRoleAndCluster(t *testing.T) {
 	play(t, 3, func(s *chaos.Stage) {
 		writer, reader := s.Core(model.Writer)[0], s.Core(model.Reader)[0]

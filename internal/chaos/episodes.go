@@ -97,6 +97,21 @@ func (s *Stage) Amnesia(wipe bool, length time.Duration) {
 // witnessAge is how long a writer may take to record its disk's progress in the bucket.
 const witnessAge = 2 * time.Second
 
+// Outrun fails a writer and a reader until the log has been trimmed past them, and cuts their
+// power once more as they catch up.
+func (s *Stage) Outrun(f Fault) {
+	victims := []*local.Node{s.shuffledWriters()[0], s.anyNode(model.Reader)}
+	defer s.Announce("left behind by the log", promise.Kept, victims...)()
+	ends := []func(){f.begin(s, victims[0]), f.begin(s, victims[1])}
+	s.bloat(pick(s.random, Except(s.Core(model.Writer), victims...)))
+	for _, end := range ends {
+		end()
+	}
+	s.Sleep(between(s.random, 0, 500*time.Millisecond))
+	s.cutPower(victims...)
+	s.revive(victims...)
+}
+
 // AllAlike inflicts on every writer a fault that leaves them up and connected.
 func (s *Stage) AllAlike(f Fault, length time.Duration) {
 	defer s.Announce("every writer: "+f.Kind, promise.Kept)()

@@ -43,16 +43,12 @@ func (s *Stage) commit() {
 		adds, removes = 1+s.random.IntN(2), min(s.random.IntN(2), len(listed))
 	}
 	for range adds {
-		id, at := model.NewID(), api.TimeOf(time.Now().Add(-between(s.random, 0, 48*time.Hour)).UnixNano())
-		c.Add = append(c.Add, id)
-		request.Add = append(request.Add, &api.File{
-			Id: id.String(), Key: c.Table + "/" + id.String(), Table: c.Table, MinTime: at, MaxTime: at, Rows: 1, Bytes: 1,
-		})
+		request.Add = append(request.Add, newFile(c.Table, time.Now().Add(-between(s.random, 0, 48*time.Hour))))
 	}
 	for _, i := range s.random.Perm(len(listed))[:removes] {
 		request.Remove = append(request.Remove, listed[i])
 	}
-	c.Remove = s.ids(request.Remove)
+	c.Add, c.Remove = s.ids(request.Add), s.ids(request.Remove)
 
 	send := func(ctx context.Context, n *local.Node) (model.Position, error) {
 		reply, err := call(ctx, s.catalog(n).Commit, request)
@@ -69,6 +65,32 @@ func (s *Stage) commit() {
 		c.Attempts = append(c.Attempts, s.attempt(s.anyNode(), send))
 	}
 	s.record(func(h *promise.History) { h.Changes = append(h.Changes, c) })
+}
+
+// bloat writes more to the log than a writer keeps. Each change also removes a file that is not
+// live, so it is refused and the catalog stays small.
+func (s *Stage) bloat(n *local.Node) {
+	const changes, files = 128, 1000 // a little over a megabyte each
+	for range changes {
+		request := &api.CommitRequest{Id: model.NewID().String(), Remove: []*api.File{newFile("bloat", time.Now())}}
+		for range files {
+			f := newFile("bloat", time.Now())
+			f.Meta = make([]byte, model.MaxMetaBytes)
+			request.Add = append(request.Add, f)
+		}
+		s.Await("a large change is refused by the state", func(ctx context.Context) error {
+			_, err := call(ctx, s.catalog(n).Commit, request)
+			if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Conflict {
+				return errors.Join(errors.New("it met no conflict"), err)
+			}
+			return nil
+		})
+	}
+}
+
+func newFile(table string, at time.Time) *api.File {
+	id, instant := model.NewID().String(), api.TimeOf(at.UnixNano())
+	return &api.File{Id: id, Key: table + "/" + id, Table: table, MinTime: instant, MaxTime: instant, Rows: 1, Bytes: 1}
 }
 
 func (s *Stage) newestListing(table string) *api.ListFilesResponse {

@@ -138,6 +138,7 @@ func (sc *schedule) episode(r *rand.Rand) {
 		func() {
 			sc.LoseMajority(pick(r, []Fault{Kill, Freeze, Isolate}), 2*promise.NoticeWithin+sc.config.Slack)
 		},
+		func() { sc.Outrun(pick(r, []Fault{Kill, Freeze, Isolate})) },
 		func() { sc.Shatter(length) },
 		func() { sc.AllAlike(pick(r, []Fault{BucketThrottled, BucketCut, SlowDisk, Starve}), anyLength(r)) },
 		func() { sc.BucketCrash(length) },
