@@ -1,7 +1,8 @@
 # Remembering ids
 
 A retry must get its first answer, and a key must never be used twice. Both rest on remembering every id newer than the horizon:
-at 10,000 changes/s for 15 minutes, 18 million ids on every node.
+at 10,000 changes/s for 15 minutes, 18 million ids on every writer. Learners came to do without them: see
+[apply-speed.md](apply-speed.md).
 
 ## Refusals are remembered too
 
