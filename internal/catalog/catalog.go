@@ -43,6 +43,15 @@ func (c *Catalog) Swap(add, remove []model.File) {
 	}
 }
 
+// Lookup is View.Lookup, and faster for files that are named in the order of a listing.
+func (c *Catalog) Lookup(table string, id model.ID, span model.Span) (model.File, bool) {
+	c.scratch.Key = appendKey(c.scratch.Key[:0], table, id, span)
+	if record, ok := c.files.Get(c.scratch.Key); ok {
+		return fileOf(record, table, span)
+	}
+	return model.File{}, false
+}
+
 // Current returns a view that is valid until the next change.
 func (c *Catalog) Current() View { return View{c.files.View} }
 

@@ -21,10 +21,14 @@ func (v View) Len() int { return v.files.Len() }
 
 // Lookup returns the live file with exactly this table, id and span.
 func (v View) Lookup(table string, id model.ID, span model.Span) (model.File, bool) {
-	record, ok := v.files.Get(appendKey(make([]byte, 0, 128), table, id, span))
-	if !ok {
-		return model.File{}, false
+	if record, ok := v.files.Get(appendKey(make([]byte, 0, 128), table, id, span)); ok {
+		return fileOf(record, table, span)
 	}
+	return model.File{}, false
+}
+
+// fileOf returns the file in a record, if it has the span.
+func fileOf(record packed.Record, table string, span model.Span) (model.File, bool) {
 	var r row
 	if r.read(&record); r.span != span {
 		return model.File{}, false

@@ -58,12 +58,10 @@ func (v View) Get(key []byte) (Record, bool) {
 		return Record{}, false
 	}
 	r := v.root.runFor(key)
-	slot, ok := r.find(key, xxhash.Sum64(key))
-	if !ok {
-		return Record{}, false
+	if slot, ok := r.find(key, xxhash.Sum64(key)); ok {
+		return r.recordAt(slot, key), true
 	}
-	label, value := r.content(slot)
-	return Record{key, label, value}, true
+	return Record{}, false
 }
 
 // Records yields the records of a range in order. Each Key is valid only until the next is yielded.
@@ -91,7 +89,8 @@ type Map struct {
 	// Stamp is the writer's mark for the records that it inserts from now on. See Range.Since.
 	Stamp uint64
 	// epoch marks the nodes and runs that no frozen view shares, which may change in place.
-	epoch uint64
+	epoch   uint64
+	fingers fingers
 }
 
 // Freeze returns the present contents, in constant time.
@@ -125,25 +124,31 @@ func (m *Map) Insert(record Record) {
 	}
 }
 
+// Get is View.Get, and faster if the key follows one that was recently found.
+func (m *Map) Get(key []byte) (Record, bool) {
+	if r, slot, ok := m.locate(key); ok {
+		return r.recordAt(slot, key), true
+	}
+	return Record{}, false
+}
+
 // Delete removes the record with the key and returns it, if there was one.
 func (m *Map) Delete(key []byte) (Record, bool) {
-	if m.root == nil {
-		return Record{}, false
-	}
-	var p path
-	r := m.own(key, &p)
-	keyHash := xxhash.Sum64(key)
-	slot, ok := r.find(key, keyHash)
+	r, slot, ok := m.locate(key)
 	if !ok {
 		return Record{}, false
 	}
-	label, value := r.content(slot)
-	record := Record{key, label, value}
-	gone := tally{1, record.hash(keyHash)}
+	if r.epoch != m.epoch {
+		r = m.own(key, new(path))
+	}
+	record := r.recordAt(slot, key)
+	gone := tally{1, record.hash(xxhash.Sum64(key))}
 	m.subtract(gone)
 	r.subtract(gone)
 	r.dead.set(slot)
 	if r.isSparse(gone.sum) {
+		var p path
+		m.own(key, &p)
 		m.replace(&p, r.repack())
 	}
 	return record, true

@@ -125,6 +125,25 @@ func TestMapMatchesNaiveModel(t *testing.T) {
 	})
 }
 
+func TestFingersDoNotOutliveTheirRun(t *testing.T) {
+	const keys = 3000
+	for name, disturb := range map[string]func(*Map){
+		"copied":  func(m *Map) { m.Freeze(); m.Delete(keyOf(102)) },
+		"dropped": func(m *Map) { m.Trim(keyOf(keys), 1) },
+	} {
+		var m Map
+		for n := range keys {
+			m.Insert(Record{Key: keyOf(n)})
+		}
+		m.Get(keyOf(100))
+		disturb(&m)
+		m.Get(keyOf(101))
+		if _, ok := m.Get(keyOf(102)); ok {
+			t.Errorf("a deleted record is found in a run that was %s", name)
+		}
+	}
+}
+
 func TestHashFollowsContentAlone(t *testing.T) {
 	var up, down Map
 	for i := range 5000 {

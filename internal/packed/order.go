@@ -87,8 +87,7 @@ func (r *run) before(limit []byte) (Record, bool) {
 	if last < 0 {
 		return Record{}, false
 	}
-	label, value := r.content(last)
-	return Record{greatest, label, value}, true
+	return r.recordAt(last, greatest), true
 }
 
 func (r *run) slotOf(ranked uint64) int { return r.block.records + int(byte(ranked)) }

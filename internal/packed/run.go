@@ -63,6 +63,12 @@ func (r *run) content(slot int) (label, value []byte) {
 	return label, value
 }
 
+// recordAt returns the record in a slot, given its key.
+func (r *run) recordAt(slot int, key []byte) Record {
+	label, value := r.content(slot)
+	return Record{key, label, value}
+}
+
 // find returns the slot of the live record with the key.
 func (r *run) find(key []byte, keyHash uint64) (int, bool) {
 	for i, mark := range r.marks {

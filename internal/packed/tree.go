@@ -161,6 +161,7 @@ func (m *Map) own(key []byte, p *path) *run {
 			link = &s.node.nodes[s.child]
 		}
 	}
+	m.fingers = fingers{}
 	owned := *r
 	owned.epoch = m.epoch
 	last := p.steps[p.depth-1]
@@ -170,6 +171,7 @@ func (m *Map) own(key []byte, p *path) *run {
 
 // replace puts any number of runs in the place of the one at the end of a path from own.
 func (m *Map) replace(p *path, runs []*run) {
+	m.fingers = fingers{}
 	last := p.steps[p.depth-1]
 	if len(runs) == 1 && bytes.Equal(runs[0].block.low, last.node.lows[last.child]) {
 		last.node.runs[last.child] = runs[0]

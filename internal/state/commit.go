@@ -26,9 +26,8 @@ func (s *State) commit(id model.ID, data []byte) error {
 			return err
 		}
 	}
-	files := s.catalog.Current()
 	for i, named := range change.Remove {
-		live, ok := files.Lookup(named.Table, named.ID, named.Span)
+		live, ok := s.catalog.Lookup(named.Table, named.ID, named.Span)
 		if !ok {
 			return model.Refuse(model.Conflict, "file %s is not live in table %q with that minTime and maxTime", named.ID, named.Table)
 		}
@@ -62,7 +61,7 @@ func (j jobFiles) Files(selection model.Selection) iter.Seq[model.File] {
 }
 
 func (j jobFiles) Lookup(table string, id model.ID, span model.Span) (model.File, bool) {
-	return j.s.catalog.Current().Lookup(table, id, span)
+	return j.s.catalog.Lookup(table, id, span)
 }
 
 func (j jobFiles) Extent(table string) (model.Span, bool) {
