@@ -16,19 +16,33 @@ type votes struct {
 	// writers holds every id that a writer has run under.
 	writers []uint64
 	leaders map[uint64]uint64
-	// cast is whom an id has voted for in a term, and logs is what a candidate stood with.
-	cast map[ballot]uint64
-	logs map[ballot]model.Position
+	// cast is whom an id has voted for in a term, and latest is that candidacy in its highest term.
+	cast        map[ballot]uint64
+	latest      map[uint64]ballot
+	candidacies map[ballot]candidacy
 	// forgotten is the newest saved entry that an id had made durable when its disk was rolled back.
 	forgotten map[uint64]model.Position
 }
 
 type ballot struct{ id, term uint64 }
 
+type candidacy struct {
+	by  *process
+	log model.Position
+}
+
 func newVotes() votes {
 	return votes{
-		leaders: map[uint64]uint64{}, cast: map[ballot]uint64{}, logs: map[ballot]model.Position{}, forgotten: map[uint64]model.Position{},
+		leaders: map[uint64]uint64{}, cast: map[ballot]uint64{}, latest: map[uint64]ballot{},
+		candidacies: map[ballot]candidacy{}, forgotten: map[uint64]model.Position{},
 	}
+}
+
+// binds reports whether a vote for a candidacy has counted or still can. One whose process has died
+// without winning is void.
+func (v *votes) binds(b ballot) bool {
+	stood, found := v.candidacies[b]
+	return v.leaders[b.term] == b.id || found && !stood.by.dead
 }
 
 func (c *Cluster) notePromises(id uint64) {
@@ -44,10 +58,16 @@ func (c *Cluster) notePromises(id uint64) {
 func (c *Cluster) checkMessage(w *writer, message proto.Message) {
 	switch m := message.(type) {
 	case *raftpb.Message:
-		if m.GetType() == raftpb.MsgVote {
-			c.votes.logs[ballot{m.GetFrom(), m.GetTerm()}] = model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}
-		} else if m.GetType() == raftpb.MsgVoteResp && !m.GetReject() {
+		switch {
+		case m.GetReject():
+		case m.GetType() == raftpb.MsgVote:
+			c.votes.candidacies[ballot{m.GetFrom(), m.GetTerm()}] = candidacy{w.process, model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}}
+		case m.GetType() == raftpb.MsgVoteResp:
 			c.checkVote(m.GetFrom(), m.GetTerm(), m.GetTo())
+		case m.GetType() == raftpb.MsgAppResp:
+			if voted := c.votes.latest[m.GetFrom()]; m.GetTerm() < voted.term && c.votes.binds(voted) {
+				c.violate(Disks, "%s acknowledged an entry in term %d after it had voted in term %d", w.node.Name, m.GetTerm(), voted.term)
+			}
 		}
 	case *peerpb.Pulse:
 		if w.node.disk.lacking {
@@ -58,12 +78,15 @@ func (c *Cluster) checkMessage(w *writer, message proto.Message) {
 
 func (c *Cluster) checkVote(voter, term, candidate uint64) {
 	v := &c.votes
-	if earlier := v.cast[ballot{voter, term}]; earlier != 0 && earlier != candidate {
+	if earlier := v.cast[ballot{voter, term}]; earlier != 0 && earlier != candidate && v.binds(ballot{earlier, term}) {
 		c.violate(Disks, "%x voted for both %x and %x in term %d", voter, earlier, candidate, term)
 	}
 	v.cast[ballot{voter, term}] = candidate
-	log, stood := v.logs[ballot{candidate, term}]
-	if owed := v.forgotten[voter]; stood && (log.Term < owed.Term || log.Term == owed.Term && log.Index < owed.Index) {
+	if voter != candidate && term > v.latest[voter].term {
+		v.latest[voter] = ballot{candidate, term}
+	}
+	stood, found := v.candidacies[ballot{candidate, term}]
+	if log, owed := stood.log, v.forgotten[voter]; found && (log.Term < owed.Term || log.Term == owed.Term && log.Index < owed.Index) {
 		c.violate(Disks, "%x had acknowledged entry %v before its rollback, and voted in term %d for a log that ends at %v", voter, owed, term, log)
 	}
 }

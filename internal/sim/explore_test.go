@@ -16,9 +16,26 @@ import (
 	"time"
 )
 
+const defaultSeeds = 300
+
+// rarePaths must each be reached by some seed, or the seeds have stopped testing it.
+var rarePaths = []string{
+	"cleared to take part: all peers", "cleared to take part: peers", "cleared to take part: witnesses",
+	"a disk is behind its witness", "a rolled-back disk catches up under its old id", "an unsynced write is lost", "start over",
+	"leading: crash", "leading: silence", "leading: transfer", "leading: shutdown", "leading: removal",
+	"leading: sick: bucket", "leading: sick: cpu", "leading: sick: disk", "leading: sick: load",
+	"the handover timed out", "giving up the lead, since no entry gets through", "removal done",
+	"a writer loads a snapshot", "a reader loads a snapshot", "a learner loads a checkpoint",
+	"the log no longer continues this node's catalog",
+	"change in doubt", "change expired", "change refused: no_majority", "change refused: conflict", "read refused: no_majority",
+	"lands: rollup", "lands: retention", "lands: delete", "lands: compaction", "lands: collection", "lands: sweep", "lands: checkpoint",
+	"a window is revised", "an orphan is deleted", "a key is sealed", "an old term's job is settled", "an old term's landing is refused",
+	"412 to an old term's gate", "412 to an ended job's output",
+}
+
 var (
 	first    = flag.Uint64("from", 1, "the first seed")
-	seeds    = flag.Uint64("seeds", 300, "how many seeds to run")
+	seeds    = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
 	failures = flag.Int("failures", 20, "stop after this many seeds have failed")
 	promise  = flag.String("promise", "", "count only the failures of this check")
 	replay   = flag.Uint64("seed", 0, "the seed whose trace TestReplay prints")
@@ -70,6 +87,13 @@ func TestSeeds(t *testing.T) {
 		fmt.Fprintf(&report, "%7d %s\n", s.reached[path], path)
 	}
 	t.Logf("%d seeds from %d, %v simulated, %d failed; seeds that reached each path:\n%s", s.seeds, *first, s.ran.Round(time.Second), len(s.violations), &report)
+	if s.seeds >= defaultSeeds {
+		for _, path := range rarePaths {
+			if s.reached[path] == 0 {
+				t.Errorf("no seed reached %q", path)
+			}
+		}
+	}
 	for _, violation := range s.violations {
 		t.Errorf("%v\nreplay: go test ./internal/sim -run TestReplay -seed %d", violation, violation.Seed)
 	}

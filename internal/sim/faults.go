@@ -18,7 +18,7 @@ var faults = []fault{
 	crash, powerOff, terminate, blackOut,
 	pause, stutter, overload, ambush,
 	isolate, cutOneWay, cutOneLink, split, loseLargeMessages, resetConnections,
-	slowDisk, stallDisk, wipe, rollBack, rollBack,
+	slowDisk, stallDisk, wipe, rollBack, forgetAcknowledgements, forgetVote,
 	troubleBucket, cutBucket, slowBucket,
 	skewClock, leap,
 	transfer, removeWriter, addWriter, churn,
@@ -239,6 +239,54 @@ func rollBack(s *scenario, n *Node) {
 		n.RollBack(pick(s.Cluster, backups...))
 		s.undo(n.Start)
 	}
+}
+
+// forgetAcknowledgements lets a bare majority save some entries, and then takes away the leader and
+// the others' memory of them, as far as a minority goes.
+func forgetAcknowledgements(s *scenario, _ *Node) {
+	leader := s.Leader()
+	if leader == nil {
+		return
+	}
+	followers := slices.DeleteFunc(s.writers(), func(n *Node) bool { return n == leader })
+	s.dice.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	lagging, forgetful := followers[:len(followers)/2], followers[len(followers)/2:]
+	s.sever("lagging minority", func(from, to *Node) bool { return from == leader && slices.Contains(lagging, to) })
+	for _, n := range forgetful {
+		s.restoreSoon(n, s.between(50*time.Millisecond, time.Second))
+	}
+	s.After(s.between(50*time.Millisecond, time.Second), func() {
+		if !s.calm {
+			pick(s.Cluster, crash, powerOff, pause, isolate, cutOneLink)(s, leader)
+		}
+	})
+}
+
+// forgetVote starts an election that its leader does not see, and rolls a voter back to before it.
+func forgetVote(s *scenario, n *Node) {
+	if leader := s.Leader(); leader != nil {
+		s.Reset(leader, n)
+		sides := s.dice.Uint64() | s.dice.Uint64()
+		s.sever("hidden election", func(from, to *Node) bool {
+			return from == leader && sides>>to.index&1 == 1 || to == leader && sides>>from.index&1 == 1
+		})
+		s.restoreSoon(n, s.between(100*time.Millisecond, 300*time.Millisecond))
+	}
+}
+
+// restoreSoon rolls a writer back to this moment after a delay, too quickly for its witness to help.
+func (s *scenario) restoreSoon(n *Node, delay time.Duration) {
+	backup := n.Backup()
+	s.After(delay, func() {
+		if !s.calm && s.spares(n) {
+			cutBucket(s, n)
+			n.RollBack(backup)
+			s.After(s.between(time.Millisecond, 300*time.Millisecond), n.Start)
+			if s.chance(0.5) {
+				pick(s.Cluster, cutOneLink, split)(s, n)
+			}
+		}
+	})
 }
 
 func troubleBucket(s *scenario, n *Node) {

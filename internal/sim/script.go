@@ -113,7 +113,8 @@ func (s *Script) Watch(see func(from, to *Node, m *raftpb.Message) (drop bool)) 
 	earlier := s.Intercept
 	s.Intercept = func(from, to *Node, message proto.Message) bool {
 		m, isRaft := message.(*raftpb.Message)
-		return isRaft && see(from, to, m) || earlier != nil && earlier(from, to, message)
+		dropped := earlier != nil && earlier(from, to, message)
+		return isRaft && see(from, to, m) || dropped
 	}
 }
 

@@ -106,7 +106,8 @@ func (c *Core) helpClear(pulse *peerpb.Pulse) {
 type answers struct {
 	// voters is the newest configuration that anyone knows.
 	voters roster.Voters
-	term   uint64
+	// term is the highest that is durable, and pendingTerm the highest of all.
+	term, pendingTerm uint64
 	// led is set if the leader of term answered.
 	led bool
 	// last is the newest log, and liveLast the newest among peers that could still win with it.
@@ -126,6 +127,7 @@ func (c *Core) answers() answers {
 		if pulse.GetTerm() > a.term {
 			a.term, a.led = pulse.GetTerm(), false
 		}
+		a.pendingTerm = max(a.pendingTerm, pulse.GetPendingTerm())
 		a.led = a.led || pulse.GetTerm() == a.term && pulse.GetLeader() == p.ID
 		a.last = newest(a.last, pulse.GetLast().Model())
 		if c.present(p) && !pulse.GetSidelined() {
@@ -208,7 +210,7 @@ func (c *Core) clearByPeers(a answers) {
 	noHiddenLeader := a.led || c.suffice(a.voters, cl.highest)
 	switch {
 	case c.allAnswered(a.voters, 1):
-		c.clear("all peers", a.term, a.last)
+		c.clear("all peers", max(a.term, a.pendingTerm), a.last)
 	case c.allAnswered(a.voters, roster.MaxWriters), waited && noHiddenLeader:
 		c.clear("peers", max(a.term, cl.highest+1), a.last)
 	}

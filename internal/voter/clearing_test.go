@@ -60,6 +60,50 @@ func TestALostDiskHelpsNoLaggingWriterToWin(t *testing.T) {
 	}
 }
 
+// The candidate is the only other writer to know of the term in which the vote was cast.
+func TestALostVoteIsNotCastAgain(t *testing.T) {
+	for name, hide := range map[string]func(*sim.Script, *sim.Node){
+		"the candidate is cut off":    (*sim.Script).Isolate,
+		"its term is not yet on disk": func(*sim.Script, *sim.Node) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, followers := start(t, writers(5))
+			n, backup := followers[3], followers[3].Backup()
+			var candidate *sim.Node
+			var request *raftpb.Message
+			s.Watch(func(from, to *sim.Node, m *raftpb.Message) bool {
+				if m.GetType() == raftpb.MsgVote && request == nil {
+					candidate, request = from, m
+					candidate.StallDisk(true)
+				}
+				if request == nil {
+					return from == n && m.GetType() == raftpb.MsgPreVote
+				}
+				return from == n || from == candidate && to != n || m.GetType() == raftpb.MsgPreVote
+			})
+			votes := count(s, raftpb.MsgVoteResp, n)
+			for _, follower := range followers {
+				s.Reset(leader, follower)
+			}
+			s.Await("it votes", 100*ms, func() bool { return *votes == 1 })
+
+			hide(s, candidate)
+			n.BucketDown = true
+			n.RollBack(backup)
+			n.Start()
+			s.Await("it is cleared", time.Second, func() bool { return n.Status().Term > 0 && !strings.Contains(n.Status().Waiting, "vouched") })
+			s.Run(promptly)
+
+			rival := leader.Sender()
+			n.Deliver(rival, &raftpb.Message{
+				Type: raftpb.MsgVote.Enum(), From: &rival.ID, To: new(n.ID()), Term: request.Term, LogTerm: request.LogTerm, Index: new(uint64(1000)),
+			})
+			s.Hold("it casts no second vote", promptly, func() bool { return *votes == 1 })
+			atMost(t, "the term of its lost vote, against its own", int(request.GetTerm()), int(n.Status().Term))
+		})
+	}
+}
+
 func TestACopyFromBeforeTheDirectoryJoinedStartsOver(t *testing.T) {
 	s, _, _ := start(t, writers(3))
 	n := s.Nodes[0]

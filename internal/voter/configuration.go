@@ -1,10 +1,12 @@
 package voter
 
 import (
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/peerpb"
 	"github.com/tidewell-grid/keelson/internal/roster"
 	"github.com/tidewell-grid/keelson/internal/state"
 )
@@ -46,6 +48,21 @@ func enrolment(enrol *logpb.Enrol) *raftpb.Entry {
 func (c *Core) reconfigure(before roster.Roster) {
 	if before.Reconfigured != c.roster.Reconfigured {
 		c.raft.ApplyConfChange(confChange(before, c.roster))
+	}
+}
+
+// learnConfiguration takes a peer's word that a change of voters in this log has committed. Without a
+// leader to say so, the longest log could be held to a configuration whose majority is gone for good.
+// The library hears of a commit only from a leader, so the peer plays one for a single message.
+func (c *Core) learnConfiguration(from *contact, pulse *peerpb.Pulse) {
+	status := c.raft.BasicStatus()
+	if !c.takesPartWith(from) || status.Lead != raft.None || pulse.GetReconfigured() <= status.GetCommit() {
+		return
+	}
+	if term, err := c.log.Term(pulse.GetApplied()); err == nil && term == pulse.GetAppliedTerm() {
+		c.Logger.Info("a peer knows of newer voters", "peer", from.Name)
+		c.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(from.ID), Term: status.Term, Commit: new(pulse.GetApplied())})
+		_ = c.raft.ForgetLeader() // It cannot fail.
 	}
 }
 

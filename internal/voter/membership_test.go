@@ -130,6 +130,29 @@ func TestAReplacementThatIsReadyStaysSettledThroughARestart(t *testing.T) {
 	s.AwaitReady(followers...)
 }
 
+func TestAWriterThatMissedTheCommitOfASettlementLearnsItWithoutALeader(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	replaced, unaware := followers[0], followers[1]
+	replaced.Wipe()
+	replaced.Start()
+	s.Await("a joint configuration", time.Second, func() bool { return seat(s, replaced) == roster.Incoming })
+	// The other follower gets every entry, and no word that the settlement has committed.
+	joint, frozen := s.View().Position().Index, false
+	s.Watch(func(from, to *sim.Node, m *raftpb.Message) bool {
+		if from == leader && to == unaware && m.GetCommit() > joint {
+			m.Commit = &joint
+		}
+		return frozen && to == replaced
+	})
+	s.AwaitReady(replaced)
+	frozen = true
+	s.Commit(leader).Succeeds(promptly) // Now the writer that knows has the shorter log.
+
+	leader.Wipe()
+	s.Intercept = nil
+	s.AwaitSuccessor(leader, 5*time.Second)
+}
+
 func TestAJoinerLoadsFromAFollowerThoughTheFirstHintsAreLost(t *testing.T) {
 	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: shortTail})
 	joiner := s.Add(model.Writer)

@@ -54,6 +54,8 @@ func (c *Core) pulseFor(to *contact, match uint64) *peerpb.Pulse {
 		Term:         c.disk.term,
 		Leader:       c.leaderInDurableTerm(),
 		Last:         peerpb.NewPosition(c.last),
+		PendingTerm:  c.term(),
+		AppliedTerm:  c.applied.Term,
 		Applied:      c.applied.Index,
 		Staleness:    int64(c.staleness()),
 		Wall:         c.wall.UnixNano(),
@@ -100,4 +102,5 @@ func (c *Core) receivePulse(from *contact, pulse *peerpb.Pulse) {
 	}
 	c.checkAcknowledged(from)
 	c.helpClear(pulse)
+	c.learnConfiguration(from, pulse)
 }
