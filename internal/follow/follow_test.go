@@ -118,6 +118,22 @@ func TestAReaderWithNoMajorityServesLabeledAndRefusesChanges(t *testing.T) {
 	}
 }
 
+func TestAReaderThatStartsWithNoMajorityLeavesNoChangeInDoubt(t *testing.T) {
+	s, leader, reader := start(t, longTail)
+	_, followers := s.Writers()
+	leader.PowerOff()
+	followers[0].PowerOff()
+	s.Run(5 * time.Second)
+
+	reader.Crash()
+	reader.Start()
+	s.Await("it has a source", time.Second, func() bool { return reader.Source() != nil })
+	change := s.Commit(reader)
+	s.Run(150 * ms)
+	followers[1].Crash() // Had it been given the change, nobody could say what became of it.
+	change.IsRefused(model.NoMajority)
+}
+
 func TestAChangeThroughAReaderOutlivesItsFeed(t *testing.T) {
 	s, _, reader := start(t, longTail)
 	change := s.Commit(reader)

@@ -57,7 +57,8 @@ func (c *Core) Submit(op *peerpb.Op, done func(model.Position, error)) {
 // hopeful reports whether a request sent now may reach a leader. Otherwise it is held, where it can
 // still be refused for certain.
 func (c *Core) hopeful() bool {
-	return c.sources.feed != nil && c.news != nil && c.awake-c.led <= staleSource
+	everLed := c.led > 0 || c.news.GetLeader() != ""
+	return c.sources.feed != nil && everLed && c.awake-c.led <= staleSource
 }
 
 func (c *Core) sendRequests() {

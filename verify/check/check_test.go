@@ -159,6 +159,7 @@ var plants = map[string][]func(script){
 	"within 2 s": {
 		func(o script) { o["no majority"].Got += 5 * s / 2 },
 		func(o script) { o["no majority"].Fail.Refused = false },
+		func(o script) { o["no majority"].Fail.Refused, o["no majority"].Node = false, "just started" },
 	},
 	"options are met": {
 		func(o script) { o["stale"].Want.MaxStaleness = s },

@@ -137,6 +137,7 @@ func slowest(probes []*record.Op) (delay time.Duration) {
 	return delay
 }
 
+// minorityRefuses judges every answer, and its time too if the node was there throughout.
 func minorityRefuses(h *history, v *Verdict) {
 	for _, down := range h.spans(record.Down) {
 		for _, c := range h.changes {
@@ -144,8 +145,11 @@ func minorityRefuses(h *history, v *Verdict) {
 				continue
 			}
 			probes := h.probesAround(c.Node, span{c.Sent, min(c.Got, c.Sent+refuseWithin)})
+			refused := c.Refused() && c.Fail.Code == "unavailable"
 			if limit := refuseWithin + slowest(probes); probes != nil && c.Sent+limit < down.to && limit < 2*refuseWithin {
-				v.observe(c.Refused() && c.Fail.Code == "unavailable" && c.Got-c.Sent <= limit, c.Op, "the limit was %v and the answer %+v", limit, c.Fail)
+				v.observe(refused && c.Got-c.Sent <= limit, c.Op, "the limit was %v and the answer %+v", limit, c.Fail)
+			} else if c.Answered() && c.Got < down.to {
+				v.observe(refused, c.Op, "the answer was %+v", c.Fail)
 			}
 		}
 	}
