@@ -35,6 +35,7 @@ func (w *writer) serveLane(response http.ResponseWriter, request *http.Request) 
 	}
 	defer conn.Close()
 	go keepAlive(w.ctx, conn)
+	w.tell(func(*voter.Core) { w.links.hurry(from.Member) })
 	sender := voter.Sender{Member: from.Member, Boot: from.Boot}
 	for {
 		m, err := conn.Receive()

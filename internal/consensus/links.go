@@ -42,9 +42,29 @@ type linkKey struct {
 }
 
 type link struct {
-	control, data chan proto.Message
+	control, data lane
 	used          bool
 	close         context.CancelFunc
+}
+
+type lane struct {
+	purpose string
+	queue   chan proto.Message
+	// redial cuts short the wait before the next attempt to connect.
+	redial chan struct{}
+}
+
+func newLane(purpose string) lane {
+	return lane{purpose, make(chan proto.Message, laneCapacity), make(chan struct{}, 1)}
+}
+
+// hurry connects at once to a peer that has just connected here. Otherwise a restarted writer could
+// pass on changes over its own lanes while their answers waited for ours.
+func (ls *links) hurry(to roster.Member) {
+	if l := ls.open[linkKey{to.ID, to.Address}]; l != nil {
+		signal(l.control.redial)
+		signal(l.data.redial)
+	}
 }
 
 // send drops the message if its lane is full. Raft sends again what matters.
@@ -53,18 +73,18 @@ func (ls *links) send(ctx context.Context, to roster.Member, m proto.Message) {
 	l := ls.open[key]
 	if l == nil {
 		ctx, cancel := context.WithCancel(ctx)
-		l = &link{control: make(chan proto.Message, laneCapacity), data: make(chan proto.Message, laneCapacity), close: cancel}
+		l = &link{control: newLane(controlLane), data: newLane(dataLane), close: cancel}
 		ls.open[key] = l
-		go ls.keepLane(ctx, to, controlLane, l.control)
-		go ls.keepLane(ctx, to, dataLane, l.data)
+		go ls.keepLane(ctx, to, l.control)
+		go ls.keepLane(ctx, to, l.data)
 	}
 	l.used = true
-	lane := l.control
+	queue := l.control.queue
 	if carriesData(m) {
-		lane = l.data
+		queue = l.data.queue
 	}
 	select {
-	case lane <- m:
+	case queue <- m:
 	default:
 	}
 }
@@ -90,17 +110,20 @@ func (ls *links) closeIdle() {
 	}
 }
 
-func (ls *links) keepLane(ctx context.Context, to roster.Member, lane string, queue chan proto.Message) {
+func (ls *links) keepLane(ctx context.Context, to roster.Member, l lane) {
 	for ctx.Err() == nil {
-		conn, err := ls.endpoint.Dial(ctx, to, lane)
+		conn, err := ls.endpoint.Dial(ctx, to, l.purpose)
 		if err == nil {
-			serveOutgoing(ctx, conn, queue)
+			serveOutgoing(ctx, conn, l.queue)
 		} else if rejection, ok := errors.AsType[*peer.Rejection](err); ok {
 			ls.rejected(to, rejection)
 		}
-		sleep.For(ctx, redialInterval)
-		for len(queue) > 0 {
-			<-queue
+		select {
+		case <-time.After(redialInterval):
+		case <-l.redial:
+		}
+		for len(l.queue) > 0 {
+			<-l.queue
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,14 +15,24 @@ import (
 )
 
 // Tail bounds the log that is kept behind the applied index, for peers that fall behind.
-type Tail struct{ Entries, Bytes uint64 }
+type Tail struct {
+	Entries, Bytes uint64
+	// Recent is the age up to which an entry may stretch the tail.
+	Recent time.Duration
+}
 
-// DefaultTail outlasts the loading of a large catalog at 2,000 changes a second.
-var DefaultTail = Tail{Entries: 400_000, Bytes: 96 << 20}
+// DefaultTail outlasts two minutes' outage of a zone at 10,000 changes a second.
+var DefaultTail = Tail{Entries: 300_000, Bytes: 64 << 20, Recent: 2 * time.Minute}
 
-// laggardFactor stretches the tail while a live peer still needs it, so that a slow snapshot does
-// not end behind the log again.
-const laggardFactor = 4
+// tailStretch is how far the tail grows for entries that are recent, or that a live peer still needs.
+// A node that falls off the log must load the whole catalog, and must not end behind the log again.
+const tailStretch = 4
+
+// logMark says how far the log had been applied at some time.
+type logMark struct {
+	at    time.Duration
+	index uint64
+}
 
 // Log is the durable part of the Raft log, held in memory.
 type Log struct {
@@ -29,6 +40,8 @@ type Log struct {
 	core *Core
 	// bytes is the payload held. Overwritten entries count until the next trim.
 	bytes uint64
+	// marks are a second apart. The first is the newest that is no longer recent.
+	marks []logMark
 }
 
 // openLog joins the stored entries to the snapshot. The two are written apart, so a crash may leave
@@ -110,6 +123,7 @@ func (l *Log) lacks(p model.Position) bool {
 // trimLog drops the oldest eighth of the applied log once it outgrows its bound.
 func (c *Core) trimLog() {
 	l, tail := c.log, cmp.Or(c.Tail, DefaultTail)
+	aged := l.mark(logMark{c.awake, c.applied.Index}, tail.Recent)
 	first := l.First()
 	held := c.applied.Index + 1 - first
 	within := func(factor uint64) bool { return held <= factor*tail.Entries && l.bytes <= factor*tail.Bytes }
@@ -117,13 +131,27 @@ func (c *Core) trimLog() {
 		return
 	}
 	through := first + held/8
-	if within(laggardFactor) && (c.laggardNeeds(through) || c.learnerNeeds(through)) {
+	if within(tailStretch) && (through > aged || c.laggardNeeds(through) || c.learnerNeeds(through)) {
 		return
 	}
 	dropped, err := l.Entries(first, through+1, math.MaxUint64)
 	must(err)
 	l.bytes -= payload(dropped)
 	must(l.Compact(through))
+}
+
+// mark notes the present, and returns an index through which no entry is recent.
+func (l *Log) mark(now logMark, recent time.Duration) uint64 {
+	if recent == 0 {
+		return now.index
+	}
+	if n := len(l.marks); n == 0 || now.at-l.marks[n-1].at >= time.Second {
+		l.marks = append(l.marks, now)
+	}
+	for len(l.marks) > 1 && now.at-l.marks[1].at >= recent {
+		l.marks = l.marks[1:]
+	}
+	return l.marks[0].index
 }
 
 // laggardNeeds reports whether this node leads a live peer that lacks the entry at index.
