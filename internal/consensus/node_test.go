@@ -166,6 +166,28 @@ func TestUntrustedDiskIsReplaced(t *testing.T) {
 	}
 }
 
+func TestACopyFromBeforeTheDirectoryJoinedIsReplaced(t *testing.T) {
+	c := newCluster(t, 3)
+	c.bucket.down.Store(true)
+	c.start("w4", model.Writer)
+	c.await("it has an id", func() bool { return strings.Contains(c.nodes["w4"].Status().Waiting, "looking for the cluster") })
+	c.stop("w4")
+	c.copyDir("w4", "copy")
+	c.bucket.down.Store(false)
+	c.writers++
+	c.start("w4", model.Writer)
+	c.awaitReady()
+	old := c.nodes["w4"].Status().Self.ID
+	c.stop("w4")
+	c.start("w4", model.Writer) // Its first probe witnesses the writes so far.
+	c.awaitReady()
+	c.stop("w4")
+
+	c.copyDir("copy", "w4")
+	c.start("w4", model.Writer)
+	c.awaitReplaced("w4", old)
+}
+
 func TestSecondProcessOnACopyEnds(t *testing.T) {
 	c := newCluster(t, 3)
 	victim := c.follower()

@@ -40,6 +40,23 @@ func TestALostDiskIsReplacedUnderTheSameLeader(t *testing.T) {
 	}
 }
 
+func TestADiskThatLostAnUncommittedAcknowledgementStartsOver(t *testing.T) {
+	s, leader, followers := start(t, writers(5))
+	n := followers[0]
+	for _, other := range followers[1:] {
+		s.Drop(raftpb.MsgApp, leader, other)
+	}
+	s.Run(promptly)
+	backup := n.Backup()
+	s.Commit(leader) // The leader would go on counting its acknowledgement toward a majority.
+	s.Run(promptly)
+
+	n.BucketDown = true
+	n.RollBack(backup)
+	n.Start()
+	s.Await("it starts over", 200*ms, func() bool { return s.Reached["start over"] == 1 })
+}
+
 func TestALostDiskHelpsNoLaggingWriterToWin(t *testing.T) {
 	for name, lose := range losses {
 		t.Run(name, func(t *testing.T) {
@@ -159,10 +176,14 @@ func TestTheLongerLogOfAWriterThatCannotWinBarsNoElection(t *testing.T) {
 		n.PowerOff()
 	}
 	s.Commit(leader).IsInDoubt()
-	leader.StallDisk(true)
+	s.Drop(raftpb.MsgPreVote, leader, nil)
 	s.Heal()
 	for _, n := range followers {
 		n.Start()
+	}
+	s.Await("both are cleared", time.Second, func() bool { return s.Reached["cleared to take part: all peers"] == 2 })
+	for _, n := range followers {
+		s.Cut(n, leader) // They still hear of its log.
 	}
 	s.AwaitSuccessor(leader, 5*time.Second)
 }

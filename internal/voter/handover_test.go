@@ -56,11 +56,24 @@ func TestALostCallToCampaignCostsOneTimeoutAndALateOneNothing(t *testing.T) {
 
 func TestATransferRightBehindAChangeOfVotersSucceeds(t *testing.T) {
 	s, leader, followers := start(t, writers(3))
-	followers[0].Sync = 40 * ms // It is the last to apply the change.
-	joiner := s.Add(model.Writer)
-	s.Await("a joint configuration", time.Second, func() bool { return seat(s, joiner) == roster.Incoming })
+	target, joiner := followers[0], s.Add(model.Writer)
+	var settlement uint64
+	var moved *sim.Reply
+	// The target pauses once it has the change, so it would hear of the commit and the call at once.
+	s.Watch(func(from, to *sim.Node, m *raftpb.Message) bool {
+		if entry := configEntry(m); entry != nil && to == target && seat(s, joiner) == roster.Incoming {
+			settlement = entry.GetIndex()
+		}
+		if from == target && m.GetType() == raftpb.MsgAppResp && settlement != 0 && m.GetIndex() >= settlement && moved == nil {
+			target.Pause()
+			s.After(promptly, target.Resume)
+			moved = s.Ask(leader, sim.Transfer(target.Name))
+		}
+		return false
+	})
+	s.Await("the transfer is asked for", time.Second, func() bool { return moved != nil })
 
-	s.Ask(leader, sim.Transfer(followers[0].Name)).Succeeds(400 * ms)
+	moved.Succeeds(pulseAndAnswer)
 	equal(t, "handovers that timed out", s.Reached["the handover timed out"], 0)
 	s.AwaitReady(joiner)
 }

@@ -167,6 +167,23 @@ func TestAJoinerLoadsFromAFollowerThoughTheFirstHintsAreLost(t *testing.T) {
 	equal(t, "snapshots from the leader", leader.Served, 0)
 }
 
+func TestWritersThatAreBothBehindDoNotWaitForEachOther(t *testing.T) {
+	for first := range 4 {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			s, leader, followers := start(t, sim.Config{Writers: 5, Tail: shortTail})
+			a, b := followers[first], followers[(first+1)%4]
+			for _, n := range []*sim.Node{a, b} {
+				s.Drop(raftpb.MsgApp, leader, n)
+				s.Drop(raftpb.MsgSnap, leader, n)
+			}
+			s.Run(4 * time.Second)
+			s.Intercept = nil
+			mark := applied(leader)
+			s.Await("both catch up", time.Second, func() bool { return min(applied(a), applied(b)) >= mark })
+		})
+	}
+}
+
 func TestASnapshotIsAcknowledgedOnlyOnceItIsDurable(t *testing.T) {
 	s, leader, followers := start(t, sim.Config{Writers: 3, Tail: shortTail})
 	behind := followers[0]
