@@ -195,6 +195,24 @@ func TestConfirmingTheClockAfterARestoreExpiresNoNewID(t *testing.T) {
 	l.Commit(l.Traffic(1), nil)
 }
 
+func TestConfirmingTheClockKeepsTheHorizonsDistance(t *testing.T) {
+	l := statetest.New(t)
+	l.Now = l.Now.Add(24 * time.Hour)
+	l.Pass(time.Second)
+	mustSave(t, l.Apply(confirmClock(l, l.Now)))
+	if clock := l.State.View().Clock(); time.Duration(clock.Now-clock.Horizon) != state.DefaultHorizon {
+		t.Errorf("the horizon is %v back", time.Duration(clock.Now-clock.Horizon))
+	}
+}
+
+func TestARefusalThatIsNotRememberedHasNoPosition(t *testing.T) {
+	l := statetest.New(t)
+	outcome := l.Apply(l.Encode(model.Change{ID: l.IDAt(l.Now.Add(48 * time.Hour)), Add: l.Traffic(1)}))
+	if mustRefuse(t, outcome, model.Invalid, "ahead of the cluster's clock"); outcome.Index != 0 {
+		t.Errorf("it has index %d, and so would speak for copies that are still on their way", outcome.Index)
+	}
+}
+
 func TestPagesAreOfOneView(t *testing.T) {
 	l := statetest.New(t)
 	l.Fill(5000)

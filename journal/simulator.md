@@ -1,0 +1,123 @@
+# The simulator
+
+`keelson chaos` had run 1,100 faults on real processes and found no broken promise. But it tries about one fault in a few seconds,
+cannot repeat a run, and cannot stop a node between two lines. The rules most likely to be wrong need three or four things to coincide.
+So `internal/sim` runs the production decision code in one thread, and a seed decides everything else.
+
+## Choices
+
+**What is real.** `voter`, `follow`, `discovery`, `state`, `maintenance`, the snapshot and checkpoint formats, and the log's replay.
+`consensus` (loops, sockets, Pebble) is mirrored by hand, so a bug there is out of sight, and the mirror can drift. It was not tried
+under `testing/synctest`, which fakes time but does not fix the order of goroutines.
+
+**Blocking code** runs as coroutines (`iter.Pull`). A task parks on a condition, and after each event the process tests its few
+conditions again. That needs no wake-up lists and works with real contexts. At first a dead process's calls returned errors so that its
+tasks would end; code that ran on with results it could never really get then panicked. Now a task ends by a panic where it waits.
+
+**One oracle, not a search.** The simulator sees every apply, so it keeps the one true log and its own state machine, and checks each
+answer as it is given. A read is linearizable if its index is at least what was saved when it began. No history is searched, and a run
+stops at the faulty step. "Durable on a majority" is checked at the commit itself, so a missing fsync needs no power loss to show.
+
+**Few kinds of fault to a seed.** Each seed draws 2 to 11 kinds, and its own latencies, log tail and size. Some also strike just as a vote,
+a handover or a change of voters is on the wire. After the storm a minority stays in trouble while the rest must save a change in 10 s.
+Healing everything at once would have hidden the stall of seed 295 below.
+
+**Cost.** The first version took 0.37 CPU-seconds a seed and simulated 48 s, most of it waiting for rollups of windows in the future.
+It now takes 0.10 to 0.12 and simulates 10 s. The profile is flat.
+
+## What it found
+
+Seeds name runs of the code at that moment; any change to the code or the simulator gives other runs. So each bug has a scripted test,
+and each such test was seen to fail without its fix.
+
+| Seed | Broke | Cause | Fix |
+|---|---|---|---|
+| 2050 | P1 | One slow clock in a bare majority set the wall clock back by days. Ids were then too far ahead for a refusal to be remembered, and a copy in flight was applied after the refusal | Judge ids against destructive time too; a refusal that is not remembered leaves a re-sent request in doubt |
+| 295 | P4 | Restarted writers voted only for the log of a peer whose disk had stalled. Nobody ever led | A peer that cannot win says so, and sets no floor |
+| 1905, 2451 | P4 | Two writers each ranked themselves first, and split every vote in step. Taking out the library's random timeout had taken out what breaks ties | From the second ballot on, each adds a wait of its own |
+| 1410 | P4 | A replacement was ready once its settlement applied, but the commit index was not on disk yet. Another lost disk and a power cut left the cluster joint for good | Ready waits for that write |
+| 747 | P4 | Two writers that needed snapshots asked each other, for 5 s a time | Only a fresh follower is a source |
+| 348 | P6 | A copy of a directory from before it had joined was taken for new: it skipped clearing, or searched for the cluster for ever | It is not new, and starts over if it is behind its witness |
+| 461 and 8 more | liveness | A restarted writer exited as a duplicate of its own dead process, whose messages were still arriving | An objection names its process, which left 4 failures in 2,500, and needs an echo from the first |
+| 10 | liveness | After `confirm-clock` the sweep rested for half of the jump | The horizon jumps too. My fix put it in the future after a restore, which the restore test caught |
+
+Scripts found six more. I expected the first four from reading; the last two were surprises.
+
+| Broke | Cause | Fix |
+|---|---|---|
+| P6 | A candidate asks for votes before its term is on disk, and answers gave only the durable term. A rolled-back writer that all had answered voted twice in a term. The model has no unsynced term, so it could not show this | Answers give both terms |
+| P4 | The longest log had missed the commit of a settlement, and waited for a majority of the old voters that was gone | A leaderless writer takes a peer's word for that commit |
+| P4 | A leader whose heartbeats got through, and whose entries did not, led for ever | It gives up after 2 s, and stays out for 5 |
+| an election | A call to campaign that came after its handover had timed out unseated the leader, though a comment said that it could not | The call names an index |
+| an election | When every writer paused at once, the leader woke sick and trusted its peers' reports from before | For CPU and load it waits for a report made since, which costs up to 100 ms |
+| load on the leader | A reader that had been paused blamed a follower for a slow dial, and took a snapshot from the leader | A dial that succeeds ends the blame |
+
+Giving up the lead took three tries, each corrected by seeds. The first excused a leader with peers behind its log, which is every new leader,
+and let the same writer win again a second later (about 20 failures in 2,000). The second counted only trusted peers, and restarted ones stay
+untrusted until the very entries that were being lost arrive (4 in 2,000).
+
+Some failures were the simulator's own: a wall time that reached the Core one tick late, a new clock origin under a replica that
+outlives a start over, an exit remembered after a wipe, an unconfirmed leap of time that outlasted the deadline, a check that took a claim's reserved key or an object from before the first
+maintenance for an orphan, and withholding the witnesses from a copy that they cannot detect, which stalled elections. That copy is now treated
+as if it had been older than its witness.
+
+## Planted bugs
+
+`planted_test.go` patches the source through `go test -overlay` and demands a failure of the right check. All 17 are caught, 12 of them
+within the first 20 seeds. The slowest are a leader that trusts its lease (seed 1,280) and the two about rolled-back votes (196 and 538).
+Two faults that aim at forgotten acknowledgements and votes brought those two to 154 and 58.
+
+- Taking out the term check on landing should change nothing by itself, since a writer appends a leader's command only in its own term.
+  So the simulator hands each new leader the old one's last landings, as a forwarded request would.
+- **One plant was not caught by 5,000 seeds:** voting again in the term of a lost vote. It needs two candidates in one term, which ranked
+  successors make rare. Looking for why led to the P6 bug above. `TestALostVoteIsNotCastAgain` catches both, but random seeds are weak here.
+
+Of 18 rules taken out one at a time, four survived the scripted tests. Their scenarios were too gentle, and were rewritten or added.
+
+## The library's traps
+
+The tests are in `internal/voter`, less the prefix `Test`. [raft-mechanisms.md](raft-mechanisms.md) says how each trap is closed.
+
+| Trap | Test |
+|---|---|
+| A learner must not campaign, never forgets its leader, and may bring back a higher term | `ALearnerForgetsItsLeaderAndNeverCampaigns`, `OnlyAWriterHasACore` |
+| A learner must still grant votes, but counts toward nothing | `APromotedWriterVotesBeforeItKnows`, `ALearnerCountsTowardNoMajority` |
+| A transfer to a learner is ignored in silence | `ATransferToANodeWithNoVoteIsRefusedByName` |
+| `Step` checks no sender; takes proposals; reads an empty message as a call to campaign | `MessagesThatASenderMayNotSendAreDropped` |
+| Partial partitions | `OneBadLinkCausesNoElection`, `AnIsolatedLeaderStepsDownAndRefuses` |
+| Heartbeats alone keep a leader; there is no call to step down | `ALeaderWhoseHeartbeatsAloneGetThroughGivesUp`, `ASickLeaderHandsOverOnceAndStaysAway` |
+| A paused leader still says that it leads; missed ticks come in a burst | `ALeaderThatWakesFromAPauseDecidesNothing`, `FollowersThatWakeFromAPauseBlameNobody` |
+| Timeouts and split votes | `TheNamedSuccessorTakesOverInOneTerm`, `WritersThatDisagreeOnTheirRanksStillElect`, `PatienceFitsTheJitterSeen` |
+| A change is dropped in silence; several changes go joint | `JoinsSurviveAFaultAtEachChange` |
+| A change with no type adds a voter; an invalid one panics; the veto | `AConfigurationEntryDoesOnlyWhatTheRosterAllows` |
+| The automatic leave stalls | `AJointConfigurationIsLeftAfterAFailedTransfer` |
+| A removed leader leads on; a removed node never hears | `ALeaderHandsOverBeforeItIsRemoved`, `AWriterRemovedInItsAbsenceIsToldAndDisturbsNobody` |
+| The commit index is safety state | `AReplacementThatIsReadyStaysSettledThroughARestart`, `AWriterThatMissedTheCommitOfASettlementLearnsItWithoutALeader` |
+| A transfer drops proposals | `ChangesWaitOutATransfer` |
+| The call to campaign is lost, or late | `ALostCallToCampaignCostsOneTimeoutAndALateOneNothing` |
+| A transfer behind a change is lost; transfers put off the quorum check | `ATransferRightBehindAChangeOfVotersSucceeds`, `TransfersDoNotKeepAnIsolatedLeaderInOffice` |
+| Old replies confirm new reads, also across a restart | `DelayedHeartbeatRepliesConfirmNoLaterRead`, `AnAnswerToAnEarlierProcessConfirmsNoRead` |
+| A sole voter answers too early | `ASoleVoterConfirmsNoReadBeforeItHasCommittedInItsTerm` |
+| Reads vanish; a read must not join an earlier round | `AReadJoinsNoRoundThatBeganBeforeIt`, `AnIsolatedLeaderStepsDownAndRefuses` |
+| A forwarded proposal lands under a later leader | `ADelayedForwardDoesNotLandInALaterTerm`, `AChangeWhoseAnswerIsLostIsAppliedOnce` |
+| Committed entries may not be on disk; `MustSync` ignores snapshots | `AChangeIsAnsweredOnlyOnceAMajorityHasSyncedIt`, `ASnapshotIsAcknowledgedOnlyOnceItIsDurable` |
+| Asynchronous writes hide a dead disk | `ASickLeaderHandsOverOnceAndStaysAway` |
+| A restart skips changes of configuration | `ARestartReplaysTheChangesBehindItsSnapshot` |
+| Nothing is batched; pending reads are unbounded; learners cost their square | `ChangesAndReadsThatArriveTogetherShareTheirMessages`, `TheLeaderSendsNoMoreForMoreReaders` |
+| Heartbeats understate staleness | `HeartbeatsFromADeposedLeaderMakeNobodyFresh` |
+| A lost snapshot stalls its peer; one that omits its receiver loops | `AJoinerLoadsFromAFollowerThoughTheFirstHintsAreLost` |
+| A lost disk panics, loops, or elects a lagging writer; a commit beyond the log | `ALostDiskIsReplacedUnderTheSameLeader`, `ALostDiskHelpsNoLaggingWriterToWin`, `ACommitIndexBeyondTheLogStartsOver` |
+| Keeping a sick writer from standing can leave no leader | `ASickWriterLeavesTheElectionToAHealthyOne`, `ASickWriterWithTheOnlyFullLogStillStands`, `TheLeadGoesToTheHealthiestWriter` |
+
+These do not apply, or every test would show them:
+
+- `ApplyConfChange` without an entry, lease reads, and `raft.Node`'s queue of ticks: none is used.
+- The library's random election timeout: only a leader is ticked. `TestASeedAlwaysGivesTheSameRun` needs no hook in `crypto/rand`.
+- Founding at index 0, `MaxSizePerMsg` of zero, and a nil `HardState`: any cluster would panic as it formed.
+- Messages in order of id: readers are not in the configuration, and each peer has its own queue.
+
+## What it does not cover
+
+Torn or damaged files, full disks, TLS, a restore, two live processes on one directory, monotonic clocks that run at different rates, and
+large catalogs. Code takes no time, so it says nothing of speed. Faults stay within the promises: at most a minority of lost disks, one wrong
+clock, and no old copy that only the witnesses could clear.
