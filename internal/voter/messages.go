@@ -3,6 +3,8 @@ package voter
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // mayReceive is the allow-list of Raft messages. The library would also take a proposal from an old
@@ -31,6 +33,7 @@ func (c *Core) receiveRaft(from *contact, m *raftpb.Message) {
 			return
 		}
 		c.heardLeader(m)
+		m = c.withinAcknowledged(m)
 	case raftpb.MsgApp:
 		c.heardLeader(m)
 	case raftpb.MsgSnap:
@@ -52,6 +55,20 @@ func (c *Core) receiveRaft(from *contact, m *raftpb.Message) {
 	c.step(m)
 }
 
+// withinAcknowledged lets a heartbeat commit only what this process has acknowledged to that leader.
+// The library commits on the leader's word that the logs match. An old copy of a disk can hold other
+// entries there, which the real disk had overwritten, and the leader cannot always name their term.
+func (c *Core) withinAcknowledged(m *raftpb.Message) *raftpb.Message {
+	var limit uint64
+	if c.acknowledged.Term == m.GetTerm() {
+		limit = c.acknowledged.Index
+	}
+	if m.GetCommit() <= limit {
+		return m
+	}
+	return &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Context: m.GetContext(), Commit: &limit}
+}
+
 // step passes a message to Raft, which refuses only a response from a node that has left.
 func (c *Core) step(m *raftpb.Message) { _ = c.raft.Step(m) }
 
@@ -64,6 +81,10 @@ func (c *Core) adoptTerm(term uint64) {
 
 func (c *Core) sendRaft(m *raftpb.Message) {
 	switch m.GetType() {
+	case raftpb.MsgAppResp:
+		if !m.GetReject() {
+			c.acknowledged = newest(c.acknowledged, model.Position{Index: m.GetIndex(), Term: m.GetTerm()})
+		}
 	case raftpb.MsgTimeoutNow:
 		m.Context, m.Index = c.handoverNote(), new(c.last.Index)
 	case raftpb.MsgSnap:
