@@ -54,8 +54,17 @@ func TestPowerLossOnEveryNodeLosesNothingSaved(t *testing.T) {
 
 func TestNodesThatTheLogLeftBehindCatchUp(t *testing.T) {
 	play(t, 3, func(s *chaos.Stage) {
+		fetches := func() (count int) {
+			for _, n := range s.Core(model.Writer) {
+				log, _ := os.ReadFile(n.Log) // a log that cannot be read shows none
+				count += strings.Count(string(log), "fetching a snapshot")
+			}
+			return count
+		}
+		before := fetches()
 		s.Outrun(chaos.Kill)
 		s.AwaitReady(s.Nodes()...)
+		s.Expect(fetches() > before, "no writer needed a snapshot, so the log was not trimmed")
 		s.PowerLoss(1)
 	})
 }

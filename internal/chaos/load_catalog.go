@@ -70,7 +70,7 @@ func (s *Stage) commit() {
 // bloat writes more to the log than a writer keeps. Each change also removes a file that is not
 // live, so it is refused and the catalog stays small.
 func (s *Stage) bloat(n *local.Node) {
-	const changes, files = 128, 1000 // a little over a megabyte each
+	const changes, files = 280, 1000 // a little over a megabyte each
 	for range changes {
 		request := &api.CommitRequest{Id: model.NewID().String(), Remove: []*api.File{newFile("bloat", time.Now())}}
 		for range files {
