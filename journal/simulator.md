@@ -47,16 +47,28 @@ Scripts found six more. I expected the first four from reading; the last two wer
 |---|---|---|
 | P6 | A candidate asks for votes before its term is on disk, and answers gave only the durable term. A rolled-back writer that all had answered voted twice in a term. The model has no unsynced term, so it could not show this | Answers give both terms |
 | P4 | The longest log had missed the commit of a settlement, and waited for a majority of the old voters that was gone | A leaderless writer takes a peer's word for that commit |
-| P4 | A leader whose heartbeats got through, and whose entries did not, led for ever | It gives up after 2 s, and stays out for 5 |
+| P4 | A leader whose heartbeats got through, and whose entries did not, led for ever | It gives up after 1.5 s, and stays out for 7 |
 | an election | A call to campaign that came after its handover had timed out unseated the leader, though a comment said that it could not | The call names an index |
 | an election | When every writer paused at once, the leader woke sick and trusted its peers' reports from before | For CPU and load it waits for a report made since, which costs up to 100 ms |
 | load on the leader | A reader that had been paused blamed a follower for a slow dial, and took a snapshot from the leader | A dial that succeeds ends the blame |
 
-Giving up the lead took three tries, each corrected by seeds. The first excused a leader with peers behind its log, which is every new leader,
+Giving up the lead took four tries, each corrected by seeds. The first excused a leader with peers behind its log, which is every new leader,
 and let the same writer win again a second later (about 20 failures in 2,000). The second counted only trusted peers, and restarted ones stay
-untrusted until the very entries that were being lost arrive (4 in 2,000).
+untrusted until the very entries that were being lost arrive (4 in 2,000). The third passed every run until the one below.
 
-Some failures were the simulator's own: a wall time that reached the Core one tick late, a new clock origin under a replica that
+## 100,000 seeds
+
+Seeds 1 to 100,035 ran at a458aa5, and 9 failed. These replay on that commit. A separate 10,000 seeds, just after it, had found nothing.
+
+| Seeds | Broke | Cause | Fix |
+|---|---|---|---|
+| 54090, 72086, 86004 | P1 | A rolled-back disk held a tail that the real disk had overwritten. The leader had trimmed the entry by which it would have noticed, and its heartbeat committed that tail | A heartbeat commits only what this process has acknowledged |
+| 4311, 52113 | P4 | One peer that never finished its snapshot excused a leader whose entries did not get through | Only that peer is left out of the count |
+| 81732 | P4 | So did peers whose disks had been sick, since strain fades slowly | Go by what the peers say has arrived, and not by their health |
+| 88522 | P4 | Two such leaders took turns, as each came back before restarted peers had let go of its log | Give up sooner and stay out longer. By the same arithmetic, three among seven writers can still take over 10 s |
+| 66744, 90940 | liveness | Late words of a wiped writer's old id made its successor exit, for a name that was taken | That objection needs an echo too |
+
+Some failures along the way were the simulator's own: a wall time that reached the Core one tick late, a new clock origin under a replica that
 outlives a start over, an exit remembered after a wipe, an unconfirmed leap of time that outlasted the deadline, a check that took a claim's reserved key or an object from before the first
 maintenance for an orphan, and withholding the witnesses from a copy that they cannot detect, which stalled elections. That copy is now treated
 as if it had been older than its witness.

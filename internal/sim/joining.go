@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -59,7 +60,7 @@ func (p *process) findCluster() (discovery.Cluster, error) {
 }
 
 func (n *Node) member(id uint64) roster.Member {
-	return roster.Member{ID: id, Name: n.Name, Role: n.Role, Address: n.Name}
+	return roster.Member{ID: id, Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.Name}
 }
 
 // search looks in the bucket for writers while the node has no leader.

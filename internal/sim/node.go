@@ -20,6 +20,8 @@ import (
 type Node struct {
 	Name string
 	Role model.Role
+	// Alias, if set, is the name that it gives itself.
+	Alias string
 
 	// Skew is the error of its wall clock, and Load is what its database reports.
 	Skew time.Duration

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/sim"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/voter"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // losses are the ways in which a disk loses what was written since a backup.
@@ -208,13 +209,54 @@ func TestASecondProcessOnACopyIsTurnedAway(t *testing.T) {
 }
 
 func TestTheLateWordsOfADeadProcessDoNotStopItsSuccessor(t *testing.T) {
-	s, leader, followers := start(t, writers(3))
-	n, dead := followers[0], followers[0].Sender()
-	n.PowerOff()
-	n.Start()
-	for range 100 {
-		leader.Deliver(dead, &peerpb.Pulse{})
-		s.Run(100 * ms)
+	for name, end := range map[string]func(*sim.Node){"restarted": (*sim.Node).PowerOff, "wiped": (*sim.Node).Wipe} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, followers := start(t, writers(3))
+			n, dead := followers[0], followers[0].Sender()
+			end(n)
+			n.Start()
+			for range 100 {
+				leader.Deliver(dead, &peerpb.Pulse{Trusted: true})
+				s.Run(100 * ms)
+			}
+			s.AwaitReady(n)
+		})
 	}
-	s.AwaitReady(n)
+}
+
+func TestAWriterWithTheNameOfALiveOneIsTurnedAway(t *testing.T) {
+	s, _, followers := start(t, writers(3))
+	namesake := s.Add(model.Writer)
+	namesake.Alias = followers[0].Name
+	s.Await("it exits", 4*time.Second, func() bool { return namesake.Exit != nil })
+	equal(t, "it is told why", strings.Contains(namesake.Exit.Error(), "belongs to another member"), true)
+	equal(t, "writers", len(s.View().Roster().Writers()), 3)
+}
+
+// Its log is the old leader's, and the new leader saw it acknowledge other entries at those indexes.
+func TestARolledBackTailThatDivergesIsNeverCommitted(t *testing.T) {
+	s, old, _ := start(t, sim.Config{Writers: 3, Tail: shortTail})
+	s.Isolate(old)
+	for range 40 {
+		s.Commit(old)
+	}
+	s.Run(promptly)
+	backup := old.Backup()
+	old.Crash()
+	s.AwaitSuccessor(old, time.Second)
+	s.Heal()
+	old.Start()
+	s.AwaitReady(old)
+	old.Crash()
+	for range 40 {
+		s.Commit(s.Leader())
+	}
+	s.Run(time.Second) // The leader trims the entry that it last saw acknowledged.
+
+	old.BucketDown = true
+	old.RollBack(backup)
+	old.Start()
+	s.Run(time.Second)
+	old.BucketDown = false
+	s.AwaitReady(old)
 }

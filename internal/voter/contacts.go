@@ -23,6 +23,10 @@ type contact struct {
 	boot      uint64
 	connected bool
 	heard     time.Duration
+	// met is when that process was first heard.
+	met time.Duration
+	// loadingUntil is in the future while this node, as its leader, tells it to fetch a snapshot.
+	loadingUntil time.Duration
 	// rival is the last other process to claim its id, and rivalSince is when that began.
 	rival      uint64
 	rivalSince time.Duration
@@ -72,7 +76,7 @@ func (c *Core) honour(from Sender) *contact {
 			c.objectToRival(p, from)
 			return nil
 		}
-		*p = contact{Member: from.Member, boot: from.Boot}
+		*p = contact{Member: from.Member, boot: from.Boot, met: c.awake}
 		c.contacts.pulseSoon()
 	}
 	if p.givenUp {

@@ -98,6 +98,38 @@ func TestALeaderWhoseHeartbeatsAloneGetThroughGivesUp(t *testing.T) {
 	}
 }
 
+func TestALeaderGivesUpThoughAPeerWaitsForASnapshot(t *testing.T) {
+	s, leader, followers := start(t, sim.Config{Writers: 5, Tail: shortTail})
+	hints := s.Drop(raftpb.MsgSnap, leader, followers[0])
+	s.Isolate(followers[0])
+	s.Run(3 * time.Second)
+	s.Heal()
+	s.Await("it needs a snapshot", time.Second, func() bool { return len(*hints) > 0 })
+	s.Drop(raftpb.MsgApp, leader, nil)
+	s.AwaitSuccessor(leader, 4*time.Second)
+}
+
+func TestALeaderGivesUpThoughItsPeersDisksWereSickJustNow(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	for _, stalled := range []bool{true, false} {
+		s.Run(3 * time.Second)
+		for _, n := range s.Nodes {
+			n.StallDisk(stalled)
+		}
+	}
+	s.Drop(raftpb.MsgApp, leader, nil)
+	s.AwaitSuccessor(leader, 4*time.Second)
+}
+
+func TestSlowDisksAreNotTakenForABadLink(t *testing.T) {
+	s, _, _ := start(t, writers(3))
+	for _, n := range s.Nodes {
+		n.Sync = 1200 * ms
+	}
+	s.Run(time.Minute)
+	equal(t, "leaders that gave up", s.Reached["giving up the lead, since no entry gets through"], 0)
+}
+
 func TestALeaderThatWakesFromAPauseDecidesNothing(t *testing.T) {
 	s, leader, followers := start(t, writers(3))
 	leader.Pause()

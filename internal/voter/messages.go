@@ -91,8 +91,8 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 		// The message is only a hint. Raft repeats it each heartbeat until the peer has caught up,
 		// so losing it, or the peer, leaves nothing to clean up.
 		c.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
-		if c.tenure != nil {
-			c.tenure.stuckSince = c.awake // The majority may have to wait for this peer.
+		if to := c.contacts.byID[m.GetTo()]; to != nil {
+			to.loadingUntil = c.awake + liveWindow
 		}
 	}
 	if to := c.contacts.byID[m.GetTo()]; to != nil {

@@ -3,6 +3,7 @@ package voter
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/peerpb"
@@ -21,19 +22,31 @@ func (c *Core) objectionTo(p *contact) peerpb.Objection {
 		}
 		return peerpb.Objection_OBJECTION_REMOVED
 	}
-	if c.tenure != nil && c.nameTaken(p) {
+	if c.tenure != nil && c.nameTaken(p) && c.namesakeOutlives(p) {
 		return peerpb.Objection_OBJECTION_NAME_TAKEN
 	}
 	return peerpb.Objection_OBJECTION_NONE
 }
 
-// objectToRival tells a second process so, once the first has answered a pulse sent since the second
-// appeared. To be heard is no proof of life: a slow link delivers a dead process's words for long.
+// aliveSince reports whether a peer has answered a pulse sent after the given time. To be heard is no
+// proof of life: a slow link delivers a dead process's words for long.
+func (c *Core) aliveSince(id uint64, since time.Duration) bool {
+	return time.Duration(c.answerFrom(id).GetEcho()) > since
+}
+
+// namesakeOutlives reports whether another writer of the peer's name has lived since the peer appeared.
+func (c *Core) namesakeOutlives(p *contact) bool {
+	return p.Name == c.Self.Name || slices.ContainsFunc(c.contacts.all, func(other *contact) bool {
+		return other != p && other.Name == p.Name && c.aliveSince(other.ID, p.met)
+	})
+}
+
+// objectToRival tells a second process so, once the first has lived since the second appeared.
 func (c *Core) objectToRival(p *contact, rival Sender) {
 	if p.rival != rival.Boot {
 		p.rival, p.rivalSince = rival.Boot, c.awake
 	}
-	if pulse := c.answerFrom(p.ID); time.Duration(pulse.GetEcho()) > p.rivalSince {
+	if c.aliveSince(p.ID, p.rivalSince) {
 		c.World.Send(rival.Member, &peerpb.Pulse{YourBoot: rival.Boot, Objection: peerpb.Objection_OBJECTION_DUPLICATE})
 	}
 }

@@ -10,15 +10,16 @@ import (
 	"github.com/tidewell-grid/keelson/internal/logpb"
 	"github.com/tidewell-grid/keelson/internal/roster"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
 	clockInterval = 250 * time.Millisecond
 	// stuckAfter is how long a leader with an able majority may commit nothing.
-	stuckAfter = 2 * time.Second
+	stuckAfter = 1500 * time.Millisecond
 	// benchFor is how long it then stays out of elections: long enough for restarted peers to turn to
-	// the witnesses, and for another leader to fail in the same way.
-	benchFor = witnessAfter + stuckAfter + time.Second
+	// the witnesses, for another leader to fail in the same way, and for them to turn there again.
+	benchFor = 2 * (witnessAfter + stuckAfter)
 )
 
 // tenure is the state of a leader. It lasts one term.
@@ -78,14 +79,19 @@ func (c *Core) govern() {
 // that loses large packets. No peer can catch up for a handover, and the library cannot step down.
 func (c *Core) abdicateIfStuck() {
 	t, commit := c.tenure, c.hard.GetCommit()
+	// able voters could acknowledge an entry, and reached ones have been given one. A pulse tells of
+	// the entries that have arrived, synced or not, so a slow disk is not taken for a bad link.
 	able := func(id uint64) bool {
 		if id == c.Self.ID {
-			return c.health.held.Disk < 1
+			return !c.stalled()
 		}
 		p := c.contacts.byID[id]
-		return c.present(p) && p.pulse.GetLeader() == c.Self.ID && healthOf(p).Disk < 1
+		return c.present(p) && p.pulse.GetLeader() == c.Self.ID && !p.pulse.GetStalled() && c.awake >= p.loadingUntil
 	}
-	if commit != t.commit || commit == c.last.Index || !c.voters.Quorum(able) {
+	reached := func(id uint64) bool {
+		return able(id) && (id == c.Self.ID || newer(c.contacts.byID[id].pulse.GetLast().Model(), model.Position{Index: commit, Term: c.term()}))
+	}
+	if commit != t.commit || commit == c.last.Index || !c.voters.Quorum(able) || c.voters.Quorum(reached) {
 		t.commit, t.stuckSince = commit, c.awake
 	} else if c.awake-t.stuckSince >= stuckAfter {
 		c.Logger.Warn("giving up the lead, since no entry gets through")
