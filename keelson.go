@@ -15,6 +15,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -96,10 +97,14 @@ func (n *Node) Watch(ctx context.Context, table string, afterIndex uint64) iter.
 	}
 }
 
+// policyStaleness is how far behind a node may be and still vouch for the policies.
+const policyStaleness = 10 * time.Second
+
 // Policy returns what a write to the table must respect, by the node's own copy of the state.
 func (n *Node) Policy(table string) model.Policy {
-	policy := model.Policy{Cutoff: math.MinInt64}
-	if view := n.replica.View(); view != nil {
+	view, read := n.replica.Read(time.Now())
+	policy := model.Policy{Cutoff: math.MinInt64, Stale: read.Staleness > policyStaleness}
+	if view != nil {
 		policy.Cutoff, policy.Window = view.Jobs().Bounds(table, jobs.Clock(view.Clock()))
 	}
 	return policy

@@ -62,6 +62,9 @@ func (in *ingest) write(r *http.Request) error {
 	if in.catalog.Overloaded() {
 		return model.Refuse(model.Overloaded, "this writer is overloaded")
 	}
+	if in.catalog.Policy("").Stale {
+		return errors.New("nothing was written: this writer has not caught up with a majority of the writers")
+	}
 	held := charge{budget: in.buffer}
 	defer held.release()
 	tables, err := in.parse(r, precision, &held)

@@ -48,6 +48,7 @@ its closing reads. It now reads first.
 | A learner paired the newest term with the previous leader's name. | Two leaders for one term in `GetStatus`, just after elections. | It names a leader only from news of that term. |
 | A starved leader was unseated and then elected itself. | Three terms for one episode. A follower gave its pre-vote, heard the leader again, and dropped the real vote. | It honours that vote, and an unseated leader stands last. |
 | A restarted compactor settled its claims from a checkpoint. | Empty objects came back under collected keys. Its really open claims waited out their lease. | It catches up first. |
+| A wiped writer took ingest before it had a catalog, and so knew no cutoff and no window. | Once in 15,000 faults, a rollup lacked ten saved points. They had expired, shared a file with fresh ones, and went into a frozen window. | A writer that cannot vouch for the policies answers 503. |
 
 One more came from reading: a restarted writer that was cleared but had not caught up vouched for another, so two old disks of
 five could lose a change. The model of clearing found the same.

@@ -10,4 +10,7 @@ type Policy struct {
 	// Window is the table's rollup window, or zero. Adding a file makes each window that it spans
 	// due again.
 	Window time.Duration
+	// Stale is set while the node is too far behind to know the policies, as when it has just
+	// started. A write that it took then might hold expired rows, which no rollup would count.
+	Stale bool
 }

@@ -3,6 +3,8 @@ package faults_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -121,5 +123,26 @@ func TestDeadWritersAreKeptAndDeadReadersExpire(t *testing.T) {
 		awaitStatus(s, s.AwaitLeader(), "the status is true", func(status *api.GetStatusResponse) bool {
 			return status.FailureTolerance != nil && *status.FailureTolerance == 0 && len(local.Voters(status)) == 5 && len(status.Members) == 7
 		})
+	})
+}
+
+// The catalog judges a file by its newest row, so only the writer can refuse an expired one.
+func TestAWriterWithNoCatalogYetSavesNoExpiredPoint(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) {
+		writer := chaos.Except(s.Core(model.Writer), s.AwaitLeader())[0]
+		heal := s.Inflict(chaos.Isolate, writer)
+		s.Inflict(chaos.Wipe, writer)()
+		awaitStatus(s, writer, "it looks for a leader", func(status *api.GetStatusResponse) bool {
+			return strings.Contains(status.Waiting, "admit")
+		})
+		defer heal()
+		time.AfterFunc(300*time.Millisecond, heal)
+		now := time.Now()
+		lines := fmt.Sprintf("expiring other=1 %d\nexpiring other=1 %d\n", now.Add(-15*time.Second).UnixNano(), now.UnixNano())
+		reply, err := http.Post(writer.URL()+"/api/v2/write", "text/plain", strings.NewReader(lines))
+		if s.Expect(err == nil, "%v", err); err == nil {
+			reply.Body.Close()
+			s.Expect(reply.StatusCode != http.StatusNoContent, "an expired point was saved")
+		}
 	})
 }
