@@ -68,6 +68,9 @@ func (s *Stage) copyData(n *local.Node, to string) {
 func (s *Stage) damage(dir string) error {
 	var files []string
 	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == "set-aside" { // which the node no longer reads
+			return fs.SkipDir
+		}
 		if err == nil && entry.Type().IsRegular() {
 			files = append(files, path)
 		}
