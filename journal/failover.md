@@ -45,8 +45,8 @@ followers to give up together.
 
 | Timeout | Silences that one follower would not have waited out | Episodes in which three would not |
 |---|---|---|
-| 50 ms | 22 | 2, both while a million files were being loaded |
-| 60 ms | 9 | 1, likewise |
+| 50 ms | 22 | 1, while a million files were being loaded |
+| 60 ms | 9 | 1, the same |
 | 100 ms | 4 | 0 |
 | 250 ms | 0 | 0 |
 
