@@ -71,17 +71,18 @@ Seeds 1 to 100,035 ran at a458aa5, and 9 failed. These replay on that commit. A 
 Some failures along the way were the simulator's own: a wall time that reached the Core one tick late, a new clock origin under a replica that
 outlives a start over, an exit remembered after a wipe, an unconfirmed leap of time that outlasted the deadline, a check that took a claim's reserved key or an object from before the first
 maintenance for an orphan, and withholding the witnesses from a copy that they cannot detect, which stalled elections. That copy is now treated
-as if it had been older than its witness.
+as if it had been older than its witness. A review found that this also excused a copy that really was older, which now fails the run.
 
 ## Planted bugs
 
-`planted_test.go` patches the source through `go test -overlay` and demands a failure of the right check. All 17 are caught, 12 of them
-within the first 20 seeds. The slowest are a leader that trusts its lease (seed 1,280) and the two about rolled-back votes (196 and 538).
-Two faults that aim at forgotten acknowledgements and votes brought those two to 154 and 58.
+`planted_test.go` patches the source through `go test -overlay` and demands a failure of the right check. All 17 there are caught, 13 of them
+within the first 20 seeds. The slowest are a leader that trusts its lease (seed 1,835) and a gate that ignores the head (1,670). The two about
+rolled-back votes took 196 and 538; faults that aim at forgotten acknowledgements and votes brought them to 136 and 58.
 
 - Taking out the term check on landing should change nothing by itself, since a writer appends a leader's command only in its own term.
   So the simulator hands each new leader the old one's last landings, as a forwarded request would.
-- **One plant was not caught by 5,000 seeds:** voting again in the term of a lost vote. It needs two candidates in one term, which ranked
+- **Two plants were not caught by 5,000 seeds.** One lets `Testify` pass a disk that is behind its witness; the probe makes the same comparison
+  sooner, so a unit test covers it. The other votes again in the term of a lost vote. It needs two candidates in one term, which ranked
   successors make rare. Looking for why led to the P6 bug above. `TestALostVoteIsNotCastAgain` catches both, but random seeds are weak here.
 
 Of 18 rules taken out one at a time, four survived the scripted tests. Their scenarios were too gentle, and were rewritten or added.

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/discovery"
 	"github.com/tidewell-grid/keelson/internal/peerpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -89,6 +91,14 @@ func (c *Cluster) checkVote(voter, term, candidate uint64) {
 	if log, owed := stood.log, v.forgotten[voter]; found && (log.Term < owed.Term || log.Term == owed.Term && log.Index < owed.Index) {
 		c.violate(Disks, "%x had acknowledged entry %v before its rollback, and voted in term %d for a log that ends at %v", voter, owed, term, log)
 	}
+}
+
+// behindWitness reports whether the bucket now shows that an earlier process got further than the
+// disk that this one found.
+func (w *writer) behindWitness() bool {
+	return slices.ContainsFunc(must(discovery.Witnesses(context.Background(), w.c.store, w.witness.Cluster)), func(stored discovery.Witness) bool {
+		return stored.Writer == w.self.ID && stored.Boot != w.self.Boot && stored.Writes > w.witness.Writes
+	})
 }
 
 // noteRecovery counts on a disk again once its node is ready, as an operator would.

@@ -174,9 +174,12 @@ func (w *writer) Testify() {
 	w.spawn(func() {
 		ctx, cancel := w.WithTimeout(w.ctx, maxProbeTimeout)
 		defer cancel()
+		behind := w.behindWitness()
 		newest, err := discovery.Testify(ctx, w.bucket(), w.witness)
 		switch w.testifying = false; {
 		case err != nil:
+		case behind:
+			w.c.violate(Disks, "the witnesses passed %s, whose disk is behind its own", w.node.Name)
 		case w.node.disk.rolledBack:
 			// A witness cannot tell a copy made since its last probe from the real disk. The run stays
 			// within that stated limit by going on as if the copy had been older.
