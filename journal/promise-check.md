@@ -14,7 +14,7 @@ alone, before any of the product's source had been read. Drafts of those pages w
 - **A point is a register.** A write of points returns no index, so it is placed between the changes around it. Each write has a
   unique value, and a query asks for one row a point. A write with no answer may land at any later time.
 - **One clock**, the recorder's. It also probes each node's `/readyz` four times a second. The 2 s for a refusal is extended
-  only by the slowest such probe of that node at that moment, and a node that missed a probe is not judged. The 10 s has no allowance.
+  only by the slowest such probe of that node at that moment, and a node that missed a probe is not timed. The 10 s has no allowance.
 
 ## The promises
 
@@ -22,38 +22,38 @@ Observations are summed over the runs below.
 
 | Promise | Checked by | Observations |
 |---|---|---|
-| P1 a saved change is never lost | The last listing holds it, unless a later change removed it | 54,667 |
-| P1 a refused change is never applied | No listing or watch shows its file | 42,446 |
-| P1 a retry gets the first answer | Same index and term, or the same conflict, up to 40 s later | 41,971 |
-| P1 an id is used once | Another body under a saved id, and a saved file under a new id, fail | 1,922 |
-| P1 only live files are removed | Replaying the log | 81,829 |
-| P1 a conflict has a cause | Some change had removed one of its files | 35,220 |
-| P1 a point holds its latest value | The register; also counts once, whole or not at all, refused never seen, retention never early | 1,094,058 |
-| P2 only writers vote and lead | Every status | 14,170 |
-| P2 a term has one leader | Every status, and its history of terms | 14,170 |
-| P3 maintenance lands once | A window lands again only for newer inputs; a delete once | 11,027 |
-| P3 no window is skipped | Each saved write has a later run for its window | 12,768 |
-| P3 only a term's leader lands work | Each run names the leader of its term | 11,027 |
-| P3 terms never fall along the log | Changes and runs, by index | 69,674 |
-| P3 the head's term never falls | Reading `_keelson/head` 20 times a second | 17,341 |
-| P3 rollups equal the raw data | The raw data, or the writes where that has expired; never too many meanwhile | 41,106 |
-| P4 a majority saves within 10 s | The gaps between new saves | 51,804 |
-| P4 a minority saves and confirms nothing | Changes, writes and reads while it is down | 40,855 |
-| P4 a minority refuses within 2 s | `unavailable`, with the detail | 8,037 |
-| P4 a ready node keeps serving | Plain listings between two ready probes | 38,359 |
-| P5 changes and confirmed reads are linearizable | Indexes against real time | 91,026 |
-| P5 the leader confirms every read | Reads on a node that led before and after | 15,984 |
-| P5 a listing is the state at its index | The rebuilt log, with every field of each file | 101,456 |
-| P5 pages are of one index | Each page's label | 25,369 |
-| P5 an answer is as fresh as labeled | The newest index known that long before | 166,892 |
-| P5 read options are met | `minIndex`, `maxStaleness`, `linearizable` | 63,979 |
-| P5 a watch has no gap | Each message against the rebuilt log | 136,255 |
-| P6 the cluster recovers by itself | Ready and caught up after every fault. An early vote shows under P1, P4 and P5 | 16 |
-| a delete is honoured at once | Queries at or past its index | 61,969 |
-| only expired writes are refused as expired | Each 422, and writes a day old | 11,674 |
-| no listed object is missing | Fetching it up to a grace later, and all at the end | 11,248 |
-| expired objects go | Sampled keys are gone at the end | 1,731 |
-| foreign objects stay | Three planted objects | 6 |
+| P1 a saved change is never lost | The last listing holds it, unless a later change removed it | 122,951 |
+| P1 a refused change is never applied | No listing or watch shows its file | 93,304 |
+| P1 a retry gets the first answer | Same index and term, or the same conflict, up to 40 s later | 92,037 |
+| P1 an id is used once | Another body under a saved id, and a saved file under a new id, fail | 4,299 |
+| P1 only live files are removed | Replaying the log | 184,062 |
+| P1 a conflict has a cause | Some change had removed one of its files | 76,660 |
+| P1 a point holds its latest value | The register; also counts once, whole or not at all, refused never seen, retention never early | 2,470,954 |
+| P2 only writers vote and lead | Every status | 32,377 |
+| P2 a term has one leader | Every status, and its history of terms | 32,377 |
+| P3 maintenance lands once | A window lands again only for newer inputs; a delete once | 25,427 |
+| P3 no window is skipped | Each saved write has a later run for its window | 27,657 |
+| P3 only a term's leader lands work | Each run names the leader of its term | 25,427 |
+| P3 terms never fall along the log | Changes and runs, by index | 157,187 |
+| P3 the head's term never falls | Reading `_keelson/head` 20 times a second | 38,994 |
+| P3 rollups equal the raw data | The raw data, or the writes where that has expired; never too many meanwhile | 93,016 |
+| P4 a majority saves within 10 s | The gaps between new saves | 116,008 |
+| P4 a minority saves and confirms nothing | Changes, writes and reads while it is down | 94,169 |
+| P4 a minority refuses within 2 s | `unavailable`, with the detail | 18,994 |
+| P4 a ready node keeps serving | Plain listings between two ready probes | 85,863 |
+| P5 changes and confirmed reads are linearizable | Indexes against real time | 199,577 |
+| P5 the leader confirms every read | Reads on a node that led before and after | 29,516 |
+| P5 a listing is the state at its index | The rebuilt log, with every field of each file | 229,964 |
+| P5 pages are of one index | Each page's label | 57,111 |
+| P5 an answer is as fresh as labeled | The newest index known that long before | 376,074 |
+| P5 read options are met | `minIndex`, `maxStaleness`, `linearizable` | 143,706 |
+| P5 a watch has no gap | Each message against the rebuilt log | 293,712 |
+| P6 the cluster recovers by itself | Ready and caught up after every fault. An early vote shows under P1, P4 and P5 | 40 |
+| a delete is honoured at once | Queries at or past its index | 135,898 |
+| only expired writes are refused as expired | Each 422, and writes a day old | 25,742 |
+| no listed object is missing | Fetching it up to a grace later, and all at the end | 24,761 |
+| expired objects go | Sampled keys are gone at the end | 3,960 |
+| foreign objects stay | Three planted objects | 15 |
 
 Tried by hand, once, and found true: the limits and error codes in `api.md` (the size limits at and just past each edge), filtered and paged listings of
 20,000 files against a model, line protocol's odd inputs, chains of rollups through deletes and changes of policy, retries of
@@ -73,7 +73,7 @@ copy, `object_gone`, and a dead reader's expiry (29.8 s).
 
 ## Does it catch anything?
 
-Its tests plant 55 violations in an honest record, at least one for each check. Two bugs were also planted in the product:
+Its tests plant 56 violations in an honest record, at least one for each check. Two bugs were also planted in the product:
 
 | Plant | Result |
 |---|---|
@@ -87,15 +87,18 @@ On one shared 32-core machine, at load averages of up to 270, with readers comin
 
 | Commit | Writers | Seed | Load | Operations | Faults | Readers added | Terms | Longest gap with a majority | Broken |
 |---|---|---|---|---|---|---|---|---|---|
-| 4ae30c7 | 5 | 2 | 8 min | 180,848 | 65 | 249 | 55 | 2.6 s | 0 |
+| 4ae30c7 | 5 | 2 | 8 min | 180,848 | 65 | 249 | 55 | 2.6 s | 1 |
 | ca5654a with fixes 1 and 2 | 3 | 3 | 8 min, at 1.5 times | 238,682 | 69 | 221 | 50 | 2.7 s | 0 |
+| 62efbac | 7 | 4 | 8 min | 191,755 | 70 | 246 | 77 | 2.5 s | 1 |
+| 94f3f31, with fix 4 | 7 | 4 | 8 min | 191,298 | 70 | 229 | 75 | 2.4 s | 0 |
+| 024bcf9 | 5 | 5 | 5 min, at 1.5 times | 154,080 | 39 | 142 | 42 | 2.4 s | 0 |
 
 The 19 kinds of fault are drawn in rounds; the first run had 18. They are in `verify/rig/faults.go`. The sharpest saves changes
 on a bare majority, wipes or rolls back one of its disks, and runs that writer with those that lack the changes.
 
 ## Findings
 
-Load found nothing. All three came from trying sentences by hand.
+The first three came from trying sentences by hand, and the fourth from load.
 
 1. **The sweep deleted objects that were not Keelson's.** `invoices/00000000000000000000012345.pdf` went, because 26 digits parse as
    a ULID of 1970; so would about 1 in 128 upper-case hexadecimal names. The sweep now spares ids from over a year before the
@@ -107,6 +110,13 @@ Load found nothing. All three came from trying sentences by hand.
    the queue for years. The grace now starts later by the clock's lag, and by one grace at most. The checker demands all but 1 s of it.
 3. **A backfill into a frozen window is saved and never rolled up**, once retention has been lengthened. A draft of `promises.md`
    said that it is refused. The page was corrected, and the policy counts such files, before this was reported.
+4. **A reader that started during an outage left changes in doubt** instead of refusing them: 6 of 3,789 answers, in the first run with
+   7 writers. Its clock of "a leader was last named" began at zero, so for 300 ms it took one for granted. It now waits to hear of one.
+   The checker had skipped nodes that missed the previous probe, and so saw only 2 of the 6. It now judges every answer, and the
+   earlier records were checked again.
+
+Missed: in the same hour the simulator found holes in P1, P4 and P6, and `keelson chaos` a wiped writer that saved an expired point.
+All were in code that these runs had passed. Some hundreds of faults on real processes do not reach such narrow windows.
 
 Seen and left: a query waits over 40 s on a bucket that hangs (a bucket call is bounded at 2 minutes), and the later pages of a
 linearizable listing keep that label while their staleness grows.
