@@ -87,9 +87,9 @@ On one shared 32-core machine, at load averages of up to 270, with readers comin
 
 | Commit | Writers | Seed | Load | Operations | Faults | Readers added | Terms | Longest gap with a majority | Broken |
 |---|---|---|---|---|---|---|---|---|---|
-| 4ae30c7 | 5 | 2 | 8 min | 180,848 | 65 | 249 | 55 | 2.6 s | 1 |
+| 4ae30c7 | 5 | 2 | 8 min | 180,848 | 65 | 249 | 55 | 2.6 s | 1 (finding 2) |
 | ca5654a with fixes 1 and 2 | 3 | 3 | 8 min, at 1.5 times | 238,682 | 69 | 221 | 50 | 2.7 s | 0 |
-| 62efbac | 7 | 4 | 8 min | 191,755 | 70 | 246 | 77 | 2.5 s | 1 |
+| 62efbac | 7 | 4 | 8 min | 191,755 | 70 | 246 | 77 | 2.5 s | 1 (finding 4) |
 | 94f3f31, with fix 4 | 7 | 4 | 8 min | 191,298 | 70 | 229 | 75 | 2.4 s | 0 |
 | 024bcf9 | 5 | 5 | 5 min, at 1.5 times | 154,080 | 39 | 142 | 42 | 2.4 s | 0 |
 
@@ -108,6 +108,7 @@ The first three came from trying sentences by hand, and the fourth from load.
    destructive clock, which was catching up at twice the speed of time. The checker had allowed half the grace, from the design's
    wording, which is how load missed it. Stamping tombstones with the wall clock was rejected, since one wild reading would block
    the queue for years. The grace now starts later by the clock's lag, and by one grace at most. The checker demands all but 1 s of it.
+   Checked again so, the first run's record fails in 21 of 5,485 observations; the runs after the fix pass.
 3. **A backfill into a frozen window is saved and never rolled up**, once retention has been lengthened. A draft of `promises.md`
    said that it is refused. The page was corrected, and the policy counts such files, before this was reported.
 4. **A reader that started during an outage left changes in doubt** instead of refusing them: 6 of 3,789 answers, in the first run with
