@@ -246,7 +246,9 @@ type Pulse struct {
 	// The sender's term, durable or not. A candidate asks for votes before its term is on its disk.
 	PendingTerm uint64 `protobuf:"varint,25,opt,name=pending_term,json=pendingTerm,proto3" json:"pending_term,omitempty"`
 	// The term of the entry at applied.
-	AppliedTerm   uint64 `protobuf:"varint,26,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedTerm uint64 `protobuf:"varint,26,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// The last term that the sender has stopped leading.
+	Abandoned     uint64 `protobuf:"varint,27,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *Pulse) GetPendingTerm() uint64 {
 func (x *Pulse) GetAppliedTerm() uint64 {
 	if x != nil {
 		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *Pulse) GetAbandoned() uint64 {
+	if x != nil {
+		return x.Abandoned
 	}
 	return 0
 }
@@ -837,7 +846,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x03cpu\x18\x01 \x01(\x01R\x03cpu\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x01R\x04disk\x12\x16\n" +
 	"\x06bucket\x18\x03 \x01(\x01R\x06bucket\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\xb5\x06\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\"\xd3\x06\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12-\n" +
@@ -871,7 +880,8 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04sent\x18\x17 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04echo\x18\x18 \x01(\x03R\x04echo\x12!\n" +
 	"\fpending_term\x18\x19 \x01(\x04R\vpendingTerm\x12!\n" +
-	"\fapplied_term\x18\x1a \x01(\x04R\vappliedTerm\"\x93\x01\n" +
+	"\fapplied_term\x18\x1a \x01(\x04R\vappliedTerm\x12\x1c\n" +
+	"\tabandoned\x18\x1b \x01(\x04R\tabandoned\"\x93\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x125\n" +

@@ -35,6 +35,8 @@ type contact struct {
 	// pulse is the newest from that process, and pulsed is when it came.
 	pulse  *peerpb.Pulse
 	pulsed time.Duration
+	// abandoned is the last term that it has stopped leading.
+	abandoned uint64
 	// answers wait to be sent to it.
 	answers []*peerpb.Answer
 }

@@ -93,6 +93,8 @@ type Core struct {
 	voters  roster.Voters
 	// seated is the index at which this node first found itself a settled voter, or zero.
 	seated uint64
+	// abandoned is the last term that this process has stopped leading.
+	abandoned uint64
 	// acknowledged is the highest index that this process has told the leader of a term that it holds.
 	acknowledged model.Position
 	// unapplied holds committed entries for the next Flush.

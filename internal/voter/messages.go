@@ -25,6 +25,11 @@ func (c *Core) receiveRaft(from *contact, m *raftpb.Message) {
 	if m.GetFrom() != from.ID || m.GetTo() != c.Self.ID || !mayReceive(m) || !c.takesPartWith(from) {
 		return
 	}
+	// An append can arrive long after its sender has said that it no longer leads. Following it would
+	// leave changes in doubt that could have been refused.
+	if m.GetType() == raftpb.MsgApp && m.GetTerm() <= from.abandoned {
+		return
+	}
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:
 		// A heartbeat never names more than this node has acknowledged.

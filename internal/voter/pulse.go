@@ -69,6 +69,7 @@ func (c *Core) pulseFor(to *contact, match uint64) *peerpb.Pulse {
 		Reconfigured: c.roster.Reconfigured,
 		Stalled:      c.stalled(),
 		Sidelined:    c.sidelined(),
+		Abandoned:    c.abandoned,
 		Trusted:      c.trusted(),
 		Fence:        c.clearing.fence(),
 		Sent:         int64(c.awake),
@@ -94,10 +95,10 @@ func (c *Core) receivePulse(from *contact, pulse *peerpb.Pulse) {
 		c.heedObjection(from, objection)
 		return
 	}
-	from.pulse, from.pulsed = pulse, c.awake
+	from.pulse, from.pulsed, from.abandoned = pulse, c.awake, max(from.abandoned, pulse.GetAbandoned())
 	if from.ID == c.lead && pulse.GetLeader() == from.ID {
 		c.election.successors = pulse.GetSuccessors()
-	} else if status := c.raft.BasicStatus(); from.ID == status.Lead && pulse.GetTerm() > status.GetTerm() {
+	} else if status := c.raft.BasicStatus(); from.ID == status.Lead && (pulse.GetTerm() > status.GetTerm() || from.abandoned >= status.GetTerm()) {
 		c.forgetLeader(reasonStepDown)
 	}
 	c.checkAcknowledged(from)

@@ -24,6 +24,7 @@ const (
 
 // tenure is the state of a leader. It lasts one term.
 type tenure struct {
+	term  uint64
 	began time.Duration
 	reign roster.Reign
 	// opened is set once the term's first clock reading is in the log. Changes wait behind it,
@@ -50,7 +51,7 @@ type tenure struct {
 }
 
 func (c *Core) beginTenure() {
-	c.tenure = &tenure{began: c.awake, clockedAt: c.awake, rosterIndex: c.last.Index}
+	c.tenure = &tenure{term: c.term(), began: c.awake, clockedAt: c.awake, rosterIndex: c.last.Index}
 	c.tenure.reign = roster.Reign{Leader: c.Self.Name, Reason: c.election.reason, ForHealth: c.election.forHealth, Since: c.wall}
 	c.Logger.Info("leading", "term", c.term(), "reason", c.election.reason)
 	c.election = election{heardLeader: c.awake, reason: reasonStepDown}
@@ -59,7 +60,7 @@ func (c *Core) beginTenure() {
 func (c *Core) endTenure() {
 	c.Logger.Info("no longer leading", "term", c.term())
 	placed := c.tenure.placed
-	c.tenure = nil
+	c.tenure, c.abandoned = nil, c.tenure.term
 	c.health.gate = outage{}
 	c.requeue(placed)
 }
