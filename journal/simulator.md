@@ -52,7 +52,7 @@ Scripts found six more. I expected the first four from reading; the last two wer
 | an election | When every writer paused at once, the leader woke sick and trusted its peers' reports from before | For CPU and load it waits for a report made since, which costs up to 100 ms |
 | load on the leader | A reader that had been paused blamed a follower for a slow dial, and took a snapshot from the leader | A dial that succeeds ends the blame |
 
-Giving up the lead took four tries, each corrected by seeds. The first excused a leader with peers behind its log, which is every new leader,
+Giving up the lead took five tries, each corrected by seeds. The first excused a leader with peers behind its log, which is every new leader,
 and let the same writer win again a second later (about 20 failures in 2,000). The second counted only trusted peers, and restarted ones stay
 untrusted until the very entries that were being lost arrive (4 in 2,000). The third passed every run until the one below.
 
@@ -67,6 +67,10 @@ Seeds 1 to 100,035 ran at a458aa5, and 9 failed. These replay on that commit. A 
 | 81732 | P4 | So did peers whose disks had been sick, since strain fades slowly | Go by what the peers say has arrived, and not by their health |
 | 88522 | P4 | Two such leaders took turns, as each came back before restarted peers had let go of its log | Give up sooner and stay out longer. By the same arithmetic, three among seven writers can still take over 10 s |
 | 66744, 90940 | liveness | Late words of a wiped writer's old id made its successor exit, for a name that was taken | That objection needs an echo too |
+
+The same range again, 100,008 seeds at be9fd22, broke no safety promise but failed P4 14 times (8254, 54063 and others), all through my fix for 81732.
+An entry had arrived and its acknowledgement had been lost, so the leader took a bad link for a slow disk for ever. Having arrived now excuses
+it only for as long as a disk can be slow without stalling.
 
 Some failures along the way were the simulator's own: a wall time that reached the Core one tick late, a new clock origin under a replica that
 outlives a start over, an exit remembered after a wipe, an unconfirmed leap of time that outlasted the deadline, a check that took a claim's reserved key or an object from before the first

@@ -136,6 +136,16 @@ func TestALeaderGivesUpThoughItsPeersDisksWereSickJustNow(t *testing.T) {
 	s.AwaitSuccessor(leader, 4*time.Second)
 }
 
+func TestALeaderGivesUpThoughItsLastEntriesArrived(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	s.Drop(raftpb.MsgAppResp, nil, leader)
+	s.Commit(leader)
+	s.Run(promptly)
+	s.Intercept = nil
+	s.Drop(raftpb.MsgApp, leader, nil)
+	s.AwaitSuccessor(leader, 4*time.Second)
+}
+
 func TestSlowDisksAreNotTakenForABadLink(t *testing.T) {
 	s, _, _ := start(t, writers(3))
 	for _, n := range s.Nodes {

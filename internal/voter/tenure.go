@@ -92,9 +92,11 @@ func (c *Core) abdicateIfStuck() {
 	reached := func(id uint64) bool {
 		return able(id) && (id == c.Self.ID || newer(c.contacts.byID[id].pulse.GetLast().Model(), model.Position{Index: commit, Term: c.term()}))
 	}
-	if commit != t.commit || commit == c.last.Index || !c.voters.Quorum(able) || c.voters.Quorum(reached) {
+	// A reached voter soon syncs or stalls. After that its answer was lost, and cannot be asked for again.
+	switch stuck := c.awake - t.stuckSince; {
+	case commit != t.commit || commit == c.last.Index || !c.voters.Quorum(able):
 		t.commit, t.stuckSince = commit, c.awake
-	} else if c.awake-t.stuckSince >= stuckAfter {
+	case stuck >= stuckAfter+stalledAfter, stuck >= stuckAfter && !c.voters.Quorum(reached):
 		c.Logger.Warn("giving up the lead, since no entry gets through")
 		c.adoptTerm(c.term() + 1)
 		c.benchedUntil = c.awake + benchFor
