@@ -124,7 +124,7 @@ func (r *run) saveGap(ctx context.Context, g *gapTrials, since time.Time, first 
 		r.showEverywhere(ctx, g, since, saved)
 		return nil
 	case <-ctx.Done():
-		return errors.New("nothing was saved after the fault")
+		return fmt.Errorf("waiting for a save after the fault: %w", ctx.Err())
 	}
 }
 
