@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/tidewell-grid/keelson/internal/peer"
+	"github.com/tidewell-grid/keelson/internal/peerpb"
 	"github.com/tidewell-grid/keelson/internal/voter"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -36,13 +37,17 @@ func (w *writer) serveLane(response http.ResponseWriter, request *http.Request) 
 	defer conn.Close()
 	go keepAlive(w.ctx, conn)
 	w.tell(func(*voter.Core) { w.links.hurry(from.Member) })
+	// A lane that has gone silent is closed, or TCP would deliver what it holds a partition later.
+	conn.ReadTimeout = laneTimeout
 	sender := voter.Sender{Member: from.Member, Boot: from.Boot}
 	for {
 		m, err := conn.Receive()
 		if err != nil {
 			break
 		}
-		w.tell(func(c *voter.Core) { c.Receive(sender, m) })
+		if _, keepalive := m.(*peerpb.Keepalive); !keepalive {
+			w.tell(func(c *voter.Core) { c.Receive(sender, m) })
+		}
 	}
 	// Each lane says so, because the other may still deliver a dead leader's last words.
 	w.tell(func(c *voter.Core) { c.Disconnected(sender) })

@@ -129,7 +129,7 @@ func (ls *links) keepLane(ctx context.Context, to roster.Member, l lane) {
 }
 
 // serveOutgoing carries a lane until the peer's keepalives stop.
-func serveOutgoing(ctx context.Context, conn *peer.Conn, queue <-chan proto.Message) {
+func serveOutgoing(ctx context.Context, conn *peer.Conn, queue chan proto.Message) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, conn.Close)
@@ -137,8 +137,13 @@ func serveOutgoing(ctx context.Context, conn *peer.Conn, queue <-chan proto.Mess
 	go func() {
 		defer cancel()
 		for {
-			if _, err := conn.Receive(); err != nil {
+			keepalive, err := conn.Receive()
+			if err != nil {
 				return
+			}
+			select {
+			case queue <- keepalive: // The echo keeps an idle lane open at the other end.
+			default:
 			}
 		}
 	}()

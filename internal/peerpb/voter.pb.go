@@ -797,7 +797,7 @@ func (x *Answers) GetAnswers() []*Answer {
 	return nil
 }
 
-// Keepalive flows against a one-way link, so that its sender learns when it has died.
+// Keepalive flows against a one-way link and is echoed, so that both ends learn when it has died.
 type Keepalive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields

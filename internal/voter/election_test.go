@@ -86,19 +86,23 @@ func TestAnIsolatedLeaderStepsDownAndRefuses(t *testing.T) {
 	s.HoldTerm(time.Second)
 }
 
-func TestALateAppendRevivesNoLeaderThatHasSteppedDown(t *testing.T) {
-	s, leader, followers := start(t, writers(5))
-	stranded := followers[0]
-	late := s.Drop(raftpb.MsgApp, leader, stranded)
-	for _, n := range followers[1:] {
-		n.PowerOff()
+func TestALateMessageRevivesNoLeaderThatHasSteppedDown(t *testing.T) {
+	for _, kind := range []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgHeartbeat} {
+		t.Run(kind.String(), func(t *testing.T) {
+			s, leader, followers := start(t, writers(5))
+			stranded := followers[0]
+			late := s.Drop(kind, leader, stranded)
+			for _, n := range followers[1:] {
+				n.PowerOff()
+			}
+			s.Commit(leader).IsInDoubt()
+			s.Run(3 * time.Second)
+			stranded.Deliver(leader.Sender(), (*late)[0])
+			s.Commit(stranded).IsRefused(model.NoMajority)
+			stranded.Deliver(leader.Sender(), (*late)[0])
+			s.Hold("it names no leader", 50*ms, func() bool { return stranded.Status().Leader == "" })
+		})
 	}
-	s.Commit(leader).IsInDoubt()
-	s.Run(3 * time.Second)
-	stranded.Deliver(leader.Sender(), (*late)[0])
-	s.Commit(stranded).IsRefused(model.NoMajority)
-	stranded.Deliver(leader.Sender(), (*late)[0])
-	s.Hold("it names no leader", 50*ms, func() bool { return stranded.Status().Leader == "" })
 }
 
 func TestALeaderWhoseHeartbeatsAloneGetThroughGivesUp(t *testing.T) {
