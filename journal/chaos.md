@@ -66,3 +66,21 @@ Each was corrected after it failed, and the correction was reviewed apart from i
 - The directory from another cluster also had another name, and was refused for that.
 - The tests that count elections took the machine's disk to be healthy. Their syncs no longer reach it. The first correction did
   that for every test, and the review sent it back.
+
+## The last count
+
+Commit `cf5f0fd`, `keelson chaos --duration 3m`, seeds 1 to 10 with 3, 3, 5, 5, 5, 5, 7, 4, 5 and 5 writers, on a shared 32-core
+machine. No promise was broken.
+
+| | |
+|---|---|
+| Faults | 1,475, besides 124 requests to transfer and 115 visiting readers |
+| Terms | 477 |
+| Commits saved, refused, unknown | 138,894, 67,965, 7,643 |
+| Listings, queries, watch events | 329,537, 9,011, 323,223 |
+| Writes in line protocol saved | 20,250 |
+| Rollups, retentions, deletes landed | 7,849, 1,644, 1,690 |
+| Worst gap in saves, and in maintenance | 2.7 s, 3.0 s |
+
+Over all commits there were 139 runs with 18,812 faults, and 29 of them failed for the bugs and mistakes above. The load is light, about
+110 changes a second, so this says little of faults at full ingest. The rarest bug took 15,000 faults to show; rarer ones may remain.
