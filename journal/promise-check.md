@@ -22,38 +22,38 @@ Observations are summed over the runs below.
 
 | Promise | Checked by | Observations |
 |---|---|---|
-| P1 a saved change is never lost | The last listing holds it, unless a later change removed it | 122,951 |
-| P1 a refused change is never applied | No listing or watch shows its file | 93,304 |
-| P1 a retry gets the first answer | Same index and term, or the same conflict, up to 40 s later | 92,037 |
-| P1 an id is used once | Another body under a saved id, and a saved file under a new id, fail | 4,299 |
-| P1 only live files are removed | Replaying the log | 184,062 |
-| P1 a conflict has a cause | Some change had removed one of its files | 76,660 |
-| P1 a point holds its latest value | The register; also counts once, whole or not at all, refused never seen, retention never early | 2,470,954 |
-| P2 only writers vote and lead | Every status | 32,377 |
-| P2 a term has one leader | Every status, and its history of terms | 32,377 |
-| P3 maintenance lands once | A window lands again only for newer inputs; a delete once | 25,427 |
-| P3 no window is skipped | Each saved write has a later run for its window | 27,657 |
-| P3 only a term's leader lands work | Each run names the leader of its term | 25,427 |
-| P3 terms never fall along the log | Changes and runs, by index | 157,187 |
-| P3 the head's term never falls | Reading `_keelson/head` 20 times a second | 38,994 |
-| P3 rollups equal the raw data | The raw data, or the writes where that has expired; never too many meanwhile | 93,016 |
-| P4 a majority saves within 10 s | The gaps between new saves | 116,008 |
-| P4 a minority saves and confirms nothing | Changes, writes and reads while it is down | 94,169 |
-| P4 a minority refuses within 2 s | `unavailable`, with the detail | 18,994 |
-| P4 a ready node keeps serving | Plain listings between two ready probes | 85,863 |
-| P5 changes and confirmed reads are linearizable | Indexes against real time | 199,577 |
-| P5 the leader confirms every read | Reads on a node that led before and after | 29,516 |
-| P5 a listing is the state at its index | The rebuilt log, with every field of each file | 229,964 |
-| P5 pages are of one index | Each page's label | 57,111 |
-| P5 an answer is as fresh as labeled | The newest index known that long before | 376,074 |
-| P5 read options are met | `minIndex`, `maxStaleness`, `linearizable` | 143,706 |
-| P5 a watch has no gap | Each message against the rebuilt log | 293,712 |
-| P6 the cluster recovers by itself | Ready and caught up after every fault. An early vote shows under P1, P4 and P5 | 40 |
-| a delete is honoured at once | Queries at or past its index | 135,898 |
-| only expired writes are refused as expired | Each 422, and writes a day old | 25,742 |
-| no listed object is missing | Fetching it up to a grace later, and all at the end | 24,761 |
-| expired objects go | Sampled keys are gone at the end | 3,960 |
-| foreign objects stay | Three planted objects | 15 |
+| P1 a saved change is never lost | The last listing holds it, unless a later change removed it | 154,536 |
+| P1 a refused change is never applied | No listing or watch shows its file | 114,493 |
+| P1 a retry gets the first answer | Same index and term, or the same conflict, up to 40 s later | 113,067 |
+| P1 an id is used once | Another body under a saved id, and a saved file under a new id, fail | 5,383 |
+| P1 only live files are removed | Replaying the log | 231,229 |
+| P1 a conflict has a cause | Some change had removed one of its files | 93,816 |
+| P1 a point holds its latest value | The register; also counts once, whole or not at all, refused never seen, retention never early | 3,131,555 |
+| P2 only writers vote and lead | Every status | 41,336 |
+| P2 a term has one leader | Every status, and its history of terms | 41,336 |
+| P3 maintenance lands once | A window lands again only for newer inputs; a delete once | 32,196 |
+| P3 no window is skipped | Each saved write has a later run for its window | 34,048 |
+| P3 only a term's leader lands work | Each run names the leader of its term | 32,196 |
+| P3 terms never fall along the log | Changes and runs, by index | 197,711 |
+| P3 the head's term never falls | Reading `_keelson/head` 20 times a second | 49,320 |
+| P3 rollups equal the raw data | The raw data, or the writes where that has expired; never too many meanwhile | 118,417 |
+| P4 a majority saves within 10 s | The gaps between new saves | 145,851 |
+| P4 a minority saves and confirms nothing | Changes, writes and reads while it is down | 116,025 |
+| P4 a minority refuses within 2 s | `unavailable`, with the detail | 23,165 |
+| P4 a ready node keeps serving | Plain listings between two ready probes | 107,764 |
+| P5 changes and confirmed reads are linearizable | Indexes against real time | 251,935 |
+| P5 the leader confirms every read | Reads on a node that led before and after | 38,559 |
+| P5 a listing is the state at its index | The rebuilt log, with every field of each file | 288,056 |
+| P5 pages are of one index | Each page's label | 71,672 |
+| P5 an answer is as fresh as labeled | The newest index known that long before | 470,996 |
+| P5 read options are met | `minIndex`, `maxStaleness`, `linearizable` | 180,364 |
+| P5 a watch has no gap | Each message against the rebuilt log | 355,392 |
+| P6 the cluster recovers by itself | Ready and caught up after every fault. An early vote shows under P1, P4 and P5 | 56 |
+| a delete is honoured at once | Queries at or past its index | 170,765 |
+| only expired writes are refused as expired | Each 422, and writes a day old | 31,624 |
+| no listed object is missing | Fetching it up to a grace later, and all at the end | 31,118 |
+| expired objects go | Sampled keys are gone at the end | 5,104 |
+| foreign objects stay | Three planted objects | 21 |
 
 Tried by hand, once, and found true: the limits and error codes in `api.md` (the size limits at and just past each edge), filtered and paged listings of
 20,000 files against a model, line protocol's odd inputs, chains of rollups through deletes and changes of policy, retries of
@@ -92,6 +92,8 @@ On one shared 32-core machine, at load averages of up to 270, with readers comin
 | 62efbac | 7 | 4 | 8 min | 191,755 | 70 | 246 | 77 | 2.5 s | 1 (finding 4) |
 | 94f3f31, with fix 4 | 7 | 4 | 8 min | 191,298 | 70 | 229 | 75 | 2.4 s | 0 |
 | 024bcf9 | 5 | 5 | 5 min, at 1.5 times | 154,080 | 39 | 142 | 42 | 2.4 s | 0 |
+| 5115809 | 5 | 6 | 5 min | 116,545 | 41 | 155 | 38 | 2.4 s | 0 |
+| 5115809 | 3 | 7 | 5 min | 116,896 | 47 | 144 | 37 | 2.3 s | 0 |
 
 The 19 kinds of fault are drawn in rounds; the first run had 18. They are in `verify/rig/faults.go`. The sharpest saves changes
 on a bare majority, wipes or rolls back one of its disks, and runs that writer with those that lack the changes.
