@@ -82,12 +82,14 @@ func (c *Core) heardLeader(m *raftpb.Message) {
 
 func (c *Core) leaderSilence() time.Duration { return c.awake - c.election.heardLeader }
 
-// leader returns the peer that leads, or nil.
+// leader returns the peer that leads, or nil. Raft follows any message of the term, even one that
+// arrives after its sender has said that it no longer leads. To pass changes to that peer would leave
+// them in doubt, where they could have been refused.
 func (c *Core) leader() *contact {
-	if c.tenure != nil {
-		return nil
+	if p := c.contacts.byID[c.lead]; p != nil && p.abandoned < c.term() {
+		return p
 	}
-	return c.contacts.byID[c.lead]
+	return nil
 }
 
 func (c *Core) tickElection() {

@@ -105,6 +105,22 @@ func TestALateMessageRevivesNoLeaderThatHasSteppedDown(t *testing.T) {
 	}
 }
 
+func TestALateSnapshotRevivesNoLeaderThatHasSteppedDown(t *testing.T) {
+	s, leader, followers := start(t, sim.Config{Writers: 5, Tail: shortTail})
+	stranded := followers[0]
+	late := s.Drop(raftpb.MsgSnap, leader, stranded)
+	s.Isolate(stranded)
+	s.Run(3 * time.Second)
+	s.Heal()
+	s.Await("it needs a snapshot", time.Second, func() bool { return len(*late) > 0 })
+	for _, n := range followers[1:] {
+		n.PowerOff()
+	}
+	s.Run(4 * time.Second)
+	stranded.Deliver(leader.Sender(), (*late)[0])
+	s.Commit(stranded).IsRefused(model.NoMajority)
+}
+
 func TestALeaderWhoseHeartbeatsAloneGetThroughGivesUp(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -25,11 +25,6 @@ func (c *Core) receiveRaft(from *contact, m *raftpb.Message) {
 	if m.GetFrom() != from.ID || m.GetTo() != c.Self.ID || !mayReceive(m) || !c.takesPartWith(from) {
 		return
 	}
-	// A leader's word can arrive long after it has said that it no longer leads. Following it would
-	// leave changes in doubt that could have been refused.
-	if (m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat) && m.GetTerm() <= from.abandoned {
-		return
-	}
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:
 		// A heartbeat never names more than this node has acknowledged.
