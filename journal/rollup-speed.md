@@ -42,6 +42,7 @@ several times dearer for each point, as most of the cost is by row. That was not
 | Machine | Readers | Window | Points/s | Rollup visible after its window | Elections |
 |---|---|---|---|---|---|
 | Otherwise idle, 45 s (9c74e3f) | 60 | 30 s | 1,995,428 | 5.7 s | 0 |
+| Otherwise idle, 125 s (337600b) | 60 | 1 min | 1,998,368 | 6.8 s, and 11.2 s at worst | 0 |
 | Shared, load average about 200, 150 s | 6 | 1 min | 1,279,296 | 30 s | 14 |
 | Shared, load average up to 275, 200 s | 60 | 1 min | 1,238,439 | 31 s | 6 |
 
