@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/peer"
+	"github.com/tidewell-grid/keelson/internal/roster"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -260,4 +262,16 @@ func TestAReaderCannotProposeALeadersCommand(t *testing.T) {
 	if _, err := reader.Propose(t.Context(), tick); !refusedFor(err, model.Denied) {
 		t.Fatalf("got %v, want it denied", err)
 	}
+}
+
+func TestASilentLaneIsClosedByItsReceiver(t *testing.T) {
+	c := newCluster(t, 1)
+	stranger := peer.Endpoint{Self: peer.Identity{
+		Member: roster.Member{ID: 7, Name: "w7", Role: model.Writer, Address: "127.0.0.1:1"},
+		Boot:   7, Cluster: c.nodes["w1"].replica.Roster().Cluster + "/1",
+	}}
+	conn, err := stranger.Dial(t.Context(), c.nodes["w1"].Status().Self, "control")
+	c.must(err)
+	defer conn.Close()
+	c.await("the keepalives end", func() bool { _, err := conn.Receive(); return err != nil })
 }
