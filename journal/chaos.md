@@ -69,18 +69,18 @@ Each was corrected after it failed, and the correction was reviewed apart from i
 
 ## The last count
 
-Commit `cf5f0fd`, `keelson chaos --duration 3m`, seeds 1 to 10 with 3, 3, 5, 5, 5, 5, 7, 4, 5 and 5 writers, on a shared 32-core
+Commit `07ddd21`, `keelson chaos --duration 3m`, seeds 1 to 10 with 3, 3, 5, 5, 5, 5, 7, 4, 5 and 5 writers, on a shared 32-core
 machine. No promise was broken.
 
 | | |
 |---|---|
-| Faults | 1,475, besides 124 requests to transfer and 115 visiting readers |
-| Terms | 477 |
-| Commits saved, refused, unknown | 138,894, 67,965, 7,643 |
-| Listings, queries, watch events | 329,537, 9,011, 323,223 |
-| Writes in line protocol saved | 20,250 |
-| Rollups, retentions, deletes landed | 7,849, 1,644, 1,690 |
-| Worst gap in saves, and in maintenance | 2.7 s, 3.0 s |
+| Faults | 1,440, besides 126 requests to transfer and 114 visiting readers |
+| Terms | 447 |
+| Commits saved, refused, unknown | 138,136, 70,335, 8,569 |
+| Listings, queries, watch events | 313,929, 8,966, 320,570 |
+| Writes in line protocol saved | 20,663 |
+| Rollups, retentions, deletes landed | 7,955, 1,657, 1,711 |
+| Worst gap in saves, and in maintenance | 3.3 s, 3.4 s |
 
-Over all commits there were 139 runs with 18,812 faults, and 29 of them failed for the bugs and mistakes above. The load is light, about
+Up to `cf5f0fd` there were 139 runs with 18,812 faults, and 29 of them failed for the bugs and mistakes above. The load is light, about
 110 changes a second, so this says little of faults at full ingest. The rarest bug took 15,000 faults to show; rarer ones may remain.

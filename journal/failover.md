@@ -84,3 +84,7 @@ the present value and its successors by a peak that decays. It hands over only t
 - We thought that a planned stop was the easy case. A rolling restart made requests wait 206 ms, and the handover was not at fault.
   The restarted writer held changes while it replayed its log, and then waited up to 40 ms for the leader to redial the connection
   that carries answers.
+- We thought that those two fixes ended it. On a quiet machine a rolling restart still waits 76 ms (100 at worst). The likely cause is that a
+  writer is cleared while it still replays its log, and each change that it passes on waits behind two slices of that. Refusing until it has
+  caught up gave 52 ms against 105 in one pair of runs on an overloaded machine, with a worse worst case, and it made a sole writer refuse
+  requests that it now serves. We did not keep it. Saving a snapshot on a planned stop is the next thing to try.

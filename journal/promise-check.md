@@ -18,7 +18,7 @@ alone, before any of the product's source had been read. Drafts of those pages w
 
 ## The promises
 
-Observations are summed over the runs below.
+Observations are summed over the first seven runs below.
 
 | Promise | Checked by | Observations |
 |---|---|---|
@@ -69,6 +69,7 @@ copy, `object_gone`, and a dead reader's expiry (29.8 s).
 | The lead moves to a healthy writer, once | Clients cannot see sickness. |
 | The first 3 s without a majority | `promises.md` allows an unknown outcome then, which is narrower than the design's "within 2 s". |
 | A disk copy newer than its witness, with a bare majority | A stated limit. The copies that meet a bare majority are at least 4 s old. |
+| Damaged disks, a rolled-back cluster, the age of seals, the start-up probe, frozen-window notices, stale ingest and watches, shedding, parked jobs | Left to `keelson chaos` and to their own tests. |
 | Restore, embedding, deployment, figures, most limits on counts and queues | Left to their own tests. |
 
 ## Does it catch anything?
@@ -94,6 +95,9 @@ On one shared 32-core machine, at load averages of up to 270, with readers comin
 | 024bcf9 | 5 | 5 | 5 min, at 1.5 times | 154,080 | 39 | 142 | 42 | 2.4 s | 0 |
 | 5115809 | 5 | 6 | 5 min | 116,545 | 41 | 155 | 38 | 2.4 s | 0 |
 | 5115809 | 3 | 7 | 5 min | 116,896 | 47 | 144 | 37 | 2.3 s | 0 |
+| 07ddd21 | 5 | 8 | 4 min | 90,143 | 33 | 121 | 30 | 2.3 s | 0 |
+
+The runs under real power loss, partitions and wrong clocks are in [separate-machines.md](separate-machines.md).
 
 The 19 kinds of fault are drawn in rounds; the first run had 18. They are in `verify/rig/faults.go`. The sharpest saves changes
 on a bare majority, wipes or rolls back one of its disks, and runs that writer with those that lack the changes.

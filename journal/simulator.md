@@ -72,6 +72,9 @@ The same range again, 100,008 seeds at be9fd22, broke no safety promise but fail
 An entry had arrived and its acknowledgement had been lost, so the leader took a bad link for a slow disk for ever. Having arrived now excuses
 it only for as long as a disk can be slow without stalling.
 
+The second run, of 100,008 seeds at be9fd22, found no breach of safety and 14 of P4. All came from one of the fixes above: an entry that had
+arrived, but whose acknowledgement was lost, excused a stuck leader for ever (ca77765). Seeds 1 to 100,000 then passed at 0efccf9, and again at 07ddd21.
+
 Some failures along the way were the simulator's own: a wall time that reached the Core one tick late, a new clock origin under a replica that
 outlives a start over, an exit remembered after a wipe, an unconfirmed leap of time that outlasted the deadline, a check that took a claim's reserved key or an object from before the first
 maintenance for an orphan, and withholding the witnesses from a copy that they cannot detect, which stalled elections. That copy is now treated

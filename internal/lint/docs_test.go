@@ -12,9 +12,6 @@ import (
 
 func TestLinksLeadSomewhere(t *testing.T) {
 	for _, page := range files(t, "*.md") {
-		if path.Dir(page) == "journal" {
-			continue // It tells of the tree as it was.
-		}
 		for _, link := range regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]+))?\)`).FindAllStringSubmatch(read(t, page), -1) {
 			target, anchor := path.Join(path.Dir(page), cmp.Or(link[1], path.Base(page))), link[2]
 			if _, err := fs.Stat(repository, target); err != nil {

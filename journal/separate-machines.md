@@ -1,0 +1,91 @@
+# On separate machines
+
+One machine hides real power loss, real partitions and the cost of the network. These runs used virtual machines of 4 or 8 cores,
+joined by tunnels with a round trip of about 3 ms. The tunnels take up to half a core of each machine, and the machines' speeds
+vary by up to a factor of two. Nodes used TLS. The bucket was `keelson bucket` on a machine of its own, or shared with the compactors.
+
+## The gaps, beside etcd
+
+Five voters on five machines, one learner, 2,000 changes/s from the same generator; 8 kills and then 8 freezes of the leader, 5 s
+apart. Keelson was at 6125255. etcd 3.7.4 ran without TLS. A gap runs from the schedule of the last change that the old term saved
+until the new term saves one, so it includes about one save before the fault.
+
+| Median / worst, ms | Keelson | etcd, tuned | etcd, default |
+|---|---|---|---|
+| Kill | 48 / 51 | 393 / 410 | 1,142 / 1,359 |
+| Freeze | 146 / 235 | 345 / 421 | 1,139 / 1,516 |
+
+The last three freezes took 221 to 235 ms against 119 to 148 before them. We did not find out why; the adaptive timeout
+may have learnt from a silence of its own. In those three the lead over tuned etcd is 1.5 times, and not 2.4.
+
+## Thirty minutes at the customer's load
+
+At 5b0312a: 5 writers, each sharing 8 cores with 12 readers and 10 more that came and went; 3 compactors; a million files; 300
+changes/s with bursts of 3,000; and 2,000,000 points/s with queries, retention and rollups of 30 s windows.
+
+There was **no election**. The engine held 1,999,999 points/s, a rollup was whole on a reader 9.5 s after its window (12.3 s at worst),
+save p99 was 118 ms, and 8,292,509 answers were checked with none wrong. [failover.md](failover.md) uses this run's silences.
+
+## An hour's soak
+
+At 07a3d93, on one 8-core machine: 3 writers, 4 readers, 1,000 changes/s and 100,000 points/s, with 3 minutes' retention and the
+default 15 minutes of horizon and grace. Everything is flat once those have filled. None of 18,201,571 answers was wrong.
+
+| Minute | 5 | 15 | 30 | 45 | 60 |
+|---|---|---|---|---|---|
+| Writer's memory, MiB | 541 | 688 | 688 | 697 | 675 |
+| Writer's disk, MiB | 195 | 283 | 286 | 287 | 286 |
+| Reader's memory, MiB | 224 | 374 | 388 | 388 | 390 |
+| Bucket, MiB | 959 | 2,663 | 3,257 | 3,221 | 3,231 |
+
+## The design's scale
+
+At 1c0d456: 7 writers in three zones, 50 million files, 10,000 changes/s, 12 compactors and 387 readers on 125 machines. We had
+memory for no more readers. One bucket process cannot serve a terabyte in two minutes as S3 would, so checkpoint packs came through a
+cache spread over each zone's machines; every reader still fetched the whole catalog over the network.
+
+| Step | Result |
+|---|---|
+| Loading the catalog | 252,000 files/s, with seven handovers for CPU |
+| 162 learners start at once | Readers ready in 58 s (median; 116 s at worst), at 3.5 to 3.9 GiB each |
+| Steady, 151 readers | Save p50 18 ms, p99 87 ms; visible p99 132 ms on the worst reader; no election |
+| 236 more join in 2 minutes | 221 became ready, in 31 s (median; 252 s at worst) |
+| The leader's zone is cut off for 45 s, midway | A change was saved after 147 ms |
+| The zone returns | Two more changes of leader, for CPU, one with a gap of 1.9 s |
+| The whole 270 s | 9,988 changes/s saved, p99 2.4 s; 347 of 2.7 million gave up after 30 s; 4,134,123 answers checked, none wrong |
+
+**It kept its promises and it did not keep its pace.** The zone came back behind the log, so its two writers and its readers all needed
+the whole catalog again. The followers, with 4 cores each, were then sending up to 230 MB/s. About 30 of the 399 learners were gone at
+the end, we believe for lack of memory: a reload holds two catalogs, and the machines had room for one. One delete took 104 s to show on
+the reader that watched for it; we did not establish whether that reader was in the lost zone.
+
+We changed two things afterwards, and **have not repeated the run**: the log's tail now covers two minutes at this rate, and a load has no
+overall deadline. [learners.md](learners.md) has both, and the limit that remains.
+
+## The promise check
+
+Five writers on five machines, 60 readers and 3 compactors, under `verify remote` and, beside it, 2,000,000 points/s. In 340 s:
+
+- power loss on one writer, on two, and on all five;
+- a one-way partition, a partial one, and a three-way split with no majority;
+- a disk held to 20 operations a second, with one clock 2 hours ahead and another 20 minutes behind;
+- at the same time, 50 readers coming and going, the leader frozen for 12 s, and its successor paused 2 s in every 5;
+- a writer's machine destroyed, and replaced by an empty one.
+
+| Commit | Operations | Terms | Longest gap with a majority | Broken |
+|---|---|---|---|---|
+| 6125255 | 142,362 | 10 | 0.33 s | P4: 34 of 1,943 changes with no majority were answered "unknown", not refused |
+| cf5f0fd | 142,826 | 11 | 0.33 s | The same, 19 of 1,944 |
+| 0efccf9 | 142,775 | 7 | 0.20 s | None |
+| 07ddd21 | 142,948 | 7 | 0.20 s | None |
+
+A majority counts as up from 2 s after its processes start. In the last run the replacement machine came only after the load had ended;
+it joined by itself. Ingest averaged 1.9 million points/s through the outages.
+
+**The finding.** A follower and a former leader were alone together. Six seconds after that leader had stepped down, the follower took
+it for alive again, passed it every change in its queue, and so could no longer refuse them. We blamed a late append, dropped those, and
+the second run failed the same way. It was a heartbeat, about half a minute old. Its sender had closed that connection during the *previous*
+partition, and the kernel had gone on retransmitting. The link proxies on one machine never do that, and the simulator's checks did not
+ask for a refusal at that point. Now a pulse names the last term that its sender gave up, and a receiver closes a lane that has gone silent.
+A review then found that a late snapshot hint still revived the leader. Filtering by kind of message had been the wrong depth twice; the
+check is now where a leader is chosen.
