@@ -73,7 +73,8 @@ the present value and its successors by a peak that decays. It hands over only t
   nobody's was, and a leader that was cut off from the bucket stayed for 4.7 s (9.0 s at worst, of 8). It is now waived when a majority
   has had no failed probe for 2.4 s: 1.3 s (1.6 s at worst, of 30).
 - **A stalled disk** costs 0.34 s when the successors are rested. With a stall every second or so the earlier victims still carry
-  strain, the leader must be twice as bad before it goes, and 50 such trials gave 0.55 s and 1.85 s at worst.
+  strain, the leader must be twice as bad before it goes, and 50 such trials gave 0.55 s and 1.85 s at worst (0.61 and 2.9 s in a later 94). With 8 s
+  between stalls, 10 trials gave 0.34 s and 0.40 s at worst.
 - **Load follows the lead.** Loading 50 million files as fast as 4-core writers could take them moved the lead seven times in 200 s,
   at intervals that grew from 5 s to 83 s. The cool-down worked as designed, and the handovers were still useless.
 
@@ -84,7 +85,8 @@ the present value and its successors by a peak that decays. It hands over only t
 - We thought that a planned stop was the easy case. A rolling restart made requests wait 206 ms, and the handover was not at fault.
   The restarted writer held changes while it replayed its log, and then waited up to 40 ms for the leader to redial the connection
   that carries answers.
-- We thought that those two fixes ended it. On a quiet machine a rolling restart still waits 76 ms (100 at worst). The likely cause is that a
-  writer is cleared while it still replays its log, and each change that it passes on waits behind two slices of that. Refusing until it has
-  caught up gave 52 ms against 105 in one pair of runs on an overloaded machine, with a worse worst case, and it made a sole writer refuse
-  requests that it now serves. We did not keep it. Saving a snapshot on a planned stop is the next thing to try.
+- We thought that those two fixes ended it. A rolling restart still waits 76 ms (100 at worst) with 60 readers. A writer is cleared while
+  it still replays its log, and each change that it passes on waits behind slices of that. A build that refuses until it has caught up
+  confirmed it: in two alternating pairs of 10 trials with 8 readers, 21 / 27 and 20 / 32 ms against 45 / 72 and 42 / 55. It also made a sole
+  writer refuse requests that it should serve, and it came after the last promise check, so it is not in. It should be, limited to a writer
+  that follows another.
