@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/sleep"
 	"github.com/tidewell-grid/keelson/internal/turbines"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -111,7 +112,7 @@ func (p *points) offer(ctx context.Context) {
 		}
 		return &period{span: spanAround(at.UnixNano(), width)}
 	}
-	for batch, due := 0, time.Now(); sleep(ctx, time.Until(due)); batch, due = batch+1, due.Add(every) {
+	for batch, due := 0, time.Now(); sleep.For(ctx, time.Until(due)); batch, due = batch+1, due.Add(every) {
 		second = advance(second, due, queryWidth, p.query)
 		window = advance(window, due, rollupWindow, p.followRollup)
 		periods := []*period{second, window}
@@ -172,8 +173,8 @@ func (p *points) query(ctx context.Context, in *period) {
 	var queries sync.WaitGroup
 	defer queries.Wait()
 	saved := time.Now()
-	sleep(ctx, time.Second)
-	for i := 0; i < queriesPerSecond && !in.inDoubt && sleep(ctx, queryWidth/queriesPerSecond); i++ {
+	sleep.For(ctx, time.Second)
+	for i := 0; i < queriesPerSecond && !in.inDoubt && sleep.For(ctx, queryWidth/queriesPerSecond); i++ {
 		queries.Go(func() {
 			t, table, began := p.tally.Load(), i%pointTables, time.Now()
 			got, err := p.ask(ctx, p.table(table), in, saved)
@@ -205,7 +206,7 @@ func (p *points) followRollup(ctx context.Context, in *period) {
 			if got.count >= in.totals[table].count {
 				p.expectTotal(into, in, got, in.totals[table])
 			} else {
-				sleep(ctx, askEvery)
+				sleep.For(ctx, askEvery)
 			}
 		}
 	}

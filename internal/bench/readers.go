@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/internal/sleep"
 )
 
 // The scenarios in this file add readers.
@@ -33,7 +35,7 @@ func (r *run) cold(ctx context.Context) error {
 				if err != nil {
 					return err
 				}
-				sleep(ctx, r.Pause)
+				sleep.For(ctx, r.Pause)
 				if u := usageOf(reader.Process()); u != nil {
 					memory, peak = max(memory, u.memory), max(peak, u.peakMemory)
 				}
@@ -72,7 +74,7 @@ func (r *run) churn(ctx context.Context) error {
 			visits, ctx := errgroup.WithContext(ctx)
 			for i := 0; i < r.Churn && ctx.Err() == nil; i++ {
 				visits.Go(func() error { return r.visit(ctx, &took) })
-				sleep(ctx, r.Duration/time.Duration(r.Churn))
+				sleep.For(ctx, r.Duration/time.Duration(r.Churn))
 			}
 			return visits.Wait()
 		})
@@ -92,7 +94,7 @@ func (r *run) visit(ctx context.Context, took *samples) error {
 	if err != nil {
 		return err
 	}
-	sleep(ctx, min(r.Duration/6, longestStay))
+	sleep.For(ctx, min(r.Duration/6, longestStay))
 	return r.cluster.RemoveReader(ctx, reader)
 }
 

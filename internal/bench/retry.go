@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/sleep"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -39,7 +40,7 @@ func tryInTurn(ctx context.Context, nodes []Node, first int, patience time.Durat
 		if timedOut {
 			patience *= 2
 		} else if (failed+1)%len(nodes) == 0 {
-			sleep(ctx, min(max(minPause, time.Since(began)/10), maxPause))
+			sleep.For(ctx, min(max(minPause, time.Since(began)/10), maxPause))
 		}
 	}
 }
@@ -53,21 +54,8 @@ func await(ctx context.Context, what string, condition func(context.Context) err
 		if err == nil {
 			return nil
 		}
-		if !sleep(ctx, 10*time.Millisecond) {
+		if !sleep.For(ctx, 10*time.Millisecond) {
 			return fmt.Errorf("waiting for %s: %w", what, err)
 		}
-	}
-}
-
-// sleep reports whether the whole duration passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d <= 0 {
-		return ctx.Err() == nil
-	}
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/sleep"
 )
 
 const (
@@ -83,7 +85,7 @@ func (l *load) observe(ctx context.Context, do func() error) (stretch, error) {
 func (l *load) observeFor(ctx context.Context, d time.Duration) (stretch, error) {
 	const tellEvery = 10 * time.Second
 	return l.observe(ctx, func() error {
-		for end := time.Now().Add(d); sleep(ctx, min(tellEvery, time.Until(end))) && time.Now().Before(end); {
+		for end := time.Now().Add(d); sleep.For(ctx, min(tellEvery, time.Until(end))) && time.Now().Before(end); {
 			l.tell("%v to go, %d changes in flight", time.Until(end).Round(time.Second), l.inFlight.Load())
 		}
 		return ctx.Err()
@@ -132,7 +134,7 @@ func (s stretch) fullRow(row Row) Row {
 func (r *run) underLoad(ctx context.Context, pace Pace, scenario func(*load) error) error {
 	l := r.startLoad(ctx, pace)
 	defer l.stop()
-	sleep(ctx, warmUp)
+	sleep.For(ctx, warmUp)
 	return scenario(l)
 }
 
