@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/identity"
-	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/server"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 

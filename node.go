@@ -9,13 +9,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidewell-grid/keelson/internal/bucket"
-	"github.com/tidewell-grid/keelson/internal/consensus"
-	"github.com/tidewell-grid/keelson/internal/identity"
-	"github.com/tidewell-grid/keelson/internal/peer"
-	"github.com/tidewell-grid/keelson/internal/replica"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/server"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -29,7 +29,7 @@ type Node struct {
 	store     bucket.Store
 	probed    bool // the store has been seen to honour conditional writes
 	replica   *replica.Replica
-	consensus *consensus.Node
+	consensus *node.Node
 	server    *server.Server
 	// used is set by Run or Close, whichever comes first.
 	used, stopped atomic.Bool
@@ -73,7 +73,7 @@ func (n *Node) assemble(credentials *identity.Credentials) (err error) {
 	if credentials != nil {
 		peers = credentials
 	}
-	n.consensus, err = consensus.Open(consensus.Config{
+	n.consensus, err = node.Open(node.Config{
 		Name: c.Name, Role: c.Role, Address: c.Advertise, Dir: c.Dir, ExpectWriters: c.ExpectWriters,
 		Settings: state.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace},
 		Bucket:   n.store, Replica: n.replica, Credentials: peers, Load: c.Load, Logger: c.Logger,

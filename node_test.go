@@ -19,8 +19,8 @@ import (
 	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
-	"github.com/tidewell-grid/keelson/internal/bucket"
-	"github.com/tidewell-grid/keelson/internal/identity"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 

@@ -20,7 +20,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/identity"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 )
 
 // Config says where the cluster is and who calls.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidewell-grid/keelson/internal/local"
-	"github.com/tidewell-grid/keelson/internal/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 )
 
 // readFiles returns the text of the repository's files that match the patterns, by path.

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tidewell-grid/keelson/internal/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 )
 
 // manifest is cluster.json as the documentation promises it, written apart from the code's own type.

@@ -17,10 +17,10 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
-	"github.com/tidewell-grid/keelson/internal/bucket"
-	"github.com/tidewell-grid/keelson/internal/identity"
-	"github.com/tidewell-grid/keelson/internal/local"
-	"github.com/tidewell-grid/keelson/internal/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 

@@ -4,7 +4,7 @@ package e2e_test
 import (
 	"testing"
 
-	"github.com/tidewell-grid/keelson/internal/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

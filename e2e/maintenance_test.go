@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/fault"
-	"github.com/tidewell-grid/keelson/internal/local"
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/model"
 )
 

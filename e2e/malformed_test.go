@@ -14,8 +14,8 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
-	"github.com/tidewell-grid/keelson/internal/local"
-	"github.com/tidewell-grid/keelson/internal/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 	"github.com/tidewell-grid/keelson/model"
 )
 

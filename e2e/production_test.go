@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/fault"
-	"github.com/tidewell-grid/keelson/internal/identity"
-	"github.com/tidewell-grid/keelson/internal/local"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/model"
 )
 

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/checkpoint"
-	"github.com/tidewell-grid/keelson/internal/local"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
-	"github.com/tidewell-grid/keelson/internal/recovery"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 	"github.com/tidewell-grid/keelson/model"
 )
 

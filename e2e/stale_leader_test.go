@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/bucket/buckettest"
-	"github.com/tidewell-grid/keelson/internal/fault"
-	"github.com/tidewell-grid/keelson/internal/local"
-	"github.com/tidewell-grid/keelson/internal/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
 	"github.com/tidewell-grid/keelson/model"
 )
 

@@ -9,7 +9,7 @@ side are compared.
 
 ## What was built
 
-One structure, `internal/packed`: sorted, immutable blocks of up to 512 records under a copy-on-write tree. Each block has an
+One structure, `internal/state/packed`: sorted, immutable blocks of up to 512 records under a copy-on-write tree. Each block has an
 append-only tail and a bitmap of dead records, and is repacked once in about a hundred insertions. A block's bytes in memory
 are also its bytes in a snapshot. The files are one such map and the remembered ids are another.
 

@@ -14,7 +14,7 @@ from build to build, and all 200 then differed.
 ## What was found
 
 - **The table of packages was untrue.** It said that imports point down, but `consensus`, `peer`, `discovery` and `snapshot`
-  pointed up, and several packages had no row. The imports were sound and the order was wrong. `internal/lint` now reads the
+  pointed up, and several packages had no row. The imports were sound and the order was wrong. `internal/lab/lint` now reads the
   table and enforces it, so there is no second list to keep.
 - **The page said that a rollup is refused if its inputs have changed.** It lands, and the window stays due.
 - **A search for duplicates found almost nothing:** its 207 pairs were nearly all imports and protobuf. The real twins were too

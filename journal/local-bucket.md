@@ -14,7 +14,7 @@ A blob costs three syncs, and a write to the index shares one. The first limit f
 was 32 KiB, a guess. For 128 KiB objects that gave 85 MB/s, and a limit of 256 KiB gave 164 MB/s in the next
 run, so we took it. We have not measured what it costs in compaction over hours.
 
-`go test ./internal/s3server -run '^$' -bench . -cpu 8`, with 32 clients and the server in one process,
+`go test ./internal/lab/s3server -run '^$' -bench . -cpu 8`, with 32 clients and the server in one process,
 on a 32-core AMD EPYC that was heavily loaded by other work. These are single short runs:
 
 | Object | PUT | GET |

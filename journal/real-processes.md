@@ -1,7 +1,7 @@
 # Testing on real processes
 
 `keelson dev`, `bench`, `chaos` and the end-to-end tests all need the same thing: a bucket and nodes that can be killed,
-frozen and restarted. `internal/local` is that one thing. It knows the binary only by its command line, so it can run an
+frozen and restarted. `internal/lab/local` is that one thing. It knows the binary only by its command line, so it can run an
 older one. These choices were argued and not measured; the alternatives were not built.
 
 **Ports.** Asking the kernel for port 0 and closing the socket gives an ephemeral port. While a killed node is down, any

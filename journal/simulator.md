@@ -2,7 +2,7 @@
 
 `keelson chaos` had run 1,100 faults on real processes and found no broken promise. But it tries about one fault in a few seconds,
 cannot repeat a run, and cannot stop a node between two lines. The rules most likely to be wrong need three or four things to coincide.
-So `internal/sim` runs the production decision code in one thread, and a seed decides everything else.
+So `internal/lab/sim` runs the production decision code in one thread, and a seed decides everything else.
 
 ## Choices
 
@@ -96,7 +96,7 @@ Of 18 rules taken out one at a time, four survived the scripted tests. Their sce
 
 ## The library's traps
 
-The tests are in `internal/voter`, less the prefix `Test`. [raft-mechanisms.md](raft-mechanisms.md) says how each trap is closed.
+The tests are in `internal/cluster/voter`, less the prefix `Test`. [raft-mechanisms.md](raft-mechanisms.md) says how each trap is closed.
 
 | Trap | Test |
 |---|---|

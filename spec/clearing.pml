@@ -1,6 +1,6 @@
 /*
  * The rule by which a restarted writer, whose disk may be an old copy, takes part in Raft again
- * (internal/voter/clearing.go).
+ * (internal/cluster/voter/clearing.go).
  *
  * Checked: a term has at most one leader, and every later leader holds every committed entry.
  *

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/chaos"
-	"github.com/tidewell-grid/keelson/internal/fault"
-	"github.com/tidewell-grid/keelson/internal/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/chaos"
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
+	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

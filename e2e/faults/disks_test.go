@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/chaos"
-	"github.com/tidewell-grid/keelson/internal/local"
+	"github.com/tidewell-grid/keelson/internal/lab/chaos"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/model"
 )
 

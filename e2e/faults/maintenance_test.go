@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/chaos"
-	"github.com/tidewell-grid/keelson/internal/fault"
+	"github.com/tidewell-grid/keelson/internal/lab/chaos"
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/model"
 )
 

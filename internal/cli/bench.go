@@ -6,8 +6,8 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/tidewell-grid/keelson/internal/bench"
-	"github.com/tidewell-grid/keelson/internal/identity"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/lab/bench"
 )
 
 type benchCommand struct {

@@ -8,8 +8,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/bucket"
-	"github.com/tidewell-grid/keelson/internal/s3server"
+	"github.com/tidewell-grid/keelson/internal/lab/s3server"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
 const bucketHeaderTimeout = 10 * time.Second

@@ -9,8 +9,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/chaos"
-	"github.com/tidewell-grid/keelson/internal/fault"
+	"github.com/tidewell-grid/keelson/internal/lab/chaos"
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
 )
 
 type chaosCommand struct {

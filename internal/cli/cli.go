@@ -15,7 +15,7 @@ import (
 	"github.com/willabides/kongplete"
 	"golang.org/x/term"
 
-	"github.com/tidewell-grid/keelson/internal/bench"
+	"github.com/tidewell-grid/keelson/internal/lab/bench"
 )
 
 // commands is the command line. A command's Run method may take a context.Context, which ends on

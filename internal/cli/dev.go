@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/client"
-	"github.com/tidewell-grid/keelson/internal/local"
-	"github.com/tidewell-grid/keelson/internal/sample"
-	"github.com/tidewell-grid/keelson/internal/turbines"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/sample"
+	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/model"
 )
 

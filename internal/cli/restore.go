@@ -8,10 +8,10 @@ import (
 	"io"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/bucket"
-	"github.com/tidewell-grid/keelson/internal/recovery"
-	"github.com/tidewell-grid/keelson/internal/roster"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 )
 
 type restoreCommand struct {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/jobs"
-	"github.com/tidewell-grid/keelson/internal/logpb"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 

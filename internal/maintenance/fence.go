@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
 const (

@@ -22,8 +22,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/bucket"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 

@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
 // GetStatus implements api.ClusterServiceHandler.

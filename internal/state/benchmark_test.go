@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/catalog"
-	"github.com/tidewell-grid/keelson/internal/snapshot"
+	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 

@@ -3,7 +3,7 @@ package state
 import (
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
 // Settings are the durations that replicas must agree on. The leader's apply.

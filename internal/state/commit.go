@@ -3,9 +3,9 @@ package state
 import (
 	"iter"
 
-	"github.com/tidewell-grid/keelson/internal/catalog"
-	"github.com/tidewell-grid/keelson/internal/jobs"
-	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/catalog"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 

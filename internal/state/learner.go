@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/packed"
+	"github.com/tidewell-grid/keelson/internal/state/packed"
 )
 
 // Only writers judge a command by its id. They note the entries that were void: refused, expired or

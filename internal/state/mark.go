@@ -3,7 +3,7 @@ package state
 import (
 	"slices"
 
-	"github.com/tidewell-grid/keelson/internal/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 

@@ -8,11 +8,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewell-grid/keelson/internal/catalog"
-	"github.com/tidewell-grid/keelson/internal/jobs"
-	"github.com/tidewell-grid/keelson/internal/logpb"
-	"github.com/tidewell-grid/keelson/internal/packed"
-	"github.com/tidewell-grid/keelson/internal/roster"
+	"github.com/tidewell-grid/keelson/internal/state/catalog"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/packed"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 

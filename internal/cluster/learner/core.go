@@ -1,0 +1,158 @@
+// Package learner makes the decisions of a reader or compactor.
+//
+// Such a learner is a committed member that replicates the whole log, but it stands outside Raft's
+// configuration: it starts from a checkpoint, pulls committed entries from a follower, and holds no
+// code that could vote or campaign. The leader's work does not depend on how many there are.
+//
+// Like package voter, it does no I/O, reads no clock and starts no goroutine.
+package learner
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// TickInterval is how often Tick must be called. Each tick refreshes the staleness bound.
+	TickInterval = 100 * time.Millisecond
+	// maxStride is the most that one tick adds to the awake clock, which every timeout counts.
+	maxStride = 2 * TickInterval
+)
+
+// World carries out a Core's decisions. No method blocks or calls back into the Core.
+type World interface {
+	// Dial opens a feed, and is answered by Dialed.
+	Dial(to roster.Member)
+	// LoadCheckpoint reads the newest checkpoint in the bucket, and LoadSnapshot a writer's state.
+	// Each is answered by Loaded.
+	LoadCheckpoint()
+	LoadSnapshot(from roster.Member)
+}
+
+// Feed is an open connection to a writer. It delivers in order until it is lost. No method blocks.
+type Feed interface {
+	Send(m proto.Message)
+	Close()
+}
+
+// Config describes one run of one learner.
+type Config struct {
+	Self    roster.Member
+	Replica *replica.Replica
+	World   World
+	Logger  *slog.Logger
+}
+
+// Core is a learner. It has one user at a time.
+type Core struct {
+	Config
+	now   time.Time
+	awake time.Duration
+
+	sources  sources
+	loading  loading
+	requests requests
+	// asks are the unanswered ones, oldest first.
+	asks []ask
+	seq  uint64
+
+	news   *peerpb.News
+	newsAt time.Duration
+	// led is when news last named a leader.
+	led     time.Duration
+	reports map[uint64]roster.Report
+
+	ready   bool
+	stopped error
+}
+
+// New returns a learner that knows no writer yet. now is monotonic.
+func New(cfg Config, now time.Time) *Core {
+	return &Core{Config: cfg, now: now, requests: requests{sent: map[uint64]*request{}}}
+}
+
+// Tick advances time. After an error the Core must be dropped.
+func (c *Core) Tick(now time.Time) error {
+	c.awake += min(now.Sub(c.now), maxStride)
+	c.now = now
+	c.checkRoster()
+	c.steer()
+	c.load()
+	c.ask()
+	c.expireRequests()
+	return c.stopped
+}
+
+// Receive takes one message from a feed.
+func (c *Core) Receive(from Feed, message proto.Message) {
+	if from != c.sources.feed || c.stopped != nil {
+		return
+	}
+	c.sources.heard = c.awake
+	switch m := message.(type) {
+	case *peerpb.Entries:
+		c.apply(m)
+	case *peerpb.News:
+		c.receiveNews(m)
+	case *peerpb.Answers:
+		c.receiveAnswers(m)
+	case *peerpb.Gap:
+		c.Logger.Warn("the log no longer continues this node's catalog", "index", c.Replica.Position().Index)
+		c.loading.held = false
+		c.replaceFeed(nil, nil) // A feed subscribes once.
+		c.steer()
+	}
+}
+
+func (c *Core) apply(m *peerpb.Entries) {
+	if !c.loading.held || m.GetFirst() != c.Replica.Position().Index+1 {
+		c.Lost(c.sources.feed)
+		return
+	}
+	entries := make([]state.Entry, len(m.GetData()))
+	for i, data := range m.GetData() {
+		entries[i] = state.Entry{Index: m.GetFirst() + uint64(i), Term: m.GetTerm(), Data: data, Reconfigures: m.GetReconfigures()}
+	}
+	if outcomes := c.Replica.Apply(entries); len(outcomes) > 0 {
+		c.stopped = outcomes[len(outcomes)-1].Halt
+	}
+	c.loading.attempts = 0
+}
+
+func (c *Core) subscribe() {
+	if c.loading.held && c.sources.feed != nil {
+		c.sources.feed.Send(&peerpb.Subscribe{After: peerpb.NewPosition(c.Replica.Position())})
+	}
+}
+
+// checkRoster learns of writers from the replicated roster, and gives up a name that is another's.
+func (c *Core) checkRoster() {
+	if !c.loading.held {
+		return
+	}
+	for _, m := range c.Replica.Roster().Members {
+		if m.Role == model.Writer {
+			c.sources.learn(m, false)
+			if m.Name == c.Self.Name {
+				c.stopped = cmp.Or(c.stopped, fmt.Errorf("the name %s belongs to a writer", m.Name))
+			}
+		}
+	}
+}
+
+// Leave tells the cluster that this learner is stopping, so that it need not wait to expire it.
+func (c *Core) Leave() {
+	if c.sources.feed != nil {
+		c.sources.feed.Send(&peerpb.Ask{Leaving: true})
+	}
+}

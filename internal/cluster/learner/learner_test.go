@@ -1,0 +1,192 @@
+package learner_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// These tests play scenarios on the simulator, which checks every label and answer as they run.
+
+const ms = time.Millisecond
+
+// start returns a cluster of three writers and one reader.
+func start(t *testing.T, tail uint64) (s *sim.Script, leader, reader *sim.Node) {
+	t.Helper()
+	t.Parallel()
+	s = sim.Start(t, sim.Config{Writers: 3, Readers: 1, Tail: voter.Tail{Entries: tail, Bytes: 1 << 20}})
+	s.Run(5 * time.Second) // It no longer shuns the writers that were not there at first.
+	return s, s.Leader(), s.Nodes[3]
+}
+
+const longTail, shortTail = 10_000, 2
+
+// awaitVisible saves a change, and waits until the reader has it.
+func awaitVisible(s *sim.Script, reader *sim.Node, limit time.Duration) {
+	saved := s.Commit(s.Leader()).Succeeds(time.Second)
+	s.Await("the change is visible", limit, func() bool {
+		_, label := reader.Read()
+		return label.Index >= saved.Index
+	})
+}
+
+func TestReadersSpreadOverTheFollowersAndFewMoveWhenOneGoes(t *testing.T) {
+	s := sim.Start(t, sim.Config{Writers: 5, Readers: 27})
+	s.Run(5 * time.Second)
+	leader, followers := s.Writers()
+	sources, fed := map[*sim.Node]*sim.Node{}, map[*sim.Node]int{}
+	for _, reader := range s.Nodes[5:] {
+		sources[reader] = reader.Source()
+		fed[reader.Source()]++
+	}
+	for _, n := range followers {
+		if fed[n] < 2 || fed[leader] > 0 {
+			t.Fatalf("%s feeds %d readers, and the leader %d", n.Name, fed[n], fed[leader])
+		}
+	}
+
+	followers[0].Crash()
+	s.Run(time.Second)
+	for reader, before := range sources {
+		if after := reader.Source(); after == nil || after == leader || (after != before) != (before == followers[0]) {
+			t.Errorf("%s was fed by %s, and is on the wrong writer now", reader.Name, before.Name)
+		}
+	}
+}
+
+func TestAReaderLeavesABadSource(t *testing.T) {
+	for name, fault := range map[string]struct {
+		strike func(s *sim.Script, leader, source *sim.Node)
+		gap    time.Duration
+	}{
+		"crashed":             {func(_ *sim.Script, _, source *sim.Node) { source.Crash() }, 10 * ms},
+		"silent":              {func(_ *sim.Script, _, source *sim.Node) { source.Pause() }, 500 * ms},
+		"cut from the leader": {func(s *sim.Script, leader, source *sim.Node) { s.Cut(leader, source) }, 500 * ms},
+		"stalled":             {func(_ *sim.Script, _, source *sim.Node) { source.StallDisk(true) }, 500 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, reader := start(t, longTail)
+			fault.strike(s, leader, reader.Source())
+			awaitVisible(s, reader, fault.gap)
+			if reader.Source() == leader {
+				t.Error("it went to the leader, though a follower is sound")
+			}
+		})
+	}
+}
+
+func TestAReaderUsesTheLeaderOnlyWhileItReachesNoFollower(t *testing.T) {
+	s, leader, reader := start(t, longTail)
+	_, followers := s.Writers()
+	for _, n := range followers {
+		s.Cut(n, reader)
+	}
+	awaitVisible(s, reader, time.Second)
+	s.Heal()
+	s.Await("it is back on a follower", 4*time.Second, func() bool { return reader.Source() != nil && reader.Source() != leader })
+}
+
+func TestAReaderLeavesASourceThatTakesTheLead(t *testing.T) {
+	s, leader, reader := start(t, longTail)
+	source := reader.Source()
+	s.Ask(leader, sim.Transfer(source.Name)).Succeeds(time.Second)
+	s.Await("it moves", 300*ms, func() bool { return reader.Source() != source })
+	awaitVisible(s, reader, 10*ms)
+}
+
+func TestAReaderWithNoMajorityServesLabeledAndRefusesChanges(t *testing.T) {
+	s, leader, reader := start(t, longTail)
+	_, followers := s.Writers()
+	leader.PowerOff()
+	followers[0].PowerOff()
+	s.Run(5 * time.Second)
+
+	if view, label := reader.Read(); view == nil || label.Staleness < 5*time.Second || reader.Status().Leader != "" {
+		t.Errorf("its label is %+v, and it names the leader %q", label, reader.Status().Leader)
+	}
+	s.Commit(reader).IsRefused(model.NoMajority)
+	s.Confirm(reader).IsRefused(model.NoMajority)
+
+	reader.Crash()
+	reader.Start()
+	s.AwaitReady(reader)
+	if view, label := reader.Read(); view == nil || label.Staleness < 5*time.Second {
+		t.Errorf("after a restart its label is %+v", label)
+	}
+}
+
+func TestAReaderThatStartsWithNoMajorityLeavesNoChangeInDoubt(t *testing.T) {
+	s, leader, reader := start(t, longTail)
+	_, followers := s.Writers()
+	leader.PowerOff()
+	followers[0].PowerOff()
+	s.Run(5 * time.Second)
+
+	reader.Crash()
+	reader.Start()
+	s.Await("it has a source", time.Second, func() bool { return reader.Source() != nil })
+	change := s.Commit(reader)
+	s.Run(150 * ms)
+	followers[1].Crash() // Had it been given the change, nobody could say what became of it.
+	change.IsRefused(model.NoMajority)
+}
+
+func TestAChangeThroughAReaderOutlivesItsFeed(t *testing.T) {
+	s, _, reader := start(t, longTail)
+	change := s.Commit(reader)
+	s.Run(2 * ms)
+	reader.Source().Crash()
+	change.Succeeds(30 * ms)
+}
+
+func TestAJoinerStartsFromTheCheckpointAndNoWriterSendsASnapshot(t *testing.T) {
+	s, _, _ := start(t, longTail)
+	before := s.Reached["a reader loads a snapshot"]
+	s.AwaitReady(s.Add(model.Reader))
+	if loads := s.Reached["a reader loads a snapshot"] - before; loads != 0 {
+		t.Errorf("it loaded %d snapshots", loads)
+	}
+}
+
+func TestAReaderThatFallsOffTheLogLoadsFromAFollower(t *testing.T) {
+	for name, bucketDown := range map[string]bool{"the checkpoint is old": false, "the bucket is down": true} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, reader := start(t, shortTail)
+			source := reader.Source()
+			reader.Pause()
+			source.Crash()
+			source.Start()
+			s.Run(8 * time.Second)
+			reader.BucketDown, leader.Served = bucketDown, 0
+			before := s.Reached["a reader loads a snapshot"]
+
+			reader.Resume()
+			awaitVisible(s, reader, 2*time.Second)
+			if loads := s.Reached["a reader loads a snapshot"] - before; loads != 1 || leader.Served != 0 {
+				t.Errorf("it loaded %d snapshots, %d of them from the leader", loads, leader.Served)
+			}
+		})
+	}
+}
+
+func TestAReaderThatVanishesExpiresAndRejoinsWhenItReturns(t *testing.T) {
+	s, _, reader := start(t, longTail)
+	member := func() bool {
+		_, found := s.View().Roster().Member(reader.ID())
+		return found
+	}
+	s.Isolate(reader)
+	s.Hold("it is a member", 29*time.Second, member)
+	s.Await("it expires", 2*time.Second, func() bool { return !member() })
+	s.Heal()
+	s.Await("it rejoins", 5*time.Second, member)
+}
+
+func TestAReaderThatStopsLeavesAtOnce(t *testing.T) {
+	s, _, reader := start(t, longTail)
+	reader.Terminate()
+	s.Await("only the writers are left", 100*ms, func() bool { return len(s.View().Roster().Members) == 3 })
+}

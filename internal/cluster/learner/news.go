@@ -1,0 +1,105 @@
+package learner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// newsLifetime is how long a writer's word on the leader is repeated.
+	newsLifetime = time.Second
+	// caughtUpWithin is the staleness at which a learner first calls itself ready.
+	caughtUpWithin = time.Second
+	// readyWithoutLeader is when it stops waiting for that and serves what it has.
+	readyWithoutLeader = 2 * time.Second
+	maxAsks            = 64
+)
+
+type ask struct {
+	seq uint64
+	at  time.Time
+}
+
+func (c *Core) ask() {
+	if c.sources.feed == nil {
+		return
+	}
+	c.seq++
+	c.asks = append(c.asks[max(0, len(c.asks)+1-maxAsks):], ask{c.seq, c.now})
+	m := &peerpb.Ask{Seq: c.seq, Staleness: int64(model.UnknownStaleness)}
+	if c.loading.held {
+		_, read := c.Replica.Read(c.now)
+		m.Applied, m.Staleness = read.Index, int64(read.Staleness)
+	}
+	c.sources.feed.Send(m)
+}
+
+// receiveNews extends the staleness bound. The writer held everything saved more than its own bound
+// before it answered, and it answered after this node asked. No two clocks are compared.
+func (c *Core) receiveNews(m *peerpb.News) {
+	i := slices.IndexFunc(c.asks, func(a ask) bool { return a.seq == m.GetSeq() })
+	if i < 0 {
+		return
+	}
+	if bound := time.Duration(m.GetStaleness()); c.loading.held && bound >= 0 && bound != model.UnknownStaleness {
+		c.Replica.Confirm(m.GetIndex(), c.asks[i].at.Add(-bound))
+	}
+	c.asks = c.asks[i+1:]
+	c.news, c.newsAt = m, c.awake
+	if m.GetLeader() != "" {
+		c.led = c.awake
+	}
+	c.reports = map[uint64]roster.Report{}
+	for _, r := range m.GetWriters() {
+		c.reports[r.GetId()] = r.Model()
+	}
+	c.steer()
+	c.load()
+	c.sendRequests()
+}
+
+// Status returns this node's view of the cluster.
+func (c *Core) Status() roster.Status {
+	_, read := c.Replica.Read(c.now)
+	s := roster.Status{
+		Self: c.Self, Term: max(c.news.GetTerm(), read.Term), Waiting: c.waiting(read), Tolerance: -1,
+		Near: map[uint64]roster.Report{},
+	}
+	current := c.news != nil && c.awake-c.newsAt < newsLifetime
+	if current {
+		s.Leader, s.Tolerance = c.news.GetLeader(), int(c.news.GetTolerance())
+	}
+	if reigns := c.Replica.Roster().Reigns; current && read.Term > c.news.GetTerm() {
+		s.Leader = "" // The log has outrun the news, whose leader is of an earlier term.
+		if n := len(reigns); n > 0 && reigns[n-1].Term == read.Term {
+			s.Leader = reigns[n-1].Leader
+		}
+	}
+	for id, report := range c.reports {
+		report.Live, report.Silence = report.Live && current, report.Silence+c.awake-c.newsAt
+		s.Near[id] = report
+	}
+	s.Near[c.Self.ID] = roster.Report{Live: true, Applied: read.Index, Staleness: read.Staleness}
+	return s
+}
+
+// waiting never turns a ready learner unready: staleness is labeled, and stops no listing.
+func (c *Core) waiting(read model.Read) string {
+	_, member := c.Replica.Roster().Member(c.Self.ID)
+	switch {
+	case c.ready:
+	case !c.loading.held:
+		return "loading the catalog"
+	case c.awake-c.led >= readyWithoutLeader:
+	case !member:
+		return "waiting for the leader to admit this node"
+	case read.Staleness > caughtUpWithin:
+		return "catching up"
+	}
+	c.ready = true
+	return ""
+}

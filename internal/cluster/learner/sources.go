@@ -1,0 +1,176 @@
+package learner
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+)
+
+const (
+	// A feed may be silent this long, and twice as long after each time that it was, since an
+	// overloaded machine would otherwise add a storm of reconnections to its load.
+	firstFeedPatience = 300 * time.Millisecond
+	maxFeedPatience   = 2400 * time.Millisecond
+	// dialPatience is when another writer is tried alongside one that does not answer.
+	dialPatience = 2 * TickInterval
+	// staleSource is the staleness at which a writer is a poor source.
+	staleSource = 300 * time.Millisecond
+	// shunFor keeps a learner away from a writer that has just failed it.
+	shunFor    = 3 * time.Second
+	maxSources = 4 * roster.MaxWriters
+)
+
+// source is a writer that could feed this learner.
+type source struct {
+	roster.Member
+	// shunnedUntil is zero unless it has failed since it last opened a feed.
+	shunnedUntil time.Duration
+	dialing      bool
+	dialed       time.Duration
+}
+
+type sources struct {
+	all     []*source
+	current *source
+	feed    Feed
+	// opened is when the feed opened, and heard when it last carried anything.
+	opened, heard time.Duration
+	patience      time.Duration
+}
+
+// Introduce tells the Core of a writer, with an address that is more recent than the roster's.
+func (c *Core) Introduce(m roster.Member) {
+	c.sources.learn(m, true)
+	c.steer()
+}
+
+func (ss *sources) learn(m roster.Member, recent bool) {
+	i := slices.IndexFunc(ss.all, func(s *source) bool { return s.ID == m.ID })
+	if i < 0 {
+		ss.all = append(ss.all[max(0, len(ss.all)+1-maxSources):], &source{Member: m})
+		return
+	}
+	s := ss.all[i]
+	// An address that has failed gives way even to one that may be older.
+	if failed := s.shunnedUntil != 0 && s != ss.current && !s.dialing; recent || failed {
+		s.Address = m.Address
+	}
+}
+
+// cost ranks a source: a sound follower, then a sound leader, then the rest.
+func (c *Core) cost(s *source) int {
+	report, known := c.reports[s.ID]
+	switch {
+	case c.awake < s.shunnedUntil:
+		return 4
+	case c.news != nil && (!known || !report.Live):
+		return 3
+	case known && report.Staleness > staleSource:
+		return 2
+	case s.Name == c.news.GetLeader():
+		return 1
+	}
+	return 0
+}
+
+// bestSource breaks ties by a hash of both ids, which spreads the fleet evenly and moves few
+// learners when a writer comes or goes.
+func (c *Core) bestSource() *source {
+	affinity := func(s *source) uint64 {
+		high, low := bits.Mul64(s.ID^c.Self.ID, 0x9e3779b97f4a7c15)
+		high, low = bits.Mul64(high^low, 0xbf58476d1ce4e5b9)
+		return high ^ low
+	}
+	var best *source
+	for _, s := range c.sources.all {
+		if best == nil || cmp.Or(
+			cmp.Compare(c.cost(s), c.cost(best)),
+			cmp.Compare(max(s.shunnedUntil, c.awake), max(best.shunnedUntil, c.awake)),
+			cmp.Compare(affinity(s), affinity(best)),
+		) < 0 {
+			best = s
+		}
+	}
+	return best
+}
+
+// steer keeps the learner on the best source. A working feed is closed only once its successor is open.
+func (c *Core) steer() {
+	c.judgeFeed()
+	for _, s := range c.sources.all {
+		if s.dialing && c.awake-s.dialed >= dialPatience && c.awake >= s.shunnedUntil {
+			c.shun(s)
+		}
+	}
+	best := c.bestSource()
+	if best == nil || best == c.sources.current || best.dialing {
+		return
+	}
+	if justFailed := best.shunnedUntil != 0 && c.awake-best.dialed < TickInterval; !justFailed {
+		best.dialing, best.dialed = true, c.awake
+		c.World.Dial(best.Member)
+	}
+}
+
+// judgeFeed shuns a source that is silent or names no leader.
+func (c *Core) judgeFeed() {
+	ss := &c.sources
+	patience := max(firstFeedPatience, ss.patience)
+	switch {
+	case ss.feed == nil:
+	case c.awake-ss.heard > patience:
+		ss.patience = min(2*patience, maxFeedPatience)
+		c.shun(ss.current)
+		c.replaceFeed(nil, nil)
+	case c.awake-max(c.led, ss.opened) > staleSource && c.awake >= ss.current.shunnedUntil:
+		c.shun(ss.current) // It may be cut off from a leader that the others have.
+	case c.awake-ss.opened > 2*maxFeedPatience:
+		ss.patience = 0
+	}
+}
+
+func (c *Core) shun(s *source) { s.shunnedUntil = c.awake + shunFor }
+
+// Dialed answers World.Dial. The feed is nil if it failed.
+func (c *Core) Dialed(id uint64, feed Feed) {
+	i := slices.IndexFunc(c.sources.all, func(s *source) bool { return s.ID == id })
+	if i >= 0 {
+		s := c.sources.all[i]
+		s.dialing, s.shunnedUntil = false, 0 // If it seemed slow, this node may have been paused.
+		if feed == nil {
+			c.shun(s)
+			c.steer()
+		} else if c.sources.feed == nil || s == c.bestSource() {
+			c.replaceFeed(s, feed)
+			return
+		}
+	}
+	if feed != nil {
+		feed.Close()
+	}
+}
+
+// Lost reports that a feed has closed.
+func (c *Core) Lost(feed Feed) {
+	if feed == c.sources.feed {
+		c.shun(c.sources.current)
+		c.replaceFeed(nil, nil)
+		c.steer()
+	}
+}
+
+func (c *Core) replaceFeed(s *source, feed Feed) {
+	ss := &c.sources
+	if ss.feed != nil {
+		ss.feed.Close()
+	}
+	ss.current, ss.feed, ss.opened, ss.heard = s, feed, c.awake, c.awake
+	c.asks = nil
+	c.recallRequests()
+	c.subscribe()
+	c.ask()
+	c.sendRequests()
+}

@@ -1,0 +1,69 @@
+package peer
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+)
+
+// A frame is a big-endian 32-bit length, a byte that names the kind of message, and that many bytes
+// of protobuf.
+const (
+	headerSize = 5
+	maxFrame   = 32 << 20
+)
+
+// kinds is indexed by the kind byte, so it only grows at its end.
+var kinds = []proto.Message{
+	(*peerpb.Keepalive)(nil),
+	(*raftpb.Message)(nil),
+	(*peerpb.Pulse)(nil),
+	(*peerpb.Forward)(nil),
+	(*peerpb.Answers)(nil),
+	(*peerpb.Attendance)(nil),
+	(*peerpb.Subscribe)(nil),
+	(*peerpb.Entries)(nil),
+	(*peerpb.Gap)(nil),
+	(*peerpb.Ask)(nil),
+	(*peerpb.News)(nil),
+}
+
+// AppendFrame appends the frame for m to buffer.
+func AppendFrame(buffer []byte, m proto.Message) ([]byte, error) {
+	kind := slices.IndexFunc(kinds, func(k proto.Message) bool { return reflect.TypeOf(k) == reflect.TypeOf(m) })
+	if kind < 0 {
+		return nil, fmt.Errorf("%T is not a peer message", m)
+	}
+	start := len(buffer)
+	buffer, err := proto.MarshalOptions{}.MarshalAppend(append(buffer, 0, 0, 0, 0, byte(kind)), m)
+	if err != nil {
+		return nil, err
+	}
+	binary.BigEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-headerSize))
+	return buffer, nil
+}
+
+// readFrame reads one message through buffer, which it returns for the next call.
+func readFrame(r io.Reader, buffer []byte) (proto.Message, []byte, error) {
+	buffer = slices.Grow(buffer, headerSize)[:headerSize]
+	if _, err := io.ReadFull(r, buffer); err != nil {
+		return nil, nil, err
+	}
+	size, kind := int(binary.BigEndian.Uint32(buffer)), int(buffer[4])
+	if size > maxFrame || kind >= len(kinds) {
+		return nil, nil, fmt.Errorf("a frame of kind %d and %d bytes is not part of %s", kind, size, protocol)
+	}
+	buffer = slices.Grow(buffer[:0], size)[:size]
+	if _, err := io.ReadFull(r, buffer); err != nil {
+		return nil, nil, err
+	}
+	m := kinds[kind].ProtoReflect().Type().New().Interface()
+	return m, buffer, proto.Unmarshal(buffer, m)
+}

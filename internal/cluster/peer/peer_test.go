@@ -1,0 +1,120 @@
+package peer
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// certified are credentials under which every other node has one role.
+type certified struct {
+	config *tls.Config
+	role   model.Role
+}
+
+func (c certified) ClientTLS() *tls.Config                        { return c.config }
+func (c certified) Role(*tls.ConnectionState) (model.Role, error) { return c.role, nil }
+
+// echo starts a writer that takes writers only and returns one message. Callers' certificates name
+// the given role.
+func echo(t *testing.T, callers model.Role) (roster.Member, Endpoint) {
+	self := Identity{Member: roster.Member{ID: 1, Name: "w1", Role: model.Writer}, Boot: 1, Cluster: "c/1"}
+	listener := Endpoint{self, certified{role: callers}}
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn, _, err := listener.Accept(w, r, model.Writer)
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		if m, err := conn.Receive(); err == nil && conn.Send(m) == nil {
+			_ = conn.Flush()
+		}
+	}))
+	t.Cleanup(server.Close)
+	self.Address = server.Listener.Addr().String()
+	return self.Member, Endpoint{
+		Identity{Member: roster.Member{ID: 2, Name: "w2", Role: model.Writer, Address: "host:2"}, Boot: 2, Cluster: "c/1"},
+		certified{server.Client().Transport.(*http.Transport).TLSClientConfig, model.Writer},
+	}
+}
+
+func TestALargeMessageGoesBothWays(t *testing.T) {
+	to, caller := echo(t, model.Writer)
+	conn, err := caller.Dial(t.Context(), to, "data")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	sent := &peerpb.Forward{Term: 3, Ops: []*peerpb.Op{{Command: make([]byte, 8<<20)}}}
+	if err := errors.Join(conn.Send(sent), conn.Flush()); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := conn.Receive(); err != nil || !proto.Equal(got, sent) {
+		t.Fatalf("the message came back changed: %v", err)
+	}
+}
+
+func TestTheHandshakeNamesWhatItRefuses(t *testing.T) {
+	for want, tc := range map[string]struct {
+		certificate model.Role
+		change      func(caller *Endpoint, to *roster.Member)
+	}{
+		"reader's credential cannot act as a writer": {model.Reader, func(*Endpoint, *roster.Member) {}},
+		"reader may not open":                        {model.Reader, func(e *Endpoint, _ *roster.Member) { e.Self.Role = model.Reader }},
+		"another cluster or epoch":                   {model.Writer, func(e *Endpoint, _ *roster.Member) { e.Self.Cluster = "c/2" }},
+		"under another id":                           {model.Writer, func(_ *Endpoint, to *roster.Member) { to.ID = 7 }},
+		"compactor's credential cannot act": {model.Writer, func(e *Endpoint, _ *roster.Member) {
+			e.Credentials = certified{e.Credentials.ClientTLS(), model.Compactor}
+		}},
+	} {
+		to, caller := echo(t, tc.certificate)
+		tc.change(&caller, &to)
+		if _, err := caller.Dial(t.Context(), to, "control"); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestAnotherVersionIsRefused(t *testing.T) {
+	request := httptest.NewRequest(http.MethodGet, PathPrefix+"control", nil)
+	request.Header.Set("Upgrade", "keelson-peer/99")
+	response := httptest.NewRecorder()
+	if _, _, err := (Endpoint{}).Accept(response, request, model.Writer); err == nil || !strings.Contains(response.Body.String(), "speaks "+protocol) {
+		t.Fatalf("got %v and %q", err, response.Body)
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	for _, m := range []proto.Message{
+		&raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{{Data: []byte("x")}}},
+		&peerpb.Pulse{Term: 2, Voters: []uint64{1, 2}}, &peerpb.Entries{First: 2, Data: [][]byte{{1}, nil}},
+	} {
+		frame, _ := AppendFrame(nil, m)
+		f.Add(frame)
+	}
+	f.Add([]byte{255, 255, 255, 255, 1})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m, _, err := readFrame(bytes.NewReader(data), nil)
+		if err != nil {
+			return
+		}
+		frame, err := AppendFrame(nil, m)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if again, _, err := readFrame(bytes.NewReader(frame), nil); err != nil || !proto.Equal(again, m) {
+			t.Fatalf("%v was read back as %v, %v", m, again, err)
+		}
+	})
+}

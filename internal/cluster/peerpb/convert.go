@@ -1,0 +1,71 @@
+// Package peerpb holds the messages that nodes send to each other.
+package peerpb
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// NewAnswer returns the wire form of a request's result.
+func NewAnswer(seq uint64, at model.Position, err error) *Answer {
+	a := &Answer{Seq: seq, Index: at.Index, Term: at.Term, Expired: errors.Is(err, model.ErrOutcomeExpired)}
+	if err != nil {
+		a.Error = err.Error()
+	}
+	if refusal, ok := errors.AsType[*model.Refusal](err); ok {
+		a.Reason = string(refusal.Reason)
+	}
+	return a
+}
+
+// Result is the inverse of NewAnswer.
+func (a *Answer) Result() (model.Position, error) {
+	at := model.Position{Index: a.GetIndex(), Term: a.GetTerm()}
+	switch {
+	case a.GetExpired():
+		return at, model.ErrOutcomeExpired
+	case a.GetReason() != "":
+		return at, &model.Refusal{Reason: model.Reason(a.GetReason()), Message: a.GetError()}
+	case a.GetError() != "":
+		return at, errors.New(a.GetError())
+	}
+	return at, nil
+}
+
+// NewPosition returns the wire form of a position.
+func NewPosition(at model.Position) *Position { return &Position{Index: at.Index, Term: at.Term} }
+
+// Model is the inverse of NewPosition.
+func (p *Position) Model() model.Position {
+	return model.Position{Index: p.GetIndex(), Term: p.GetTerm()}
+}
+
+// NewReport returns the wire form of a member's report.
+func NewReport(id uint64, r roster.Report) *Report {
+	report := &Report{Id: id, Live: r.Live, Silence: int64(r.Silence), Applied: r.Applied, Staleness: int64(r.Staleness)}
+	if r.Health != (roster.Health{}) {
+		report.Health = NewHealth(r.Health)
+	}
+	return report
+}
+
+// Model is the inverse of NewReport.
+func (r *Report) Model() roster.Report {
+	return roster.Report{
+		Live: r.GetLive(), Silence: time.Duration(r.GetSilence()), Applied: r.GetApplied(),
+		Staleness: time.Duration(r.GetStaleness()), Health: r.GetHealth().Model(),
+	}
+}
+
+// NewHealth returns the wire form of a writer's health.
+func NewHealth(h roster.Health) *Health {
+	return &Health{Cpu: h.CPU, Disk: h.Disk, Bucket: h.Bucket, Load: h.Load}
+}
+
+// Model is the inverse of NewHealth.
+func (h *Health) Model() roster.Health {
+	return roster.Health{CPU: h.GetCpu(), Disk: h.GetDisk(), Bucket: h.GetBucket(), Load: h.GetLoad()}
+}

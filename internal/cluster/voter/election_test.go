@@ -1,0 +1,277 @@
+package voter_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestTheNamedSuccessorTakesOverInOneTerm(t *testing.T) {
+	for _, fault := range []struct {
+		reason string
+		strike func(*sim.Node)
+		gap    time.Duration
+	}{
+		{"crash", (*sim.Node).Crash, 15 * ms},
+		{"silence", (*sim.Node).PowerOff, 130 * ms},
+	} {
+		for seed := range uint64(5) {
+			t.Run(fmt.Sprint(fault.reason, seed), func(t *testing.T) {
+				s, leader, followers := start(t, sim.Config{Writers: 5, Seed: seed})
+				var named uint64
+				s.Intercept = func(from, _ *sim.Node, m proto.Message) bool {
+					if pulse, ok := m.(*peerpb.Pulse); ok && from == leader {
+						named = pulse.GetSuccessors()[0]
+					}
+					return false
+				}
+				s.Run(100 * ms)
+				term := s.Reign().Term
+
+				fault.strike(leader)
+				s.Commit(followers[3]).Succeeds(fault.gap)
+				equal(t, "the new leader", s.Leader().ID(), named)
+				equal(t, "its term", s.Reign().Term, term+1)
+				equal(t, "its reason", s.Reign().Reason, fault.reason)
+			})
+		}
+	}
+}
+
+func TestTheNextSuccessorStandsWhenTheFirstIsLostToo(t *testing.T) {
+	for lost := range 4 {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			s, leader, followers := start(t, writers(5))
+			followers[lost].PowerOff()
+			leader.Crash()
+			s.Commit(followers[(lost+1)%4]).Succeeds(50 * ms)
+		})
+	}
+}
+
+func TestOneBadLinkCausesNoElection(t *testing.T) {
+	for name, cut := range map[string]func(s *sim.Script, leader, follower *sim.Node){
+		"to a follower":   func(s *sim.Script, leader, follower *sim.Node) { s.Cut(leader, follower) },
+		"from a follower": func(s *sim.Script, leader, follower *sim.Node) { s.Cut(follower, leader) },
+		"both ways":       func(s *sim.Script, leader, follower *sim.Node) { s.Cut(leader, follower); s.Cut(follower, leader) },
+		"isolated":        func(s *sim.Script, _, follower *sim.Node) { s.Isolate(follower) },
+		"closed":          func(s *sim.Script, leader, follower *sim.Node) { s.Reset(leader, follower) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, followers := start(t, writers(3))
+			cut(s, leader, followers[0])
+			s.HoldTerm(10 * time.Second)
+			s.Commit(leader).Succeeds(promptly)
+			s.Heal()
+			s.HoldTerm(time.Second)
+		})
+	}
+}
+
+func TestAnIsolatedLeaderStepsDownAndRefuses(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	s.Isolate(leader)
+	s.Await("it steps down", 1600*ms, func() bool { return !leader.Status().Leading })
+	s.Commit(leader).IsRefused(model.NoMajority)
+	s.Confirm(leader).IsRefused(model.NoMajority)
+
+	s.Heal()
+	s.HoldTerm(time.Second)
+}
+
+func TestALateMessageRevivesNoLeaderThatHasSteppedDown(t *testing.T) {
+	for _, kind := range []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgHeartbeat} {
+		t.Run(kind.String(), func(t *testing.T) {
+			s, leader, followers := start(t, writers(5))
+			stranded := followers[0]
+			late := s.Drop(kind, leader, stranded)
+			for _, n := range followers[1:] {
+				n.PowerOff()
+			}
+			s.Commit(leader).IsInDoubt()
+			s.Run(3 * time.Second)
+			stranded.Deliver(leader.Sender(), (*late)[0])
+			s.Commit(stranded).IsRefused(model.NoMajority)
+			stranded.Deliver(leader.Sender(), (*late)[0])
+			s.Hold("it names no leader", 50*ms, func() bool { return stranded.Status().Leader == "" })
+		})
+	}
+}
+
+func TestALateSnapshotRevivesNoLeaderThatHasSteppedDown(t *testing.T) {
+	s, leader, followers := start(t, sim.Config{Writers: 5, Tail: shortTail})
+	stranded := followers[0]
+	late := s.Drop(raftpb.MsgSnap, leader, stranded)
+	s.Isolate(stranded)
+	s.Run(3 * time.Second)
+	s.Heal()
+	s.Await("it needs a snapshot", time.Second, func() bool { return len(*late) > 0 })
+	for _, n := range followers[1:] {
+		n.PowerOff()
+	}
+	s.Run(4 * time.Second)
+	stranded.Deliver(leader.Sender(), (*late)[0])
+	s.Commit(stranded).IsRefused(model.NoMajority)
+}
+
+func TestALeaderWhoseHeartbeatsAloneGetThroughGivesUp(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, leader, followers := start(t, sim.Config{Writers: 3, Seed: seed})
+			s.Drop(raftpb.MsgApp, leader, nil)
+			s.AwaitSuccessor(leader, 4*time.Second)
+			s.Commit(followers[0]).Succeeds(promptly)
+			s.HoldTerm(5 * time.Second)
+		})
+	}
+}
+
+func TestALeaderGivesUpThoughAPeerWaitsForASnapshot(t *testing.T) {
+	s, leader, followers := start(t, sim.Config{Writers: 5, Tail: shortTail})
+	hints := s.Drop(raftpb.MsgSnap, leader, followers[0])
+	s.Isolate(followers[0])
+	s.Run(3 * time.Second)
+	s.Heal()
+	s.Await("it needs a snapshot", time.Second, func() bool { return len(*hints) > 0 })
+	s.Drop(raftpb.MsgApp, leader, nil)
+	s.AwaitSuccessor(leader, 4*time.Second)
+}
+
+func TestALeaderGivesUpThoughItsPeersDisksWereSickJustNow(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	for _, stalled := range []bool{true, false} {
+		s.Run(3 * time.Second)
+		for _, n := range s.Nodes {
+			n.StallDisk(stalled)
+		}
+	}
+	s.Drop(raftpb.MsgApp, leader, nil)
+	s.AwaitSuccessor(leader, 4*time.Second)
+}
+
+func TestALeaderGivesUpThoughItsLastEntriesArrived(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	s.Drop(raftpb.MsgAppResp, nil, leader)
+	s.Commit(leader)
+	s.Run(promptly)
+	s.Intercept = nil
+	s.Drop(raftpb.MsgApp, leader, nil)
+	s.AwaitSuccessor(leader, 4*time.Second)
+}
+
+func TestSlowDisksAreNotTakenForABadLink(t *testing.T) {
+	s, _, _ := start(t, writers(3))
+	for _, n := range s.Nodes {
+		n.Sync = 1200 * ms
+	}
+	s.Run(time.Minute)
+	equal(t, "leaders that gave up", s.Reached["giving up the lead, since no entry gets through"], 0)
+}
+
+func TestALeaderThatWakesFromAPauseDecidesNothing(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	leader.Pause()
+	s.Isolate(leader)
+	s.Commit(followers[0]).Wait()
+	s.Commit(followers[0]).Succeeds(promptly)
+
+	leader.Resume()
+	read, change := s.Confirm(leader), s.Commit(leader)
+	s.Run(ms)
+	equal(t, "it believes that it leads", leader.Status().Leading, true)
+	read.IsRefused(model.NoMajority)
+	change.IsInDoubt()
+}
+
+func TestFollowersThatWakeFromAPauseBlameNobody(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	for _, n := range s.Nodes {
+		n.Pause()
+	}
+	s.Run(time.Minute)
+	for _, n := range s.Nodes {
+		if n != leader {
+			n.Resume()
+		}
+	}
+	s.Run(promptly)
+	leader.Resume()
+	campaigns := count(s, raftpb.MsgPreVote, nil)
+	s.HoldTerm(200 * ms)
+	equal(t, "campaigns", *campaigns, 0)
+}
+
+func TestPatienceFitsTheJitterSeen(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	for _, stall := range []time.Duration{60 * ms, 100 * ms, 180 * ms, 300 * ms} { // The last three would cost an election each.
+		leader.Pause()
+		s.HoldTerm(stall)
+		leader.Resume()
+		s.HoldTerm(10 * time.Second)
+	}
+	s.Run(20 * time.Minute)
+	leader.PowerOff()
+	s.Commit(followers[0]).Succeeds(130 * ms)
+}
+
+func TestARealFaultTeachesNoPatience(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	leader.Pause()
+	s.Run(2 * time.Second)
+	leader.Resume()
+	s.Run(20 * time.Second)
+
+	leader, followers := s.Writers()
+	leader.PowerOff()
+	s.Commit(followers[0]).Succeeds(130 * ms)
+}
+
+func TestASickWriterLeavesTheElectionToAHealthyOne(t *testing.T) {
+	for sick := range 2 {
+		t.Run(fmt.Sprint(sick), func(t *testing.T) {
+			s, leader, followers := start(t, writers(3))
+			followers[sick].Load = 2
+			s.Run(15 * ms) // It knows, and its peers may not.
+			leader.Crash()
+			equal(t, "the new leader", s.AwaitSuccessor(leader, 60*ms).Leader, followers[1-sick].Name)
+		})
+	}
+}
+
+func TestASickWriterWithTheOnlyFullLogStillStands(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	followers[0].Load = 2
+	s.Drop(raftpb.MsgApp, leader, followers[1])
+	s.Commit(leader).Succeeds(promptly)
+	s.Run(100 * ms)
+
+	leader.Crash()
+	equal(t, "the new leader", s.AwaitSuccessor(leader, 3*time.Second).Leader, followers[0].Name)
+}
+
+// Each of two writers ranks itself first, since only the other knows of a peer that comes before it.
+func TestWritersThatDisagreeOnTheirRanksStillElect(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, leader, followers := start(t, sim.Config{Writers: 3, Seed: seed})
+			s.Latency = 12 * ms
+			s.Intercept = func(from, to *sim.Node, m proto.Message) bool {
+				if pulse, ok := m.(*peerpb.Pulse); ok && from == leader {
+					pulse.Successors = []uint64{to.ID()}
+				}
+				return false
+			}
+			s.Run(200 * ms)
+			leader.Crash()
+			s.AwaitSuccessor(leader, 3*time.Second)
+			s.Commit(followers[0]).Succeeds(time.Second)
+		})
+	}
+}

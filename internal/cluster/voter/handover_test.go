@@ -1,0 +1,150 @@
+package voter_test
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// commitThroughout sends a change through each node every millisecond, and demands that all succeed.
+func commitThroughout(s *sim.Script, nodes []*sim.Node, d, limit time.Duration) {
+	var replies []*sim.Reply
+	for range d / ms {
+		for _, n := range nodes {
+			replies = append(replies, s.Commit(n))
+		}
+		s.Run(ms)
+	}
+	for _, reply := range replies {
+		reply.Succeeds(limit)
+	}
+}
+
+func TestChangesWaitOutATransfer(t *testing.T) {
+	s, _, followers := start(t, writers(3))
+	moved := s.Ask(followers[0], sim.Transfer(followers[1].Name))
+	commitThroughout(s, s.Nodes, 40*ms, promptly)
+	moved.Succeeds(promptly)
+	equal(t, "the leader", s.Reign().Leader, followers[1].Name)
+	equal(t, "its reason", s.Reign().Reason, "transfer")
+}
+
+func TestALeaderHandsOverBeforeItStops(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	leader.Terminate()
+	commitThroughout(s, followers, 40*ms, promptly)
+	equal(t, "it is up", leader.Up(), false)
+	equal(t, "the reason", s.Reign().Reason, "shutdown")
+}
+
+func TestALostCallToCampaignCostsOneTimeoutAndALateOneNothing(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	lost := s.Drop(raftpb.MsgTimeoutNow, leader, nil)
+	moved := s.Ask(leader, sim.Transfer(followers[0].Name))
+	s.Run(promptly)
+	s.Commit(leader).Succeeds(550 * ms)
+	moved.IsInDoubt()
+
+	followers[0].Deliver(leader.Sender(), (*lost)[0])
+	s.HoldTerm(time.Second)
+}
+
+func TestATransferRightBehindAChangeOfVotersSucceeds(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	target, joiner := followers[0], s.Add(model.Writer)
+	var settlement uint64
+	var moved *sim.Reply
+	// The target pauses once it has the change, so it would hear of the commit and the call at once.
+	s.Watch(func(from, to *sim.Node, m *raftpb.Message) bool {
+		if entry := configEntry(m); entry != nil && to == target && seat(s, joiner) == roster.Incoming {
+			settlement = entry.GetIndex()
+		}
+		if from == target && m.GetType() == raftpb.MsgAppResp && settlement != 0 && m.GetIndex() >= settlement && moved == nil {
+			target.Pause()
+			s.After(promptly, target.Resume)
+			moved = s.Ask(leader, sim.Transfer(target.Name))
+		}
+		return false
+	})
+	s.Await("the transfer is asked for", time.Second, func() bool { return moved != nil })
+
+	moved.Succeeds(pulseAndAnswer)
+	equal(t, "handovers that timed out", s.Reached["the handover timed out"], 0)
+	s.AwaitReady(joiner)
+}
+
+func TestTransfersDoNotKeepAnIsolatedLeaderInOffice(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	s.Isolate(leader)
+	for i := 0; leader.Status().Leading; i++ {
+		atMost(t, "its time in office", time.Duration(i)*50*ms, 2500*ms)
+		s.Ask(leader, sim.Transfer(followers[i%2].Name))
+		s.Run(50 * ms)
+	}
+}
+
+func TestASickLeaderHandsOverOnceAndStaysAway(t *testing.T) {
+	for source, sickness := range map[string]struct {
+		strike func(*sim.Node)
+		within time.Duration
+	}{
+		"load":   {func(n *sim.Node) { n.Load = 2 }, pulseAndAnswer},
+		"disk":   {func(n *sim.Node) { n.StallDisk(true) }, 600 * ms},
+		"bucket": {func(n *sim.Node) { n.BucketDown = true }, 2 * time.Second},
+	} {
+		t.Run(source, func(t *testing.T) {
+			s, leader, followers := start(t, writers(3))
+			s.Run(3 * time.Second)
+			sickness.strike(leader)
+			equal(t, "the reason", s.AwaitSuccessor(leader, sickness.within).Reason, "sick: "+source)
+			s.HoldTerm(20 * time.Second)
+			s.Commit(followers[0]).Succeeds(promptly)
+		})
+	}
+}
+
+func TestTheLeadGoesToTheHealthiestWriter(t *testing.T) {
+	s, leader, followers := start(t, writers(5))
+	for _, n := range followers[:3] {
+		n.Load = 0.8
+	}
+	s.Run(100 * ms)
+	leader.Load = 2
+	equal(t, "the new leader", s.AwaitSuccessor(leader, pulseAndAnswer).Leader, followers[3].Name)
+}
+
+func TestTroubleThatAllShareMovesNothing(t *testing.T) {
+	for name, strike := range map[string]func(*sim.Node){
+		"load":   func(n *sim.Node) { n.Load = 2 },
+		"disk":   func(n *sim.Node) { n.Sync = 400 * ms },
+		"bucket": func(n *sim.Node) { n.BucketDown = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, _ := start(t, writers(3))
+			for _, n := range s.Nodes {
+				strike(n)
+			}
+			s.HoldTerm(30 * time.Second)
+			s.Commit(leader).Succeeds(2 * time.Second)
+		})
+	}
+}
+
+func TestTheCoolDownDoublesWhileTheLoadFollowsTheLead(t *testing.T) {
+	s, leader, _ := start(t, writers(5))
+	for coolDown := time.Duration(0); coolDown <= 32*time.Second; coolDown = max(2*time.Second, 2*coolDown) {
+		began := s.Now()
+		leader.Load = 2
+		s.AwaitSuccessor(leader, coolDown+pulseAndAnswer)
+		atMost(t, "the time by which it left early", coolDown-(s.Now()-began), promptly)
+		leader.Load, leader = 0, s.Leader()
+	}
+
+	leader.StallDisk(true) // This cannot be the load, and waits for no cool-down.
+	s.AwaitSuccessor(leader, 600*ms)
+}

@@ -1,0 +1,195 @@
+package voter
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Tail bounds the log that is kept behind the applied index, for peers that fall behind.
+type Tail struct {
+	Entries, Bytes uint64
+	// Recent is the age up to which an entry may stretch the tail.
+	Recent time.Duration
+}
+
+// DefaultTail outlasts two minutes' outage of a zone at 10,000 changes a second.
+var DefaultTail = Tail{Entries: 300_000, Bytes: 64 << 20, Recent: 2 * time.Minute}
+
+// tailStretch is how far the tail grows for entries that are recent, or that a live peer still needs.
+// A node that falls off the log must load the whole catalog, and must not end behind the log again.
+const tailStretch = 4
+
+// logMark says how far the log had been applied at some time.
+type logMark struct {
+	at    time.Duration
+	index uint64
+}
+
+// Log is the durable part of the Raft log, held in memory.
+type Log struct {
+	*raft.MemoryStorage
+	core *Core
+	// bytes is the payload held. Overwritten entries count until the next trim.
+	bytes uint64
+	// marks are a second apart. The first is the newest that is no longer recent.
+	marks []logMark
+}
+
+// openLog joins the stored entries to the snapshot. The two are written apart, so a crash may leave
+// the snapshot ahead of the entries, or at odds with an uncommitted tail, which is then dropped.
+func openLog(c *Core, stored Stored) (*Log, error) {
+	l := &Log{MemoryStorage: raft.NewMemoryStorage(), core: c}
+	base, entries := c.applied, stored.Entries
+	if len(entries) > 0 {
+		first := entries[0].GetIndex()
+		switch {
+		case first > base.Index+1:
+			return nil, fmt.Errorf("%w: its log starts at %d but its snapshot ends at %d", ErrStartOver, first, base.Index)
+		case first == base.Index+1:
+		case base.Index-first < uint64(len(entries)) && entries[base.Index-first].GetTerm() == base.Term:
+			base, entries = positionOf(entries[0]), entries[1:]
+		default:
+			entries = nil
+		}
+	}
+	if base.Index > 0 {
+		l.reset(base)
+	}
+	l.append(entries)
+
+	term, vote := stored.HardState.GetTerm(), stored.HardState.GetVote()
+	if term < c.applied.Term {
+		term, vote = c.applied.Term, raft.None
+	}
+	commit := max(stored.HardState.GetCommit(), c.applied.Index)
+	if commit > l.last().Index {
+		return nil, fmt.Errorf("%w: its log ends at %d, before the commit at %d", ErrStartOver, l.last().Index, commit)
+	}
+	return l, l.SetHardState(&raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit})
+}
+
+// InitialState gives Raft the configuration as of the snapshot, from which it replays.
+func (l *Log) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	hard, _, err := l.MemoryStorage.InitialState()
+	return hard, confState(l.core.roster), err
+}
+
+// Snapshot describes the applied state and carries none of it: the receiver fetches that itself.
+func (l *Log) Snapshot() (*raftpb.Snapshot, error) {
+	return snapshotAt(l.core.applied, l.core.roster), nil
+}
+
+func snapshotAt(at model.Position, r roster.Roster) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: confState(r)}}
+}
+
+func (l *Log) reset(base model.Position) {
+	must(l.ApplySnapshot(snapshotAt(base, roster.Roster{})))
+	l.bytes = 0
+}
+
+func (l *Log) append(entries []*raftpb.Entry) {
+	must(l.Append(entries))
+	l.bytes += payload(entries)
+}
+
+// First returns the index of the oldest entry held.
+func (l *Log) First() uint64 {
+	first, _ := l.FirstIndex()
+	return first
+}
+
+func (l *Log) last() model.Position {
+	index, _ := l.LastIndex()
+	term, _ := l.Term(index)
+	return model.Position{Index: index, Term: term}
+}
+
+// lacks reports whether the log is known not to hold the entry at p.
+func (l *Log) lacks(p model.Position) bool {
+	term, err := l.Term(p.Index)
+	return p.Index > l.last().Index || err == nil && p.Term != 0 && term != p.Term
+}
+
+// trimLog drops the oldest eighth of the applied log once it outgrows its bound.
+func (c *Core) trimLog() {
+	l, tail := c.log, cmp.Or(c.Tail, DefaultTail)
+	aged := l.mark(logMark{c.awake, c.applied.Index}, tail.Recent)
+	first := l.First()
+	held := c.applied.Index + 1 - first
+	within := func(factor uint64) bool { return held <= factor*tail.Entries && l.bytes <= factor*tail.Bytes }
+	if held < 2 || within(1) {
+		return
+	}
+	through := first + held/8
+	if within(tailStretch) && (through > aged || c.laggardNeeds(through) || c.learnerNeeds(through)) {
+		return
+	}
+	dropped, err := l.Entries(first, through+1, math.MaxUint64)
+	must(err)
+	l.bytes -= payload(dropped)
+	must(l.Compact(through))
+}
+
+// mark notes the present, and returns an index through which no entry is recent.
+func (l *Log) mark(now logMark, recent time.Duration) uint64 {
+	if recent == 0 {
+		return now.index
+	}
+	if n := len(l.marks); n == 0 || now.at-l.marks[n-1].at >= time.Second {
+		l.marks = append(l.marks, now)
+	}
+	for len(l.marks) > 1 && now.at-l.marks[1].at >= recent {
+		l.marks = l.marks[1:]
+	}
+	return l.marks[0].index
+}
+
+// laggardNeeds reports whether this node leads a live peer that lacks the entry at index.
+func (c *Core) laggardNeeds(index uint64) (needed bool) {
+	if c.tenure != nil {
+		c.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+			needed = needed || pr.Match < index && c.live(id)
+		})
+	}
+	return needed
+}
+
+func payload(entries []*raftpb.Entry) (bytes uint64) {
+	for _, e := range entries {
+		bytes += uint64(len(e.GetData()))
+	}
+	return bytes
+}
+
+func positionOf(e *raftpb.Entry) model.Position {
+	return model.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+}
+
+// newer reports whether a log that ends at a is more up to date than one that ends at b.
+func newer(a, b model.Position) bool {
+	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
+}
+
+func newest(a, b model.Position) model.Position {
+	if newer(b, a) {
+		return b
+	}
+	return a
+}
+
+// must panics on an error that only a broken invariant can cause.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

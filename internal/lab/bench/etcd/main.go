@@ -1,0 +1,77 @@
+// Command etcd measures etcd as the file catalog, with the load, the client and the checks of
+// `keelson bench`. It is a module of its own, so that etcd's dependencies stay out of the product.
+//
+//	go -C internal/lab/bench/etcd run . --keelson "$PWD/keelson" crash freeze transfer
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tidewell-grid/keelson/internal/lab/bench"
+)
+
+type command struct {
+	bench.Options `embed:""`
+
+	Keelson  []string `type:"existingfile" placeholder:"PROGRAM" help:"Measure these keelson programs first, in the same run, with --small-readers."`
+	Timeouts []string `default:"default,tuned" enum:"default,tuned" help:"etcd's heartbeat and election timeouts: default (100 and 1,000 ms) or tuned (30 and 300 ms)."`
+
+	Voters   []string `and:"given" placeholder:"HOST:PORT" help:"Measure only the running etcd that has these voters."`
+	Learners []string `and:"given" placeholder:"HOST:PORT" help:"Its learners."`
+
+	Watchers      bool          `help:"Make the readers watch the voters instead of being learners."`
+	BatchEvery    time.Duration `default:"10ms" help:"With --batch: how long changes gather for one transaction, which goes to the leader."`
+	VoterPrefix   string        `default:"env GOGC=400 GOMAXPROCS=4" help:"What each voter's command line starts with."`
+	LearnerPrefix string        `default:"nice env GOGC=400 GOMAXPROCS=2" help:"What each learner's command line starts with."`
+}
+
+func main() {
+	var c command
+	parsed := kong.Parse(&c, kong.Vars{"scenarios": bench.ScenarioHelp()})
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := c.measure(ctx)
+	stop()
+	parsed.FatalIfErrorf(err)
+}
+
+func (c *command) systems(ctx context.Context) (systems []bench.System, err error) {
+	if len(c.Voters) > 0 {
+		return []bench.System{given{&cluster{system: &system{command: c}}}}, nil
+	}
+	server, err := exec.CommandContext(ctx, "go", "tool", "-n", "go.etcd.io/etcd/server/v3").Output()
+	if err != nil {
+		return nil, fmt.Errorf("build the etcd server that go.mod pins (run this in its directory): %w", err)
+	}
+	for _, binary := range c.Keelson {
+		systems = append(systems, bench.Local{Binary: binary, BucketBinary: c.Keelson[0], SmallReaders: true})
+	}
+	for _, timeouts := range c.Timeouts {
+		systems = append(systems, &system{c, strings.TrimSpace(string(server)), timeouts})
+	}
+	return systems, nil
+}
+
+// measure prints one line of JSON for each system.
+func (c *command) measure(ctx context.Context) error {
+	systems, err := c.systems(ctx)
+	if err != nil {
+		return err
+	}
+	var errs []error
+	for _, s := range systems {
+		report, err := bench.Run(ctx, s, c.Options, os.Stderr)
+		errs = append(errs, err, json.NewEncoder(os.Stdout).Encode(report))
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,206 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The surroundings of a realistic [Setup].
+const (
+	RealisticRoundTrip = 2 * time.Millisecond
+	RealisticFsync     = 5 * time.Millisecond
+)
+
+var realisticBucket = fault.Latency{Median: 40 * time.Millisecond, P99: 300 * time.Millisecond}
+
+// Local starts Keelson clusters as processes on this machine.
+type Local struct {
+	// Binary is the program that the nodes run, and BucketBinary the one that serves the bucket. The
+	// default for each is this program.
+	Binary, BucketBinary string
+	// Dir, if set, keeps each cluster's data and logs in a new directory within it.
+	Dir string
+	// Flags are given to every node.
+	Flags []string
+	// SmallReaders gives each reader two cores and a low priority. Readers that would each have a
+	// machine of their own otherwise take the writers' time.
+	SmallReaders bool
+}
+
+// Name implements [System].
+func (Local) Name() string { return "keelson" }
+
+// Start implements [System].
+func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error) {
+	layers := fault.Layers{
+		Links:  setup.Realistic || f == Partition,
+		Bucket: setup.Realistic || f == ThrottleBucket || f == CutBucket,
+		Disks:  setup.Realistic || f == StallDisk,
+	}
+	if layers.Disks && !fault.DiskFaults {
+		return nil, fmt.Errorf("%w: slow disks need Linux", ErrUnsupported)
+	}
+	if setup.Realistic && f == Partition {
+		return nil, fmt.Errorf("%w: the link proxy cannot tell nodes apart under TLS", ErrUnsupported)
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	dir, err := os.MkdirTemp(l.Dir, "keelson-bench-")
+	if err != nil {
+		return nil, err
+	}
+	c := &localCluster{batch: setup.Batch, smallReaders: l.SmallReaders, dir: dir, keep: l.Dir != ""}
+	config := local.Config{
+		Binary: l.Binary, BucketBinary: cmp.Or(l.BucketBinary, self), Dir: dir, Flags: l.Flags, TLS: setup.Realistic,
+		Writers: setup.Writers, Readers: setup.Readers, Compactors: setup.Compactors,
+		Prepare: func(n *local.Node) error {
+			if n.Role == model.Reader && l.SmallReaders {
+				n.Env = append(n.Env, "GOMAXPROCS=2")
+			}
+			c.rig.Disk(n.Name).Set(c.disk)
+			return nil
+		},
+	}
+	layers.Observe = c.countRequest
+	c.rig = fault.Attach(&config, layers)
+	if setup.Realistic {
+		c.disk.Delay = RealisticFsync
+		c.rig.Network.SetDelay(RealisticRoundTrip / 2)
+		c.rig.Bucket.SetLatency(realisticBucket)
+	}
+	if err := c.start(ctx, config); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// localCluster adds what can be done to processes.
+type localCluster struct {
+	givenCluster
+	processes    *local.Cluster
+	rig          *fault.Rig
+	disk         fault.DiskState // of a healthy node
+	access       Access
+	batch        bool
+	smallReaders bool
+	dir          string
+	keep         bool
+
+	bucketWrites, bucketReads atomic.Int64
+}
+
+func (c *localCluster) countRequest(e fault.Exchange) {
+	switch {
+	case len(e.Deletes) > 0: // S3 does not charge for these.
+	case e.Method == http.MethodPut || e.Key == "":
+		c.bucketWrites.Add(1)
+	default:
+		c.bucketReads.Add(1)
+	}
+}
+
+func (c *localCluster) start(ctx context.Context, config local.Config) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, awaitLimit)
+	defer cancel()
+	if c.processes, err = local.Start(ctx, config); err != nil {
+		return err
+	}
+	c.access.TLS = c.processes.ClientTLS()
+	for _, process := range c.processes.Nodes() {
+		node, err := c.dial(process)
+		if err != nil {
+			return err
+		}
+		c.enrol(process.Role, node)
+	}
+	return nil
+}
+
+func (c *localCluster) dial(process *local.Node) (*keelsonNode, error) {
+	if c.smallReaders && process.Role == model.Reader {
+		const niceness = 10
+		// The group holds all of the process's threads.
+		if err := syscall.Setpriority(syscall.PRIO_PGRP, process.PID(), niceness); err != nil {
+			return nil, fmt.Errorf("lower the priority of %s: %w", process.Name, err)
+		}
+	}
+	node, err := c.access.dial(process.Name, process.URL(), c.batch)
+	node.process = func() Process { return Process{process.PID(), process.Data} }
+	return node, err
+}
+
+func (c *localCluster) Inject(ctx context.Context, f Fault, writer Node) (func() error, error) {
+	process := c.processes.Node(writer.Name())
+	restart := func() error { _ = process.Wait(); return process.Start() }
+	var heal func()
+	switch f {
+	case Crash:
+		process.Signal(syscall.SIGKILL)
+		return restart, nil
+	case Terminate:
+		process.Signal(syscall.SIGTERM)
+		return restart, nil
+	case Freeze:
+		process.Freeze()
+		heal = process.Thaw
+	case Partition:
+		heal = c.rig.Network.Cut(fault.Between(process.Name, c.namesBesides(process)...)...)
+	case StallDisk:
+		disk := c.rig.Disk(process.Name)
+		disk.Set(fault.DiskState{Stalled: true})
+		heal = func() { disk.Set(c.disk) }
+	case ThrottleBucket:
+		heal = c.rig.Bucket.Inject(fault.BucketFault{Node: process.Name, Effect: fault.Reject, Status: http.StatusServiceUnavailable}).Lift
+	case CutBucket:
+		heal = c.rig.Bucket.Inject(fault.BucketFault{Node: process.Name, Effect: fault.Cut}).Lift
+	default:
+		return c.givenCluster.Inject(ctx, f, writer)
+	}
+	return func() error { heal(); return nil }, nil
+}
+
+func (c *localCluster) namesBesides(process *local.Node) (names []string) {
+	for _, other := range c.processes.Nodes() {
+		if other != process {
+			names = append(names, other.Name)
+		}
+	}
+	return names
+}
+
+func (c *localCluster) AddReader(context.Context) (Node, error) {
+	process, err := c.processes.Add(model.Reader)
+	if err != nil {
+		return nil, err
+	}
+	return c.dial(process)
+}
+
+func (c *localCluster) RemoveReader(_ context.Context, reader Node) error {
+	reader.(*keelsonNode).close()
+	return c.processes.Node(reader.Name()).Wipe()
+}
+
+func (c *localCluster) Close() error {
+	if c.processes != nil {
+		c.processes.Close()
+	}
+	c.rig.Close()
+	if err := c.givenCluster.Close(); err != nil || c.keep {
+		return err
+	}
+	return os.RemoveAll(c.dir)
+}

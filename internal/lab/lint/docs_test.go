@@ -1,0 +1,52 @@
+package lint
+
+import (
+	"cmp"
+	"io/fs"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestLinksLeadSomewhere(t *testing.T) {
+	for _, page := range files(t, "*.md") {
+		for _, link := range regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]+))?\)`).FindAllStringSubmatch(read(t, page), -1) {
+			target, anchor := path.Join(path.Dir(page), cmp.Or(link[1], path.Base(page))), link[2]
+			if _, err := fs.Stat(repository, target); err != nil {
+				t.Errorf("%s: %v", page, err)
+			} else if anchor != "" && !slices.Contains(anchors(read(t, target)), anchor) {
+				t.Errorf("%s: %s has no heading for #%s", page, target, anchor)
+			}
+		}
+	}
+}
+
+// anchors returns the names that GitHub gives to a page's headings.
+func anchors(page string) (names []string) {
+	for _, heading := range regexp.MustCompile(`(?m)^#+ (.+)$`).FindAllStringSubmatch(page, -1) {
+		words := regexp.MustCompile(`[^\w -]`).ReplaceAllString(strings.ToLower(heading[1]), "")
+		names = append(names, strings.ReplaceAll(words, " ", "-"))
+	}
+	return names
+}
+
+func TestTheTableOfFormatsIsCurrent(t *testing.T) {
+	page := read(t, "docs/architecture.md")
+	for what, file := range map[string]string{
+		"`identity.json`, and the log's records in `log/`": "internal/node/directory.go",
+		"Snapshots, checkpoints and backups":               "internal/storage/snapshot/manifest.go",
+		"Commands":                                         "internal/state/command.go",
+		"`_keelson/cluster` and `_keelson/writers/`":       "internal/cluster/discovery/claim.go",
+		"`_keelson/head`":                                  "internal/maintenance/head.go",
+		"The engine's Parquet files":                       "engine/internal/parquetfile/schema.go",
+		"Between nodes, `keelson-peer`":                    "internal/cluster/peer/handshake.go",
+		"The data of `keelson bucket`":                     "internal/lab/s3server/disk/disk.go",
+	} {
+		declared := regexp.MustCompile(`(?i)(?:version|format|protocol) += \D*(\d+)`).FindStringSubmatch(read(t, file))
+		if declared == nil || !strings.Contains(page, "| "+what+" | "+declared[1]+" |") {
+			t.Errorf("the row of %s does not agree with %q in %s", what, declared, file)
+		}
+	}
+}

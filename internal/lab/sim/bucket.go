@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+)
+
+// bucketTimeout ends a request whose caller has set no limit of its own.
+const bucketTimeout = 10 * time.Second
+
+var errConnection = errors.New("the connection to the bucket failed")
+
+// bucketClient is one process's way to the bucket. A request that has been sent arrives whether or
+// not its sender still waits, or lives.
+type bucketClient struct{ p *process }
+
+func (p *process) bucket() bucketClient { return bucketClient{p} }
+
+// mishap is what may become of a request.
+type mishap struct {
+	name string
+	// held keeps it on the way for longer than its caller waits, and dropped keeps it from arriving.
+	held, dropped bool
+	// The caller gets no answer if silent is set, and otherwise any error that is.
+	silent bool
+	answer error
+}
+
+var (
+	mishaps = []mishap{
+		{name: "503", dropped: true, answer: bucket.ErrThrottled},
+		{name: "503 after the effect", answer: bucket.ErrThrottled},
+		{name: "409", dropped: true, answer: bucket.ErrConflict},
+		{name: "lost request", dropped: true, silent: true},
+		{name: "lost reply", silent: true},
+		{name: "reset after the effect", answer: errConnection},
+		{name: "held request", held: true},
+		{name: "request that arrives after its failure", held: true, answer: errConnection},
+	}
+	unreachable = mishap{name: "unreachable", dropped: true, answer: errConnection}
+)
+
+func (b bucketClient) do(ctx context.Context, apply func(*bucket.Memory) error) error {
+	p, c, n := b.p, b.p.c, b.p.node
+	return p.answer(ctx, func(done func(error)) {
+		var m mishap
+		if n.BucketDown {
+			m = unreachable
+		} else if c.chance(n.BucketTrouble) {
+			m = pick(c, mishaps...)
+			c.note(n.Name, "bucket: "+m.name)
+		}
+		there, back := c.around(n.BucketLatency/2), c.around(n.BucketLatency/2)
+		if m.answer != nil {
+			p.after(there+back, func() { done(m.answer) })
+		} else if m.silent {
+			p.after(bucketTimeout, func() { done(errConnection) })
+		}
+		if m.held {
+			there += c.between(100*time.Millisecond, 8*time.Second)
+		}
+		if !m.dropped {
+			c.After(there, func() {
+				if err := apply(c.store); !m.silent && m.answer == nil {
+					p.after(back, func() { done(err) })
+				}
+			})
+		}
+	})
+}
+
+func (b bucketClient) Get(ctx context.Context, key string) (body []byte, etag string, err error) {
+	err = b.do(ctx, func(m *bucket.Memory) (err error) {
+		body, etag, err = m.Get(context.Background(), key)
+		return err
+	})
+	return unlessFailed(body, err), unlessFailed(etag, err), err
+}
+
+func (b bucketClient) GetRange(ctx context.Context, key string, offset, length int64) (data []byte, err error) {
+	err = b.do(ctx, func(m *bucket.Memory) (err error) {
+		data, err = m.GetRange(context.Background(), key, offset, length)
+		return err
+	})
+	return unlessFailed(data, err), err
+}
+
+func (b bucketClient) List(ctx context.Context, prefix, after string) (page []bucket.Object, more bool, err error) {
+	err = b.do(ctx, func(m *bucket.Memory) (err error) {
+		page, more, err = m.List(context.Background(), prefix, after)
+		return err
+	})
+	return unlessFailed(page, err), unlessFailed(more, err), err
+}
+
+func (b bucketClient) Create(ctx context.Context, key string, body []byte) (etag string, err error) {
+	err = b.do(ctx, func(m *bucket.Memory) (err error) {
+		etag, err = m.Create(context.Background(), key, body)
+		b.p.c.checkPut(b.p.node, key, body, err)
+		return err
+	})
+	return unlessFailed(etag, err), err
+}
+
+func (b bucketClient) Swap(ctx context.Context, key string, body []byte, old string) (etag string, err error) {
+	err = b.do(ctx, func(m *bucket.Memory) (err error) {
+		etag, err = m.Swap(context.Background(), key, body, old)
+		b.p.c.checkPut(b.p.node, key, body, err)
+		return err
+	})
+	return unlessFailed(etag, err), err
+}
+
+func (b bucketClient) Delete(ctx context.Context, keys []string) error {
+	return b.do(ctx, func(m *bucket.Memory) error {
+		b.p.c.checkDelete(b.p.node, keys)
+		return m.Delete(context.Background(), keys)
+	})
+}
+
+// unlessFailed keeps from the caller a result whose reply it never got.
+func unlessFailed[T any](result T, err error) (zero T) {
+	if err != nil {
+		return zero
+	}
+	return result
+}

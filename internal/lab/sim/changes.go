@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Attempt sends a change to the node once, and checks the answer against the history.
+func (n *Node) Attempt(change *Change, done voter.Done) {
+	change.attempts++
+	n.Submit(&peerpb.Op{Command: change.Command}, func(at model.Position, err error) {
+		n.c.checkAnswer(change, at, err)
+		done(at, err)
+	})
+}
+
+// NewChange uploads a file, and returns the change that adds it.
+func (c *Cluster) NewChange() *Change { return c.write(looseTable, 0, 0) }
+
+// write uploads rows that begin age ago, and are spread over a stretch of time.
+func (c *Cluster) write(table string, age, spread time.Duration) *Change {
+	rows := make([]row, 1+c.dice.IntN(3))
+	for i := range rows {
+		rows[i] = row{c.trueTime().Add(-age).UnixNano() + c.dice.Int64N(int64(spread)+1), c.dice.Uint64()}
+	}
+	id, output := c.newID(), encodeRows(rows)
+	file := output.File(id, executor{}.Key(table, "", id), table)
+	must(c.store.Create(context.Background(), file.Key, output.Body))
+	return c.commit(model.Change{Add: []model.File{file}}, func() {
+		for _, r := range rows {
+			c.data.rows[table][r] = true
+		}
+	})
+}
+
+func (c *Cluster) remove(file model.File) *Change {
+	rows := must(readRows(context.Background(), c.store, []model.File{file}))
+	return c.commit(model.Change{Remove: []model.File{file}}, func() {
+		for _, r := range rows {
+			delete(c.data.rows[file.Table], r)
+		}
+	})
+}
+
+func (c *Cluster) commit(change model.Change, effect func()) *Change {
+	change.ID = c.newID()
+	return c.register(change.ID, must(state.EncodeCommit(change)), effect)
+}
+
+// deleteRows deletes, within a span, the rows of one kind, or with none all.
+func (c *Cluster) deleteRows(table string, span model.Span, kind string) *Change {
+	predicate := &logpb.RowDelete{Id: c.newID().Bytes(), MinTime: span.Min, MaxTime: span.Max}
+	if kind != "" {
+		predicate.Tags = []*logpb.RowDelete_Tag{{Name: "kind", Value: kind}}
+	}
+	change := c.order(&logpb.Order{Table: table, Action: &logpb.Order_Delete{Delete: predicate}})
+	change.effect = func() {
+		maps.DeleteFunc(c.data.rows[table], func(r row, _ bool) bool { return span.Holds(r.Time) && (kind == "" || kind == r.tag("kind")) })
+	}
+	return change
+}
+
+func (c *Cluster) setPolicy(table string, policy *logpb.Policy) *Change {
+	return c.order(&logpb.Order{Table: table, Action: &logpb.Order_Set{Set: policy}})
+}
+
+func (c *Cluster) confirmClock() *Change {
+	return c.order(&logpb.Order{Action: &logpb.Order_ConfirmClock{ConfirmClock: c.trueTime().UnixNano()}})
+}
+
+func (c *Cluster) order(order *logpb.Order) *Change {
+	id := c.newID()
+	return c.register(id, must(state.EncodeJobs(id, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})), func() {})
+}
+
+func (c *Cluster) register(id model.ID, command []byte, effect func()) *Change {
+	change := &Change{ID: id, Command: command, effect: effect}
+	c.history.changes[string(command)] = change
+	return change
+}
+
+// must panics on an error that only a fault of the simulator can cause.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// votes is every promise that an id has made, whatever has become of its disk since.
+type votes struct {
+	// writers holds every id that a writer has run under.
+	writers []uint64
+	leaders map[uint64]uint64
+	// cast is whom an id has voted for in a term, and latest is that candidacy in its highest term.
+	cast        map[ballot]uint64
+	latest      map[uint64]ballot
+	candidacies map[ballot]candidacy
+	// forgotten is the newest saved entry that an id had made durable when its disk was rolled back.
+	forgotten map[uint64]model.Position
+}
+
+type ballot struct{ id, term uint64 }
+
+type candidacy struct {
+	by  *process
+	log model.Position
+}
+
+func newVotes() votes {
+	return votes{
+		leaders: map[uint64]uint64{}, cast: map[ballot]uint64{}, latest: map[uint64]ballot{},
+		candidacies: map[ballot]candidacy{}, forgotten: map[uint64]model.Position{},
+	}
+}
+
+// binds reports whether a vote for a candidacy has counted or still can. One whose process has died
+// without winning is void.
+func (v *votes) binds(b ballot) bool {
+	stood, found := v.candidacies[b]
+	return v.leaders[b.term] == b.id || found && !stood.by.dead
+}
+
+func (c *Cluster) notePromises(id uint64) {
+	for _, entry := range slices.Backward(c.history.entries) {
+		if at := entry.view.Position(); slices.Contains(c.history.holders[at], id) {
+			c.votes.forgotten[id] = at
+			return
+		}
+	}
+}
+
+// checkMessage sees all that a writer sends.
+func (c *Cluster) checkMessage(w *writer, message proto.Message) {
+	switch m := message.(type) {
+	case *raftpb.Message:
+		switch {
+		case m.GetReject():
+		case m.GetType() == raftpb.MsgVote:
+			c.votes.candidacies[ballot{m.GetFrom(), m.GetTerm()}] = candidacy{w.process, model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}}
+		case m.GetType() == raftpb.MsgVoteResp:
+			c.checkVote(m.GetFrom(), m.GetTerm(), m.GetTo())
+		case m.GetType() == raftpb.MsgAppResp:
+			if voted := c.votes.latest[m.GetFrom()]; m.GetTerm() < voted.term && c.votes.binds(voted) {
+				c.violate(Disks, "%s acknowledged an entry in term %d after it had voted in term %d", w.node.Name, m.GetTerm(), voted.term)
+			}
+		}
+	case *peerpb.Pulse:
+		if w.node.disk.lacking {
+			c.noteRecovery(w, m)
+		}
+	}
+}
+
+func (c *Cluster) checkVote(voter, term, candidate uint64) {
+	v := &c.votes
+	if earlier := v.cast[ballot{voter, term}]; earlier != 0 && earlier != candidate && v.binds(ballot{earlier, term}) {
+		c.violate(Disks, "%x voted for both %x and %x in term %d", voter, earlier, candidate, term)
+	}
+	v.cast[ballot{voter, term}] = candidate
+	if voter != candidate && term > v.latest[voter].term {
+		v.latest[voter] = ballot{candidate, term}
+	}
+	stood, found := v.candidacies[ballot{candidate, term}]
+	if log, owed := stood.log, v.forgotten[voter]; found && (log.Term < owed.Term || log.Term == owed.Term && log.Index < owed.Index) {
+		c.violate(Disks, "%x had acknowledged entry %v before its rollback, and voted in term %d for a log that ends at %v", voter, owed, term, log)
+	}
+}
+
+// behindWitness reports whether the bucket now shows that an earlier process got further than the
+// disk that this one found.
+func (w *writer) behindWitness() bool {
+	return slices.ContainsFunc(must(discovery.Witnesses(context.Background(), w.c.store, w.witness.Cluster)), func(stored discovery.Witness) bool {
+		return stored.Writer == w.self.ID && stored.Boot != w.self.Boot && stored.Writes > w.witness.Writes
+	})
+}
+
+// noteRecovery counts on a disk again once its node is ready, as an operator would.
+func (c *Cluster) noteRecovery(w *writer, pulse *peerpb.Pulse) {
+	n, id := w.node, w.self.ID
+	if n.removing || !w.witnessed || !pulse.GetTrusted() || time.Duration(pulse.GetStaleness()) == model.UnknownStaleness ||
+		!slices.Contains(c.history.voters.New, id) || w.core.Status().Waiting != "" {
+		return
+	}
+	if owed := c.votes.forgotten[id]; pulse.GetApplied() < owed.Index {
+		c.violate(Disks, "%s is ready at index %d, and had acknowledged %d before its rollback", n.Name, pulse.GetApplied(), owed.Index)
+	}
+	if n.disk.rolledBack {
+		c.note(n.Name, "a rolled-back disk catches up under its old id")
+	}
+	n.disk.lacking, n.disk.rolledBack = false, false
+}

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// leadWithin is how long a majority that is up and connected may take to save a change.
+	leadWithin = 10 * time.Second
+	// answerWithin is how long a running node may keep a request without an answer.
+	answerWithin = 15 * time.Second
+)
+
+// question is a request that a process has yet to answer.
+type question struct {
+	to       *process
+	waited   time.Duration
+	answered bool
+}
+
+// expectAnswer wraps done, which must be called once. The answer takes a moment to reach the client.
+func (c *Cluster) expectAnswer(p *process, done voter.Done) voter.Done {
+	q := &question{to: p}
+	c.waiting = append(c.waiting, q)
+	return func(at model.Position, err error) {
+		if q.answered {
+			c.violate(Lead, "%s answered one request twice", p.node.Name)
+		}
+		q.answered = true
+		c.After(c.Latency, func() { done(at, err) })
+	}
+}
+
+func (c *Cluster) checkAnswered() {
+	c.After(auditInterval, c.checkAnswered)
+	c.waiting = slices.DeleteFunc(c.waiting, func(q *question) bool { return q.answered || q.to.dead })
+	for _, q := range c.waiting {
+		if q.to.paused {
+			continue
+		}
+		if q.waited += auditInterval; q.waited > answerWithin {
+			c.violate(Lead, "%s has neither saved nor refused a request in %v", q.to.node.Name, answerWithin)
+		}
+	}
+}
+
+// checkServing demands that a learner that has been ready stays so, whatever becomes of the writers.
+func (c *Cluster) checkServing(l *learner) {
+	waiting := l.core.Status().Waiting
+	if l.ready && (waiting != "" || l.View() == nil) {
+		c.violate(Lead, "%s has stopped serving: %s", l.node.Name, waiting)
+	}
+	l.ready = waiting == ""
+}

@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// data is a model of the tables and the bucket, kept from the history alone.
+type data struct {
+	// rows holds, by table, each row that was written and not deleted. Retention removes none.
+	rows map[string]map[row]bool
+	// landed is the input index of each window's latest rollup.
+	landed map[tableWindow]uint64
+	// buried holds the key of each file: zero while it is live, and then the destructive time.
+	buried map[string]int64
+	// closed holds the keys that were reserved by a job that has ended, and filled those that have
+	// ever had content.
+	closed, filled map[string]bool
+	headTerm       uint64
+	// landings are the latest that a leader has tried.
+	landings [][]byte
+}
+
+type tableWindow struct {
+	table string
+	start int64
+}
+
+func newData() data {
+	d := data{
+		rows: map[string]map[row]bool{}, landed: map[tableWindow]uint64{}, buried: map[string]int64{},
+		closed: map[string]bool{}, filled: map[string]bool{},
+	}
+	for _, table := range writtenTables {
+		d.rows[table] = map[row]bool{}
+	}
+	return d
+}
+
+func (c *Cluster) noteProposal(command []byte) {
+	var decoded logpb.Command
+	if proto.Unmarshal(command, &decoded) == nil && decoded.GetJobs().GetEnd().GetResult() != nil {
+		c.data.landings = append(c.data.landings[max(0, len(c.data.landings)-3):], command)
+	}
+}
+
+// replayLandings gives a new leader what the old one was about to land, as if a request had been
+// delayed. Nothing in a writer forwards one, so this is what tests the state machine's own check.
+func (c *Cluster) replayLandings(leader *Node) {
+	for _, command := range c.data.landings {
+		leader.Submit(&peerpb.Op{Command: command}, func(model.Position, error) {})
+	}
+	c.data.landings = nil
+}
+
+// checkMaintenance sees each entry as it is saved.
+func (c *Cluster) checkMaintenance(before, after *state.View, command *logpb.JobsCommand, outcome state.Outcome) {
+	if now := time.Unix(0, after.Clock().Now); now.After(c.trueTime()) {
+		c.violate(Once, "destructive time is %v ahead of the truth", now.Sub(c.trueTime()))
+	}
+	if halt := after.Jobs().Halt(); halt != "" {
+		c.violate(Saved, "the cluster has halted: %s", halt)
+	}
+	c.checkEdits(after)
+
+	end := command.GetEnd()
+	job, term := before.Jobs().Job(end.GetId()), after.Position().Term
+	if job == nil {
+		return
+	}
+	late := job.GetKind() != jobs.Compaction && job.GetTerm() != term
+	if after.Jobs().Job(job.GetId()) != nil {
+		if late && end.GetResult() != nil && outcome.Refusal != nil {
+			c.note("saved", "an old term's landing is refused")
+		}
+		return
+	}
+	for _, key := range job.GetOutputs() {
+		c.data.closed[key] = true
+	}
+	switch {
+	case end.GetResult() == nil && late:
+		c.note("saved", "an old term's job is settled")
+	case end.GetResult() == nil:
+	case late:
+		c.violate(Once, "a %s of term %d landed in term %d", jobs.KindName(job.GetKind()), job.GetTerm(), term)
+	default:
+		c.note("saved", "lands: "+jobs.KindName(job.GetKind()))
+		c.checkLanding(after, job, end.GetResult())
+	}
+}
+
+func (c *Cluster) checkLanding(view *state.View, job *logpb.Job, result *logpb.JobResult) {
+	table := job.GetTable()
+	if job.GetKind() == jobs.Rollup {
+		for start := job.GetMinTime(); start < job.GetMaxTime(); start += int64(window) {
+			w := tableWindow{table, start}
+			if earlier := c.data.landed[w]; earlier >= result.GetInputIndex() {
+				c.violate(Once, "the window at %s of %s landed for input %d, and again for %d", jobs.FormatTime(start), table, earlier, result.GetInputIndex())
+			} else if earlier != 0 {
+				c.Reached["a window is revised"]++
+			}
+			c.data.landed[w] = result.GetInputIndex()
+		}
+		table = sumsOf(table)
+	}
+	if table != "" {
+		c.checkTable(view, table)
+	}
+}
+
+// checkEdits demands an object for each file that the last entry added.
+func (c *Cluster) checkEdits(view *state.View) {
+	edits := c.history.state.Edits()
+	if len(edits) == 0 {
+		return
+	}
+	for _, table := range allTables {
+		added, removed := edits.Of(table)
+		for _, file := range added {
+			if body, _, _ := c.store.Get(context.Background(), file.Key); uint64(len(body)) != file.Bytes {
+				c.violate(Once, "%s became live with %d of its %d bytes in the bucket", file.Key, len(body), file.Bytes)
+			}
+			c.data.buried[file.Key] = 0
+		}
+		for _, file := range removed {
+			c.data.buried[file.Key] = view.Clock().Now
+		}
+	}
+}
+
+// checkTable demands each row that should be there, once, and no other.
+func (c *Cluster) checkTable(view *state.View, table string) {
+	truth, written := c.data.rows[table]
+	seen := map[row]bool{}
+	for _, r := range c.visible(view, table) {
+		if !written {
+			r.Value = 0 // A table of sums may be behind, but has one row for a window.
+		}
+		if seen[r] || written && !truth[r] {
+			c.violate(Once, "%s shows %v twice, or after it was deleted", table, r)
+		}
+		seen[r] = true
+	}
+	var cutoff int64
+	if policy := view.Jobs().Table(table).Retention; policy != nil {
+		cutoff = view.Clock().Now - policy.GetKeep()
+	}
+	lost := 0
+	for r := range truth {
+		if !seen[r] && r.Time >= cutoff {
+			lost++
+		}
+	}
+	if lost > 0 {
+		c.violate(Once, "%s has lost %d rows that have not expired", table, lost)
+	}
+}
+
+func (c *Cluster) visible(view *state.View, table string) []row {
+	rows, err := readRows(context.Background(), c.store, filesOf(view, table))
+	if err != nil {
+		c.violate(Once, "a live file of %s cannot be read: %v", table, err)
+	}
+	return rows
+}
+
+// checkPut sees each write as the bucket answers it.
+func (c *Cluster) checkPut(from *Node, key string, body []byte, err error) {
+	d := &c.data
+	c.absorb(uint64(len(body)))
+	if c.Trace != nil && (err != nil || key == maintenance.HeadKey || key[0] != '_') {
+		c.tracef(from.Name, "puts %d bytes at %s: %v", len(body), key, err)
+	}
+	var head maintenance.Head
+	switch {
+	case key == maintenance.HeadKey && json.Unmarshal(body, &head) == nil:
+		c.checkGate(from, head.Term, err == nil)
+	case len(body) == 0:
+		if err == nil {
+			c.note(from.Name, "a key is sealed")
+		}
+	case !d.closed[key] || d.filled[key]:
+		// A late copy of an upload that had landed, and was collected since, only makes an orphan again.
+		d.filled[key] = d.filled[key] || err == nil
+	case errors.Is(err, bucket.ErrPrecondition):
+		c.note(from.Name, "412 to an ended job's output")
+	default:
+		c.violate(Once, "the bucket took %s from %s after its job had ended", key, from.Name)
+	}
+}
+
+func (c *Cluster) checkGate(from *Node, term uint64, passed bool) {
+	switch old := term < c.data.headTerm; {
+	case old && passed:
+		c.violate(Once, "term %d passed the gate after term %d", term, c.data.headTerm)
+	case old:
+		c.note(from.Name, "412 to an old term's gate")
+	case passed:
+		c.data.headTerm = term
+	}
+}
+
+// checkDelete sees each delete as it reaches the bucket.
+func (c *Cluster) checkDelete(from *Node, keys []string) {
+	view := c.View()
+	c.tracef(from.Name, "deletes %v", keys)
+	for _, key := range keys {
+		switch buried, file := c.data.buried[key]; {
+		case file && buried == 0, key == maintenance.HeadKey, slices.Contains(view.Jobs().Checkpoint().GetKeys(), key):
+			c.violate(Once, "%s deleted %s, which is live", from.Name, key)
+		case file && buried+int64(view.Clock().Grace) > view.Clock().Now:
+			c.violate(Once, "%s deleted %s within its grace", from.Name, key)
+		case !file && key[0] != '_':
+			c.Reached["an orphan is deleted"]++
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// history is the one true log. An entry joins it when any writer first applies it, and is then
+// applied to a state of its own, against which every node is held.
+type history struct {
+	state *state.State
+	// entries starts at index 1.
+	entries []*saved
+	// voters is the configuration, and former the one before it.
+	voters, former roster.Voters
+	// holders are the ids that have ever made an entry durable.
+	holders map[model.Position][]uint64
+	// changes are those of clients, by their commands.
+	changes map[string]*Change
+}
+
+type saved struct {
+	data []byte
+	at   time.Duration
+	view *state.View
+	// hash is the view's, once it has been needed.
+	hash uint64
+}
+
+// Change is a client's command, and what has become of it.
+type Change struct {
+	ID      model.ID
+	Command []byte
+	// Applied is where it took effect, or zero.
+	Applied model.Position
+
+	// effect does to the model of the data what the change should.
+	effect func()
+	// attempts counts those that have not been refused.
+	attempts int
+}
+
+func newHistory() history {
+	return history{holders: map[model.Position][]uint64{}, changes: map[string]*Change{}}
+}
+
+func (c *Cluster) found(founding roster.Roster) {
+	if h := &c.history; h.state == nil {
+		h.state, h.voters, h.former = state.New(founding), founding.Voters(), founding.Voters()
+		h.entries = []*saved{{view: h.state.View()}}
+	}
+}
+
+// View returns the state after everything that has been saved, or nil before the founding.
+func (c *Cluster) View() *state.View {
+	if n := len(c.history.entries); n > 0 {
+		return c.history.entries[n-1].view
+	}
+	return nil
+}
+
+func (h *history) last() uint64 { return uint64(len(h.entries)) }
+
+func (c *Cluster) noteDurable(id uint64, entries []*raftpb.Entry) {
+	for _, e := range entries {
+		at := model.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+		c.history.holders[at] = append(c.history.holders[at], id)
+	}
+}
+
+// checkApplied holds what a writer has just applied against the history, and extends that.
+func (c *Cluster) checkApplied(w *writer, applied model.Position) {
+	h, log := &c.history, w.core.Log()
+	from := max(w.checked+1, log.First())
+	if w.checked = applied.Index; from > applied.Index {
+		return
+	}
+	entries, err := log.Entries(from, applied.Index+1, ^uint64(0))
+	if err != nil || from > h.last()+1 {
+		c.violate(Saved, "%s has applied up to %d without a log that leads there", w.node.Name, applied.Index)
+		return
+	}
+	for _, e := range entries {
+		entry := voter.StateEntry(e)
+		if entry.Index > h.last() {
+			c.save(entry)
+		} else if known := h.entries[entry.Index-1]; known.view.Position().Term != entry.Term || !bytes.Equal(known.data, entry.Data) {
+			c.violate(Saved, "%s applied an entry of term %d at index %d, where one of term %d was saved",
+				w.node.Name, entry.Term, entry.Index, known.view.Position().Term)
+		}
+	}
+}
+
+func (c *Cluster) save(e state.Entry) {
+	h, at := &c.history, model.Position{Index: e.Index, Term: e.Term}
+	// A change of configuration counts from when the leader applies it, so that may be one behind.
+	holds := func(id uint64) bool { return slices.Contains(h.holders[at], id) }
+	if !h.voters.Quorum(holds) && !h.former.Quorum(holds) {
+		c.violate(Saved, "entry %d was saved while only %x of the voters %x had it on disk", e.Index, h.holders[at], h.voters)
+	}
+
+	before, outcome := c.View(), h.state.Apply(e)
+	after := h.state.View()
+	h.entries = append(h.entries, &saved{data: e.Data, at: c.now, view: after})
+	c.absorb(xxhash.Sum64(e.Data))
+	var command logpb.Command
+	_ = proto.Unmarshal(e.Data, &command) // A change of files has a format of its own, and is empty here.
+	if c.Trace != nil && command.GetTick() == nil {
+		c.tracef("saved", "%v %.300v: %v", at, command.GetKind(), outcome.Err())
+	}
+
+	c.checkRoster(after.Roster())
+	if after.Roster().Reconfigured == e.Index {
+		h.voters, h.former = after.Roster().Voters(), h.voters
+	}
+	if change := h.changes[string(e.Data)]; change != nil && outcome.Err() == nil && outcome.Position == at {
+		c.noteEffect(change, at)
+	}
+	c.checkMaintenance(before, after, command.GetJobs(), outcome)
+}
+
+func (c *Cluster) noteEffect(change *Change, at model.Position) {
+	switch {
+	case change.Applied.Index != 0:
+		c.violate(Saved, "change %s was applied at %d and again at %d", change.ID, change.Applied.Index, at.Index)
+	case change.attempts == 0:
+		c.violate(Saved, "change %s was applied at %d, after every attempt had been refused", change.ID, at.Index)
+	default:
+		change.Applied = at
+		change.effect()
+	}
+}
+
+// checkAnswer holds the answer to one attempt against the history. It runs once the answering
+// writer has flushed, so the history has all that the writer had applied.
+func (c *Cluster) checkAnswer(change *Change, at model.Position, err error) {
+	_, refused := errors.AsType[*model.Refusal](err)
+	switch {
+	case err == nil && at != change.Applied:
+		c.violate(Saved, "change %s was answered as saved at %v, but the history has it at %v", change.ID, at, change.Applied)
+	case refused:
+		if change.attempts--; change.attempts == 0 && change.Applied.Index != 0 {
+			c.violate(Saved, "change %s was applied at %d, but refused: %v", change.ID, change.Applied.Index, err)
+		}
+	}
+}

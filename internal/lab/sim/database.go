@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The tables that clients write. All are compacted.
+const (
+	keptTable  = "kept"  // rolled up, with deletes and late data
+	briefTable = "brief" // rolled up, and soon expired
+	looseTable = "loose" // clients remove its files
+
+	window    = time.Second
+	briefKeep = 2 * time.Second
+)
+
+var (
+	writtenTables = []string{keptTable, briefTable, looseTable}
+	rolledTables  = []string{keptTable, briefTable}
+	allTables     = append([]string{sumsOf(keptTable), sumsOf(briefTable)}, writtenTables...)
+)
+
+func sumsOf(table string) string { return table + "-sums" }
+
+// row is a point of the simulated database. Values are random, so a row that is lost or counted
+// twice changes its window's sum.
+type row struct {
+	Time  int64
+	Value uint64
+}
+
+const rowBytes = 16
+
+// tag gives each row the tag "kind".
+func (r row) tag(string) string { return [...]string{"a", "b"}[r.Value%2] }
+
+// executor is the model.Executor of that database.
+type executor struct{}
+
+func (executor) Owns(model.File) bool { return true }
+
+func (executor) Key(table, _ string, id model.ID) string { return table + "/" + id.String() }
+
+func (executor) Pick(_ time.Time, candidates []model.File) []model.File {
+	const fewest = 4
+	if len(candidates) < fewest {
+		return nil
+	}
+	return candidates[len(candidates)-fewest:]
+}
+
+func (executor) Rewrite(ctx context.Context, objects model.Objects, inputs []model.File) (model.Output, error) {
+	rows, err := readRows(ctx, objects, inputs)
+	return encodeRows(rows), err
+}
+
+func (executor) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
+	rows, err := readRows(ctx, objects, task.Inputs)
+	return encodeRows(sums(slices.DeleteFunc(rows, func(r row) bool { return !task.Span.Holds(r.Time) }))), err
+}
+
+// sums returns one row for each window, in order.
+func sums(rows []row) (totals []row) {
+	byWindow := map[int64]uint64{}
+	for _, r := range rows {
+		byWindow[jobs.Window(r.Time, int64(window)).Min] += r.Value
+	}
+	for _, start := range slices.Sorted(maps.Keys(byWindow)) {
+		totals = append(totals, row{start, byWindow[start]})
+	}
+	return totals
+}
+
+func readRows(ctx context.Context, objects model.Objects, files []model.File) (rows []row, err error) {
+	for _, file := range files {
+		body, err := objects.GetRange(ctx, file.Key, 0, int64(file.Bytes))
+		if err != nil {
+			return nil, err
+		}
+		for encoded := range slices.Chunk(body, rowBytes) {
+			r := row{int64(binary.BigEndian.Uint64(encoded)), binary.BigEndian.Uint64(encoded[8:])}
+			if !file.Hides(r.Time, r.tag) {
+				rows = append(rows, r)
+			}
+		}
+	}
+	return rows, nil
+}
+
+func encodeRows(rows []row) (output model.Output) {
+	if len(rows) == 0 {
+		return output
+	}
+	for _, r := range rows {
+		output.Body = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(output.Body, uint64(r.Time)), r.Value)
+	}
+	byTime := func(a, b row) int { return cmp.Compare(a.Time, b.Time) }
+	output.Span, output.Rows = model.Span{Min: slices.MinFunc(rows, byTime).Time, Max: slices.MaxFunc(rows, byTime).Time}, uint64(len(rows))
+	return output
+}
+
+func filesOf(view *state.View, table string) []model.File {
+	return slices.Collect(view.Files(model.Selection{Table: table, Span: model.AllTime()}))
+}

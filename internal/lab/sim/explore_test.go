@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+const defaultSeeds = 300
+
+// rarePaths must each be reached by some seed, or the seeds have stopped testing it.
+var rarePaths = []string{
+	"cleared to take part: all peers", "cleared to take part: peers", "cleared to take part: witnesses",
+	"a disk is behind its witness", "a rolled-back disk catches up under its old id", "an unsynced write is lost", "start over",
+	"leading: crash", "leading: silence", "leading: transfer", "leading: shutdown", "leading: removal",
+	"leading: sick: bucket", "leading: sick: cpu", "leading: sick: disk", "leading: sick: load",
+	"the handover timed out", "giving up the lead, since no entry gets through", "removal done",
+	"a writer loads a snapshot", "a reader loads a snapshot", "a learner loads a checkpoint",
+	"the log no longer continues this node's catalog",
+	"change in doubt", "change expired", "change refused: no_majority", "change refused: conflict", "read refused: no_majority",
+	"lands: rollup", "lands: retention", "lands: delete", "lands: compaction", "lands: collection", "lands: sweep", "lands: checkpoint",
+	"a window is revised", "an orphan is deleted", "a key is sealed", "an old term's job is settled", "an old term's landing is refused",
+	"412 to an old term's gate", "412 to an ended job's output",
+}
+
+var (
+	first    = flag.Uint64("from", 1, "the first seed")
+	seeds    = flag.Uint64("seeds", defaultSeeds, "how many seeds to run")
+	failures = flag.Int("failures", 20, "stop after this many seeds have failed")
+	promise  = flag.String("promise", "", "count only the failures of this check")
+	replay   = flag.Uint64("seed", 0, "the seed whose trace TestReplay prints")
+	messages = flag.Bool("messages", false, "trace every message too")
+)
+
+// sweep is what a range of seeds has come to.
+type sweep struct {
+	mu         sync.Mutex
+	seeds      int
+	ran        time.Duration
+	violations []*Violation
+	// reached counts the seeds that reached each path.
+	reached map[string]int
+}
+
+func (s *sweep) add(r Result) (failed int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.seeds, s.ran = s.seeds+1, s.ran+r.Ran
+	for path := range r.Reached {
+		s.reached[path]++
+	}
+	if violation, ok := errors.AsType[*Violation](r.Err); ok && strings.HasPrefix(violation.Promise, *promise) {
+		s.violations = append(s.violations, violation)
+	}
+	return len(s.violations)
+}
+
+// TestSeeds runs a range of seeds on every core.
+func TestSeeds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	s := &sweep{reached: map[string]int{}}
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := taken.Add(1) - 1; i < *seeds; i = taken.Add(1) - 1 {
+				if s.add(Explore(*first+i, nil, false)) >= *failures {
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+
+	var report strings.Builder
+	for _, path := range slices.Sorted(maps.Keys(s.reached)) {
+		fmt.Fprintf(&report, "%7d %s\n", s.reached[path], path)
+	}
+	t.Logf("%d seeds from %d, %v simulated, %d failed; seeds that reached each path:\n%s", s.seeds, *first, s.ran.Round(time.Second), len(s.violations), &report)
+	if s.seeds >= defaultSeeds {
+		for _, path := range rarePaths {
+			if s.reached[path] == 0 {
+				t.Errorf("no seed reached %q", path)
+			}
+		}
+	}
+	for _, violation := range s.violations {
+		t.Errorf("%v\nreplay: go test ./internal/lab/sim -run TestReplay -seed %d", violation, violation.Seed)
+	}
+}
+
+func TestReplay(t *testing.T) {
+	if *replay == 0 {
+		t.Skip("name a seed with -seed")
+	}
+	if err := Explore(*replay, os.Stdout, *messages).Err; err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
+	var previous uint64
+	for seed := range uint64(12) {
+		var traces [2]strings.Builder
+		a, b, untraced := Explore(seed, &traces[0], true), Explore(seed, &traces[1], true), Explore(seed, nil, false)
+		if traces[0].String() != traces[1].String() || a.Digest != b.Digest || a.Digest != untraced.Digest {
+			t.Errorf("seed %d gave different runs", seed)
+		}
+		if a.Digest == previous {
+			t.Errorf("seeds %d and %d gave the same run", seed-1, seed)
+		}
+		previous = a.Digest
+	}
+}

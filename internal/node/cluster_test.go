@@ -1,0 +1,210 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	consensus "github.com/tidewell-grid/keelson/internal/node"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// cluster is a set of nodes in one process, on real sockets and disks.
+type cluster struct {
+	*testing.T
+	bucket  *flakyBucket
+	dir     string
+	writers int
+	nodes   map[string]*node
+	saved   []model.ID
+}
+
+// flakyBucket fails every read while it is down.
+type flakyBucket struct {
+	bucket.Store
+	down atomic.Bool
+}
+
+func (b *flakyBucket) Get(ctx context.Context, key string) ([]byte, string, error) {
+	if b.down.Load() {
+		return nil, "", bucket.ErrThrottled
+	}
+	return b.Store.Get(ctx, key)
+}
+
+type node struct {
+	*consensus.Node
+	replica *replica.Replica
+	stop    func()
+	ended   chan error
+}
+
+func newCluster(t *testing.T, writers int) *cluster {
+	t.Parallel()
+	c := &cluster{T: t, bucket: &flakyBucket{Store: bucket.NewMemory(time.Now)}, dir: t.TempDir(), writers: writers, nodes: map[string]*node{}}
+	t.Cleanup(func() {
+		for name := range c.nodes {
+			c.stop(name)
+		}
+	})
+	for i := range writers {
+		c.start(fmt.Sprint("w", i+1), model.Writer)
+	}
+	c.awaitReady()
+	return c
+}
+
+func (c *cluster) start(name string, role model.Role) *node {
+	n, err := c.open(name, role, filepath.Join(c.dir, name))
+	c.must(err)
+	c.nodes[name] = n
+	return n
+}
+
+func (c *cluster) open(name string, role model.Role, dir string) (*node, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	c.must(err)
+	n := &node{replica: replica.New(), ended: make(chan error, 1)}
+	n.Node, err = consensus.Open(consensus.Config{
+		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers,
+		Bucket: c.bucket, Replica: n.replica, Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
+	})
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	server := &http.Server{Handler: n.Handler()}
+	go func() { _ = server.Serve(listener) }()
+	returned := make(chan struct{})
+	go func() { n.ended <- n.Run(ctx); close(returned) }()
+	n.stop = func() {
+		cancel()
+		_ = server.Close()
+		<-returned
+	}
+	return n, nil
+}
+
+func (c *cluster) stop(name string) {
+	c.nodes[name].stop()
+	delete(c.nodes, name)
+}
+
+func (c *cluster) must(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (c *cluster) await(what string, holds func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatalf("timed out waiting until %s", what)
+		}
+	}
+}
+
+func (c *cluster) awaitReady() {
+	c.Helper()
+	for name, n := range c.nodes {
+		c.await(name+" is ready", func() bool { return n.Status().Waiting == "" })
+	}
+}
+
+func (c *cluster) leader() (name string) {
+	c.Helper()
+	c.await("a writer leads", func() bool {
+		for name = range c.nodes {
+			if c.nodes[name].Status().Leading {
+				return true
+			}
+		}
+		return false
+	})
+	return name
+}
+
+func (c *cluster) follower() string {
+	leader := c.leader()
+	for name, n := range c.nodes {
+		if name != leader && n.Status().Self.Role == model.Writer {
+			return name
+		}
+	}
+	c.Fatal("no follower")
+	return ""
+}
+
+func (c *cluster) newChange() (model.ID, []byte) {
+	id := model.NewID()
+	command, err := state.EncodeCommit(model.Change{ID: model.NewID(), Add: []model.File{{ID: id, Key: "t/" + id.String(), Table: "t"}}})
+	c.must(err)
+	return id, command
+}
+
+// save adds a file through the named node, retrying with the same id.
+func (c *cluster) save(through string) {
+	c.Helper()
+	id, command := c.newChange()
+	c.await("a change is saved through "+through, func() bool {
+		_, err := c.nodes[through].Propose(c.Context(), command)
+		return err == nil
+	})
+	c.saved = append(c.saved, id)
+}
+
+// checkSaved reads every node linearizably, and wants exactly the saved files.
+func (c *cluster) checkSaved() {
+	c.Helper()
+	for name, n := range c.nodes {
+		c.await(name+" reads", func() bool {
+			index, err := n.ReadIndex(c.Context())
+			return err == nil && n.replica.WaitApplied(c.Context(), index) == nil
+		})
+		listed := map[model.ID]bool{}
+		for file := range n.replica.View().Files(model.Selection{Table: "t", Span: model.AllTime()}) {
+			listed[file.ID] = true
+		}
+		for _, id := range c.saved {
+			if !listed[id] {
+				c.Fatalf("%s lacks the saved file %s", name, id)
+			}
+		}
+		if len(listed) != len(c.saved) {
+			c.Fatalf("%s lists %d files, but %d were saved", name, len(listed), len(c.saved))
+		}
+	}
+}
+
+func (c *cluster) copyDir(from, to string) {
+	c.must(os.RemoveAll(filepath.Join(c.dir, to)))
+	c.must(os.CopyFS(filepath.Join(c.dir, to), os.DirFS(filepath.Join(c.dir, from))))
+}
+
+// awaitReplaced waits until the name votes under a new id, and the old id is gone.
+func (c *cluster) awaitReplaced(name string, old uint64) {
+	c.Helper()
+	c.await(name+" has replaced its old id", func() bool {
+		r := c.nodes[name].replica.Roster()
+		retired, ok := r.Retirement(old)
+		return ok && retired.Replaced && len(r.Voters().New) == c.writers && c.nodes[name].Status().Waiting == ""
+	})
+}
+
+func refusedFor(err error, reason model.Reason) bool {
+	refusal, ok := errors.AsType[*model.Refusal](err)
+	return ok && refusal.Reason == reason
+}

@@ -1,0 +1,277 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestAnyNodeSavesAndReads(t *testing.T) {
+	c := newCluster(t, 3)
+	c.start("r1", model.Reader)
+	c.awaitReady()
+	for name := range c.nodes {
+		c.save(name)
+	}
+	c.checkSaved()
+	if reader, _ := c.nodes["w1"].replica.Roster().Named("r1"); reader.ID == 0 || reader.Votes() {
+		t.Fatalf("the reader is %+v, want a member with no vote", reader)
+	}
+}
+
+func TestSavedChangesSurviveEachLeader(t *testing.T) {
+	c := newCluster(t, 3)
+	for range 3 {
+		leader := c.leader()
+		c.save(leader)
+		c.stop(leader)
+		c.save(c.follower())
+		c.start(leader, model.Writer)
+		c.awaitReady()
+	}
+	c.checkSaved()
+}
+
+func TestRestartOfEveryWriter(t *testing.T) {
+	for _, tc := range []struct {
+		name             string
+		writers, restart int
+	}{{"one of one", 1, 1}, {"three of three", 3, 3}, {"two of three", 3, 2}, {"three of five", 5, 3}} {
+		t.Run(tc.name, func(t *testing.T) {
+			c := newCluster(t, tc.writers)
+			c.save("w1")
+			names := slices.Sorted(maps.Keys(c.nodes))
+			for _, name := range names {
+				c.stop(name)
+			}
+			for _, name := range names[:tc.restart] {
+				c.start(name, model.Writer)
+			}
+			c.save("w1")
+			c.checkSaved()
+		})
+	}
+}
+
+func TestNoMajorityIsRefused(t *testing.T) {
+	c := newCluster(t, 3)
+	c.stop(c.follower())
+	c.stop(c.follower())
+	for _, n := range c.nodes {
+		c.await("the loss shows", func() bool { return n.Status().Tolerance < 0 })
+		_, command := c.newChange()
+		if _, err := n.Propose(t.Context(), command); !refusedFor(err, model.NoMajority) {
+			t.Fatalf("got %v, want a refusal for no majority", err)
+		}
+	}
+}
+
+func TestTransferMovesTheLeadOnlyToAWriter(t *testing.T) {
+	c := newCluster(t, 3)
+	reader := c.start("r1", model.Reader)
+	c.awaitReady()
+	if _, err := reader.Transfer(t.Context(), "r1"); !refusedFor(err, model.Precondition) {
+		t.Fatalf("a transfer to a reader got %v, want a refusal", err)
+	}
+	target := c.follower()
+	c.await("the transfer is made", func() bool { _, err := reader.Transfer(t.Context(), target); return err == nil })
+	c.save("r1")
+	c.checkSaved()
+	reigns := reader.replica.Roster().Reigns
+	if last := reigns[len(reigns)-1]; last.Leader != target || last.Reason != "transfer" {
+		t.Fatalf("the last reign is %+v, want %s by transfer", last, target)
+	}
+}
+
+func TestResignHandsOver(t *testing.T) {
+	c := newCluster(t, 3)
+	leader := c.leader()
+	c.await("the followers are known", func() bool { return c.nodes[leader].Status().Tolerance == 1 })
+	c.must(c.nodes[leader].Resign(t.Context()))
+	c.save(leader)
+	if c.leader() == leader {
+		t.Fatal("the writer that resigned still leads")
+	}
+}
+
+func TestRemoveKeepsAMajority(t *testing.T) {
+	c := newCluster(t, 3)
+	dead := c.follower()
+	c.stop(dead)
+	leader := c.nodes[c.leader()]
+	c.await("the loss shows", func() bool { return leader.Status().Tolerance == 0 })
+	if _, err := leader.Remove(t.Context(), c.follower()); !refusedFor(err, model.Precondition) {
+		t.Fatalf("removing a needed voter got %v, want a refusal", err)
+	}
+	_, err := leader.Remove(t.Context(), dead)
+	c.must(err)
+	if voters := leader.replica.Roster().Voters(); len(voters.New) != 2 || voters.Joint() {
+		t.Fatalf("the voters are %v, want two", voters)
+	}
+	if err := <-c.start(dead, model.Writer).ended; err == nil || !strings.Contains(err.Error(), "removed") {
+		t.Fatalf("the removed writer ended with %v", err)
+	}
+}
+
+func TestRemoveTheLeader(t *testing.T) {
+	c := newCluster(t, 3)
+	leader, follower := c.leader(), c.follower()
+	c.await("the leader is removed", func() bool { _, err := c.nodes[follower].Remove(t.Context(), leader); return err == nil })
+	c.stop(leader)
+	c.save(follower)
+	c.checkSaved()
+}
+
+func TestUntrustedDiskIsReplaced(t *testing.T) {
+	harms := map[string]func(c *cluster, name string){
+		"empty":       func(c *cluster, name string) { c.must(os.RemoveAll(filepath.Join(c.dir, name))) },
+		"old":         func(c *cluster, name string) { c.copyDir("copy", name) },
+		"no log":      func(c *cluster, name string) { c.must(os.RemoveAll(filepath.Join(c.dir, name, "log"))) },
+		"no snapshot": func(c *cluster, name string) { c.must(os.RemoveAll(filepath.Join(c.dir, name, "snapshot"))) },
+		"flipped bit in the identity": func(c *cluster, name string) {
+			path := filepath.Join(c.dir, name, "identity.json")
+			data, err := os.ReadFile(path)
+			c.must(errors.Join(err, os.WriteFile(path, bytes.Replace(data, []byte("writer"), []byte("writes"), 1), 0o600)))
+		},
+	}
+	for kind, harm := range harms {
+		t.Run(kind, func(t *testing.T) {
+			c := newCluster(t, 3)
+			victim := c.follower()
+			old := c.nodes[victim].Status().Self.ID
+			c.stop(victim)
+			c.copyDir(victim, "copy")
+			c.start(victim, model.Writer)
+			c.save(victim)
+			c.checkSaved()
+			c.stop(victim)
+
+			harm(c, victim)
+			c.start(victim, model.Writer)
+			c.awaitReplaced(victim, old)
+			c.checkSaved()
+			if aside, _ := os.ReadDir(filepath.Join(c.dir, victim, "set-aside")); len(aside) == 0 && kind != "empty" {
+				t.Fatal("the old data was not set aside")
+			}
+		})
+	}
+}
+
+func TestACopyFromBeforeTheDirectoryJoinedIsReplaced(t *testing.T) {
+	c := newCluster(t, 3)
+	c.bucket.down.Store(true)
+	c.start("w4", model.Writer)
+	c.await("it has an id", func() bool { return strings.Contains(c.nodes["w4"].Status().Waiting, "looking for the cluster") })
+	c.stop("w4")
+	c.copyDir("w4", "copy")
+	c.bucket.down.Store(false)
+	c.writers++
+	c.start("w4", model.Writer)
+	c.awaitReady()
+	old := c.nodes["w4"].Status().Self.ID
+	c.stop("w4")
+	c.start("w4", model.Writer) // Its first probe witnesses the writes so far.
+	c.awaitReady()
+	c.stop("w4")
+
+	c.copyDir("copy", "w4")
+	c.start("w4", model.Writer)
+	c.awaitReplaced("w4", old)
+}
+
+func TestSecondProcessOnACopyEnds(t *testing.T) {
+	c := newCluster(t, 3)
+	victim := c.follower()
+	c.stop(victim)
+	c.copyDir(victim, "copy")
+	id := c.start(victim, model.Writer)
+	c.awaitReady()
+	twin, err := c.open(victim, model.Writer, filepath.Join(c.dir, "copy"))
+	c.must(err)
+	defer twin.stop()
+	if err := <-twin.ended; err == nil {
+		t.Fatal("the second process ended with no reason")
+	}
+	c.save(victim)
+	if m, _ := id.replica.Roster().Named(victim); m.ID != id.Status().Self.ID || !m.Votes() {
+		t.Fatalf("%s is now %+v", victim, m)
+	}
+}
+
+func TestDirectoryIsBoundToItsNode(t *testing.T) {
+	c := newCluster(t, 1)
+	dir := filepath.Join(c.dir, "w1")
+	if _, err := c.open("w1", model.Writer, dir); err == nil || !strings.Contains(err.Error(), "another process") {
+		t.Fatalf("opening a directory in use got %v", err)
+	}
+	c.stop("w1")
+	if _, err := c.open("w1", model.Reader, dir); err == nil || !strings.Contains(err.Error(), "belongs to a writer") {
+		t.Fatalf("opening under another role got %v", err)
+	}
+	if _, err := c.open("w2", model.Writer, dir); err == nil || !strings.Contains(err.Error(), "belongs to w1") {
+		t.Fatalf("opening under another name got %v", err)
+	}
+	c.must(c.bucket.Delete(t.Context(), []string{"_keelson/cluster"}))
+	c.start("other", model.Writer)
+	c.awaitReady()
+	if err := <-c.start("w1", model.Writer).ended; err == nil || !strings.Contains(err.Error(), "the bucket belongs to cluster") {
+		t.Fatalf("running against another cluster's bucket got %v", err)
+	}
+}
+
+func TestAReaderRestartsWithNoBucketAndNoMajority(t *testing.T) {
+	c := newCluster(t, 3)
+	c.start("r1", model.Reader)
+	c.save("r1")
+	c.checkSaved()
+	c.await("the reader has recorded the writers", func() bool {
+		data, _ := os.ReadFile(filepath.Join(c.dir, "r1", "identity.json"))
+		return bytes.Contains(data, []byte(`"w1"`))
+	})
+	for _, name := range []string{"r1", "w2", "w3"} {
+		c.stop(name)
+	}
+	c.bucket.down.Store(true)
+	reader := c.start("r1", model.Reader)
+	c.await("the reader serves", func() bool { return reader.Status().Waiting == "" })
+	if files := reader.replica.View().Catalog().Len(); files != 1 {
+		t.Fatalf("the reader lists %d files, want 1", files)
+	}
+	_, command := c.newChange()
+	if _, err := reader.Propose(t.Context(), command); !refusedFor(err, model.NoMajority) {
+		t.Fatalf("got %v, want a refusal for no majority", err)
+	}
+}
+
+func TestAReaderCannotProposeALeadersCommand(t *testing.T) {
+	c := newCluster(t, 1)
+	reader := c.start("r1", model.Reader)
+	c.awaitReady()
+	tick := state.EncodeClock(time.Now().Add(time.Hour), time.Hour, state.Settings{})
+	if _, err := reader.Propose(t.Context(), tick); !refusedFor(err, model.Denied) {
+		t.Fatalf("got %v, want it denied", err)
+	}
+}
+
+func TestASilentLaneIsClosedByItsReceiver(t *testing.T) {
+	c := newCluster(t, 1)
+	stranger := peer.Endpoint{Self: peer.Identity{
+		Member: roster.Member{ID: 7, Name: "w7", Role: model.Writer, Address: "127.0.0.1:1"},
+		Boot:   7, Cluster: c.nodes["w1"].replica.Roster().Cluster + "/1",
+	}}
+	conn, err := stranger.Dial(t.Context(), c.nodes["w1"].Status().Self, "control")
+	c.must(err)
+	defer conn.Close()
+	c.await("the keepalives end", func() bool { _, err := conn.Receive(); return err != nil })
+}

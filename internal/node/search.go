@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+)
+
+const (
+	firstSearchInterval = 250 * time.Millisecond
+	maxSearchInterval   = 2 * time.Second
+	searchTimeout       = 5 * time.Second
+)
+
+// search looks in the bucket for writers while this node has no leader, and checks that the bucket
+// is still this cluster's.
+func (n *Node) search(ctx context.Context, cluster discovery.Cluster, introduce func(roster.Member)) error {
+	// The first search comes at once. A later one waits a round, which a mere election does not last.
+	for wait, lost := firstSearchInterval, true; ; {
+		status := n.Status()
+		switch {
+		case status.Leader != "" && status.Tolerance >= 0:
+			wait, lost = firstSearchInterval, false
+		case lost:
+			if err := n.searchOnce(ctx, cluster, introduce); err != nil {
+				return err
+			}
+			wait = min(wait*3/2, maxSearchInterval)
+		default:
+			lost = true
+		}
+		if !sleep.For(ctx, wait) {
+			return nil
+		}
+	}
+}
+
+func (n *Node) searchOnce(ctx context.Context, cluster discovery.Cluster, introduce func(roster.Member)) error {
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	if reached, err := checkClaim(ctx, n.cfg.Bucket, cluster); err != nil || !reached {
+		return err
+	}
+	witnesses, err := discovery.Witnesses(ctx, n.cfg.Bucket, cluster)
+	if err != nil {
+		n.cfg.Logger.Warn("could not look for writers in the bucket", "error", err)
+	}
+	for _, witness := range witnesses {
+		introduce(witness.Member())
+	}
+	return nil
+}

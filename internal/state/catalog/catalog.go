@@ -1,0 +1,59 @@
+// Package catalog holds the live files, in about 50 bytes each, and finds them by table, shard and
+// time. It does no I/O, and leaves it to its caller to decide whether a change is allowed.
+package catalog
+
+import (
+	"github.com/tidewell-grid/keelson/internal/state/packed"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Catalog is a set of files with one writer.
+type Catalog struct {
+	files   *packed.Map
+	edits   Edits
+	scratch packed.Record
+}
+
+// New returns the catalog whose files are in a map: an empty one, or one loaded from Records.
+func New(files *packed.Map) *Catalog { return &Catalog{files: files} }
+
+// Begin starts on the log entry with the given index.
+func (c *Catalog) Begin(index uint64) {
+	c.files.Stamp = index
+	c.edits = c.edits[:0]
+}
+
+// Edits returns what has changed since Begin. The next Begin overwrites it.
+func (c *Catalog) Edits() Edits { return c.edits }
+
+// Swap removes the files that Lookup finds for those in remove. It adds files that are valid and
+// not live, at the index given to Begin.
+func (c *Catalog) Swap(add, remove []model.File) {
+	for i := range remove {
+		f := &remove[i]
+		c.scratch.Key = appendKey(c.scratch.Key[:0], f.Table, f.ID, f.Span)
+		if record, ok := c.files.Delete(c.scratch.Key); ok {
+			c.edits = c.edits.with(removed, record)
+		}
+	}
+	for i := range add {
+		encode(&c.scratch, &add[i], c.files.Stamp)
+		c.files.Insert(c.scratch)
+		c.edits = c.edits.with(added, c.scratch)
+	}
+}
+
+// Lookup is View.Lookup, and faster for files that are named in the order of a listing.
+func (c *Catalog) Lookup(table string, id model.ID, span model.Span) (model.File, bool) {
+	c.scratch.Key = appendKey(c.scratch.Key[:0], table, id, span)
+	if record, ok := c.files.Get(c.scratch.Key); ok {
+		return fileOf(record, table, span)
+	}
+	return model.File{}, false
+}
+
+// Current returns a view that is valid until the next change.
+func (c *Catalog) Current() View { return View{c.files.View} }
+
+// Freeze returns a view that never changes, in constant time.
+func (c *Catalog) Freeze() View { return View{c.files.Freeze()} }

@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"github.com/tidewell-grid/keelson/internal/state/packed"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Edits lists the files that were added and removed, compactly and without pointers. Each edit is
+// its kind, the lengths of a record's three fields, and the fields. It never leaves the process.
+type Edits []byte
+
+const (
+	added byte = iota
+	removed
+)
+
+const editHeader = 1 + 3*2
+
+func (e Edits) with(kind byte, r packed.Record) Edits {
+	order := binary.LittleEndian
+	e = order.AppendUint16(append(e, kind), uint16(len(r.Key)))
+	e = order.AppendUint16(order.AppendUint16(e, uint16(len(r.Label))), uint16(len(r.Value)))
+	return append(append(append(e, r.Key...), r.Label...), r.Value...)
+}
+
+// Of returns the edits of one table.
+func (e Edits) Of(table string) (add, remove []model.File) {
+	for len(e) > 0 {
+		kind, lengths := e[0], e[1:editHeader]
+		e = e[editHeader:]
+		var record packed.Record
+		for i, field := range [...]*[]byte{&record.Key, &record.Label, &record.Value} {
+			length := binary.LittleEndian.Uint16(lengths[2*i:])
+			*field, e = e[:length], e[length:]
+		}
+		if string(tableOf(record.Key)) != table {
+			continue
+		}
+		var r row
+		if r.read(&record); kind == added {
+			add = append(add, r.file(table))
+		} else {
+			remove = append(remove, r.file(table))
+		}
+	}
+	return add, remove
+}

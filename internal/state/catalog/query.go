@@ -1,0 +1,97 @@
+package catalog
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/state/packed"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Cursor is a place in a listing, which is ordered by minTime and then by id. The zero value is
+// the beginning.
+type Cursor [placeBytes]byte
+
+// CursorAt returns the place of a file.
+func CursorAt(f model.File) Cursor { return Cursor(appendPlace(nil, f.Span.Min, f.ID)) }
+
+// Query picks files.
+type Query struct {
+	model.Selection
+	// After leaves out the files up to and including a place.
+	After Cursor
+	// AddedAfter leaves out the files added up to and including a log index, mostly unread.
+	AddedAfter uint64
+}
+
+// Files yields the files that a query picks, by minTime and then by id.
+func (v View) Files(q Query) iter.Seq[model.File] {
+	return func(yield func(model.File) bool) {
+		for r := range v.rows(q) {
+			if !yield(r.file(q.Table)) {
+				return
+			}
+		}
+	}
+}
+
+// rows merges the classes. Each row is valid until the next.
+func (v View) rows(q Query) iter.Seq[*row] {
+	return func(yield func(*row) bool) {
+		var scans []*scan
+		for class, reach := range v.classesOf(q.Table) {
+			if reach < q.Span.Min {
+				continue
+			}
+			if s := (&scan{records: v.files.Iterate(q.rangeIn(class))}); s.next(&q) {
+				scans = append(scans, s)
+			}
+		}
+		for len(scans) > 0 {
+			first := 0
+			for i := 1; i < len(scans); i++ {
+				if bytes.Compare(scans[i].place[:], scans[first].place[:]) < 0 {
+					first = i
+				}
+			}
+			if !yield(&scans[first].row) {
+				return
+			}
+			if !scans[first].next(&q) {
+				scans = slices.Delete(scans, first, first+1)
+			}
+		}
+	}
+}
+
+// rangeIn returns the keys of one class that may overlap the query's span.
+func (q *Query) rangeIn(class int) packed.Range {
+	start := ordinal(q.Span.Min)
+	from := appendPlace(nil, instant(start-min(start, longest(class))), model.ID{})
+	if bytes.Compare(q.After[:], from) >= 0 {
+		from = slices.Concat(q.After[:], []byte{0})
+	}
+	lastID := model.ID(bytes.Repeat([]byte{0xff}, len(model.ID{})))
+	return packed.Range{
+		From:  append(appendClass(nil, q.Table, class), from...),
+		To:    append(appendPlace(appendClass(nil, q.Table, class), q.Span.Max, lastID), 0),
+		Since: q.AddedAfter + 1,
+	}
+}
+
+// scan walks one class.
+type scan struct {
+	records *packed.Iterator
+	row
+}
+
+func (s *scan) next(q *Query) bool {
+	for s.records.Next() {
+		s.read(&s.records.Record)
+		if s.span.Max >= q.Span.Min && s.index > q.AddedAfter && (q.Shard == nil || *q.Shard == string(s.shard)) {
+			return true
+		}
+	}
+	return false
+}

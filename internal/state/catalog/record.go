@@ -1,0 +1,142 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"strings"
+
+	"github.com/oklog/ulid/v2"
+
+	"github.com/tidewell-grid/keelson/internal/state/packed"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A file is one packed record:
+//
+//	key    table, 0, class, minTime, id
+//	label  the object's key, with marks in the place of the id and the shard
+//	value  uvarint duration, rows, bytes, index and length of shard; shard; meta
+//
+// Neighbours share most of the key and usually the whole label, which leaves about 50 bytes.
+// Names hold no control characters, so the separator and the marks are unambiguous.
+const (
+	idMark    = 0
+	shardMark = 1
+
+	// placeBytes is the length of minTime and id, which order a listing.
+	placeBytes = 8 + len(model.ID{})
+	// classes keep files of very different durations apart. See classOf.
+	classes = 16
+)
+
+// classOf returns the class of a span. Class 0 lasts up to 0.5 ms, and each next 8 times as long.
+// A listing must look back by the longest span that it may meet. With one order for all, a single
+// file that covers a year would make every listing read a year.
+func classOf(span model.Span) int {
+	return max(0, bits.Len64(duration(span))-17) / 3
+}
+
+// longest returns the greatest duration in a class.
+func longest(class int) uint64 { return math.MaxUint64 >> (3 * (classes - 1 - class)) }
+
+func duration(span model.Span) uint64 { return uint64(span.Max) - uint64(span.Min) }
+
+// ordinal maps times to unsigned numbers in the same order, and instant maps them back.
+func ordinal(t int64) uint64 { return uint64(t) ^ 1<<63 }
+func instant(n uint64) int64 { return int64(n ^ 1<<63) }
+
+func appendClass(dst []byte, table string, class int) []byte {
+	return append(append(dst, table...), 0, byte(class))
+}
+
+func appendPlace(dst []byte, minTime int64, id model.ID) []byte {
+	return append(binary.BigEndian.AppendUint64(dst, ordinal(minTime)), id[:]...)
+}
+
+func appendKey(dst []byte, table string, id model.ID, span model.Span) []byte {
+	return appendPlace(appendClass(dst, table, classOf(span)), span.Min, id)
+}
+
+// encode writes a valid file into the buffers of r.
+func encode(r *packed.Record, f *model.File, index uint64) {
+	r.Key = appendKey(r.Key[:0], f.Table, f.ID, f.Span)
+
+	name := strings.LastIndexByte(f.Key, '/') + 1
+	r.Label = r.Label[:0]
+	if before, after, ok := cutShard(f.Key[:name], f.Shard); ok {
+		r.Label = append(append(append(r.Label, before...), shardMark), after...)
+	} else {
+		r.Label = append(r.Label, f.Key[:name]...)
+	}
+	r.Label = append(append(r.Label, idMark), f.Key[name+ulid.EncodedSize:]...)
+
+	r.Value = r.Value[:0]
+	for _, n := range [...]uint64{duration(f.Span), f.Rows, f.Bytes, index, uint64(len(f.Shard))} {
+		r.Value = binary.AppendUvarint(r.Value, n)
+	}
+	r.Value = append(append(r.Value, f.Shard...), f.Meta...)
+}
+
+// cutShard splits a directory around the last segment that ends with the shard.
+func cutShard(directory, shard string) (before, after string, ok bool) {
+	for end := len(directory) - 1; end > 0 && shard != ""; end = strings.LastIndexByte(directory[:end], '/') {
+		if before, ok := strings.CutSuffix(directory[:end], shard); ok {
+			return before, directory[end:], true
+		}
+	}
+	return "", "", false
+}
+
+// row is a record whose numbers have been read. It allocates nothing.
+type row struct {
+	place              [placeBytes]byte
+	span               model.Span
+	rows, bytes, index uint64
+	label, shard, meta []byte
+}
+
+// read parses a record. One that encode did not write gives nonsense, but never a panic.
+func (r *row) read(record *packed.Record) {
+	copy(r.place[:], record.Key[max(0, len(record.Key)-placeBytes):])
+	rest := record.Value
+	next := func() uint64 {
+		n, width := binary.Uvarint(rest)
+		rest = rest[max(0, width):]
+		return n
+	}
+	r.span.Min = instant(binary.BigEndian.Uint64(r.place[:]))
+	r.span.Max = r.span.Min + int64(next())
+	r.rows, r.bytes, r.index = next(), next(), next()
+	length := next()
+	length = min(length, uint64(len(rest)))
+	r.label, r.shard, r.meta = record.Label, rest[:length], rest[length:]
+}
+
+func (r *row) id() model.ID { return model.ID(r.place[8:]) }
+
+// file returns a copy that shares no memory with the catalog.
+func (r *row) file(table string) model.File {
+	f := model.File{ID: r.id(), Table: table, Span: r.span, Rows: r.rows, Bytes: r.bytes, Index: r.index}
+	var id [ulid.EncodedSize]byte
+	_ = f.ID.MarshalTextTo(id[:]) // fails only for a buffer of another size
+
+	directory, suffix, _ := bytes.Cut(r.label, []byte{idMark})
+	text := append(make([]byte, 0, 256), r.shard...)
+	if before, after, ok := bytes.Cut(directory, []byte{shardMark}); ok {
+		text, directory = append(append(text, before...), r.shard...), after
+	}
+	both := string(append(append(append(text, directory...), id[:]...), suffix...))
+	f.Shard, f.Key = both[:len(r.shard)], both[len(r.shard):]
+	if len(r.meta) > 0 {
+		f.Meta = bytes.Clone(r.meta)
+	}
+	return f
+}
+
+// tableOf returns the table in a record's key.
+func tableOf(key []byte) []byte {
+	table, _, _ := bytes.Cut(key, []byte{0})
+	return table
+}

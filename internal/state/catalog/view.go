@@ -1,0 +1,95 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"math"
+
+	"github.com/tidewell-grid/keelson/internal/state/packed"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// View reads a catalog.
+type View struct{ files packed.View }
+
+// Records returns the files in the form in which they are stored and hashed.
+func (v View) Records() packed.View { return v.files }
+
+// Len returns the number of files.
+func (v View) Len() int { return v.files.Len() }
+
+// Lookup returns the live file with exactly this table, id and span.
+func (v View) Lookup(table string, id model.ID, span model.Span) (model.File, bool) {
+	if record, ok := v.files.Get(appendKey(make([]byte, 0, 128), table, id, span)); ok {
+		return fileOf(record, table, span)
+	}
+	return model.File{}, false
+}
+
+// fileOf returns the file in a record, if it has the span.
+func fileOf(record packed.Record, table string, span model.Span) (model.File, bool) {
+	var r row
+	if r.read(&record); r.span != span {
+		return model.File{}, false
+	}
+	return r.file(table), true
+}
+
+// Tables yields, in order, the tables that have a file.
+func (v View) Tables() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for it := v.files.Iterate(packed.Range{}); it.Next(); {
+			table := string(tableOf(it.Record.Key))
+			if !yield(table) {
+				return
+			}
+			it = v.files.Iterate(packed.Range{From: append([]byte(table), 1)})
+		}
+	}
+}
+
+// Extent returns a span that covers every file of a table, without reading them all. It starts
+// with the first file, and may end later than the last.
+func (v View) Extent(table string) (extent model.Span, ok bool) {
+	extent = model.Span{Min: math.MaxInt64, Max: math.MinInt64}
+	for class, reach := range v.classesOf(table) {
+		it := v.files.Iterate(packed.Range{From: appendClass(nil, table, class)})
+		it.Next()
+		var first row
+		first.read(&it.Record)
+		extent, ok = model.Span{Min: min(extent.Min, first.span.Min), Max: max(extent.Max, reach)}, true
+	}
+	return extent, ok
+}
+
+// classesOf yields the classes in which a table has files, each with a time that none of them outlasts.
+func (v View) classesOf(table string) iter.Seq2[int, int64] {
+	return func(yield func(int, int64) bool) {
+		limit := appendClass(make([]byte, 0, 64), table, classes)
+		class := len(limit) - 1
+		for {
+			last, ok := v.files.Before(limit)
+			if !ok || len(last.Key) != len(limit)+placeBytes || !bytes.HasPrefix(last.Key, limit[:class]) {
+				return
+			}
+			limit[class] = last.Key[class]
+			start := binary.BigEndian.Uint64(last.Key[class+1:])
+			if !yield(int(limit[class]), instant(start+min(longest(int(limit[class])), math.MaxUint64-start))) {
+				return
+			}
+		}
+	}
+}
+
+// IDs yields the id of every file, in no useful order.
+func (v View) IDs() iter.Seq[model.ID] {
+	return func(yield func(model.ID) bool) {
+		var r row
+		for record := range v.files.Records(packed.Range{}) {
+			if r.read(&record); !yield(r.id()) {
+				return
+			}
+		}
+	}
+}

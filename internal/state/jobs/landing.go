@@ -1,0 +1,177 @@
+package jobs
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// end closes a job. Landing its result is the only point at which maintenance takes effect.
+func (s *State) end(end *logpb.JobEnd, env Env) error {
+	job := s.Job(end.GetId())
+	if job == nil {
+		return model.Refuse(model.Fenced, "the job is not open")
+	}
+	if end.Unsealed {
+		s.setBack(job, end.Failure, env)
+		return nil
+	}
+	if end.Result != nil {
+		if err := s.land(job, end.Result, env); err != nil {
+			return err
+		}
+		s.gated = s.gated || job.Kind != Compaction
+	}
+	s.open = without(s.open, func(open *logpb.Job) bool { return open == job })
+	switch {
+	case end.Failure != "":
+		s.setBack(job, end.Failure, env)
+	case end.Result != nil:
+		s.clearSetbacks(job, env.Clock)
+	}
+	return nil
+}
+
+func (s *State) land(job *logpb.Job, result *logpb.JobResult, env Env) error {
+	if job.Kind == Compaction {
+		return s.landCompaction(job, result, env)
+	}
+	if err := checkTerm(job.Term, env); err != nil {
+		return err
+	}
+	switch job.Kind {
+	case Retention:
+		return s.landRetention(job, result, env)
+	case Rollup:
+		return s.landRollup(job, result, env)
+	case Delete:
+		return s.landDelete(job, result, env)
+	case Collection:
+		s.tombstones.forget(job.CollectBelow)
+		return nil
+	case Checkpoint:
+		return s.landCheckpoint(job, result, env)
+	case Sweep:
+		return s.landSweep(result, env.Clock)
+	}
+	return model.Refuse(model.Invalid, "a job of kind %s cannot land", KindName(job.Kind))
+}
+
+// landCompaction swaps files for one that holds the same rows, so it changes no window's inputs.
+func (s *State) landCompaction(job *logpb.Job, result *logpb.JobResult, env Env) error {
+	add, remove, err := s.rewrittenFiles(job, result, env)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(remove, func(f model.File) bool { return f.Shard != job.Shard || !SpanOf(job).Covers(f.Span) }) {
+		return model.Refuse(model.Invalid, "the compaction replaces a file outside its claim")
+	}
+	return s.swap(add, remove, env)
+}
+
+// swap changes the catalog in a way that no rollup needs to follow.
+func (s *State) swap(add, remove []model.File, env Env) error {
+	if err := s.checkBurial(len(remove)); err != nil {
+		return err
+	}
+	if len(add)+len(remove) > 0 {
+		env.Catalog.Swap(add, remove)
+		s.bury(remove, env.Clock)
+	}
+	return nil
+}
+
+// rewrittenFiles returns the outputs of a rewrite and its inputs, which must be as it read them.
+func (s *State) rewrittenFiles(job *logpb.Job, result *logpb.JobResult, env Env) (add, remove []model.File, err error) {
+	if remove, err = inputFiles(env.Catalog, job.Table, result.Rewritten); err != nil {
+		return nil, nil, err
+	}
+	if len(remove) < len(result.Rewritten) {
+		return nil, nil, model.Refuse(model.Conflict, "a file that the job rewrote is no longer live")
+	}
+	t := s.Table(job.Table)
+	for _, file := range remove {
+		if err := t.checkUnchanged(file, result.ReadIndex); err != nil {
+			return nil, nil, err
+		}
+	}
+	add, err = outputFiles(job, result, job.Table, func(f *model.File) bool { return len(remove) > 0 && HullOf(remove).Covers(f.Span) })
+	return add, remove, err
+}
+
+// InputOf names a file in a job's result.
+func InputOf(f model.File) *logpb.JobResult_Input {
+	return &logpb.JobResult_Input{Id: f.ID[:], MinTime: f.Span.Min, Length: uint64(f.Span.Max - f.Span.Min)}
+}
+
+// inputFiles returns those of the named files that are live.
+func inputFiles(catalog Catalog, table string, inputs []*logpb.JobResult_Input) ([]model.File, error) {
+	if len(inputs) > MaxFiles {
+		return nil, model.Refuse(model.Invalid, "the job removes %d files; the limit is %d", len(inputs), MaxFiles)
+	}
+	files := make([]model.File, 0, len(inputs))
+	seen := make(map[model.ID]bool, len(inputs))
+	for _, input := range inputs {
+		if len(input.GetId()) != len(model.ID{}) || seen[model.ID(input.Id)] {
+			return nil, model.Refuse(model.Invalid, "the job names a file twice, or by a malformed id")
+		}
+		id := model.ID(input.Id)
+		seen[id] = true
+		if file, live := catalog.Lookup(table, id, model.Span{Min: input.MinTime, Max: input.MinTime + int64(input.Length)}); live {
+			files = append(files, file)
+		}
+	}
+	return files, nil
+}
+
+// outputFiles returns the files that a job wrote. Each must have one of its reserved keys.
+func outputFiles(job *logpb.Job, result *logpb.JobResult, table string, fits func(*model.File) bool) ([]model.File, error) {
+	var files []model.File
+	unused := job.Outputs
+	for _, output := range result.Outputs {
+		if !slices.Contains(unused, output.GetKey()) {
+			return nil, model.Refuse(model.Invalid, "the job did not reserve key %q", output.GetKey())
+		}
+		unused = without(unused, func(key string) bool { return key == output.Key })
+		id, _ := model.KeyID(output.Key) // checked when it was reserved
+		file := model.File{ID: id, Key: output.Key, Table: table, Shard: output.Shard, Span: SpanOf(output), Rows: output.Rows, Bytes: output.Bytes, Meta: output.Meta}
+		if err := file.Validate(); err != nil {
+			return nil, err
+		}
+		if !fits(&file) {
+			return nil, model.Refuse(model.Invalid, "output %q holds rows outside its job", file.Key)
+		}
+		files = append(files, file)
+	}
+	return files, nil
+}
+
+// HullOf returns the span of one or more files.
+func HullOf(files []model.File) model.Span {
+	span := files[0].Span
+	for i := range files {
+		span = Hull(span, files[i].Span)
+	}
+	return span
+}
+
+func totalBytes(files []model.File) (total uint64) {
+	for i := range files {
+		total += files[i].Bytes
+	}
+	return total
+}
+
+func (s *State) recordRun(job *logpb.Job, env Env, run *logpb.Run) {
+	run.Kind, run.Table, run.Node = job.Kind, job.Table, job.Node
+	run.Term, run.Index, run.At = env.At.Term, env.At.Index, env.Clock.Wall
+	s.runs.pushMessage(run, maxRuns)
+}
+
+// Runs yields the latest effects that landed, newest first.
+func (v *View) Runs() iter.Seq[*logpb.Run] { return backward[logpb.Run](&v.runs) }
+
+// ForgottenRuns counts the runs that Runs no longer yields.
+func (v *View) ForgottenRuns() uint64 { return v.runs.first }

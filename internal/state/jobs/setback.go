@@ -1,0 +1,103 @@
+package jobs
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// parkAfter is the number of failures in a row at which a job needs a person.
+	parkAfter = 5
+
+	firstBackoff = 250 * time.Millisecond
+	maxBackoff   = 5 * time.Minute
+	// setbackLife forgets work that is no longer attempted, such as a merge of files now gone.
+	setbackLife = 4 * maxBackoff
+
+	maxFailureBytes = 512
+)
+
+// Parked reports whether a job has failed so often that it needs a person. It is still tried at
+// growing intervals, so one whose cause passes recovers unattended.
+func Parked(b *logpb.Setback) bool { return b.Attempts >= parkAfter }
+
+// NextAttempt is when failed work is tried again, by Clock.Wall.
+func NextAttempt(b *logpb.Setback) int64 {
+	return plus(b.At, int64(min(firstBackoff<<min(b.Attempts-1, 16), maxBackoff)))
+}
+
+// BacksOff reports whether failed work must wait. A new term tries it at once, since the fault may
+// have been the old leader's.
+func BacksOff(b *logpb.Setback, term uint64, clock Clock) bool {
+	return b.Term == term && b.At <= clock.Wall && clock.Wall < NextAttempt(b)
+}
+
+// Setbacks yields the jobs that failed and whose work has not landed since.
+func (v *View) Setbacks(clock Clock) iter.Seq[*logpb.Setback] {
+	return func(yield func(*logpb.Setback) bool) {
+		for _, b := range v.setbacks {
+			if !lapsed(b, clock) && !yield(b) {
+				return
+			}
+		}
+	}
+}
+
+func lapsed(b *logpb.Setback, clock Clock) bool { return plus(b.At, int64(setbackLife)) < clock.Wall }
+
+// Obstacles returns the jobs of one kind and table that a new job must not collide with: those that
+// are open, and those that failed and back off.
+func (v *View) Obstacles(kind Kind, table string, term uint64, clock Clock) []*logpb.Job {
+	var obstacles []*logpb.Job
+	for _, job := range v.open {
+		if job.Kind == kind && job.Table == table {
+			obstacles = append(obstacles, job)
+		}
+	}
+	for _, b := range v.setbacks {
+		if b.Job.Kind == kind && b.Job.Table == table && BacksOff(b, term, clock) {
+			obstacles = append(obstacles, b.Job)
+		}
+	}
+	return obstacles
+}
+
+func (s *State) setBack(job *logpb.Job, failure string, env Env) {
+	clock := env.Clock
+	setback := &logpb.Setback{Id: job.Id, Job: job, Attempts: 1, Failure: Brief(failure), At: clock.Wall, Term: env.At.Term}
+	for earlier := range s.Setbacks(clock) {
+		if Collide(earlier.Job, job) && earlier.Attempts >= setback.Attempts {
+			setback.Id, setback.Attempts = earlier.Id, earlier.Attempts+1
+		}
+	}
+	s.clearSetbacks(job, clock)
+	s.setbacks = appendLatest(s.setbacks, setback, maxSetbacks)
+	if job.Kind == Collection && Parked(setback) {
+		s.requeue(setback, clock)
+	}
+}
+
+func (s *State) clearSetbacks(job *logpb.Job, clock Clock) {
+	s.setbacks = without(s.setbacks, func(b *logpb.Setback) bool { return Collide(b.Job, job) || lapsed(b, clock) })
+}
+
+// retry makes a failed job due at once.
+func (s *State) retry(id []byte) error {
+	named := func(b *logpb.Setback) bool { return bytes.Equal(b.Id, id) }
+	if !slices.ContainsFunc(s.setbacks, named) {
+		return model.Refuse(model.NotFound, "no failed job has that id; its work may have landed since")
+	}
+	s.setbacks = without(s.setbacks, named)
+	return nil
+}
+
+// Brief makes the text of an error fit for the log.
+func Brief(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxFailureBytes)], "")
+}

@@ -1,0 +1,132 @@
+package jobs
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Part is a piece of a view's stored form.
+type Part struct {
+	// Name is the same for parts with the same content. It is empty for a part that keeps changing.
+	Name string
+	// Encode returns bytes that the caller must not change.
+	Encode func() []byte
+}
+
+func (v *View) tapes() []*tape { return []*tape{&v.tombstones, &v.runs, &v.orders} }
+
+// Parts returns the view's stored form. Equal states have equal parts.
+func (v *View) Parts() []Part {
+	parts := []Part{{Encode: func() []byte { return marshal(v.proto()) }}}
+	for _, t := range v.tapes() {
+		for _, c := range t.full {
+			parts = append(parts, Part{c.digest, func() []byte { return c.data }})
+		}
+		parts = append(parts, Part{Encode: func() []byte { return t.tail }})
+	}
+	return parts
+}
+
+func (v *View) proto() *logpb.JobsState {
+	stored := &logpb.JobsState{Open: v.open, Setbacks: v.setbacks, Tenures: v.tenures, Sweep: v.sweep, Gated: v.gated, Halt: v.halt, Checkpoints: v.checkpoints}
+	for _, t := range v.tapes() {
+		stored.Tapes = append(stored.Tapes, &logpb.JobsState_Tape{First: t.first, End: t.end})
+	}
+	for t := range v.Tables() {
+		table := &logpb.TableState{
+			Name: t.Name, Retention: t.Retention, Rollup: t.Rollup,
+			Dirty: t.dirty.proto(), Expired: t.expired.proto(), Source: t.source, Grain: t.grain,
+			Frozen: t.frozen.proto(), Uncounted: t.Uncounted,
+		}
+		for _, d := range t.Deletes {
+			table.Deletes = append(table.Deletes, d.Record)
+		}
+		stored.Tables = append(stored.Tables, table)
+	}
+	return stored
+}
+
+func (t *timeline) proto() (stored []*logpb.TableState_Stretch) {
+	for s := range t.within(model.AllTime()) {
+		stored = append(stored, &logpb.TableState_Stretch{MinTime: s.Min, MaxTime: s.Max, Index: s.Index, Since: s.since})
+	}
+	return stored
+}
+
+// Load returns the state that has the given encoded parts, and takes ownership of them.
+func Load(parts [][]byte) (*State, error) {
+	s := New()
+	if err := s.load(parts); err != nil {
+		return nil, fmt.Errorf("load the maintenance state: %w", err)
+	}
+	return s, nil
+}
+
+var errMissingPart = errors.New("a part is missing or left over")
+
+func (s *State) load(parts [][]byte) (err error) {
+	if len(parts) == 0 {
+		return errMissingPart
+	}
+	var stored logpb.JobsState
+	if err := proto.Unmarshal(parts[0], &stored); err != nil {
+		return err
+	}
+	if stored.Sweep == nil || len(stored.Tapes) != len(s.tapes()) {
+		return errMissingPart
+	}
+	s.open, s.setbacks, s.tenures, s.sweep = stored.Open, stored.Setbacks, stored.Tenures, stored.Sweep
+	s.gated, s.halt = stored.Gated, stored.Halt
+	s.checkpoints = stored.Checkpoints
+	for _, b := range s.setbacks {
+		if b.Job == nil || len(b.Id) != len(model.ID{}) {
+			return errMissingPart
+		}
+	}
+	for _, table := range stored.Tables {
+		if err := s.edit(table.Name).load(table); err != nil {
+			return fmt.Errorf("table %q: %w", table.Name, err)
+		}
+	}
+	parts = parts[1:]
+	for i, t := range s.tapes() {
+		minRecord := 0
+		if t == &s.tombstones {
+			minRecord = stampBytes
+		}
+		if parts, err = t.load(stored.Tapes[i].First, stored.Tapes[i].End, minRecord, parts); err != nil {
+			return err
+		}
+	}
+	if len(parts) > 0 {
+		return errMissingPart
+	}
+	return nil
+}
+
+func (t *Table) load(stored *logpb.TableState) error {
+	t.Retention, t.Rollup, t.source, t.grain = stored.Retention, stored.Rollup, stored.Source, stored.Grain
+	rolledUp, fed := t.Rollup != nil || len(stored.Dirty)+len(stored.Frozen) > 0, t.source != ""
+	if rolledUp && t.Rollup.GetWindow() <= 0 || fed && t.grain <= 0 {
+		return errors.New("a rollup has no window")
+	}
+	for _, record := range stored.Deletes {
+		t.Deletes = append(t.Deletes, pendingDelete(record))
+	}
+	t.dirty.load(stored.Dirty)
+	t.expired.load(stored.Expired)
+	t.frozen.load(stored.Frozen)
+	t.Uncounted = stored.Uncounted
+	return nil
+}
+
+func (t *timeline) load(stored []*logpb.TableState_Stretch) {
+	for _, s := range stored {
+		t.put(Stretch{SpanOf(s), s.Index, s.Since})
+	}
+}

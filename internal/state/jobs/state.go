@@ -1,0 +1,185 @@
+// Package jobs is the replicated state of maintenance: policies, the windows that need a rollup,
+// pending deletes, open jobs, tombstones and the record of what landed. It does no I/O.
+//
+// Planning happens elsewhere and may be stale or wrong. Every rule on which safety rests is checked
+// here, when a command is applied. The protobuf messages that the state holds are immutable.
+package jobs
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Kind says what a job or a policy does.
+type Kind = logpb.JobKind
+
+// The kinds of job.
+const (
+	Retention  = logpb.JobKind_JOB_KIND_RETENTION
+	Rollup     = logpb.JobKind_JOB_KIND_ROLLUP
+	Delete     = logpb.JobKind_JOB_KIND_DELETE
+	Compaction = logpb.JobKind_JOB_KIND_COMPACTION
+	Collection = logpb.JobKind_JOB_KIND_COLLECTION
+	Sweep      = logpb.JobKind_JOB_KIND_SWEEP
+	Checkpoint = logpb.JobKind_JOB_KIND_CHECKPOINT
+)
+
+// The bounds on the state and on the cost of one command.
+const (
+	// MaxFiles bounds the files that one job removes, and the keys that it condemns.
+	MaxFiles = 4096
+	// MaxOpen bounds the open jobs of each kind, so that no kind can crowd out another.
+	MaxOpen = 256
+	// MaxDeletes bounds a table's pending deletes.
+	MaxDeletes = 1024
+
+	maxTables     = 16_384
+	maxStretches  = 16_384
+	maxTombstones = 32_000_000
+	maxSetbacks   = 1024
+	maxTenures    = 256
+	maxRuns       = 100_000
+	maxOrders     = 10_000
+)
+
+// treeDegree is small because the first change after each view copies a path through the tree.
+const treeDegree = 4
+
+// Clock is replicated time, in Unix nanoseconds.
+type Clock struct {
+	// Wall is what a majority's clocks have reached. It makes rollups due.
+	Wall int64
+	// Now is destructive time, which a wrong clock cannot make jump.
+	Now int64
+	// Horizon is the time of the oldest id that is still accepted.
+	Horizon int64
+	Grace   time.Duration
+}
+
+// Lister lists live files in the order of their minTime.
+type Lister interface {
+	Files(model.Selection) iter.Seq[model.File]
+}
+
+// Catalog is the files that a command acts on.
+type Catalog interface {
+	Lister
+	Lookup(table string, id model.ID, span model.Span) (model.File, bool)
+	// Extent covers all of a table's files, and is the same on every replica.
+	Extent(table string) (model.Span, bool)
+	// Spend marks a fresh file id as used, so that nothing else can take it.
+	Spend(model.ID) error
+	// Swap removes live files and adds valid ones.
+	Swap(add, remove []model.File)
+}
+
+// Env is what surrounds the command that is being applied.
+type Env struct {
+	At      model.Position
+	Clock   Clock
+	Catalog Catalog
+	// Requested is set if any node may have sent the command. Otherwise the leader made it.
+	Requested bool
+}
+
+// View is the state at one index. It never changes.
+type View struct {
+	directory
+	open     []*logpb.Job
+	setbacks []*logpb.Setback
+	tenures  []*logpb.Tenure
+	sweep    *logpb.Sweep
+	gated    bool
+	halt     string
+
+	// checkpoints are those that are kept, oldest first.
+	checkpoints []*logpb.Checkpoint
+
+	tombstones, runs, orders tape
+}
+
+// State is changed by one goroutine, in the order of the log.
+type State struct {
+	View
+	editor
+	scratch []byte
+}
+
+// New returns the state of a new cluster.
+func New() *State {
+	view := View{directory: directory{slots: btree.NewMap[string, int](treeDegree)}, sweep: &logpb.Sweep{}}
+	return &State{View: view, editor: editor{byName: make(map[string]*Table)}}
+}
+
+// Freeze returns the present state in constant time.
+func (s *State) Freeze() *View {
+	s.generation++
+	s.sharedPages = true
+	return new(s.View)
+}
+
+// Apply takes ownership of a command and applies it. After an error, nothing has changed.
+func (s *State) Apply(command *logpb.JobsCommand, env Env) error {
+	if err := s.halted(); err != nil {
+		return err
+	}
+	if env.Requested && s.isLeaders(command) {
+		return model.Refuse(model.Denied, "only the leader may open or end its jobs, or halt the cluster")
+	}
+	switch change := command.GetChange().(type) {
+	case *logpb.JobsCommand_Order:
+		return s.obey(change.Order, env)
+	case *logpb.JobsCommand_Intent:
+		return s.intend(change.Intent, env)
+	case *logpb.JobsCommand_Claim:
+		return s.claim(change.Claim, env)
+	case *logpb.JobsCommand_End:
+		return s.end(change.End, env)
+	case *logpb.JobsCommand_Halt_:
+		err := checkTerm(change.Halt.GetTerm(), env)
+		if err == nil {
+			s.halt = change.Halt.GetReason()
+		}
+		return err
+	}
+	return model.Refuse(model.Invalid, "unknown maintenance command")
+}
+
+func (s *State) isLeaders(command *logpb.JobsCommand) bool {
+	ended := s.Job(command.GetEnd().GetId())
+	return command.GetIntent() != nil || command.GetHalt() != nil || ended != nil && ended.Kind != Compaction
+}
+
+// Halt says why the cluster refuses all changes. It is empty if it does not.
+func (v *View) Halt() string { return v.halt }
+
+func (v *View) halted() error {
+	if v.halt == "" {
+		return nil
+	}
+	return model.Refuse(model.Precondition, "the cluster is halted until it is restored: %s", v.halt)
+}
+
+// checkTerm refuses a command that reached the log in a later term than the one that decided it.
+func checkTerm(term uint64, env Env) error {
+	if term != env.At.Term {
+		return model.Refuse(model.Fenced, "the command is of term %d, but the log is in term %d", term, env.At.Term)
+	}
+	return nil
+}
+
+// without copies a list, since views may share it, and leaves out the items that match.
+func without[T any](list []T, match func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(list), match)
+}
+
+// appendLatest copies a list, adds an item, and forgets the oldest beyond the limit.
+func appendLatest[T any](list []T, item T, limit int) []T {
+	return append(slices.Clone(list[max(0, len(list)+1-limit):]), item)
+}

@@ -1,0 +1,165 @@
+// Package replica is one node's copy of the replicated state, with what reads need around it:
+// waits, staleness labels and the recent changes. It is safe for concurrent use, starts no
+// goroutines and reads no clock.
+package replica
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Replica holds the state. Reads never wait for Apply.
+type Replica struct {
+	// applying orders Apply and Restore, and guards state.
+	applying sync.Mutex
+	state    *state.State
+
+	mu        sync.Mutex
+	view      *state.View
+	changed   chan struct{} // nil while nobody waits
+	freshness freshness
+	history   history
+}
+
+// New returns a replica that has no state until Restore.
+func New() *Replica { return &Replica{} }
+
+// Restore replaces the state, which the caller must no longer use. Watches cannot reach back
+// before it.
+func (r *Replica) Restore(s *state.State) {
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	r.state = s
+	view := s.View()
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.view != nil && !continues(r.view, view) {
+		r.freshness = freshness{}
+	}
+	r.history = history{floor: view.Position().Index}
+	r.publish(view)
+}
+
+// continues reports whether next holds everything that old did.
+func continues(old, next *state.View) bool {
+	a, b := old.Roster(), next.Roster()
+	return a.Cluster == b.Cluster && a.Epoch == b.Epoch && old.Position().Index <= next.Position().Index
+}
+
+// Apply applies the entries that follow Position, and then makes them visible together. From an
+// outcome with Halt set onward, nothing becomes visible, and the node must stop.
+func (r *Replica) Apply(entries []state.Entry) []state.Outcome {
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	outcomes := make([]state.Outcome, len(entries))
+	for i, e := range entries {
+		if at := r.state.Position().Index; e.Index != at+1 {
+			panic(fmt.Sprintf("replica: entry %d does not follow index %d", e.Index, at))
+		}
+		if outcomes[i] = r.state.Apply(e); outcomes[i].Halt != nil {
+			for j := i; j < len(outcomes); j++ {
+				outcomes[j] = outcomes[i]
+			}
+			return outcomes
+		}
+		if edits := r.state.Edits(); len(edits) > 0 {
+			r.mu.Lock()
+			r.history.add(e.Index, edits)
+			r.mu.Unlock()
+		}
+	}
+	if len(entries) > 0 {
+		view := r.state.View()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.publish(view)
+	}
+	return outcomes
+}
+
+func (r *Replica) publish(view *state.View) {
+	r.view = view
+	r.freshness.advance(view.Position().Index)
+	if r.changed != nil {
+		close(r.changed)
+		r.changed = nil
+	}
+}
+
+// View returns the newest view, or nil before Restore.
+func (r *Replica) View() *state.View {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.view
+}
+
+// Position returns the place of the newest view, or zero before Restore.
+func (r *Replica) Position() model.Position {
+	if view := r.View(); view != nil {
+		return view.Position()
+	}
+	return model.Position{}
+}
+
+// Roster returns the roster of the newest view, or an empty one before Restore.
+func (r *Replica) Roster() roster.Roster {
+	if view := r.View(); view != nil {
+		return view.Roster()
+	}
+	return roster.Roster{}
+}
+
+// Changed returns a channel that is closed when there is a newer view. Take it before looking at
+// the present one.
+func (r *Replica) Changed() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.changed == nil {
+		r.changed = make(chan struct{})
+	}
+	return r.changed
+}
+
+// WaitApplied waits until there is a view at or past index.
+func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
+	for {
+		changed := r.Changed()
+		if view := r.View(); view != nil && view.Position().Index >= index {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Confirm records that every change saved before asked is at or below index. It counts towards
+// the staleness bound once index is applied.
+func (r *Replica) Confirm(index uint64, asked time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.freshness.add(confirmation{index, asked})
+	if r.view != nil {
+		r.freshness.advance(r.view.Position().Index)
+	}
+}
+
+// Read returns the newest view and its label at the time now. The view is nil before Restore.
+func (r *Replica) Read(now time.Time) (*state.View, model.Read) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	label := model.Read{Staleness: r.freshness.staleness(now)}
+	if r.view != nil {
+		label.Position = r.view.Position()
+	}
+	return r.view, label
+}

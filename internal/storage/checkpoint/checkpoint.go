@@ -1,0 +1,122 @@
+// Package checkpoint lays snapshots out in the bucket, and loads them from there. The leader writes
+// them as a maintenance job; new learners and restores start from them.
+//
+//	_keelson/checkpoints/manifests/EPOCH/INDEX/ID   the numbers count down, so the newest lists first
+//	_keelson/checkpoints/seeds/ID                   the manifest of a restored state
+//	_keelson/checkpoints/packs/ID
+//
+// A manifest is written after its packs, so it is whole when it appears, whether or not its job
+// lands. An empty object is the seal of one that was never written.
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	manifestPrefix = jobs.CheckpointPrefix + "manifests/"
+
+	// AnyEpoch stands for the newest epoch that has a checkpoint.
+	AnyEpoch = 0
+
+	// loadWidth is the packs that are fetched at once. One request to S3 carries about 80 MB/s.
+	loadWidth = 12
+	// loadAttempts bounds the checkpoints that one Load tries.
+	loadAttempts = 4
+)
+
+// PackKey returns the key for a pack.
+func PackKey(id model.ID) string { return jobs.CheckpointPrefix + "packs/" + id.String() }
+
+// SeedKey returns the key for the manifest of a restored state, which only its founder may load.
+func SeedKey(id model.ID) string { return jobs.CheckpointPrefix + "seeds/" + id.String() }
+
+// ManifestKey returns the key for the manifest of a view.
+func ManifestKey(view *state.View, id model.ID) string {
+	return fmt.Sprintf("%s%016x/%s", epochPrefix(view.Roster().Epoch), ^view.Position().Index, id)
+}
+
+func epochPrefix(epoch uint64) string {
+	if epoch == AnyEpoch {
+		return manifestPrefix
+	}
+	return fmt.Sprintf("%s%016x/", manifestPrefix, ^epoch)
+}
+
+// Load returns the newest checkpoint of an epoch that is whole. The error is snapshot.ErrNone if the
+// epoch has none at all.
+func Load(ctx context.Context, store bucket.Store, epoch uint64) (*state.State, error) {
+	var failures error
+	tried := map[string]bool{}
+	for range loadAttempts {
+		// Listing again finds the newer checkpoint whose landing condemned the last one tried.
+		key, err := newest(ctx, store, epoch, tried)
+		if errors.Is(err, snapshot.ErrNone) && failures != nil {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		s, err := LoadKey(ctx, store, key)
+		if !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, snapshot.ErrDamaged) {
+			return s, err
+		}
+		tried[key], failures = true, errors.Join(failures, err)
+	}
+	return nil, failures
+}
+
+// Newest returns the manifest of the newest checkpoint of an epoch, or snapshot.ErrNone.
+func Newest(ctx context.Context, store bucket.Store, epoch uint64) (*snapshot.Manifest, error) {
+	key, err := newest(ctx, store, epoch, nil)
+	if err != nil {
+		return nil, err
+	}
+	return ReadManifest(ctx, store, key)
+}
+
+func newest(ctx context.Context, store bucket.Store, epoch uint64, except map[string]bool) (string, error) {
+	for o, err := range bucket.Objects(ctx, store, epochPrefix(epoch)) {
+		if err != nil || o.Size > 0 && !except[o.Key] {
+			return o.Key, err
+		}
+	}
+	return "", snapshot.ErrNone
+}
+
+// ReadManifest returns the manifest at a key.
+func ReadManifest(ctx context.Context, store bucket.Store, key string) (manifest *snapshot.Manifest, err error) {
+	data, _, err := store.Get(ctx, key)
+	if err == nil {
+		manifest, err = snapshot.ParseManifest(data)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", key, err)
+	}
+	return manifest, nil
+}
+
+// LoadKey returns the state whose manifest is at a key.
+func LoadKey(ctx context.Context, store bucket.Store, key string) (*state.State, error) {
+	manifest, err := ReadManifest(ctx, store, key)
+	if err != nil {
+		return nil, err
+	}
+	s, err := manifest.Load(ctx, loadWidth, func(ctx context.Context, pack *logpb.Pack, _ []byte) ([]byte, error) {
+		data, _, err := store.Get(ctx, pack.Name)
+		return data, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load %s: %w", key, err)
+	}
+	return s, nil
+}

@@ -1,0 +1,112 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// uploadWidth is the packs that are uploaded at once.
+const uploadWidth = 8
+
+// ReportKey returns where a restore leaves its report.
+func ReportKey(epoch uint64) string { return fmt.Sprintf("%srestores/%d.json", model.OwnPrefix, epoch) }
+
+// Apply begins the new epoch, which the first writer to start then founds. With expectWriters zero
+// it expects as many as the old cluster did.
+//
+// It writes only to the bucket. The head comes first, which fences the old epoch, and fails if that
+// has done any maintenance since the survey. The claim comes last, and is the commit point. After
+// an error, survey again.
+func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
+	if err := r.checkStill(ctx); err != nil {
+		return err
+	}
+	epoch := state.Epoch{Number: r.Start.Epoch, Position: model.Position{Index: r.Start.Index, Term: r.Start.Term}, Nonce: rand.Uint64()}
+	head := maintenance.Head{Cluster: r.Cluster, Epoch: epoch.Number, Term: epoch.Term, Nonce: epoch.Nonce, Index: epoch.Index, Node: "restore"}
+	_, err := maintenance.WriteHead(ctx, r.store, head, r.found.headETag)
+	if err != nil {
+		return err
+	}
+	if epoch.Began, err = r.now(ctx); err != nil {
+		return err
+	}
+	r.Start.Time = epoch.Began.UTC()
+	r.source.BeginEpoch(epoch, r.lost)
+
+	claim := discovery.Claim{
+		Cluster:       discovery.Cluster{ID: r.Cluster, Epoch: epoch.Number},
+		ExpectWriters: cmp.Or(expectWriters, r.source.View().Roster().ExpectWriters),
+		Seed:          checkpoint.SeedKey(model.NewID()),
+	}
+	if err := r.upload(ctx, claim.Seed); err != nil {
+		return err
+	}
+	if err := discovery.Replace(ctx, r.store, claim, r.found.claimETag); err != nil {
+		return fmt.Errorf("write %s: %w", discovery.ClaimKey, err)
+	}
+	r.dismissWriters(ctx)
+	return nil
+}
+
+// now takes the earlier of this machine's clock and the bucket's. The horizon never moves back, so
+// one clock that is far ahead must not set it.
+func (r *Restore) now(ctx context.Context) (time.Time, error) {
+	now := time.Now()
+	for head, err := range bucket.Objects(ctx, r.store, maintenance.HeadKey) {
+		if written := head.Modified.Add(time.Second); head.Key == maintenance.HeadKey && written.Before(now) {
+			now = written // listings count whole seconds
+		}
+		if err != nil {
+			return now, err
+		}
+	}
+	return now, nil
+}
+
+// upload writes the restored state and the report.
+func (r *Restore) upload(ctx context.Context, seed string) error {
+	draft := checkpoint.Plan(r.source.View(), nil, model.NewID)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(uploadWidth)
+	create := func(key string, encode func() ([]byte, error)) {
+		group.Go(func() error {
+			body, err := encode()
+			if err == nil {
+				_, err = r.store.Create(ctx, key, body)
+			}
+			if err != nil {
+				return fmt.Errorf("write %s: %w", key, err)
+			}
+			return nil
+		})
+	}
+	for _, pack := range draft.Packs {
+		create(pack.Name(), func() ([]byte, error) { return pack.Bytes(), nil })
+	}
+	create(seed, draft.Manifest.Encode)
+	create(ReportKey(r.Start.Epoch), func() ([]byte, error) { return json.MarshalIndent(r.Report, "", "  ") })
+	return group.Wait()
+}
+
+// dismissWriters only tidies: the new epoch ignores the old one's witnesses.
+func (r *Restore) dismissWriters(ctx context.Context) {
+	var retired []roster.Retired
+	for _, id := range r.found.writers {
+		retired = append(retired, roster.Retired{ID: id})
+	}
+	_ = discovery.Dismiss(ctx, r.store, retired)
+}

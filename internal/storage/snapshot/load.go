@@ -1,0 +1,112 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/packed"
+)
+
+// Fetch returns the content of a pack. It may use the buffer, which holds an earlier pack or is nil.
+type Fetch func(ctx context.Context, pack *logpb.Pack, buffer []byte) ([]byte, error)
+
+// Load rebuilds the state that a manifest describes, fetching up to width packs at once. With a
+// width of one, it fetches them in order.
+func (m *Manifest) Load(ctx context.Context, width int, fetch Fetch) (*state.State, error) {
+	sections, err := m.gather(ctx, width, fetch)
+	if err != nil {
+		return nil, err
+	}
+	maps := make([]*packed.Map, len(sections)-1)
+	for i := range maps {
+		if maps[i], err = loadMap(sections[i], m.Position().Index); err != nil {
+			return nil, damaged("section %d: %v", i, err)
+		}
+	}
+	var jobParts [][]byte
+	for _, part := range sections[len(maps)] {
+		jobParts = append(jobParts, part.Data)
+	}
+	s, err := state.Load(m.summary, maps, jobParts)
+	if err != nil {
+		return nil, damaged("%v", err)
+	}
+	if hash := hashOf(s.View()); hash != m.hash {
+		return nil, damaged("the state has hash %016x, but was saved with %016x", hash, m.hash)
+	}
+	return s, nil
+}
+
+// gather copies the parts out of their packs. Were they slices of the packs, one block that
+// outlived its neighbours would keep a whole pack in memory.
+func (m *Manifest) gather(ctx context.Context, width int, fetch Fetch) ([][]packed.Part, error) {
+	type wanted struct {
+		location
+		into *packed.Part
+	}
+	sections := make([][]packed.Part, len(m.sections))
+	byPack := make([][]wanted, len(m.packs))
+	for i, parts := range m.sections {
+		sections[i] = make([]packed.Part, len(parts))
+		for j, at := range parts {
+			if at.length > 0 {
+				byPack[at.pack] = append(byPack[at.pack], wanted{at, &sections[i][j]})
+			}
+		}
+	}
+
+	buffers := make(chan []byte, width)
+	for range width {
+		buffers <- nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(width)
+	for i, pack := range m.packs {
+		group.Go(func() (err error) {
+			data := <-buffers
+			defer func() { buffers <- data }()
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if data, err = fetch(ctx, pack, data); err != nil {
+				return err
+			}
+			if len(data) != int(pack.Bytes) || xxhash.Sum64(data) != pack.Checksum {
+				return damaged("pack %q fails its checksum", pack.Name)
+			}
+			for _, w := range byPack[i] {
+				*w.into = packed.Part{Digest: w.digest, Data: bytes.Clone(data[w.offset:][:w.length])}
+			}
+			return nil
+		})
+	}
+	return sections, group.Wait()
+}
+
+// loadMap checks the runs on every core, and joins them.
+func loadMap(parts []packed.Part, index uint64) (*packed.Map, error) {
+	if len(parts)%2 != 0 {
+		return nil, packed.ErrMalformed
+	}
+	runs := make([]packed.Run, len(parts)/2)
+	workers := runtime.GOMAXPROCS(0)
+	var group errgroup.Group
+	for worker := range min(workers, len(runs)) {
+		group.Go(func() (err error) {
+			for i := worker; i < len(runs) && err == nil; i += workers {
+				runs[i], err = packed.Load(packed.Stored{Block: parts[2*i], Edits: parts[2*i+1]})
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return packed.Assemble(runs, index)
+}

@@ -1,0 +1,166 @@
+// Package snapshot stores the replicated state: in a directory, as a stream, or in the bucket.
+//
+// A snapshot is a manifest and immutable packs. A pack holds parts, which are mostly the very
+// blocks that the state keeps in memory, so saving encodes almost nothing and loading is a
+// parallel copy. A snapshot that follows another writes only the parts that are new.
+package snapshot
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/packed"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Version is the format of manifests and of all that they name.
+const Version = 4
+
+var (
+	// ErrNone says that there is no snapshot.
+	ErrNone = errors.New("no snapshot")
+	// ErrDamaged says that a snapshot is incomplete, or is not what was written.
+	ErrDamaged = errors.New("damaged snapshot")
+	// ErrVersion says that a snapshot has a format that this build cannot read.
+	ErrVersion = errors.New("unknown snapshot format")
+)
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+}
+
+// A stored manifest is the magic, the version, the length and checksum of the body, and the body.
+const (
+	magic       = "KEELSNAP"
+	headerBytes = len(magic) + 4 + 4 + 8
+)
+
+var order = binary.LittleEndian
+
+// Manifest describes one snapshot.
+type Manifest struct {
+	summary *logpb.Summary
+	hash    uint64
+	packs   []*logpb.Pack
+	// sections hold the parts in the order that state.Load needs.
+	sections [][]location
+}
+
+// location says where a part is. An empty part has the zero location.
+type location struct {
+	digest               packed.Digest
+	pack, offset, length uint32
+}
+
+// Position returns the place of the last entry that the snapshot holds.
+func (m *Manifest) Position() model.Position {
+	return model.Position{Index: m.summary.GetIndex(), Term: m.summary.GetTerm()}
+}
+
+// Summary returns the small part of the state. The caller must not change it.
+func (m *Manifest) Summary() *logpb.Summary { return m.summary }
+
+// Packs returns the names of the packs that the snapshot needs.
+func (m *Manifest) Packs() []string {
+	names := make([]string, len(m.packs))
+	for i, pack := range m.packs {
+		names[i] = pack.Name
+	}
+	return names
+}
+
+// Encode returns the stored form of the manifest.
+func (m *Manifest) Encode() ([]byte, error) {
+	p := &logpb.Manifest{Summary: m.summary, Hash: m.hash, Packs: m.packs}
+	for _, parts := range m.sections {
+		section := &logpb.Section{}
+		for _, part := range parts {
+			if section.Lengths = append(section.Lengths, part.length); part.length > 0 {
+				section.Digests = append(section.Digests, part.digest[:]...)
+				section.Packs, section.Offsets = append(section.Packs, part.pack), append(section.Offsets, part.offset)
+			}
+		}
+		p.Sections = append(p.Sections, section)
+	}
+	body, err := proto.MarshalOptions{Deterministic: true}.Marshal(p)
+	if err != nil {
+		return nil, fmt.Errorf("encode manifest: %w", err)
+	}
+	return frame(body), nil
+}
+
+func frame(body []byte) []byte {
+	header := order.AppendUint32(order.AppendUint32([]byte(magic), Version), uint32(len(body)))
+	return append(order.AppendUint64(header, xxhash.Sum64(body)), body...)
+}
+
+// parseHeader returns the length and the checksum of the body.
+func parseHeader(data []byte) (length uint32, checksum uint64, err error) {
+	fields, ok := bytes.CutPrefix(data, []byte(magic))
+	if !ok || len(data) < headerBytes {
+		return 0, 0, damaged("it does not start as a Keelson snapshot does")
+	}
+	if version := order.Uint32(fields); version != Version {
+		return 0, 0, fmt.Errorf("%w %d: this build reads only format %d", ErrVersion, version, Version)
+	}
+	return order.Uint32(fields[4:]), order.Uint64(fields[8:]), nil
+}
+
+// ParseManifest undoes Encode.
+func ParseManifest(data []byte) (*Manifest, error) {
+	length, checksum, err := parseHeader(data)
+	if err != nil {
+		return nil, err
+	}
+	var p logpb.Manifest
+	if body := data[headerBytes:]; len(body) != int(length) || xxhash.Sum64(body) != checksum || proto.Unmarshal(body, &p) != nil {
+		return nil, damaged("the manifest fails its checksum")
+	}
+	if len(p.Sections) == 0 {
+		return nil, damaged("the manifest has no sections")
+	}
+	for _, pack := range p.Packs {
+		if pack.Bytes > maxPackBytes {
+			return nil, damaged("pack %q claims %d bytes", pack.Name, pack.Bytes)
+		}
+	}
+	m := &Manifest{summary: p.Summary, hash: p.Hash, packs: p.Packs}
+	for i, section := range p.Sections {
+		parts, ok := m.parseSection(section)
+		if !ok {
+			return nil, damaged("section %d of the manifest is malformed", i)
+		}
+		m.sections = append(m.sections, parts)
+	}
+	return m, nil
+}
+
+func (m *Manifest) parseSection(s *logpb.Section) (parts []location, ok bool) {
+	const digestBytes = len(packed.Digest{})
+	if len(s.Offsets) != len(s.Packs) || len(s.Digests) != digestBytes*len(s.Packs) {
+		return nil, false
+	}
+	parts = make([]location, len(s.Lengths))
+	next := 0
+	for i, length := range s.Lengths {
+		if length == 0 {
+			continue
+		}
+		if next == len(s.Packs) {
+			return nil, false
+		}
+		part := location{packed.Digest(s.Digests[next*digestBytes:]), s.Packs[next], s.Offsets[next], length}
+		if int(part.pack) >= len(m.packs) || uint64(part.offset)+uint64(length) > uint64(m.packs[part.pack].Bytes) {
+			return nil, false
+		}
+		parts[i] = part
+		next++
+	}
+	return parts, next == len(s.Packs)
+}
