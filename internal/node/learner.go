@@ -40,7 +40,7 @@ func (n *Node) runLearner(ctx context.Context, id identity) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	l := &learner{node: n, ctx: running, epoch: id.Epoch, endpoint: n.endpoint(process)}
-	l.core = follow.New(follow.Config{Self: l.endpoint.Self.Member, Replica: n.cfg.Replica, World: l, Logger: n.cfg.Logger}, time.Now())
+	l.core = follow.New(follow.Config{Self: l.endpoint.Self.Member, Build: n.cfg.Build, Replica: n.cfg.Replica, World: l, Logger: n.cfg.Logger}, time.Now())
 	n.learner.Store(l)
 	defer n.learner.Store(nil)
 

@@ -32,6 +32,7 @@ type Config struct {
 	Dir     string
 	// ExpectWriters is read only by the writer that founds the cluster.
 	ExpectWriters int
+	Build         roster.Build
 	Settings      state.Settings
 	Bucket        bucket.Store
 	Replica       *replica.Replica

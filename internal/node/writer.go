@@ -58,7 +58,7 @@ func (n *Node) runWriter(ctx context.Context, id identity, fresh bool) (err erro
 	w := n.newWriter(ctx, id, storage)
 	stored.Fresh = fresh
 	core, err := voter.New(voter.Config{
-		Self: w.endpoint.Self.Member, Boot: w.endpoint.Self.Boot, Settings: n.cfg.Settings,
+		Self: w.endpoint.Self.Member, Boot: w.endpoint.Self.Boot, Build: n.cfg.Build, Settings: n.cfg.Settings,
 		Replica: n.cfg.Replica, World: w, Logger: n.cfg.Logger,
 	}, stored, time.Now())
 	if err != nil {

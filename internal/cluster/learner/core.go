@@ -48,6 +48,7 @@ type Feed interface {
 // Config describes one run of one learner.
 type Config struct {
 	Self    roster.Member
+	Build   roster.Build
 	Replica *replica.Replica
 	World   World
 	Logger  *slog.Logger

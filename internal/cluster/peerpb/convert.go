@@ -3,6 +3,7 @@ package peerpb
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -45,7 +46,7 @@ func (p *Position) Model() model.Position {
 
 // NewReport returns the wire form of a member's report.
 func NewReport(id uint64, r roster.Report) *Report {
-	report := &Report{Id: id, Live: r.Live, Silence: int64(r.Silence), Applied: r.Applied, Staleness: int64(r.Staleness)}
+	report := &Report{Id: id, Live: r.Live, Silence: int64(r.Silence), Applied: r.Applied, Staleness: int64(r.Staleness), Build: NewBuild(r.Build)}
 	if r.Health != (roster.Health{}) {
 		report.Health = NewHealth(r.Health)
 	}
@@ -56,7 +57,7 @@ func NewReport(id uint64, r roster.Report) *Report {
 func (r *Report) Model() roster.Report {
 	return roster.Report{
 		Live: r.GetLive(), Silence: time.Duration(r.GetSilence()), Applied: r.GetApplied(),
-		Staleness: time.Duration(r.GetStaleness()), Health: r.GetHealth().Model(),
+		Staleness: time.Duration(r.GetStaleness()), Health: r.GetHealth().Model(), Build: r.GetBuild().Model(),
 	}
 }
 
@@ -68,4 +69,16 @@ func NewHealth(h roster.Health) *Health {
 // Model is the inverse of NewHealth.
 func (h *Health) Model() roster.Health {
 	return roster.Health{CPU: h.GetCpu(), Disk: h.GetDisk(), Bucket: h.GetBucket(), Load: h.GetLoad()}
+}
+
+// maxVersionBytes bounds the text that one member makes the others keep and pass on.
+const maxVersionBytes = 128
+
+// NewBuild returns the wire form of a build.
+func NewBuild(b roster.Build) *Build { return &Build{Version: b.Version, Level: b.Level} }
+
+// Model is the inverse of NewBuild.
+func (b *Build) Model() roster.Build {
+	version := b.GetVersion()
+	return roster.Build{Version: strings.ToValidUTF8(version[:min(len(version), maxVersionBytes)], ""), Level: b.GetLevel()}
 }

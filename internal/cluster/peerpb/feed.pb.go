@@ -181,8 +181,9 @@ type Ask struct {
 	Seq     uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	Applied uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Nanoseconds.
-	Staleness     int64 `protobuf:"varint,3,opt,name=staleness,proto3" json:"staleness,omitempty"`
-	Leaving       bool  `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Staleness     int64  `protobuf:"varint,3,opt,name=staleness,proto3" json:"staleness,omitempty"`
+	Leaving       bool   `protobuf:"varint,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Build         *Build `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +244,13 @@ func (x *Ask) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *Ask) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
 }
 
 // News answers an Ask, and was read after it arrived.
@@ -348,6 +356,7 @@ type Report struct {
 	Applied       uint64                 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	Staleness     int64                  `protobuf:"varint,5,opt,name=staleness,proto3" json:"staleness,omitempty"`
 	Health        *Health                `protobuf:"bytes,6,opt,name=health,proto3" json:"health,omitempty"`
+	Build         *Build                 `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +429,13 @@ func (x *Report) GetStaleness() int64 {
 func (x *Report) GetHealth() *Health {
 	if x != nil {
 		return x.Health
+	}
+	return nil
+}
+
+func (x *Report) GetBuild() *Build {
+	if x != nil {
+		return x.Build
 	}
 	return nil
 }
@@ -498,12 +514,13 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x03 \x03(\fR\x04data\x12\"\n" +
 	"\freconfigures\x18\x04 \x01(\bR\freconfigures\"\x05\n" +
-	"\x03Gap\"i\n" +
+	"\x03Gap\"\x97\x01\n" +
 	"\x03Ask\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1c\n" +
 	"\tstaleness\x18\x03 \x01(\x03R\tstaleness\x12\x18\n" +
-	"\aleaving\x18\x04 \x01(\bR\aleaving\"\xc9\x01\n" +
+	"\aleaving\x18\x04 \x01(\bR\aleaving\x12,\n" +
+	"\x05build\x18\x05 \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\"\xc9\x01\n" +
 	"\x04News\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +
@@ -511,14 +528,15 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\tR\x06leader\x12\x1c\n" +
 	"\ttolerance\x18\x06 \x01(\x11R\ttolerance\x121\n" +
-	"\awriters\x18\a \x03(\v2\x17.keelson.peer.v1.ReportR\awriters\"\xaf\x01\n" +
+	"\awriters\x18\a \x03(\v2\x17.keelson.peer.v1.ReportR\awriters\"\xdd\x01\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x18\n" +
 	"\asilence\x18\x03 \x01(\x03R\asilence\x12\x18\n" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x1c\n" +
 	"\tstaleness\x18\x05 \x01(\x03R\tstaleness\x12/\n" +
-	"\x06health\x18\x06 \x01(\v2\x17.keelson.peer.v1.HealthR\x06health\"\x8b\x01\n" +
+	"\x06health\x18\x06 \x01(\v2\x17.keelson.peer.v1.HealthR\x06health\x12,\n" +
+	"\x05build\x18\a \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\"\x8b\x01\n" +
 	"\n" +
 	"Attendance\x121\n" +
 	"\areports\x18\x01 \x03(\v2\x17.keelson.peer.v1.ReportR\areports\x120\n" +
@@ -547,20 +565,23 @@ var file_keelson_peer_v1_feed_proto_goTypes = []any{
 	(*Report)(nil),       // 5: keelson.peer.v1.Report
 	(*Attendance)(nil),   // 6: keelson.peer.v1.Attendance
 	(*Position)(nil),     // 7: keelson.peer.v1.Position
-	(*Health)(nil),       // 8: keelson.peer.v1.Health
-	(*logpb.Member)(nil), // 9: keelson.log.v1.Member
+	(*Build)(nil),        // 8: keelson.peer.v1.Build
+	(*Health)(nil),       // 9: keelson.peer.v1.Health
+	(*logpb.Member)(nil), // 10: keelson.log.v1.Member
 }
 var file_keelson_peer_v1_feed_proto_depIdxs = []int32{
-	7, // 0: keelson.peer.v1.Subscribe.after:type_name -> keelson.peer.v1.Position
-	5, // 1: keelson.peer.v1.News.writers:type_name -> keelson.peer.v1.Report
-	8, // 2: keelson.peer.v1.Report.health:type_name -> keelson.peer.v1.Health
-	5, // 3: keelson.peer.v1.Attendance.reports:type_name -> keelson.peer.v1.Report
-	9, // 4: keelson.peer.v1.Attendance.joining:type_name -> keelson.log.v1.Member
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7,  // 0: keelson.peer.v1.Subscribe.after:type_name -> keelson.peer.v1.Position
+	8,  // 1: keelson.peer.v1.Ask.build:type_name -> keelson.peer.v1.Build
+	5,  // 2: keelson.peer.v1.News.writers:type_name -> keelson.peer.v1.Report
+	9,  // 3: keelson.peer.v1.Report.health:type_name -> keelson.peer.v1.Health
+	8,  // 4: keelson.peer.v1.Report.build:type_name -> keelson.peer.v1.Build
+	5,  // 5: keelson.peer.v1.Attendance.reports:type_name -> keelson.peer.v1.Report
+	10, // 6: keelson.peer.v1.Attendance.joining:type_name -> keelson.log.v1.Member
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_keelson_peer_v1_feed_proto_init() }

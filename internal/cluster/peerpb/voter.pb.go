@@ -199,6 +199,59 @@ func (x *Health) GetLoad() float64 {
 	return 0
 }
 
+// Build is a roster.Build. The first release sends none.
+type Build struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Build) Reset() {
+	*x = Build{}
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Build) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Build) ProtoMessage() {}
+
+func (x *Build) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Build.ProtoReflect.Descriptor instead.
+func (*Build) Descriptor() ([]byte, []int) {
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Build) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Build) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 // Pulse is what a writer tells each other writer, many times a second. One from a stranger is a
 // request to join; one that names the receiver's boot vouches for the receiver's disk.
 type Pulse struct {
@@ -249,13 +302,14 @@ type Pulse struct {
 	AppliedTerm uint64 `protobuf:"varint,26,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	// The last term that the sender has stopped leading.
 	Abandoned     uint64 `protobuf:"varint,27,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Build         *Build `protobuf:"bytes,28,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[2]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +321,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[2]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +334,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{2}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Pulse) GetTerm() uint64 {
@@ -472,6 +526,13 @@ func (x *Pulse) GetAbandoned() uint64 {
 	return 0
 }
 
+func (x *Pulse) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
 // Op is one request for the leader. One of command, transfer, remove and read is set.
 type Op struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -487,7 +548,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[3]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +560,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[3]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +573,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{3}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Op) GetSeq() uint64 {
@@ -562,7 +623,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[4]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +635,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[4]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +648,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{4}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Transfer) GetTo() string {
@@ -615,7 +676,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[5]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +688,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[5]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +701,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{5}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Forward) GetTerm() uint64 {
@@ -674,7 +735,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[6]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +747,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[6]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +760,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{6}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Answer) GetSeq() uint64 {
@@ -755,7 +816,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[7]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +828,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[7]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +841,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{7}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Answers) GetBoot() uint64 {
@@ -806,7 +867,7 @@ type Keepalive struct {
 
 func (x *Keepalive) Reset() {
 	*x = Keepalive{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[8]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +879,7 @@ func (x *Keepalive) String() string {
 func (*Keepalive) ProtoMessage() {}
 
 func (x *Keepalive) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[8]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +892,7 @@ func (x *Keepalive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepalive.ProtoReflect.Descriptor instead.
 func (*Keepalive) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{8}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{9}
 }
 
 var File_keelson_peer_v1_voter_proto protoreflect.FileDescriptor
@@ -846,7 +907,10 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x03cpu\x18\x01 \x01(\x01R\x03cpu\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x01R\x04disk\x12\x16\n" +
 	"\x06bucket\x18\x03 \x01(\x01R\x06bucket\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"\xd3\x06\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\"7\n" +
+	"\x05Build\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\x81\a\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12-\n" +
@@ -881,7 +945,8 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04echo\x18\x18 \x01(\x03R\x04echo\x12!\n" +
 	"\fpending_term\x18\x19 \x01(\x04R\vpendingTerm\x12!\n" +
 	"\fapplied_term\x18\x1a \x01(\x04R\vappliedTerm\x12\x1c\n" +
-	"\tabandoned\x18\x1b \x01(\x04R\tabandoned\"\x93\x01\n" +
+	"\tabandoned\x18\x1b \x01(\x04R\tabandoned\x12,\n" +
+	"\x05build\x18\x1c \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\"\x93\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x125\n" +
@@ -925,32 +990,34 @@ func file_keelson_peer_v1_voter_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_peer_v1_voter_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_peer_v1_voter_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_keelson_peer_v1_voter_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_keelson_peer_v1_voter_proto_goTypes = []any{
 	(Objection)(0),    // 0: keelson.peer.v1.Objection
 	(*Position)(nil),  // 1: keelson.peer.v1.Position
 	(*Health)(nil),    // 2: keelson.peer.v1.Health
-	(*Pulse)(nil),     // 3: keelson.peer.v1.Pulse
-	(*Op)(nil),        // 4: keelson.peer.v1.Op
-	(*Transfer)(nil),  // 5: keelson.peer.v1.Transfer
-	(*Forward)(nil),   // 6: keelson.peer.v1.Forward
-	(*Answer)(nil),    // 7: keelson.peer.v1.Answer
-	(*Answers)(nil),   // 8: keelson.peer.v1.Answers
-	(*Keepalive)(nil), // 9: keelson.peer.v1.Keepalive
+	(*Build)(nil),     // 3: keelson.peer.v1.Build
+	(*Pulse)(nil),     // 4: keelson.peer.v1.Pulse
+	(*Op)(nil),        // 5: keelson.peer.v1.Op
+	(*Transfer)(nil),  // 6: keelson.peer.v1.Transfer
+	(*Forward)(nil),   // 7: keelson.peer.v1.Forward
+	(*Answer)(nil),    // 8: keelson.peer.v1.Answer
+	(*Answers)(nil),   // 9: keelson.peer.v1.Answers
+	(*Keepalive)(nil), // 10: keelson.peer.v1.Keepalive
 }
 var file_keelson_peer_v1_voter_proto_depIdxs = []int32{
 	1, // 0: keelson.peer.v1.Pulse.last:type_name -> keelson.peer.v1.Position
 	2, // 1: keelson.peer.v1.Pulse.health:type_name -> keelson.peer.v1.Health
 	1, // 2: keelson.peer.v1.Pulse.your_match:type_name -> keelson.peer.v1.Position
 	0, // 3: keelson.peer.v1.Pulse.objection:type_name -> keelson.peer.v1.Objection
-	5, // 4: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
-	4, // 5: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
-	7, // 6: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 4: keelson.peer.v1.Pulse.build:type_name -> keelson.peer.v1.Build
+	6, // 5: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
+	5, // 6: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
+	8, // 7: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_keelson_peer_v1_voter_proto_init() }
@@ -964,7 +1031,7 @@ func file_keelson_peer_v1_voter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_peer_v1_voter_proto_rawDesc), len(file_keelson_peer_v1_voter_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,6 +55,7 @@ type Config struct {
 	Self roster.Member
 	// Boot is random, and tells this process from any other with the same id.
 	Boot     uint64
+	Build    roster.Build
 	Settings state.Settings
 	// Tail is how much of the applied log stays at hand; the zero value means DefaultTail.
 	Tail    Tail

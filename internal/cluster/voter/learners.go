@@ -38,6 +38,7 @@ type learner struct {
 	roster.Member
 	applied   uint64
 	staleness time.Duration
+	build     roster.Build
 	heard     time.Duration
 	// fed is set if its last word came straight from it.
 	fed, leaving bool
@@ -47,7 +48,7 @@ type learner struct {
 func (c *Core) Attend(m roster.Member, ask *peerpb.Ask) {
 	l := c.learner(m.ID)
 	l.Member, l.fed, l.heard, l.leaving = m, true, c.awake, l.leaving || ask.GetLeaving()
-	l.applied, l.staleness = ask.GetApplied(), time.Duration(ask.GetStaleness())
+	l.applied, l.staleness, l.build = ask.GetApplied(), time.Duration(ask.GetStaleness()), ask.GetBuild().Model()
 	if _, member := c.roster.Member(m.ID); member == l.leaving {
 		c.learners.changed = true
 	}
@@ -79,7 +80,7 @@ func (c *Core) tickAttendance() {
 	ls.reports = make(map[uint64]roster.Report, len(ls.byID))
 	for _, id := range slices.Sorted(maps.Keys(ls.byID)) {
 		l := ls.byID[id]
-		ls.reports[id] = roster.Report{Live: c.attending(l), Silence: c.awake - l.heard, Applied: l.applied, Staleness: l.staleness}
+		ls.reports[id] = roster.Report{Live: c.attending(l), Silence: c.awake - l.heard, Applied: l.applied, Staleness: l.staleness, Build: l.build}
 		switch _, member := c.roster.Member(id); {
 		case !l.fed || c.awake-l.heard > attendanceInterval:
 		case l.leaving:
@@ -108,7 +109,7 @@ func (c *Core) receiveAttendance(m *peerpb.Attendance) {
 	for _, p := range m.GetReports() {
 		l, report := c.learner(p.GetId()), p.Model()
 		if heard := c.awake - report.Silence; heard >= l.heard {
-			l.fed, l.heard, l.applied, l.staleness = false, heard, report.Applied, report.Staleness
+			l.fed, l.heard, l.applied, l.staleness, l.build = false, heard, report.Applied, report.Staleness, report.Build
 		}
 	}
 	for _, p := range m.GetJoining() {

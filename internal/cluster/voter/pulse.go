@@ -76,6 +76,7 @@ func (c *Core) pulseFor(to *contact, match uint64) *peerpb.Pulse {
 		Echo:         to.pulse.GetSent(),
 		YourBoot:     to.boot,
 		YourMatch:    peerpb.NewPosition(model.Position{Index: match, Term: matchTerm}),
+		Build:        peerpb.NewBuild(c.Build),
 		Objection:    c.objectionTo(to),
 	}
 }

@@ -14,7 +14,7 @@ func (c *Core) Status() roster.Status {
 		Self: c.Self, Term: c.term(), Leading: c.tenure != nil, Waiting: c.waiting(),
 		Tolerance: c.voters.Spare(c.live), Fleet: c.learners.reports,
 		Near: map[uint64]roster.Report{c.Self.ID: {
-			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.health.held,
+			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.health.held, Build: c.Build,
 		}},
 	}
 	if self, ok := c.roster.Member(c.Self.ID); ok {
@@ -29,7 +29,7 @@ func (c *Core) Status() roster.Status {
 		if p.pulse != nil {
 			s.Near[p.ID] = roster.Report{
 				Live: c.live(p.ID), Silence: c.awake - p.heard, Applied: p.pulse.GetApplied(),
-				Staleness: time.Duration(p.pulse.GetStaleness()), Health: healthOf(p),
+				Staleness: time.Duration(p.pulse.GetStaleness()), Health: healthOf(p), Build: p.pulse.GetBuild().Model(),
 			}
 		}
 	}

@@ -41,6 +41,14 @@ type Report struct {
 	Staleness time.Duration
 	// Health is known of writers only.
 	Health Health
+	Build  Build
+}
+
+// Build is the program that a member runs. The first release reports none, which leaves it zero.
+type Build struct {
+	Version string
+	// Level is the newest level that it supports.
+	Level uint32
 }
 
 // Health is the strain on each thing that a leader needs. A strain of 1 or more is sickness.
