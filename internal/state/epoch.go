@@ -33,5 +33,9 @@ func (s *State) BeginEpoch(e Epoch, lost []model.File) {
 	s.jobs.BeginEpoch(&logpb.Tenure{Term: e.Term, Nonce: e.Nonce, Index: e.Index}, lost, jobs.Clock(s.clock))
 }
 
-// Refound gives the first state of an epoch to the writer that founds it.
-func (s *State) Refound(r roster.Roster) { s.roster = r }
+// Refound gives the first state of an epoch to the writer that founds it. The level stays,
+// since the state was made under it.
+func (s *State) Refound(r roster.Roster) {
+	r.Level = s.roster.Level
+	s.roster = r
+}

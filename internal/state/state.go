@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -53,6 +54,9 @@ func New(r roster.Roster) *State {
 
 // Position returns the place of the last entry applied.
 func (s *State) Position() model.Position { return s.position }
+
+// Level returns the cluster's level.
+func (s *State) Level() level.Level { return s.roster.Level }
 
 // Edits returns what the last entry did to the catalog. The next Apply overwrites it.
 func (s *State) Edits() catalog.Edits { return s.catalog.Edits() }

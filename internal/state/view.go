@@ -3,6 +3,7 @@ package state
 import (
 	"iter"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -35,6 +36,9 @@ func (v *View) Position() model.Position { return v.position }
 
 // Roster returns the members.
 func (v *View) Roster() roster.Roster { return v.roster }
+
+// Level returns the cluster's level.
+func (v *View) Level() level.Level { return v.roster.Level }
 
 // Clock returns replicated time.
 func (v *View) Clock() Clock { return v.clock }

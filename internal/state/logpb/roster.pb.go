@@ -241,6 +241,8 @@ type Roster struct {
 	Members       []*Member              `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	Reigns        []*Reign               `protobuf:"bytes,7,rep,name=reigns,proto3" json:"reigns,omitempty"`
 	Retired       []*Retired             `protobuf:"bytes,8,rep,name=retired,proto3" json:"retired,omitempty"`
+	// Zero at level 1.
+	Level         uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +331,13 @@ func (x *Roster) GetRetired() []*Retired {
 		return x.Retired
 	}
 	return nil
+}
+
+func (x *Roster) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // Swap enters a joint configuration. Either id may be zero.
@@ -659,7 +668,7 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"for_health\x18\x05 \x01(\bR\tforHealth\"5\n" +
 	"\aRetired\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
-	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xaf\x02\n" +
+	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xc5\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -668,7 +677,8 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\freconfigured\x18\x05 \x01(\x04R\freconfigured\x120\n" +
 	"\amembers\x18\x06 \x03(\v2\x16.keelson.log.v1.MemberR\amembers\x12-\n" +
 	"\x06reigns\x18\a \x03(\v2\x15.keelson.log.v1.ReignR\x06reigns\x121\n" +
-	"\aretired\x18\b \x03(\v2\x17.keelson.log.v1.RetiredR\aretired\"8\n" +
+	"\aretired\x18\b \x03(\v2\x17.keelson.log.v1.RetiredR\aretired\x12\x14\n" +
+	"\x05level\x18\t \x01(\rR\x05level\"8\n" +
 	"\x04Swap\x12\x18\n" +
 	"\apromote\x18\x01 \x01(\x06R\apromote\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\x06R\x06remove\"\b\n" +

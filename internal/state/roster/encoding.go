@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -12,7 +13,7 @@ import (
 func (r Roster) Proto() *logpb.Roster {
 	p := &logpb.Roster{
 		Cluster: r.Cluster, Epoch: r.Epoch, ExpectWriters: uint32(r.ExpectWriters),
-		Formed: r.Formed, Reconfigured: r.Reconfigured,
+		Formed: r.Formed, Reconfigured: r.Reconfigured, Level: r.Level.Stored(),
 	}
 	for _, m := range r.Members {
 		p.Members = append(p.Members, m.Proto())
@@ -30,7 +31,10 @@ func (r Roster) Proto() *logpb.Roster {
 func FromProto(p *logpb.Roster) (Roster, error) {
 	r := Roster{
 		Cluster: p.GetCluster(), Epoch: p.GetEpoch(), ExpectWriters: int(p.GetExpectWriters()),
-		Formed: p.GetFormed(), Reconfigured: p.GetReconfigured(),
+		Formed: p.GetFormed(), Reconfigured: p.GetReconfigured(), Level: level.FromStored(p.GetLevel()),
+	}
+	if err := r.Level.Check(); err != nil {
+		return Roster{}, err
 	}
 	for _, m := range p.GetMembers() {
 		r.Members = append(r.Members, MemberFromProto(m))

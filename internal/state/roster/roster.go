@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -85,7 +86,9 @@ type Retired struct {
 type Roster struct {
 	Cluster string
 	// Epoch rises with each restore.
-	Epoch         uint64
+	Epoch uint64
+	// Level says which behaviour and formats every member keeps to. It never falls within an epoch.
+	Level         level.Level
 	ExpectWriters int
 	// Formed turns true, for good, once ExpectWriters vote. No client's change is accepted before.
 	Formed bool
@@ -98,11 +101,11 @@ type Roster struct {
 	Retired []Retired
 }
 
-// Found returns the roster of a new cluster, in which the founder alone votes.
+// Found returns the roster of a new cluster, at the newest level, in which the founder alone votes.
 func Found(cluster string, epoch uint64, founder Member, expectWriters int) Roster {
 	founder.Seat = Voter
 	return Roster{
-		Cluster: cluster, Epoch: epoch, ExpectWriters: expectWriters,
+		Cluster: cluster, Epoch: epoch, Level: level.Newest, ExpectWriters: expectWriters,
 		Formed: expectWriters <= 1, Members: []Member{founder},
 	}
 }

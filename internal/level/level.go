@@ -1,0 +1,57 @@
+// Package level numbers what the nodes of a cluster have agreed on: its commands and their results,
+// and every format that one build writes and another may read.
+//
+// A cluster's level is replicated state, and only "keelson upgrade finish" raises it. Until then a
+// newer build decides and writes exactly as the older one does, so the two can run side by side and
+// either can replace the other.
+//
+// # Gating a change
+//
+// A change needs a gate if an older build would misread its bytes, or would reach another state
+// from the same log. That includes a fix that only turns an answer into a refusal.
+//
+//  1. Use Newest if it has not been released. Otherwise add a constant, and move Newest to it.
+//  2. Decide by the cluster's level, from State.Level, View.Level or Roster.Level, and never by the
+//     build's. Write "if l < level.Two", and keep the old code in a file named level1.go.
+//  3. Give a new kind of command, or a new field of an old one, the option
+//     [(keelson.log.v1.level) = 2] in its .proto file. Package state then encodes a command that
+//     uses it in that level's format, and refuses it until the cluster is there.
+//  4. Leave a new field of the stored state unset below its level, so that the bytes and the hash
+//     stay the same. State that must be converted is converted in State.raise.
+//  5. Add the case to the workload of e2e/upgrade, which runs beside the released program.
+package level
+
+import "fmt"
+
+// Level is a version of a cluster's behaviour and formats.
+type Level uint32
+
+const (
+	// One is the level of the first release, which knows nothing of levels.
+	One Level = 1
+	// Two is the first level that records itself in the log, the snapshots and the bucket.
+	Two Level = 2
+
+	// Oldest and Newest bound the levels that this build supports.
+	Oldest, Newest = One, Two
+)
+
+// FromStored reads a level from a message or an object, in which the first release left none.
+func FromStored(stored uint32) Level { return max(One, Level(stored)) }
+
+// Stored undoes FromStored. One is stored as zero, which is left out, so its bytes are those of
+// the first release.
+func (l Level) Stored() uint32 {
+	if l <= One {
+		return 0
+	}
+	return uint32(l)
+}
+
+// Check returns an error if this build does not support the level.
+func (l Level) Check() error {
+	if l < Oldest || l > Newest {
+		return fmt.Errorf("the cluster is at level %d, and this build supports levels %d to %d", l, Oldest, Newest)
+	}
+	return nil
+}
