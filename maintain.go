@@ -3,8 +3,8 @@ package keelson
 import (
 	"context"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
-	"github.com/tidewell-grid/keelson/internal/sleep"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -19,7 +19,7 @@ func (n *Node) maintain(ctx context.Context, executor model.Executor) error {
 	}
 	deps := maintenance.Deps{
 		Node: n.config.Name, Replica: n.replica, Bucket: n.store, Objects: n.Objects(), Executor: executor,
-		Runtime: maintenance.System(), Logger: n.config.Logger, Fenced: n.server.CountFencedWrite,
+		Runtime: machine.System(), Logger: n.config.Logger, Fenced: n.server.CountFencedWrite,
 	}
 	if n.config.Role == model.Compactor {
 		n.awaitCurrent(ctx)
@@ -44,6 +44,6 @@ func (n *Node) awaitCurrent(ctx context.Context) {
 		if _, _, err := n.server.Read(ctx, model.Freshness{Linearizable: true}); err == nil {
 			return
 		}
-		sleep.For(ctx, probePause)
+		machine.Sleep(ctx, probePause)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -37,7 +37,7 @@ func (n *Node) probeAtStart(ctx context.Context) error {
 // awaitProbe returns nil once the store has passed.
 func (n *Node) awaitProbe(ctx context.Context) error {
 	for !n.probed {
-		if !sleep.For(ctx, probePause) {
+		if !machine.Sleep(ctx, probePause) {
 			return ctx.Err()
 		}
 		err := n.probe(ctx, probeTimeout)

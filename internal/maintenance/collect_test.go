@@ -10,6 +10,7 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -173,7 +174,7 @@ func TestAPausedWritersCommitIsRefusedOrItsObjectIsThere(t *testing.T) {
 func TestTheSweepTouchesOnlyThisClustersOrphans(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		name := func(age time.Duration) string {
-			return ulid.MustNew(ulid.Timestamp(time.Now().Add(-age)), System()).String()
+			return ulid.MustNew(ulid.Timestamp(time.Now().Add(-age)), machine.System()).String()
 		}
 		kept := []string{c.put("before/"+name(0), "from before the cluster")}
 		time.Sleep(2 * foundingSlack)
@@ -204,7 +205,7 @@ func TestTheSweepSparesTheOutputOfALongJob(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.dueWindow()
 		c.elect(on("propose land output", func(ctx context.Context, call func() error) error {
-			_ = System().Sleep(ctx, 5*settings.Horizon)
+			_ = machine.System().Sleep(ctx, 5*settings.Horizon)
 			return call()
 		}))
 		time.Sleep(10 * settings.Horizon)

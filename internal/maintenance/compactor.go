@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -27,8 +28,8 @@ const (
 // landing once its claim is closed, and the bucket refuses its upload once its key is sealed.
 type compactor struct {
 	worker
-	tasks  Group
-	merges Semaphore
+	tasks  machine.Group
+	merges machine.Semaphore
 	// watched holds, by table, the hours that may have files to merge.
 	watched map[string]map[shardHour]*watch
 }

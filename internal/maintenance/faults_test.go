@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
@@ -72,11 +73,11 @@ func hang(ctx context.Context, _ func() error) error {
 // latency delivers each call halfway through a round trip.
 func latency(roundTrip time.Duration) option {
 	return onBucket(func(ctx context.Context, call func() error) error {
-		if err := System().Sleep(ctx, roundTrip/2); err != nil {
+		if err := machine.System().Sleep(ctx, roundTrip/2); err != nil {
 			return err
 		}
 		err := call()
-		if gone := System().Sleep(ctx, roundTrip/2); gone != nil {
+		if gone := machine.System().Sleep(ctx, roundTrip/2); gone != nil {
 			return gone
 		}
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
@@ -31,7 +32,7 @@ type fence struct {
 	nonce uint64
 
 	// turn guards the rest. Whoever has it swaps for all who wait, so one swap gates many jobs.
-	turn Semaphore
+	turn machine.Semaphore
 	// fresh is set while etag, which is empty for no head, is the last that was seen and checked.
 	fresh    bool
 	etag     string

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -29,10 +30,10 @@ type leader struct {
 	fence *fence
 	// stop ends every task, with the reason.
 	stop      context.CancelCauseFunc
-	tasks     Group
-	executing Semaphore
+	tasks     machine.Group
+	executing machine.Semaphore
 	// changed is released when there may be something new to plan.
-	changed Semaphore
+	changed machine.Semaphore
 
 	// Only the lane of their kind uses these.
 	collectRate  int

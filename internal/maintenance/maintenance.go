@@ -13,15 +13,14 @@
 // the late write gets 412. A late delete needs no fence: its keys can never be live again.
 //
 // The code is blocking and straight-line, and reaches time, concurrency and randomness only through
-// Runtime, so that a simulator can run it deterministically.
+// machine.Runtime, so that a simulator can run it deterministically.
 package maintenance
 
 import (
 	"context"
-	"io"
 	"log/slog"
-	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -35,7 +34,7 @@ type Deps struct {
 	// Executor is nil on a node that can read no file. It reads the bucket through Objects.
 	Executor model.Executor
 	Objects  model.Objects
-	Runtime  Runtime
+	Runtime  machine.Runtime
 	Logger   *slog.Logger
 	// Fenced, unless it is nil, is called whenever the bucket or the log refuses a write because
 	// its job or term has ended.
@@ -59,30 +58,4 @@ type Term interface {
 	Term() uint64
 	// ReportGate tells the health check how the latest write to the bucket went.
 	ReportGate(error)
-}
-
-// Runtime is time, concurrency and randomness.
-type Runtime interface {
-	Now() time.Time
-	// Sleep returns the context's error if it ends first.
-	Sleep(ctx context.Context, d time.Duration) error
-	WithTimeout(ctx context.Context, d time.Duration) (context.Context, context.CancelFunc)
-	NewGroup() Group
-	// NewSemaphore returns a semaphore with all of its permits free.
-	NewSemaphore(permits int) Semaphore
-	// Reader yields random bytes and never fails.
-	io.Reader
-}
-
-// Group runs functions concurrently. One that is running may start others.
-type Group interface {
-	Go(func())
-	Wait()
-}
-
-// Semaphore hands out a fixed number of permits.
-type Semaphore interface {
-	Acquire(ctx context.Context) error
-	// Release does nothing if every permit is free, so one permit also serves as a signal.
-	Release()
 }

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -53,7 +54,7 @@ func scenario(t *testing.T, play func(c *cluster)) {
 		c.replica.Restore(statetest.Genesis())
 		c.tick()
 		c.running.Go(func() {
-			for System().Sleep(ctx, 250*time.Millisecond) == nil {
+			for machine.System().Sleep(ctx, 250*time.Millisecond) == nil {
 				c.tick()
 			}
 		})
@@ -254,7 +255,7 @@ func (c *cluster) start(name string, run func(context.Context, *node, Deps), opt
 		o(n)
 	}
 	deps := Deps{
-		Node: name, Replica: c.replica, Bucket: n, Objects: n, Executor: n.executor, Runtime: System(),
+		Node: name, Replica: c.replica, Bucket: n, Objects: n, Executor: n.executor, Runtime: machine.System(),
 		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) },
 	}
 	c.running.Go(func() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -184,7 +185,7 @@ func (w *worker) execute(ctx context.Context, limit time.Duration, call func(con
 }
 
 // each calls do for all items at once.
-func each[T any](runtime Runtime, items []T, do func(int, T) error) error {
+func each[T any](runtime machine.Runtime, items []T, do func(int, T) error) error {
 	errs := make([]error, len(items))
 	group := runtime.NewGroup()
 	for i, item := range items {
@@ -194,7 +195,7 @@ func each[T any](runtime Runtime, items []T, do func(int, T) error) error {
 	return errors.Join(errs...)
 }
 
-func random(runtime Runtime) uint64 {
+func random(runtime machine.Runtime) uint64 {
 	var b [8]byte
 	_, _ = runtime.Read(b[:]) // never fails
 	return binary.LittleEndian.Uint64(b[:])

@@ -14,7 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -59,7 +59,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 			return id, false, err
 		}
 		n.announce(fmt.Sprintf("looking for the cluster in the bucket: %v", err))
-		if !sleep.For(ctx, claimRetry) {
+		if !machine.Sleep(ctx, claimRetry) {
 			return id, false, ctx.Err()
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	follow "github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 )
@@ -74,7 +74,7 @@ func (l *learner) with(event func(*follow.Core)) bool {
 func (l *learner) introduce(m roster.Member) { l.with(func(c *follow.Core) { c.Introduce(m) }) }
 
 func (l *learner) rememberWriters(ctx context.Context, id identity) error {
-	for sleep.For(ctx, time.Second) {
+	for machine.Sleep(ctx, time.Second) {
 		r := l.node.cfg.Replica.Roster()
 		if writers := r.Writers(); r.Epoch == id.Epoch && !slices.Equal(writers, id.Writers) {
 			id.Writers = writers

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
@@ -167,7 +167,7 @@ func pump(ctx context.Context, conn *peer.Conn, queue <-chan proto.Message) {
 // keepAlive answers an incoming lane until it closes.
 func keepAlive(ctx context.Context, conn *peer.Conn) {
 	defer conn.Close()
-	for sleep.For(ctx, keepaliveInterval) && conn.Send(&peerpb.Keepalive{}) == nil {
+	for machine.Sleep(ctx, keepaliveInterval) && conn.Send(&peerpb.Keepalive{}) == nil {
 		if conn.Flush() != nil {
 			return
 		}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 const (
@@ -45,7 +45,7 @@ func (w *writer) probeBucket() error {
 		} else {
 			timeout = max(firstProbeTimeout, timeout/2)
 		}
-		if !sleep.For(w.ctx, wait-took) {
+		if !machine.Sleep(w.ctx, wait-took) {
 			return nil
 		}
 	}
@@ -71,7 +71,7 @@ func (w *writer) testify() error {
 // dismissWitnesses has the leader delete the witnesses of writers that have left.
 func (w *writer) dismissWitnesses() error {
 	var newest uint64
-	for sleep.For(w.ctx, probeInterval) {
+	for machine.Sleep(w.ctx, probeInterval) {
 		retired := w.cfg.Replica.Roster().Retired
 		if n := len(retired); n > 0 && retired[n-1].ID != newest && w.node.Status().Leading &&
 			discovery.Dismiss(w.ctx, w.cfg.Bucket, retired) == nil {

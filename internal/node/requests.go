@@ -8,7 +8,7 @@ import (
 	follow "github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -61,7 +61,7 @@ func (n *Node) Resign(ctx context.Context) error {
 				done(model.Position{}, errLeading)
 			}
 		})
-		if !errors.Is(err, errLeading) || !sleep.For(ctx, time.Millisecond) {
+		if !errors.Is(err, errLeading) || !machine.Sleep(ctx, time.Millisecond) {
 			break
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
@@ -32,7 +32,7 @@ func (n *Node) search(ctx context.Context, cluster discovery.Cluster, introduce 
 		default:
 			lost = true
 		}
-		if !sleep.For(ctx, wait) {
+		if !machine.Sleep(ctx, wait) {
 			return nil
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/log"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
@@ -113,7 +113,7 @@ func (s *storage) save(view *state.View) (uint64, error) {
 // keepSnapshots saves the state from time to time, and trims the log on disk as it is in memory.
 func (w *writer) keepSnapshots() error {
 	saved, savedAt := w.progress().Commit.Index, time.Now()
-	for sleep.For(w.ctx, time.Second) {
+	for machine.Sleep(w.ctx, time.Second) {
 		applied := w.progress().Commit.Index
 		due := applied >= saved+snapshotEntries || applied > saved && time.Since(savedAt) >= snapshotInterval
 		if !due {

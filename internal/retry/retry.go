@@ -12,7 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -93,7 +93,7 @@ func Do(ctx context.Context, nodes int, repeatable func() bool, attempt func(tur
 		if t.Add(err); t.Exhausted(ctx) || (t.doubt != nil && !repeatable()) {
 			return t.Err()
 		}
-		if !sleep.For(ctx, t.Pause()) {
+		if !machine.Sleep(ctx, t.Pause()) {
 			return errors.Join(ctx.Err(), t.Err())
 		}
 	}

@@ -19,7 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -146,7 +146,7 @@ func (r *run) measure(ctx context.Context, system System, scenarios []scenario) 
 // startBackground sets the standing policies and starts what runs beside every scenario.
 func (r *run) startBackground(ctx context.Context, background *sync.WaitGroup) (err error) {
 	background.Go(func() {
-		for sleep.For(ctx, time.Second) {
+		for machine.Sleep(ctx, time.Second) {
 			r.ledger.settle()
 		}
 	})

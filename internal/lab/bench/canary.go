@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -61,7 +61,7 @@ func (c *canaries) stock(ctx context.Context) {
 func (c *canaries) stream(ctx context.Context) {
 	var deletes sync.WaitGroup
 	defer deletes.Wait()
-	for due := time.Now(); sleep.For(ctx, time.Until(due)); due = due.Add(canaryEvery) {
+	for due := time.Now(); machine.Sleep(ctx, time.Until(due)); due = due.Add(canaryEvery) {
 		landed := c.landed.Load()
 		deletes.Go(func() {
 			// One that never lands counts for as long as it was waited for.
@@ -89,7 +89,7 @@ func (c *canaries) erase(ctx context.Context) error {
 	})
 	// The pause between listings grows with the wait, and adds at most a fiftieth to it.
 	for began, gone := time.Now(), false; err == nil && !gone; {
-		sleep.For(ctx, time.Since(began)/50)
+		machine.Sleep(ctx, time.Since(began)/50)
 		_, err = tryInTurn(ctx, c.readers, turn, giveUpAfter, func(ctx context.Context, reader Node) error {
 			files, at, err := reader.List(ctx, of, index)
 			if err == nil {

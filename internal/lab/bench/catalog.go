@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -128,7 +128,7 @@ func (l *load) swapTable(ctx context.Context, table string, turn int, took *samp
 		return nil, err
 	}
 	merged := historyFile(rand.New(rand.NewPCG(l.Seed, 3)), table, 0, 1, l.began)
-	sleep.For(ctx, l.Pause)
+	machine.Sleep(ctx, l.Pause)
 	return l.during(func() error {
 		leadIn(ctx)
 		began := time.Now()
@@ -138,7 +138,7 @@ func (l *load) swapTable(ctx context.Context, table string, turn int, took *samp
 		}
 		took.add(time.Since(began))
 		_, err = l.list(ctx, reader, whole, at.Index)
-		sleep.For(ctx, aftermath)
+		machine.Sleep(ctx, aftermath)
 		return err
 	})
 }
@@ -169,7 +169,7 @@ func (r *run) expiry(ctx context.Context) error {
 				}
 			}
 			row.ms("expired_in", time.Since(began))
-			sleep.For(ctx, r.Duration)
+			machine.Sleep(ctx, r.Duration)
 			return nil
 		})
 		if err == nil {
@@ -183,7 +183,7 @@ func (r *run) awaitEmpty(ctx context.Context, of model.Selection) error {
 	return await(ctx, "the files to expire", func(ctx context.Context) error {
 		files, _, err := r.readers[0].List(ctx, of, 0)
 		if err == nil && len(files) > 0 {
-			sleep.For(ctx, 100*time.Millisecond)
+			machine.Sleep(ctx, 100*time.Millisecond)
 			return errors.New("some are still listed")
 		}
 		return err
@@ -219,7 +219,7 @@ func (r *run) restartWriter(ctx context.Context, writer Node, took *samples) err
 	if err != nil {
 		return err
 	}
-	sleep.For(ctx, r.Pause)
+	machine.Sleep(ctx, r.Pause)
 	began := time.Now()
 	if err := start(); err != nil {
 		return err

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 // aftermath is how long a fault stays in force once service is back, to show a relapse.
@@ -17,7 +17,9 @@ const aftermath = 200 * time.Millisecond
 
 // leadIn passes between the start of a tally and a fault, so that the tally holds the changes that
 // the fault catches in flight. It varies, so that faults do not keep step with heartbeats.
-func leadIn(ctx context.Context) { sleep.For(ctx, 100*time.Millisecond+rand.N(100*time.Millisecond)) }
+func leadIn(ctx context.Context) {
+	machine.Sleep(ctx, 100*time.Millisecond+rand.N(100*time.Millisecond))
+}
 
 // gapTrials collects the trials of one kind of fault.
 type gapTrials struct {
@@ -59,7 +61,7 @@ func (r *run) gaps(ctx context.Context, fault Fault) error {
 			}
 			errs[1] = r.maintenanceGap(ctx, g, since)
 			measuring.Wait()
-			sleep.For(ctx, aftermath)
+			machine.Sleep(ctx, aftermath)
 			return errors.Join(errs[:]...)
 		})
 		return t, errors.Join(err, heal())
@@ -100,7 +102,7 @@ func (r *run) trials(ctx context.Context, name string, try func(l *load, g *gapT
 		return err
 	}
 	for trial := range r.Trials {
-		sleep.For(ctx, r.Pause)
+		machine.Sleep(ctx, r.Pause)
 		leader, term, err := r.leader(ctx)
 		if err != nil {
 			return err

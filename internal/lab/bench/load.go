@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -86,7 +86,7 @@ func (l *load) offer(ctx, offering context.Context, changes *sync.WaitGroup) {
 	last := time.Now()
 	for turn := 0; ; turn++ {
 		change, due := l.traffic.next(last, l.pace, l.reach)
-		if last = due; !sleep.For(offering, time.Until(due)) {
+		if last = due; !machine.Sleep(offering, time.Until(due)) {
 			return
 		}
 		l.mu.Lock()

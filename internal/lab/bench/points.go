@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -112,7 +112,7 @@ func (p *points) offer(ctx context.Context) {
 		}
 		return &period{span: spanAround(at.UnixNano(), width)}
 	}
-	for batch, due := 0, time.Now(); sleep.For(ctx, time.Until(due)); batch, due = batch+1, due.Add(every) {
+	for batch, due := 0, time.Now(); machine.Sleep(ctx, time.Until(due)); batch, due = batch+1, due.Add(every) {
 		second = advance(second, due, queryWidth, p.query)
 		window = advance(window, due, rollupWindow, p.followRollup)
 		periods := []*period{second, window}
@@ -173,8 +173,8 @@ func (p *points) query(ctx context.Context, in *period) {
 	var queries sync.WaitGroup
 	defer queries.Wait()
 	saved := time.Now()
-	sleep.For(ctx, time.Second)
-	for i := 0; i < queriesPerSecond && !in.inDoubt && sleep.For(ctx, queryWidth/queriesPerSecond); i++ {
+	machine.Sleep(ctx, time.Second)
+	for i := 0; i < queriesPerSecond && !in.inDoubt && machine.Sleep(ctx, queryWidth/queriesPerSecond); i++ {
 		queries.Go(func() {
 			t, table, began := p.tally.Load(), i%pointTables, time.Now()
 			got, err := p.ask(ctx, p.table(table), in, saved)
@@ -206,7 +206,7 @@ func (p *points) followRollup(ctx context.Context, in *period) {
 			if got.count >= in.totals[table].count {
 				p.expectTotal(into, in, got, in.totals[table])
 			} else {
-				sleep.For(ctx, askEvery)
+				machine.Sleep(ctx, askEvery)
 			}
 		}
 	}

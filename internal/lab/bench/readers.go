@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 // The scenarios in this file add readers.
@@ -35,7 +35,7 @@ func (r *run) cold(ctx context.Context) error {
 				if err != nil {
 					return err
 				}
-				sleep.For(ctx, r.Pause)
+				machine.Sleep(ctx, r.Pause)
 				if u := usageOf(reader.Process()); u != nil {
 					memory, peak = max(memory, u.memory), max(peak, u.peakMemory)
 				}
@@ -74,7 +74,7 @@ func (r *run) churn(ctx context.Context) error {
 			visits, ctx := errgroup.WithContext(ctx)
 			for i := 0; i < r.Churn && ctx.Err() == nil; i++ {
 				visits.Go(func() error { return r.visit(ctx, &took) })
-				sleep.For(ctx, r.Duration/time.Duration(r.Churn))
+				machine.Sleep(ctx, r.Duration/time.Duration(r.Churn))
 			}
 			return visits.Wait()
 		})
@@ -94,7 +94,7 @@ func (r *run) visit(ctx context.Context, took *samples) error {
 	if err != nil {
 		return err
 	}
-	sleep.For(ctx, min(r.Duration/6, longestStay))
+	machine.Sleep(ctx, min(r.Duration/6, longestStay))
 	return r.cluster.RemoveReader(ctx, reader)
 }
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -40,7 +40,7 @@ func tryInTurn(ctx context.Context, nodes []Node, first int, patience time.Durat
 		if timedOut {
 			patience *= 2
 		} else if (failed+1)%len(nodes) == 0 {
-			sleep.For(ctx, min(max(minPause, time.Since(began)/10), maxPause))
+			machine.Sleep(ctx, min(max(minPause, time.Since(began)/10), maxPause))
 		}
 	}
 }
@@ -54,7 +54,7 @@ func await(ctx context.Context, what string, condition func(context.Context) err
 		if err == nil {
 			return nil
 		}
-		if !sleep.For(ctx, 10*time.Millisecond) {
+		if !machine.Sleep(ctx, 10*time.Millisecond) {
 			return fmt.Errorf("waiting for %s: %w", what, err)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 const (
@@ -85,7 +85,7 @@ func (l *load) observe(ctx context.Context, do func() error) (stretch, error) {
 func (l *load) observeFor(ctx context.Context, d time.Duration) (stretch, error) {
 	const tellEvery = 10 * time.Second
 	return l.observe(ctx, func() error {
-		for end := time.Now().Add(d); sleep.For(ctx, min(tellEvery, time.Until(end))) && time.Now().Before(end); {
+		for end := time.Now().Add(d); machine.Sleep(ctx, min(tellEvery, time.Until(end))) && time.Now().Before(end); {
 			l.tell("%v to go, %d changes in flight", time.Until(end).Round(time.Second), l.inFlight.Load())
 		}
 		return ctx.Err()
@@ -134,7 +134,7 @@ func (s stretch) fullRow(row Row) Row {
 func (r *run) underLoad(ctx context.Context, pace Pace, scenario func(*load) error) error {
 	l := r.startLoad(ctx, pace)
 	defer l.stop()
-	sleep.For(ctx, warmUp)
+	machine.Sleep(ctx, warmUp)
 	return scenario(l)
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -86,7 +86,7 @@ func (s *Stage) attend(ctx context.Context, n *local.Node, ease time.Duration) {
 
 func (s *Stage) repeat(ctx context.Context, pause time.Duration, act func()) {
 	s.clients.Go(func() {
-		for ; ctx.Err() == nil; sleep.For(ctx, pause) {
+		for ; ctx.Err() == nil; machine.Sleep(ctx, pause) {
 			act()
 		}
 	})

@@ -13,7 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -61,7 +61,7 @@ func (s *Stage) commit() {
 		}
 	})
 	if c.Attempts[len(c.Attempts)-1].Outcome == promise.Saved && s.random.IntN(resendOneIn) == 0 {
-		sleep.For(s.loading, between(s.random, 0, 5*time.Second))
+		machine.Sleep(s.loading, between(s.random, 0, 5*time.Second))
 		c.Attempts = append(c.Attempts, s.attempt(s.anyNode(), send))
 	}
 	s.record(func(h *promise.History) { h.Changes = append(h.Changes, c) })

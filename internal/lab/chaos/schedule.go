@@ -10,7 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -54,7 +54,7 @@ func (s *Stage) Random(length time.Duration) {
 	run := func(lane int, lock sync.Locker, least, most time.Duration, play func(*rand.Rand)) {
 		r := rand.New(rand.NewPCG(s.config.Seed, uint64(lane)))
 		running.Go(func() {
-			for sleep.For(ctx, between(r, least, most)); ctx.Err() == nil; sleep.For(ctx, between(r, least, most)) {
+			for machine.Sleep(ctx, between(r, least, most)); ctx.Err() == nil; machine.Sleep(ctx, between(r, least, most)) {
 				if lock.Lock(); ctx.Err() == nil {
 					play(r)
 				}

@@ -19,7 +19,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -207,7 +207,7 @@ func (s *Stage) Core(roles ...model.Role) []*local.Node {
 }
 
 // Sleep waits, unless the run ends first.
-func (s *Stage) Sleep(d time.Duration) { sleep.For(s.ctx, d) }
+func (s *Stage) Sleep(d time.Duration) { machine.Sleep(s.ctx, d) }
 
 func (s *Stage) record(add func(*promise.History)) {
 	s.mu.Lock()

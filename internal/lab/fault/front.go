@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 const (
@@ -55,7 +55,7 @@ func (f *front) accept(listener net.Listener) {
 // awaitRevival listens once the node does. It returns nil if the network was closed.
 func (f *front) awaitRevival() net.Listener {
 	for died := time.Now(); ; {
-		if !sleep.For(f.network.ctx, min(revivalPoll+time.Since(died)/100, time.Second)) {
+		if !machine.Sleep(f.network.ctx, min(revivalPoll+time.Since(died)/100, time.Second)) {
 			return nil
 		}
 		if !f.alive() {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 // Layers chooses what stands between a cluster's nodes and the world. Each layer costs some CPU.
@@ -93,7 +93,7 @@ func Starve(p *local.Process, stopped, running time.Duration) (heal func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	phase := func(enter func(), length time.Duration) {
 		enter()
-		sleep.For(ctx, length)
+		machine.Sleep(ctx, length)
 	}
 	var cycling sync.WaitGroup
 	cycling.Go(func() {

@@ -33,7 +33,7 @@ var (
 )
 
 // seams are the files in which a package that is otherwise bound meets the real machine.
-var seams = []string{"internal/maintenance/system.go", "model/id.go"}
+var seams = []string{"model/id.go"}
 
 // layer is a row of the table, counted from the top.
 type layer struct{ row, io int }
@@ -146,7 +146,7 @@ func TestEachRuleCatchesABreach(t *testing.T) {
 		{"internal/server", `import "` + module + `"`, "above it"},
 		{"internal/node", `import "` + module + `/internal/lab/fault"`, "above it"},
 		{"internal/cluster/voter", `import "` + module + `/internal/storage/bucket"`, "does I/O"},
-		{"engine/internal/points", `import "` + module + `/internal/sleep"`, "not public"},
+		{"engine/internal/points", `import "` + module + `/internal/machine"`, "not public"},
 		{"internal/state", `import "os"`, "reaches the machine"},
 		{"internal/cluster/learner", `import "net/http"`, "reaches the machine"},
 		{"internal/state/jobs", `var now = time.Now`, "uses time.Now"},

@@ -16,7 +16,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
-	"github.com/tidewell-grid/keelson/internal/sleep"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -76,7 +76,7 @@ func setPolicies(ctx context.Context, policies api.MaintenanceServiceClient) err
 // when they work again. Readings that no writer takes are dropped.
 func Feed(ctx context.Context, writers []string, report func(error)) {
 	failing := false
-	for last := time.Now().Add(-period); sleep.For(ctx, period); {
+	for last := time.Now().Add(-period); machine.Sleep(ctx, period); {
 		now := time.Now()
 		err := send(ctx, writers, readings(last, now))
 		last = now

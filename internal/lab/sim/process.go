@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/maintenance"
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 // process is one run of a node under one identity. Its blocking code runs as coroutines, one at a
-// time. It is the maintenance.Runtime.
+// time. It is the machine.Runtime.
 type process struct {
 	c    *Cluster
 	node *Node
@@ -192,7 +192,7 @@ func (t timeout) Err() error {
 	return err
 }
 
-func (p *process) NewGroup() maintenance.Group { return &group{p: p} }
+func (p *process) NewGroup() machine.Group { return &group{p: p} }
 
 type group struct {
 	p       *process
@@ -209,7 +209,7 @@ func (g *group) Go(body func()) {
 
 func (g *group) Wait() { g.p.wait(func() bool { return g.running == 0 }) }
 
-func (p *process) NewSemaphore(permits int) maintenance.Semaphore {
+func (p *process) NewSemaphore(permits int) machine.Semaphore {
 	return &semaphore{p: p, permits: permits}
 }
 
@@ -227,3 +227,35 @@ func (s *semaphore) Acquire(ctx context.Context) error {
 }
 
 func (s *semaphore) Release() { s.taken = max(0, s.taken-1) }
+
+func (p *process) Wall() time.Time { return p.c.trueTime().Add(p.node.Skew) }
+
+func (p *process) Await(ctx context.Context, closed <-chan struct{}) error {
+	return p.await(ctx, func() bool {
+		select {
+		case <-closed:
+			return true
+		default:
+			return false
+		}
+	})
+}
+
+func (p *process) NewSignal() machine.Signal { return &signal{p: p} }
+
+type signal struct {
+	p      *process
+	raised bool
+}
+
+func (s *signal) Raise() { s.raised = true }
+
+func (s *signal) Wait(ctx context.Context) error {
+	defer func() { s.raised = false }()
+	return s.p.await(ctx, func() bool { return s.raised })
+}
+
+func (s *signal) WaitUntil(ctx context.Context, deadline time.Time) error {
+	s.p.after(max(0, deadline.Sub(s.p.Now())), s.Raise)
+	return s.Wait(ctx)
+}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
-	"github.com/tidewell-grid/keelson/internal/sleep"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -119,7 +119,7 @@ func Survey(ctx context.Context, store bucket.Store, source *state.State, quiet 
 	if r.found, err = readTraces(ctx, store); err != nil {
 		return nil, err
 	}
-	if !sleep.For(ctx, quiet) {
+	if !machine.Sleep(ctx, quiet) {
 		return nil, ctx.Err()
 	}
 	if err := r.checkStill(ctx); err != nil {
