@@ -41,7 +41,7 @@ func (n *Node) URL() string {
 
 // AwaitReady waits until the running node passes /readyz. If ctx ends first, the error says what the
 // node is waiting for.
-func (n *Node) AwaitReady(ctx context.Context) error { return n.server.AwaitReady(ctx) }
+func (n *Node) AwaitReady(ctx context.Context) error { return n.service.AwaitReady(ctx) }
 
 // Commit adds and removes files atomically, on any node. It returns nil once the change is saved,
 // and a *model.Refusal if it was certainly not applied. While the outcome is in doubt it retries,
@@ -51,7 +51,7 @@ func (n *Node) AwaitReady(ctx context.Context) error { return n.server.AwaitRead
 // alone: the sweep removes them if they were never registered.
 func (n *Node) Commit(ctx context.Context, change model.Change) (at model.Position, err error) {
 	err = retry.Do(ctx, 1, func() bool { return !n.stopped.Load() }, func(int) (err error) {
-		at, err = n.server.Commit(ctx, change)
+		at, err = n.service.Commit(ctx, change)
 		return err
 	})
 	return at, err
@@ -70,7 +70,7 @@ func (n *Node) List(ctx context.Context, selection model.Selection, fresh model.
 // Scan is List for a selection that may be too large to hold. It yields the files of one index,
 // however long the caller takes.
 func (n *Node) Scan(ctx context.Context, selection model.Selection, fresh model.Freshness) (iter.Seq[model.File], model.Read, error) {
-	view, read, err := n.server.Select(ctx, selection, fresh)
+	view, read, err := n.service.Select(ctx, selection, fresh)
 	if err != nil {
 		return nil, model.Read{}, err
 	}
@@ -83,7 +83,7 @@ func (n *Node) Scan(ctx context.Context, selection model.Selection, fresh model.
 func (n *Node) Watch(ctx context.Context, table string, afterIndex uint64) iter.Seq2[model.Event, error] {
 	return func(yield func(model.Event, error) bool) {
 		enough := errors.New("the caller has stopped")
-		err := n.server.Watch(ctx, table, afterIndex, func(events []model.Event) error {
+		err := n.service.Watch(ctx, table, afterIndex, func(events []model.Event) error {
 			for _, event := range events {
 				if !yield(event, nil) {
 					return enough

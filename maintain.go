@@ -19,7 +19,7 @@ func (n *Node) maintain(ctx context.Context, executor model.Executor) error {
 	}
 	deps := maintenance.Deps{
 		Node: n.config.Name, Replica: n.replica, Bucket: n.store, Objects: n.Objects(), Executor: executor,
-		Runtime: machine.System(), Logger: n.config.Logger, Fenced: n.server.CountFencedWrite,
+		Runtime: machine.System(), Logger: n.config.Logger, Fenced: n.service.CountFencedWrite,
 	}
 	if n.config.Role == model.Compactor {
 		n.awaitCurrent(ctx)
@@ -41,7 +41,7 @@ func (n *Node) maintain(ctx context.Context, executor model.Executor) error {
 // compactor starts from a checkpoint, which shows claims that have long ended and lacks newer ones.
 func (n *Node) awaitCurrent(ctx context.Context) {
 	for ctx.Err() == nil {
-		if _, _, err := n.server.Read(ctx, model.Freshness{Linearizable: true}); err == nil {
+		if _, _, err := n.service.Read(ctx, model.Freshness{Linearizable: true}); err == nil {
 			return
 		}
 		machine.Sleep(ctx, probePause)

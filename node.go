@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/node"
+	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/server"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -30,6 +31,7 @@ type Node struct {
 	probed    bool // the store has been seen to honour conditional writes
 	replica   *replica.Replica
 	consensus *node.Node
+	service   *service.Service
 	server    *server.Server
 	// used is set by Run or Close, whichever comes first.
 	used, stopped atomic.Bool
@@ -81,8 +83,9 @@ func (n *Node) assemble(credentials *identity.Credentials) (err error) {
 	if err != nil {
 		return err
 	}
+	n.service = service.New(service.Config{Replica: n.replica, Consensus: n.consensus})
 	n.server = server.New(server.Config{
-		Version: c.Version, Replica: n.replica, Consensus: n.consensus, Bucket: n.store, Credentials: credentials, Logger: c.Logger,
+		Version: c.Version, Node: n.service, Bucket: n.store, Credentials: credentials, Logger: c.Logger,
 	})
 	n.server.HandlePeers(peer.PathPrefix, n.consensus.Handler())
 	return nil

@@ -39,7 +39,7 @@ func TestAWebPageCannotDriveALoopbackNode(t *testing.T) {
 	} {
 		r.expect(http.DefaultClient, req, http.StatusForbidden, refusedDetail)
 	}
-	if n := r.replica.View().Catalog().Len(); n != 0 {
+	if n := r.solo.replica.View().Catalog().Len(); n != 0 {
 		t.Errorf("%d files were added", n)
 	}
 	for _, host := range []string{"LocalHost:7401", "127.0.0.1:7401", "[::1]:7401"} {

@@ -2,33 +2,25 @@ package server
 
 import (
 	"context"
-	"fmt"
 	"strings"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
 // GetStatus implements api.ClusterServiceHandler.
 func (s *Server) GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
 	status := s.status()
-	s.hearsay.complete(status)
+	s.leader.complete(status)
 	return connect.NewResponse(s.withProblems(status)), nil
 }
 
 // TransferLeadership implements api.ClusterServiceHandler.
 func (s *Server) TransferLeadership(ctx context.Context, req *connect.Request[api.TransferLeadershipRequest]) (*connect.Response[api.TransferLeadershipResponse], error) {
-	term, err := s.consensus.Transfer(ctx, strings.TrimSpace(req.Msg.To))
+	status, err := s.node.Transfer(ctx, strings.TrimSpace(req.Msg.To))
 	if err != nil {
 		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
-	defer cancel()
-	status, err := s.awaitNews(ctx, func(status roster.Status) bool { return status.Term >= term && status.Leader != "" })
-	if err != nil {
-		return nil, fmt.Errorf("the lead moved in term %d, but this node has not heard who holds it", term)
 	}
 	s.logger.Info("moved the lead", "to", status.Leader, "by", callerName(ctx))
 	return connect.NewResponse(&api.TransferLeadershipResponse{Leader: status.Leader, Term: status.Term}), nil
@@ -36,7 +28,7 @@ func (s *Server) TransferLeadership(ctx context.Context, req *connect.Request[ap
 
 // RemoveMember implements api.ClusterServiceHandler.
 func (s *Server) RemoveMember(ctx context.Context, req *connect.Request[api.RemoveMemberRequest]) (*connect.Response[api.RemoveMemberResponse], error) {
-	index, err := s.consensus.Remove(ctx, strings.TrimSpace(req.Msg.Name))
+	index, err := s.node.Remove(ctx, strings.TrimSpace(req.Msg.Name))
 	if err != nil {
 		return nil, err
 	}

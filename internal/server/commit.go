@@ -7,22 +7,12 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 const maxBatchChanges = 4096
 
-// Commit saves a change.
-func (s *Server) Commit(ctx context.Context, change model.Change) (model.Position, error) {
-	command, err := state.EncodeCommit(change)
-	if err != nil {
-		return model.Position{}, err
-	}
-	return s.propose(ctx, command)
-}
-
-// catalogService is the CatalogService over the Server's own methods, which have the same names.
+// catalogService implements api.CatalogServiceHandler.
 type catalogService struct{ s *Server }
 
 func (c catalogService) Commit(ctx context.Context, req *connect.Request[api.CommitRequest]) (*connect.Response[api.CommitResponse], error) {
@@ -54,5 +44,5 @@ func (c catalogService) commit(ctx context.Context, req *api.CommitRequest) (mod
 	if err != nil {
 		return model.Position{}, err
 	}
-	return c.s.Commit(ctx, change)
+	return c.s.node.Commit(ctx, change)
 }

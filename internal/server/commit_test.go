@@ -32,7 +32,7 @@ func TestABadChangeIsRefusedWithItsCause(t *testing.T) {
 		return strings.NewReader(protojson.Format(req))
 	}
 	huge := bytes.Repeat([]byte(" "), maxRequestBytes+1)
-	before := r.replica.Position()
+	before := r.solo.replica.Position()
 	for _, bad := range []struct {
 		cause string
 		body  io.Reader
@@ -64,7 +64,7 @@ func TestABadChangeIsRefusedWithItsCause(t *testing.T) {
 	_, err = r.catalog().CommitBatch(t.Context(), connect.NewRequest(&api.CommitBatchRequest{Changes: []*api.CommitRequest{hollow}}))
 	r.expectRefusal(err, model.Invalid)
 
-	if after := r.replica.Position(); after != before {
+	if after := r.solo.replica.Position(); after != before {
 		t.Errorf("the log moved from %v to %v", before, after)
 	}
 }
@@ -161,14 +161,16 @@ func TestStoppingAnswersWhatWasAccepted(t *testing.T) {
 	r.solo.change(func(s *solo) {
 		s.proposed = func() {
 			go r.halt()
-			<-r.stopping.Done()
+			for !r.node.Stopping() {
+				time.Sleep(time.Millisecond)
+			}
 			time.Sleep(linger + 3*drainStep)
 		}
 	})
 	_, err := r.catalog().Commit(t.Context(), connect.NewRequest(api.CommitRequestOf(adding("wind", 1))))
 	r.check(err)
 	r.halt()
-	if r.waiting(r.solo.Status()) == "" {
+	if r.node.Waiting() == "" {
 		t.Error("a stopped node is ready")
 	}
 }

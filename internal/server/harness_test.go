@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -94,7 +95,7 @@ func startWith(t testing.TB, members roster.Roster, credentials *identity.Creden
 		Self: founder, Term: 1, Leader: founder.Name, Leading: true, Near: map[uint64]roster.Report{founder.ID: {Live: true}},
 	}}
 	c.replica.Restore(state.New(members))
-	r := &rig{t: t, solo: c, Server: New(Config{Replica: c.replica, Consensus: c, Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})}
+	r := &rig{t: t, solo: c, Server: New(Config{Node: service.New(service.Config{Replica: c.replica, Consensus: c}), Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})}
 	_, err := c.Propose(t.Context(), state.EncodeClock(time.Now(), 0, state.Settings{}))
 	r.check(err)
 
@@ -139,7 +140,7 @@ func (r *rig) catalog() api.CatalogServiceClient {
 func (r *rig) add(table string, n int) ([]model.File, model.Position) {
 	r.t.Helper()
 	change := adding(table, n)
-	at, err := r.Commit(r.t.Context(), change)
+	at, err := r.node.Commit(r.t.Context(), change)
 	r.check(err)
 	return change.Add, at
 }

@@ -80,7 +80,7 @@ func (s *Server) findListing(ctx context.Context, req *api.ListFilesRequest) (l 
 			return l, after, err
 		}
 		l.selection, l.readAt = selection, time.Now()
-		l.view, l.read, err = s.Select(ctx, selection, fresh)
+		l.view, l.read, err = s.node.Select(ctx, selection, fresh)
 		return l, after, err
 	}
 	id, encoded, _ := strings.Cut(req.PageToken, ".")
@@ -105,16 +105,8 @@ func continues(later, first model.Selection) bool {
 		(later.Span == model.AllTime() || later.Span == first.Span)
 }
 
-// Select is Read for a selection, which it checks first.
-func (s *Server) Select(ctx context.Context, selection model.Selection, fresh model.Freshness) (*state.View, model.Read, error) {
-	if err := model.ValidateTable(selection.Table); err != nil {
-		return nil, model.Read{}, err
-	}
-	return s.Read(ctx, fresh)
-}
-
 func (c catalogService) ListTables(ctx context.Context, _ *connect.Request[api.ListTablesRequest]) (*connect.Response[api.ListTablesResponse], error) {
-	view, read, err := c.s.Read(ctx, model.Freshness{})
+	view, read, err := c.s.node.Read(ctx, model.Freshness{})
 	if err != nil {
 		return nil, err
 	}

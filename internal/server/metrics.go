@@ -5,58 +5,23 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// metrics holds what is counted as it happens. All else is read from the status at each scrape.
-type metrics struct {
-	registry     *prometheus.Registry
-	saveSeconds  prometheus.Histogram
-	failures     *prometheus.CounterVec
-	fencedWrites prometheus.Counter
-}
-
-func newMetrics(s *Server) metrics {
+func newRegistry(s *Server) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		&statusCollector{server: s, changes: map[string]float64{}})
-	with := promauto.With(registry)
-	return metrics{
-		registry: registry,
-		saveSeconds: with.NewHistogram(prometheus.HistogramOpts{
-			Name: "keelson_save_seconds", Help: "Time taken by the changes that were saved through this node.",
-			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
-		}),
-		failures: with.NewCounterVec(prometheus.CounterOpts{
-			Name: "keelson_unsaved_changes_total", Help: `Changes through this node that were refused, by reason, or whose outcome is "unknown".`,
-		}, []string{"reason"}),
-		fencedWrites: with.NewCounter(prometheus.CounterOpts{
-			Name: "keelson_fenced_writes_total", Help: "Maintenance writes of this node that the bucket or the log turned away because their term had ended.",
-		}),
-	}
+	registry.MustRegister(s.node.Collectors()...)
+	return registry
 }
 
-func (m metrics) countChange(began time.Time, err error) {
-	if err == nil {
-		m.saveSeconds.Observe(time.Since(began).Seconds())
-	} else if refusal := api.RefusalIn(err); refusal != nil {
-		m.failures.WithLabelValues(string(refusal.Reason)).Inc()
-	} else {
-		m.failures.WithLabelValues("unknown").Inc()
-	}
-}
-
-// CountFencedWrite records that the fence stopped one of this node's writes.
-func (s *Server) CountFencedWrite() { s.metrics.fencedWrites.Inc() }
-
-// statusCollector exports the status.
+// statusCollector exports the status, as it is at each scrape.
 type statusCollector struct {
 	server *Server
 

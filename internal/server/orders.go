@@ -69,12 +69,12 @@ func (s maintenanceService) Delete(ctx context.Context, req *connect.Request[api
 		res.Impact, err = s.impact(ctx, order, func(f *model.File) (touched, whole bool) { return d.Touches(f), d.Covers(f) })
 	} else if res.Index, err = s.order(ctx, req.Msg.Id, order); err == nil {
 		// The delete is saved, so failing to see it here must not read as a refusal.
-		err = s.replica.WaitApplied(ctx, res.Index)
+		err = s.node.Replica().WaitApplied(ctx, res.Index)
 	}
 	if err != nil {
 		return nil, err
 	}
-	res.FrozenRollups = s.replica.View().Jobs().FrozenRollups(order.Table, jobs.SpanOf(record))
+	res.FrozenRollups = s.node.Replica().View().Jobs().FrozenRollups(order.Table, jobs.SpanOf(record))
 	return connect.NewResponse(res), nil
 }
 
@@ -159,7 +159,7 @@ func (s maintenanceService) order(ctx context.Context, idText string, order *log
 	if err != nil {
 		return 0, err
 	}
-	at, err := s.propose(ctx, command)
+	at, err := s.node.Propose(ctx, command)
 	return at.Index, err
 }
 
@@ -168,7 +168,7 @@ func (s maintenanceService) impact(ctx context.Context, order *logpb.Order, affe
 	if err := jobs.ValidateOrder(order); err != nil {
 		return nil, err
 	}
-	view, _, err := s.Read(ctx, model.Freshness{Linearizable: true})
+	view, _, err := s.node.Read(ctx, model.Freshness{Linearizable: true})
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ func (r *rig) maintain(method, body string, status int, phrases ...string) {
 // twice demands that a retry gets the first answer.
 func (r *rig) twice(method, body string) {
 	r.t.Helper()
-	index := fmt.Sprintf(`"index":"%d"`, r.replica.Position().Index+1)
+	index := fmt.Sprintf(`"index":"%d"`, r.solo.replica.Position().Index+1)
 	r.maintain(method, body, http.StatusOK, index)
 	r.maintain(method, body, http.StatusOK, index)
 }
@@ -28,7 +28,7 @@ const allTime = `"minTime":"0001-01-01T00:00:00Z","maxTime":"9999-01-01T00:00:00
 
 func TestMalformedOrdersNameTheirCause(t *testing.T) {
 	r := start(t)
-	before := r.replica.Position()
+	before := r.solo.replica.Position()
 	for _, c := range [][3]string{
 		{"SetRetention", `{"id":"x","table":"t","keep":"1s"}`, "not a ULID"},
 		{"SetRetention", `{"id":"00000000000000000000000000","table":"t","keep":"1s"}`, "id is zero"},
@@ -47,7 +47,7 @@ func TestMalformedOrdersNameTheirCause(t *testing.T) {
 	} {
 		r.maintain(c[0], c[1], http.StatusBadRequest, c[2], "Refused")
 	}
-	if r.replica.Position() != before {
+	if r.solo.replica.Position() != before {
 		t.Error("a malformed order reached the log")
 	}
 }
@@ -58,7 +58,7 @@ func TestADryRunCountsAndChangesNothing(t *testing.T) {
 	r.maintain("SetRetention", `{"table":"t","keep":"1s","dryRun":true}`, http.StatusOK, `"files":"20"`, `"large":true`)
 	r.maintain("Delete", `{"table":"t","minTime":"1970-01-01T00:00:00Z","maxTime":"1970-01-01T00:00:00Z","tags":{"a":"b"},"dryRun":true}`,
 		http.StatusOK, `"files":"1"`, `"partialFiles":"1"`, `"tableFiles":"20"}`) // and so not large
-	if r.replica.Position() != before {
+	if r.solo.replica.Position() != before {
 		t.Error("a dry run reached the log")
 	}
 }

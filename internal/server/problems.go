@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/node/service"
 )
 
 // What the cluster absorbs by itself, such as one sick writer or a reader that has gone, is no
@@ -15,7 +16,6 @@ const (
 	maxDeleteAge      = time.Hour
 	maxCollectionLag  = time.Hour
 	maxClockLag       = 15 * time.Minute
-	maxStaleness      = 30 * time.Second
 	maxVoterStaleness = 10 * time.Second
 	certificateNotice = 14 * 24 * time.Hour
 )
@@ -70,7 +70,7 @@ func (p *problems) inNode(status *api.GetStatusResponse) {
 	if status.Waiting != "" {
 		p.add(notReady, "%s is not ready: %s.", status.Name, status.Waiting)
 	}
-	if bound := status.Staleness.AsDuration(); bound > maxStaleness {
+	if bound := status.Staleness.AsDuration(); bound > service.MaxStaleness {
 		p.add(stale, "%s may be %v behind, and so may all that it reports.", status.Name, bound.Round(time.Second))
 	}
 }

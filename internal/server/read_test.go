@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -40,7 +41,7 @@ func TestAReadClaimsOnlyWhatWasConfirmed(t *testing.T) {
 			r := start(t)
 			_, at := r.add("wind", 1)
 			if c.confirmedAgo != unknown {
-				r.replica.Confirm(at.Index, time.Now().Add(-c.confirmedAgo))
+				r.solo.replica.Confirm(at.Index, time.Now().Add(-c.confirmedAgo))
 			}
 			r.solo.change(func(s *solo) { s.news.Leading, s.cutOff = c.leading, c.cutOff })
 			listing, err := r.client(client.Config{}).List(t.Context(), everything("wind"), c.fresh)
@@ -60,14 +61,14 @@ func TestAReadClaimsOnlyWhatWasConfirmed(t *testing.T) {
 
 func TestMinIndexWaits(t *testing.T) {
 	r := start(t)
-	next := model.Freshness{MinIndex: r.replica.Position().Index + 1}
+	next := model.Freshness{MinIndex: r.solo.replica.Position().Index + 1}
 	brief, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
-	_, _, err := r.Read(brief, next)
+	_, _, err := r.node.Read(brief, next)
 	r.expectRefusal(err, model.Stale)
 
 	time.AfterFunc(20*time.Millisecond, func() { r.add("wind", 1) })
-	view, read, err := r.Read(t.Context(), next)
+	view, read, err := r.node.Read(t.Context(), next)
 	r.check(err)
 	if read.Index != next.MinIndex || view.Catalog().Len() != 1 {
 		t.Errorf("read %d files at %+v", view.Catalog().Len(), read)
@@ -95,7 +96,7 @@ func TestAllPagesAreOfOneIndex(t *testing.T) {
 			t.Errorf("a page is labeled %+v, after one of index %d and staleness %v", read, at.Index, staleness)
 		}
 		if listed, staleness = append(listed, page.Files...), read.Staleness; token == "" {
-			_, err = r.Commit(t.Context(), model.Change{ID: model.NewID(), Add: adding("wind", 10).Add, Remove: files})
+			_, err = r.node.Commit(t.Context(), model.Change{ID: model.NewID(), Add: adding("wind", 10).Add, Remove: files})
 			r.check(err)
 		} else if again, err := r.page("wind", token); err != nil || again.Files[0].Id != page.Files[0].Id {
 			t.Errorf("asking for a page again gave %v, %v", again, err)
@@ -167,7 +168,7 @@ func TestWatchHasNoGapAndEndsWhenTheNodeStops(t *testing.T) {
 func TestAWatchOnACutOffNodeSendsWhatItHasAndEnds(t *testing.T) {
 	r := start(t)
 	_, at := r.add("wind", 1)
-	r.replica.Confirm(at.Index, time.Now().Add(-2*maxStaleness))
+	r.solo.replica.Confirm(at.Index, time.Now().Add(-2*service.MaxStaleness))
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	var events int

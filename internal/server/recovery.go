@@ -30,7 +30,7 @@ type recoveryService struct {
 }
 
 func (r recoveryService) Backup(ctx context.Context, req *connect.Request[api.BackupRequest], stream *connect.ServerStream[api.BackupResponse]) error {
-	view, _, err := r.s.Read(ctx, model.Freshness{Linearizable: !req.Msg.Stale})
+	view, _, err := r.s.node.Read(ctx, model.Freshness{Linearizable: !req.Msg.Stale})
 	if err != nil {
 		return err
 	}
@@ -54,12 +54,12 @@ func (r recoveryService) MarkState(ctx context.Context, req *connect.Request[api
 	if err != nil {
 		return nil, err
 	}
-	at, err := r.s.propose(ctx, state.EncodeMark(id))
+	at, err := r.s.node.Propose(ctx, state.EncodeMark(id))
 	return connect.NewResponse(&api.MarkStateResponse{Index: at.Index}), err
 }
 
 func (r recoveryService) GetStateHash(ctx context.Context, req *connect.Request[api.GetStateHashRequest]) (*connect.Response[api.GetStateHashResponse], error) {
-	view, _, err := r.s.Read(ctx, model.Freshness{MinIndex: req.Msg.Index})
+	view, _, err := r.s.node.Read(ctx, model.Freshness{MinIndex: req.Msg.Index})
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (r recoveryService) GetStateHash(ctx context.Context, req *connect.Request[
 	if mark == nil {
 		return nil, model.Refuse(model.NotFound, "index %d is not one of the latest marks", req.Msg.Index)
 	}
-	res := &api.GetStateHashResponse{Name: r.s.consensus.Status().Self.Name, Hash: fmt.Sprintf("%016x", mark.Hash)}
+	res := &api.GetStateHashResponse{Name: r.s.node.Status().Self.Name, Hash: fmt.Sprintf("%016x", mark.Hash)}
 	if mark.VerdictHash != nil {
 		res.VerdictHash = fmt.Sprintf("%016x", mark.GetVerdictHash())
 	}
@@ -81,7 +81,7 @@ func (r recoveryService) AuditBucket(ctx context.Context, _ *connect.Request[api
 	default:
 		return nil, model.Refuse(model.Overloaded, "this node is already auditing the bucket")
 	}
-	before, _, err := r.s.Read(ctx, model.Freshness{Linearizable: true})
+	before, _, err := r.s.node.Read(ctx, model.Freshness{Linearizable: true})
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (r recoveryService) AuditBucket(ctx context.Context, _ *connect.Request[api
 		return nil, err
 	}
 	// A file that left the catalog during the listing may rightly have lost its object.
-	after, _, err := r.s.Read(ctx, model.Freshness{Linearizable: true})
+	after, _, err := r.s.node.Read(ctx, model.Freshness{Linearizable: true})
 	if err != nil {
 		return nil, err
 	}

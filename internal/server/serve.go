@@ -57,7 +57,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) err
 		return err
 	case <-ctx.Done():
 	}
-	s.stop()
+	s.node.Stop()
 	handOver()
 	l.Close()
 	time.Sleep(linger)
@@ -83,7 +83,7 @@ func (s *Server) drain(httpServer *http.Server) {
 // track counts and bounds the clients' requests.
 func (s *Server) track(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.stopping.Err() != nil {
+		if s.node.Stopping() {
 			w.Header().Set("Connection", "close")
 		}
 		defer s.inFlight.Add(-1)

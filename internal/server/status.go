@@ -19,11 +19,11 @@ const statusRuns = 100
 // status is all that this node knows of the cluster. It waits for nothing, so it works with no
 // leader. GetStatus, the status page and the metrics all show this one value.
 func (s *Server) status() *api.GetStatusResponse {
-	now, news := time.Now(), s.consensus.Status()
-	view, read := s.replica.Read(now)
+	now, news := time.Now(), s.node.Status()
+	view, read := s.node.Replica().Read(now)
 	status := &api.GetStatusResponse{
 		Name: news.Self.Name, Role: string(news.Self.Role), Version: s.version, Time: timestamppb.New(now),
-		Term: news.Term, Leader: news.Leader, Waiting: s.waiting(news),
+		Term: news.Term, Leader: news.Leader, Waiting: news.Waiting,
 		AppliedIndex: read.Index, Staleness: api.StalenessOf(read.Staleness),
 	}
 	if news.Self.Role == model.Writer {

@@ -126,7 +126,7 @@ func TestALearnerPassesOnTheLeadersNews(t *testing.T) {
 	members.Members[0].Address = strings.TrimPrefix(leader.url, "http://")
 	reader := startWith(t, members, nil)
 	reader.solo.change(func(s *solo) { s.news = roster.Status{Self: members.Members[3], Leader: founder.Name, Tolerance: -2} })
-	leader.replica.Restore(state.New(members))
+	leader.solo.replica.Restore(state.New(members))
 
 	status := reader.getStatus()
 	for deadline := time.Now().Add(time.Minute); status.FailureTolerance == nil && time.Now().Before(deadline); {
@@ -137,7 +137,7 @@ func TestALearnerPassesOnTheLeadersNews(t *testing.T) {
 	}
 
 	leader.halt()
-	time.Sleep(hearsayLifetime)
+	time.Sleep(leaderStatusLifetime)
 	if status := reader.getStatus(); status.FailureTolerance != nil || status.Members[0].Report != nil {
 		t.Errorf("with the leader gone, got %v", status)
 	}

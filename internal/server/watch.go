@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -10,64 +9,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// genesis is the index of a cluster's first state, which has no files.
-const genesis = 1
-
-var errStopping = model.Refuse(model.Unreachable, "this node is stopping; watch on another")
-
-// Watch calls send with each batch of changes to a table after an index, until send fails or ctx
-// ends. The first batch comes at once, and may be empty. Nothing queues for a slow watcher: it
-// reads the replica's bounded history, and is refused once that has moved past it.
-//
-// A watch has no label, and a quiet one would pass for a quiet table. So a node that has sent all
-// it has, and may be over maxStaleness behind, refuses to go on.
-func (s *Server) Watch(ctx context.Context, table string, afterIndex uint64, send func([]model.Event) error) error {
-	if err := model.ValidateTable(table); err != nil {
-		return err
-	}
-	afterIndex = max(afterIndex, genesis)
-	began, recheck := time.Now(), time.Tick(time.Second)
-	for first := true; s.stopping.Err() == nil; first = false {
-		changed := s.replica.Changed()
-		events, through, err := s.replica.Watch(table, afterIndex)
-		if err == nil && len(events) == 0 {
-			err = s.checkFollowing(began)
-		}
-		if err == nil && (first || len(events) > 0) {
-			err = send(events)
-		}
-		if err != nil {
-			return err
-		}
-		if afterIndex = through; through < s.replica.Position().Index {
-			continue
-		}
-		select {
-		case <-changed:
-		case <-recheck:
-		case <-s.stopping.Done():
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return errStopping
-}
-
-// checkFollowing gives a node that has no bound yet the same time, from when the watch began.
-func (s *Server) checkFollowing(began time.Time) error {
-	_, read := s.replica.Read(time.Now())
-	if read.Staleness == model.UnknownStaleness {
-		read.Staleness = time.Since(began)
-	}
-	if read.Staleness > maxStaleness {
-		return model.Refuse(model.Stale, "this node may be over %v behind; watch on another", maxStaleness)
-	}
-	return nil
-}
-
 func (c catalogService) Watch(ctx context.Context, req *connect.Request[api.WatchRequest], stream *connect.ServerStream[api.WatchResponse]) error {
 	accepted := false
-	return c.s.Watch(ctx, req.Msg.Table, req.Msg.AfterIndex, func(events []model.Event) error {
+	return c.s.node.Watch(ctx, req.Msg.Table, req.Msg.AfterIndex, func(events []model.Event) error {
 		if !accepted {
 			accepted = true
 			stream.ResponseHeader().Set(api.WatchingHeader, "true")

@@ -20,7 +20,7 @@ import (
 var policyKinds = []jobs.Kind{jobs.Retention, jobs.Rollup}
 
 func (s maintenanceService) ListPolicies(ctx context.Context, req *connect.Request[api.ListPoliciesRequest]) (*connect.Response[api.ListPoliciesResponse], error) {
-	view, read, err := s.Read(ctx, model.Freshness{})
+	view, read, err := s.node.Read(ctx, model.Freshness{})
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +28,7 @@ func (s maintenanceService) ListPolicies(ctx context.Context, req *connect.Reque
 }
 
 func (s maintenanceService) ListJobs(ctx context.Context, req *connect.Request[api.ListJobsRequest]) (*connect.Response[api.ListJobsResponse], error) {
-	view, read, err := s.Read(ctx, model.Freshness{})
+	view, read, err := s.node.Read(ctx, model.Freshness{})
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +38,7 @@ func (s maintenanceService) ListJobs(ctx context.Context, req *connect.Request[a
 }
 
 func (s maintenanceService) ListRuns(ctx context.Context, req *connect.Request[api.ListRunsRequest]) (*connect.Response[api.ListRunsResponse], error) {
-	view, read, err := s.Read(ctx, model.Freshness{})
+	view, read, err := s.node.Read(ctx, model.Freshness{})
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func (s maintenanceService) ListRuns(ctx context.Context, req *connect.Request[a
 }
 
 func (s maintenanceService) ListOrders(ctx context.Context, req *connect.Request[api.ListOrdersRequest]) (*connect.Response[api.ListOrdersResponse], error) {
-	view, read, err := s.Read(ctx, model.Freshness{})
+	view, read, err := s.node.Read(ctx, model.Freshness{})
 	if err != nil {
 		return nil, err
 	}

@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	hearsayTimeout = 300 * time.Millisecond
-	// hearsayLifetime bounds what one node can cost the leader, however often it is asked.
-	hearsayLifetime = 250 * time.Millisecond
+	leaderStatusTimeout = 300 * time.Millisecond
+	// leaderStatusLifetime bounds what one node can cost the leader, however often it is asked.
+	leaderStatusLifetime = 250 * time.Millisecond
 )
 
-// hearsay gives a learner the leader's news of the other learners, which no feed carries. It
+// leaderStatus gives a learner the leader's news of the other learners, which no feed carries. It
 // asks only when someone looks, so an unwatched fleet costs the leader nothing.
-type hearsay struct {
+type leaderStatus struct {
 	client *http.Client
 	scheme string
 
@@ -30,21 +30,21 @@ type hearsay struct {
 	askedAt time.Time
 }
 
-func newHearsay(credentials *identity.Credentials) *hearsay {
+func newLeaderStatus(credentials *identity.Credentials) *leaderStatus {
 	transport := &http.Transport{IdleConnTimeout: 10 * time.Second, TLSHandshakeTimeout: headerTimeout}
-	h := &hearsay{client: &http.Client{Transport: transport, Timeout: hearsayTimeout}, scheme: "http://"}
+	l := &leaderStatus{client: &http.Client{Transport: transport, Timeout: leaderStatusTimeout}, scheme: "http://"}
 	if credentials != nil {
-		transport.TLSClientConfig, h.scheme = credentials.ClientTLS(), "https://"
+		transport.TLSClientConfig, l.scheme = credentials.ClientTLS(), "https://"
 	}
-	return h
+	return l
 }
 
 // complete adds the leader's news to a learner's status, if the leader answers in time.
-func (h *hearsay) complete(status *api.GetStatusResponse) {
+func (l *leaderStatus) complete(status *api.GetStatusResponse) {
 	if status.Role == string(model.Writer) {
 		return
 	}
-	leaders := h.ask(status)
+	leaders := l.ask(status)
 	if leaders == nil {
 		return
 	}
@@ -64,24 +64,24 @@ func (h *hearsay) complete(status *api.GetStatusResponse) {
 	status.FailureTolerance = leaders.FailureTolerance
 }
 
-func (h *hearsay) ask(status *api.GetStatusResponse) *api.GetStatusResponse {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if time.Since(h.askedAt) < hearsayLifetime {
-		return h.answer
+func (l *leaderStatus) ask(status *api.GetStatusResponse) *api.GetStatusResponse {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.askedAt) < leaderStatusLifetime {
+		return l.answer
 	}
-	h.answer = nil
+	l.answer = nil
 	for _, m := range status.Members {
 		if m.Name != status.Leader || !m.Voter {
 			continue
 		}
 		request := connect.NewRequest(&api.GetStatusRequest{})
 		request.Header().Set("Keelson-From", status.Name) // as on every connection between nodes
-		res, err := api.NewClusterServiceClient(h.client, h.scheme+m.Address).GetStatus(context.Background(), request)
+		res, err := api.NewClusterServiceClient(l.client, l.scheme+m.Address).GetStatus(context.Background(), request)
 		if err == nil && res.Msg.Cluster == status.Cluster && res.Msg.Name == m.Name {
-			h.answer = res.Msg
+			l.answer = res.Msg
 		}
-		h.askedAt = time.Now()
+		l.askedAt = time.Now()
 	}
-	return h.answer
+	return l.answer
 }

@@ -1,4 +1,4 @@
-package server
+package service
 
 import (
 	"context"
@@ -20,7 +20,7 @@ const (
 // A leader confirms every read with a majority, and any node confirms one that it could not otherwise
 // answer. If that fails, the read is refused only when it demanded more than the node can vouch for,
 // so a leader that has been cut off still answers, with a label that does not claim to be linearizable.
-func (s *Server) Read(ctx context.Context, fresh model.Freshness) (*state.View, model.Read, error) {
+func (s *Service) Read(ctx context.Context, fresh model.Freshness) (*state.View, model.Read, error) {
 	if err := s.awaitIndex(ctx, fresh.MinIndex); err != nil {
 		return nil, model.Read{}, err
 	}
@@ -38,7 +38,7 @@ func (s *Server) Read(ctx context.Context, fresh model.Freshness) (*state.View, 
 	}
 	switch {
 	case view == nil:
-		return nil, model.Read{}, model.Refuse(model.Stale, "this node has no catalog yet: %s", s.waiting(s.consensus.Status()))
+		return nil, model.Read{}, model.Refuse(model.Stale, "this node has no catalog yet: %s", s.Waiting())
 	case !tooStale(read, fresh):
 		return view, read, nil
 	case read.Staleness == model.UnknownStaleness:
@@ -48,12 +48,20 @@ func (s *Server) Read(ctx context.Context, fresh model.Freshness) (*state.View, 
 	}
 }
 
+// Select is Read for a selection, which it checks first.
+func (s *Service) Select(ctx context.Context, selection model.Selection, fresh model.Freshness) (*state.View, model.Read, error) {
+	if err := model.ValidateTable(selection.Table); err != nil {
+		return nil, model.Read{}, err
+	}
+	return s.Read(ctx, fresh)
+}
+
 func tooStale(read model.Read, fresh model.Freshness) bool {
 	return fresh.MaxStaleness != nil && (read.Staleness > *fresh.MaxStaleness || read.Staleness == model.UnknownStaleness)
 }
 
 // confirm returns nil once the replica holds every change saved before the call.
-func (s *Server) confirm(ctx context.Context) error {
+func (s *Service) confirm(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
 	index, err := s.consensus.ReadIndex(ctx)
@@ -63,7 +71,7 @@ func (s *Server) confirm(ctx context.Context) error {
 	return s.awaitIndex(ctx, index)
 }
 
-func (s *Server) awaitIndex(ctx context.Context, index uint64) error {
+func (s *Service) awaitIndex(ctx context.Context, index uint64) error {
 	if s.replica.Position().Index >= index {
 		return nil
 	}

@@ -1,0 +1,131 @@
+// Package service is what a node does for its callers: reads from its replica, and changes through
+// consensus. The embedded API and the RPC server both call it. It knows no protocol and checks no rights.
+package service
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const statusPollInterval = 2 * time.Millisecond
+
+// Consensus is the node's part in the cluster, as a voter or a learner. A *model.Refusal from any
+// of its methods means that nothing was applied.
+type Consensus interface {
+	Propose(ctx context.Context, command []byte) (model.Position, error)
+	// ReadIndex returns an index at or above every change saved before the call.
+	ReadIndex(ctx context.Context) (uint64, error)
+	Transfer(ctx context.Context, to string) (term uint64, err error)
+	Remove(ctx context.Context, name string) (index uint64, err error)
+	Status() roster.Status
+}
+
+// Config is what a Service stands on.
+type Config struct {
+	Replica   *replica.Replica
+	Consensus Consensus
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	replica   *replica.Replica
+	consensus Consensus
+	metrics   metrics
+
+	// stopping ends when the node begins to stop.
+	stopping context.Context
+	stop     context.CancelFunc
+}
+
+// New returns the service of a node.
+func New(cfg Config) *Service {
+	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, metrics: newMetrics()}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// Replica returns the node's copy of the state, for a caller that must not wait.
+func (s *Service) Replica() *replica.Replica { return s.replica }
+
+// Stop makes the node unready and ends its watches. Reads and changes go on, so that requests can drain.
+func (s *Service) Stop() { s.stop() }
+
+// Stopping reports whether Stop has been called.
+func (s *Service) Stopping() bool { return s.stopping.Err() != nil }
+
+// Status returns the node's view of the cluster, without waiting.
+func (s *Service) Status() roster.Status {
+	status := s.consensus.Status()
+	if s.Stopping() {
+		status.Waiting = "the node is stopping"
+	}
+	return status
+}
+
+// Waiting says why the node is not ready, or nothing. A missing leader is no reason: a reader still
+// has labeled answers to give.
+func (s *Service) Waiting() string { return s.Status().Waiting }
+
+// AwaitReady waits until the node is ready.
+func (s *Service) AwaitReady(ctx context.Context) error {
+	status, err := s.awaitStatus(ctx, func(status roster.Status) bool { return status.Waiting == "" })
+	if err != nil {
+		return fmt.Errorf("%s: %w", status.Waiting, err)
+	}
+	return nil
+}
+
+// awaitStatus polls, which only rare calls do.
+func (s *Service) awaitStatus(ctx context.Context, enough func(roster.Status) bool) (roster.Status, error) {
+	for ; ; time.Sleep(statusPollInterval) {
+		if status := s.Status(); enough(status) {
+			return status, nil
+		} else if ctx.Err() != nil {
+			return status, ctx.Err()
+		}
+	}
+}
+
+// Commit saves a change.
+func (s *Service) Commit(ctx context.Context, change model.Change) (model.Position, error) {
+	command, err := state.EncodeCommit(change)
+	if err != nil {
+		return model.Position{}, err
+	}
+	return s.Propose(ctx, command)
+}
+
+// Propose saves a command, or returns why it was not saved.
+func (s *Service) Propose(ctx context.Context, command []byte) (model.Position, error) {
+	began := time.Now()
+	at, err := s.consensus.Propose(ctx, command)
+	s.metrics.countChange(began, err)
+	return at, err
+}
+
+// Transfer moves the lead to the named writer, or with no name to the best. It returns the first
+// status that shows the new leader.
+func (s *Service) Transfer(ctx context.Context, to string) (roster.Status, error) {
+	term, err := s.consensus.Transfer(ctx, to)
+	if err != nil {
+		return roster.Status{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	status, err := s.awaitStatus(ctx, func(status roster.Status) bool { return status.Term >= term && status.Leader != "" })
+	if err != nil {
+		return roster.Status{}, fmt.Errorf("the lead moved in term %d, but this node has not heard who holds it", term)
+	}
+	return status, nil
+}
+
+// Remove takes a member out of the cluster, and returns an index at which it is gone.
+func (s *Service) Remove(ctx context.Context, name string) (uint64, error) {
+	return s.consensus.Remove(ctx, name)
+}
