@@ -50,6 +50,8 @@ type Signal interface {
 	Raise()
 	// Wait returns the context's error if it ends first.
 	Wait(ctx context.Context) error
+	// WaitWhile is a Wait that also ends with the second context.
+	WaitWhile(ctx, alive context.Context) error
 	// WaitUntil is a Wait that also returns nil at the deadline. It has one caller at a time.
 	WaitUntil(ctx context.Context, deadline time.Time) error
 }

@@ -89,6 +89,17 @@ func (s *signal) Raise() {
 
 func (s *signal) Wait(ctx context.Context) error { return receive(ctx, s.raised) }
 
+func (s *signal) WaitWhile(ctx, alive context.Context) error {
+	select {
+	case <-s.raised:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-alive.Done():
+		return alive.Err()
+	}
+}
+
 func (s *signal) WaitUntil(ctx context.Context, deadline time.Time) error {
 	if s.timer == nil {
 		s.timer = time.NewTimer(time.Until(deadline))

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -35,7 +36,7 @@ func (c *cluster) nextCheckpoint() *logpb.Checkpoint {
 // loadsAsOf checks that the newest checkpoint is at index or later, and is what the log gives there.
 func (c *cluster) loadsAsOf(index uint64) {
 	c.t.Helper()
-	loaded, err := checkpoint.Load(c.ctx, c.store, 1)
+	loaded, err := checkpoint.Load(c.ctx, machine.System(), c.store, 1)
 	c.check(err)
 	replayed := statetest.Genesis()
 	c.locked(func() {
@@ -132,7 +133,7 @@ func TestALostPackSpoilsOnlyTheCheckpointsBeforeTheNextInspection(t *testing.T) 
 		c.loadsAsOf(older.Index)
 
 		c.check(c.store.Delete(c.ctx, []string{shared}))
-		if _, err := checkpoint.Load(c.ctx, c.store, 1); !errors.Is(err, bucket.ErrNotFound) || !strings.Contains(err.Error(), jobs.CheckpointPrefix) {
+		if _, err := checkpoint.Load(c.ctx, machine.System(), c.store, 1); !errors.Is(err, bucket.ErrNotFound) || !strings.Contains(err.Error(), jobs.CheckpointPrefix) {
 			t.Errorf("with the shared pack gone: %v", err)
 		}
 		leader.stop()
@@ -175,7 +176,7 @@ func TestARollupThatARestoreLostIsMadeAgain(t *testing.T) {
 		old.stop()
 		<-old.done
 
-		restored, err := checkpoint.Load(c.ctx, c.store, checkpoint.AnyEpoch)
+		restored, err := checkpoint.Load(c.ctx, machine.System(), c.store, checkpoint.AnyEpoch)
 		c.check(err)
 		restored.BeginEpoch(state.Epoch{Number: 2, Position: model.Position{Index: 1e9, Term: 100}, Began: time.Now()}, c.files("sums"))
 		c.locked(func() {

@@ -112,7 +112,7 @@ func genesisOf(ctx context.Context, store bucket.Store, claim discovery.Claim, f
 	if claim.Seed == "" {
 		return state.New(members), nil
 	}
-	restored, err := checkpoint.LoadKey(ctx, store, claim.Seed)
+	restored, err := checkpoint.LoadKey(ctx, machine.System(), store, claim.Seed)
 	if err == nil {
 		restored.Refound(members)
 	}

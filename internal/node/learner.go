@@ -135,7 +135,7 @@ func (l *learner) LoadCheckpoint() {
 	go func() {
 		// Only each request has a timeout. One for the whole load would throw a large catalog away
 		// when it is nearly there.
-		loaded, err := checkpoint.Load(l.ctx, l.node.cfg.Bucket, l.epoch)
+		loaded, err := checkpoint.Load(l.ctx, machine.System(), l.node.cfg.Bucket, l.epoch)
 		l.with(func(c *follow.Core) { c.Loaded(loaded, err) })
 	}()
 }

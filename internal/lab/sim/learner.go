@@ -10,6 +10,7 @@ import (
 	follow "github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -93,7 +94,7 @@ func (l *learner) LoadCheckpoint() {
 	l.spawn(func() {
 		var loaded *state.State
 		err := l.bucket().do(l.ctx, func(m *bucket.Memory) (err error) {
-			loaded, err = checkpoint.Load(context.Background(), m, 1)
+			loaded, err = checkpoint.Load(context.Background(), machine.System(), m, 1)
 			return err
 		})
 		if err == nil {

@@ -259,3 +259,5 @@ func (s *signal) WaitUntil(ctx context.Context, deadline time.Time) error {
 	s.p.after(max(0, deadline.Sub(s.p.Now())), s.Raise)
 	return s.Wait(ctx)
 }
+
+func (s *signal) WaitWhile(ctx, _ context.Context) error { return s.Wait(ctx) }

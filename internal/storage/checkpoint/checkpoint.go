@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -54,7 +55,7 @@ func epochPrefix(epoch uint64) string {
 
 // Load returns the newest checkpoint of an epoch that is whole. The error is snapshot.ErrNone if the
 // epoch has none at all.
-func Load(ctx context.Context, store bucket.Store, epoch uint64) (*state.State, error) {
+func Load(ctx context.Context, on machine.Runtime, store bucket.Store, epoch uint64) (*state.State, error) {
 	var failures error
 	tried := map[string]bool{}
 	for range loadAttempts {
@@ -66,7 +67,7 @@ func Load(ctx context.Context, store bucket.Store, epoch uint64) (*state.State, 
 		if err != nil {
 			return nil, err
 		}
-		s, err := LoadKey(ctx, store, key)
+		s, err := LoadKey(ctx, on, store, key)
 		if !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, snapshot.ErrDamaged) {
 			return s, err
 		}
@@ -106,12 +107,12 @@ func ReadManifest(ctx context.Context, store bucket.Store, key string) (manifest
 }
 
 // LoadKey returns the state whose manifest is at a key.
-func LoadKey(ctx context.Context, store bucket.Store, key string) (*state.State, error) {
+func LoadKey(ctx context.Context, on machine.Runtime, store bucket.Store, key string) (*state.State, error) {
 	manifest, err := ReadManifest(ctx, store, key)
 	if err != nil {
 		return nil, err
 	}
-	s, err := manifest.Load(ctx, loadWidth, func(ctx context.Context, pack *logpb.Pack, _ []byte) ([]byte, error) {
+	s, err := manifest.Load(ctx, on, loadWidth, func(ctx context.Context, pack *logpb.Pack, _ []byte) ([]byte, error) {
 		data, _, err := store.Get(ctx, pack.Name)
 		return data, err
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
@@ -60,7 +61,7 @@ func (r ruin) restored(t *testing.T) *state.State {
 	if second := must(discovery.Stake(t.Context(), r.store, discovery.Claim{Founder: 8})); claim.Founder != 7 || second != claim {
 		t.Fatalf("two writers found the claims %+v and %+v", claim, second)
 	}
-	return must(checkpoint.LoadKey(t.Context(), r.store, claim.Seed))
+	return must(checkpoint.LoadKey(t.Context(), machine.System(), r.store, claim.Seed))
 }
 
 func TestRestoreStartsAboveTheOldHistoryAndNamesTheLosses(t *testing.T) {

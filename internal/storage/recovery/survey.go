@@ -155,7 +155,7 @@ func (r *Restore) checkStill(ctx context.Context) error {
 
 func (r *Restore) chooseSource(ctx context.Context) (err error) {
 	if r.source == nil {
-		r.source, err = checkpoint.Load(ctx, r.store, checkpoint.AnyEpoch)
+		r.source, err = checkpoint.Load(ctx, machine.System(), r.store, checkpoint.AnyEpoch)
 		if errors.Is(err, snapshot.ErrNone) {
 			err = errors.New("the bucket holds no checkpoint; check the bucket and its prefix, or restore from a backup file")
 		}

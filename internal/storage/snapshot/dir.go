@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/durable"
@@ -88,7 +89,7 @@ func (d Dir) Load() (*state.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	return manifest.Load(context.Background(), min(runtime.GOMAXPROCS(0), 8), d.fetch)
+	return manifest.Load(context.Background(), machine.System(), min(runtime.GOMAXPROCS(0), 8), d.fetch)
 }
 
 func (d Dir) fetch(_ context.Context, pack *logpb.Pack, buffer []byte) ([]byte, error) {

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"runtime"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/packed"
@@ -18,8 +20,8 @@ type Fetch func(ctx context.Context, pack *logpb.Pack, buffer []byte) ([]byte, e
 
 // Load rebuilds the state that a manifest describes, fetching up to width packs at once. With a
 // width of one, it fetches them in order.
-func (m *Manifest) Load(ctx context.Context, width int, fetch Fetch) (*state.State, error) {
-	sections, err := m.gather(ctx, width, fetch)
+func (m *Manifest) Load(ctx context.Context, on machine.Runtime, width int, fetch Fetch) (*state.State, error) {
+	sections, err := m.gather(ctx, on, width, fetch)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +47,7 @@ func (m *Manifest) Load(ctx context.Context, width int, fetch Fetch) (*state.Sta
 
 // gather copies the parts out of their packs. Were they slices of the packs, one block that
 // outlived its neighbours would keep a whole pack in memory.
-func (m *Manifest) gather(ctx context.Context, width int, fetch Fetch) ([][]packed.Part, error) {
+func (m *Manifest) gather(ctx context.Context, on machine.Runtime, width int, fetch Fetch) ([][]packed.Part, error) {
 	type wanted struct {
 		location
 		into *packed.Part
@@ -61,32 +63,40 @@ func (m *Manifest) gather(ctx context.Context, width int, fetch Fetch) ([][]pack
 		}
 	}
 
-	buffers := make(chan []byte, width)
-	for range width {
-		buffers <- nil
+	err := m.eachPack(ctx, on, width, fetch, func(i int, data []byte) {
+		for _, w := range byPack[i] {
+			*w.into = packed.Part{Digest: w.digest, Data: bytes.Clone(data[w.offset:][:w.length])}
+		}
+	})
+	return sections, err
+}
+
+// eachPack fetches and checks every pack, and returns the first failure. The caller is one of the
+// workers, so a width of one starts nothing.
+func (m *Manifest) eachPack(ctx context.Context, on machine.Runtime, width int, fetch Fetch, use func(i int, data []byte)) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var taken atomic.Int64
+	work := func() {
+		var data []byte
+		for i := int(taken.Add(1) - 1); i < len(m.packs) && ctx.Err() == nil; i = int(taken.Add(1) - 1) {
+			var err error
+			if data, err = fetch(ctx, m.packs[i], data); err != nil {
+				fail(err)
+			} else if pack := m.packs[i]; len(data) != int(pack.Bytes) || xxhash.Sum64(data) != pack.Checksum {
+				fail(damaged("pack %q fails its checksum", pack.Name))
+			} else {
+				use(i, data)
+			}
+		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(width)
-	for i, pack := range m.packs {
-		group.Go(func() (err error) {
-			data := <-buffers
-			defer func() { buffers <- data }()
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			if data, err = fetch(ctx, pack, data); err != nil {
-				return err
-			}
-			if len(data) != int(pack.Bytes) || xxhash.Sum64(data) != pack.Checksum {
-				return damaged("pack %q fails its checksum", pack.Name)
-			}
-			for _, w := range byPack[i] {
-				*w.into = packed.Part{Digest: w.digest, Data: bytes.Clone(data[w.offset:][:w.length])}
-			}
-			return nil
-		})
+	others := on.NewGroup()
+	for range min(width, len(m.packs)) - 1 {
+		others.Go(work)
 	}
-	return sections, group.Wait()
+	work()
+	others.Wait()
+	return context.Cause(ctx)
 }
 
 // loadMap checks the runs on every core, and joins them.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -180,7 +181,7 @@ func FuzzLoad(f *testing.F) {
 			for _, pack := range manifest.packs {
 				pack.Checksum = xxhash.Sum64(content)
 			}
-			_, err = manifest.Load(t.Context(), 1, func(context.Context, *logpb.Pack, []byte) ([]byte, error) { return content, nil })
+			_, err = manifest.Load(t.Context(), machine.System(), 1, func(context.Context, *logpb.Pack, []byte) ([]byte, error) { return content, nil })
 		}
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			t.Fatalf("an unnamed error: %v", err)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
@@ -48,7 +49,7 @@ func Read(r io.Reader) (*state.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	return manifest.Load(context.Background(), 1, func(_ context.Context, pack *logpb.Pack, buffer []byte) ([]byte, error) {
+	return manifest.Load(context.Background(), machine.System(), 1, func(_ context.Context, pack *logpb.Pack, buffer []byte) ([]byte, error) {
 		return readPack(r, pack, buffer)
 	})
 }
