@@ -11,7 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/storage/durable"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -34,7 +34,7 @@ func (c *backupCommand) Run(ctx context.Context, s *session) (err error) {
 	content, stream := io.Pipe()
 	defer content.Close()
 	go func() { stream.CloseWithError(s.Backup(ctx, stream, c.Stale)) }()
-	if err := durable.WriteFile(c.File, content); err != nil {
+	if err := disk.WriteFile(disk.OS{}, c.File, content); err != nil {
 		if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.NoMajority {
 			return fmt.Errorf("%w; --stale saves what the surviving nodes have", refusal)
 		}

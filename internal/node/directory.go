@@ -12,12 +12,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
-	"github.com/tidewell-grid/keelson/internal/storage/durable"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -64,7 +62,7 @@ func openDirectory(path string) (directory, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return directory{}, err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(path, lockFile))
+	lock, err := disk.OS{}.Lock(filepath.Join(path, lockFile))
 	if err != nil {
 		return directory{}, fmt.Errorf("another process is using %s: %w", path, err)
 	}
@@ -101,10 +99,10 @@ func (d directory) writeIdentity(id identity) error {
 	if err != nil {
 		return err
 	}
-	if err := durable.WriteFile(d.join(identityFile), bytes.NewReader(data)); err != nil {
+	if err := disk.WriteFile(disk.OS{}, d.join(identityFile), bytes.NewReader(data)); err != nil {
 		return err
 	}
-	return errors.Join(durable.SyncDir(d.path), durable.SyncDir(filepath.Dir(d.path)))
+	return errors.Join(disk.OS{}.SyncDir(d.path), disk.OS{}.SyncDir(filepath.Dir(d.path)))
 }
 
 // setAside moves the node's data out of the way. The identity goes first, so that after a crash
@@ -115,7 +113,7 @@ func (d directory) setAside() error {
 		if _, err := os.Lstat(d.join(name)); errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		err := errors.Join(os.MkdirAll(aside, 0o700), os.Rename(d.join(name), filepath.Join(aside, name)), durable.SyncDir(d.path))
+		err := errors.Join(os.MkdirAll(aside, 0o700), os.Rename(d.join(name), filepath.Join(aside, name)), disk.OS{}.SyncDir(d.path))
 		if err != nil {
 			return fmt.Errorf("set %s aside: %w", name, err)
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/log"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
@@ -97,7 +98,7 @@ func (n *Node) join(ctx context.Context, id identity) (discovery.Cluster, error)
 		if err != nil {
 			return discovery.Cluster{}, err
 		}
-		if err := (snapshot.Dir{Path: n.dir.join(snapshotDir)}).Save(genesis.View()); err != nil {
+		if err := (snapshot.Dir{FS: disk.OS{}, Path: n.dir.join(snapshotDir)}).Save(genesis.View()); err != nil {
 			return discovery.Cluster{}, err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/log"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
@@ -39,7 +40,7 @@ type storage struct {
 }
 
 func openStorage(dir directory, logger *slog.Logger) (*storage, voter.Stored, error) {
-	s := &storage{wake: make(chan struct{}, 1), snapshots: snapshot.Dir{Path: dir.join(snapshotDir)}}
+	s := &storage{wake: make(chan struct{}, 1), snapshots: snapshot.Dir{FS: disk.OS{}, Path: dir.join(snapshotDir)}}
 	loaded, err := s.snapshots.Load()
 	if err == nil {
 		s.saved = loaded.Position().Index

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -111,7 +112,7 @@ func benchmarkList(b *testing.B, l *statetest.Log) {
 }
 
 func benchmarkLoad(b *testing.B, l *statetest.Log) {
-	dir := snapshot.Dir{Path: b.TempDir()}
+	dir := snapshot.Dir{FS: disk.OS{}, Path: b.TempDir()}
 	if err := dir.Save(l.State.View()); err != nil {
 		b.Fatal(err)
 	}

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 
-	"github.com/tidewell-grid/keelson/internal/storage/durable"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -54,5 +54,5 @@ func (c *Cluster) WriteManifest(file string) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(file, bytes.NewReader(append(text, '\n')))
+	return disk.WriteFile(disk.OS{}, file, bytes.NewReader(append(text, '\n')))
 }

@@ -2,10 +2,12 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
-	"os"
+	"math"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -13,20 +15,23 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/storage/durable"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 )
 
 const manifestName = "manifest"
 
 // Dir is a directory that holds one snapshot and nothing else. It has one user at a time.
-type Dir struct{ Path string }
+type Dir struct {
+	FS   disk.FS
+	Path string
+	// Width is how many packs Load reads at once. Zero suits the machine. With one, every call of
+	// the FS comes from the caller's goroutine.
+	Width int
+}
 
 // Save replaces the snapshot, durably. After a crash or an error, the old one or the new is whole.
 func (d Dir) Save(view *state.View) error {
-	if err := os.MkdirAll(d.Path, 0o700); err != nil {
-		return err
-	}
-	if err := durable.SyncDir(filepath.Dir(d.Path)); err != nil {
+	if err := disk.MakeDir(d.FS, d.Path); err != nil {
 		return err
 	}
 	manifest, packs := Plan(view, d.base())
@@ -36,11 +41,11 @@ func (d Dir) Save(view *state.View) error {
 	}
 	// One pack at a time, each synced, so that the log's own syncs never queue behind much.
 	for _, pack := range packs {
-		if err := durable.WriteFile(d.file(pack.Name()), pack.buffers()); err != nil {
+		if err := disk.WriteFile(d.FS, d.file(pack.Name()), pack.buffers()); err != nil {
 			return err
 		}
 	}
-	if err := durable.WriteFile(d.file(manifestName), bytes.NewReader(data)); err != nil {
+	if err := disk.WriteFile(d.FS, d.file(manifestName), bytes.NewReader(data)); err != nil {
 		return err
 	}
 	return d.keepOnly(append(manifest.Packs(), manifestName))
@@ -53,7 +58,7 @@ func (d Dir) base() *Manifest {
 		return nil
 	}
 	for _, pack := range manifest.packs {
-		if info, err := os.Stat(d.file(pack.Name)); err != nil || info.Size() != int64(pack.Bytes) {
+		if info, err := d.FS.Stat(d.file(pack.Name)); err != nil || info.Size != int64(pack.Bytes) {
 			return nil
 		}
 	}
@@ -61,10 +66,10 @@ func (d Dir) base() *Manifest {
 }
 
 func (d Dir) keepOnly(names []string) error {
-	entries, err := os.ReadDir(d.Path)
-	for _, entry := range entries {
-		if !slices.Contains(names, entry.Name()) {
-			err = errors.Join(err, os.Remove(d.file(entry.Name())))
+	present, err := d.FS.List(d.Path)
+	for _, name := range present {
+		if !slices.Contains(names, name) {
+			err = errors.Join(err, d.FS.Remove(d.file(name)))
 		}
 	}
 	return err
@@ -72,7 +77,7 @@ func (d Dir) keepOnly(names []string) error {
 
 // Manifest describes the snapshot without loading it. The error is ErrNone if there is none.
 func (d Dir) Manifest() (*Manifest, error) {
-	data, err := os.ReadFile(d.file(manifestName))
+	data, err := disk.ReadFile(d.FS, d.file(manifestName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrNone
 	}
@@ -89,11 +94,16 @@ func (d Dir) Load() (*state.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	return manifest.Load(context.Background(), machine.System(), min(runtime.GOMAXPROCS(0), 8), d.fetch)
+	// A process may have died between the manifest's rename and its sync. The caller trims its log
+	// up to what it loads, so that must survive a power cut.
+	if err := d.FS.SyncDir(d.Path); err != nil {
+		return nil, err
+	}
+	return manifest.Load(context.Background(), machine.System(), cmp.Or(d.Width, min(runtime.GOMAXPROCS(0), 8)), d.fetch)
 }
 
 func (d Dir) fetch(_ context.Context, pack *logpb.Pack, buffer []byte) ([]byte, error) {
-	f, err := os.Open(d.file(pack.Name))
+	f, err := d.FS.Open(d.file(pack.Name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, damaged("pack %q is missing", pack.Name)
 	}
@@ -101,7 +111,7 @@ func (d Dir) fetch(_ context.Context, pack *logpb.Pack, buffer []byte) ([]byte, 
 		return nil, err
 	}
 	defer f.Close()
-	return readPack(f, pack, buffer)
+	return readPack(io.NewSectionReader(f, 0, math.MaxInt64), pack, buffer)
 }
 
 func (d Dir) file(name string) string { return filepath.Join(d.Path, filepath.Base(name)) }

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -64,7 +65,7 @@ func size(packs []*logpb.Pack) (total int) {
 
 func TestSavesAreIncrementalAndStayBounded(t *testing.T) {
 	l := busy(t, 300_000)
-	dir := Dir{filepath.Join(t.TempDir(), "snapshot")}
+	dir := Dir{FS: disk.OS{}, Path: filepath.Join(t.TempDir(), "snapshot")}
 	if _, err := dir.Load(); !errors.Is(err, ErrNone) {
 		t.Fatalf("an absent directory gave %v", err)
 	}
@@ -104,7 +105,7 @@ func TestLoadedStateSharesPartsWithItsSource(t *testing.T) {
 
 func TestFailedSaveKeepsTheOldSnapshot(t *testing.T) {
 	l := busy(t, 2000)
-	dir, old := Dir{t.TempDir()}, l.State.View()
+	dir, old := Dir{FS: disk.OS{}, Path: t.TempDir()}, l.State.View()
 	check(t, dir.Save(old))
 	l.Fill(20_000)
 	check(t, os.Mkdir(dir.file(manifestName+".tmp"), 0o700))
@@ -115,7 +116,7 @@ func TestFailedSaveKeepsTheOldSnapshot(t *testing.T) {
 }
 
 func TestMissingPackIsDamageAndTheNextSaveMendsIt(t *testing.T) {
-	view, dir := busy(t, 2000).State.View(), Dir{t.TempDir()}
+	view, dir := busy(t, 2000).State.View(), Dir{FS: disk.OS{}, Path: t.TempDir()}
 	check(t, dir.Save(view))
 	check(t, os.Remove(dir.file(dir.base().Packs()[0])))
 	if _, err := dir.Load(); !errors.Is(err, ErrDamaged) {

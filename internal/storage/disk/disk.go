@@ -1,0 +1,102 @@
+// Package disk is the seam between a node and its file system. [OS] is the machine's own, and
+// [Memory] is one whose power can be cut.
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+)
+
+// ErrLocked says that somebody else holds a lock.
+var ErrLocked = errors.New("the lock is held")
+
+// FS is a file system. No change is durable before a sync: [File.Sync] for a file's content, and
+// SyncDir for the names in a directory. Errors match [fs.ErrNotExist] and [fs.ErrExist].
+type FS interface {
+	// Create makes an empty file, or empties the one that is there.
+	Create(path string) (File, error)
+	// Open opens a file that exists, to read and to write.
+	Open(path string) (File, error)
+	Stat(path string) (Info, error)
+	Mkdir(path string) error
+	// List returns the names in a directory, sorted.
+	List(path string) ([]string, error)
+	// Rename moves a file or a directory in one step. It replaces a file at the new path.
+	Rename(from, to string) error
+	// Remove removes a file or an empty directory.
+	Remove(path string) error
+	SyncDir(path string) error
+	// Lock creates a file if need be, and holds it against every other Lock, in this process or
+	// another, until it is closed or the process ends. It does not wait: the error is ErrLocked.
+	Lock(path string) (io.Closer, error)
+}
+
+// File is an open file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	Truncate(size int64) error
+	// Sync makes the content and the size durable.
+	Sync() error
+	io.Closer
+}
+
+// Info describes a file or a directory.
+type Info struct {
+	Size  int64
+	IsDir bool
+}
+
+// ReadFile returns the content of a file.
+func ReadFile(files FS, path string) ([]byte, error) {
+	info, err := files.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	f, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size)
+	_, err = io.ReadFull(io.NewSectionReader(f, 0, info.Size), data)
+	return data, errors.Join(err, f.Close())
+}
+
+// WriteFile replaces the file at path, durably. After a crash the old file or the new one is
+// whole, and path + ".tmp" may be left behind.
+func WriteFile(files FS, path string, content io.Reader) error {
+	temporary := path + ".tmp"
+	f, err := files.Create(temporary)
+	if err != nil {
+		return err
+	}
+	if _, err = io.Copy(io.NewOffsetWriter(f, 0), content); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = files.Rename(temporary, path)
+	}
+	if err != nil {
+		return errors.Join(err, files.Remove(temporary))
+	}
+	return files.SyncDir(filepath.Dir(path))
+}
+
+// MakeDir makes a directory and its missing parents, durably. It syncs the name of a directory
+// that exists too, because the process that made it may have died before it could.
+func MakeDir(files FS, path string) error {
+	path = filepath.Clean(path)
+	parent := filepath.Dir(path)
+	err := files.Mkdir(path)
+	if errors.Is(err, fs.ErrNotExist) && parent != path {
+		if err = MakeDir(files, parent); err == nil {
+			err = files.Mkdir(path)
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return files.SyncDir(parent)
+}
