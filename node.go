@@ -11,11 +11,13 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/server"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -77,6 +79,7 @@ func (n *Node) assemble(credentials *identity.Credentials) (err error) {
 	}
 	n.consensus, err = node.Open(node.Config{
 		Name: c.Name, Role: c.Role, Address: c.Advertise, Dir: c.Dir, ExpectWriters: c.ExpectWriters,
+		Build: roster.Build{Version: c.Version, Level: uint32(level.Newest)},
 		Settings: state.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace},
 		Bucket:   n.store, Replica: n.replica, Credentials: peers, Load: c.Load, Logger: c.Logger,
 	})

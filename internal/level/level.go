@@ -11,11 +11,12 @@
 // from the same log. That includes a fix that only turns an answer into a refusal.
 //
 //  1. Use Newest if it has not been released. Otherwise add a constant, and move Newest to it.
-//  2. Decide by the cluster's level, from State.Level, View.Level or Roster.Level, and never by the
-//     build's. Write "if l < level.Two", and keep the old code in a file named level1.go.
-//  3. Give a new kind of command, or a new field of an old one, the option
-//     [(keelson.log.v1.level) = 2] in its .proto file. Package state then encodes a command that
-//     uses it in that level's format, and refuses it until the cluster is there.
+//  2. Decide by the cluster's level, from View.Level, Roster.Level or jobs.Env.Level, and never by
+//     the build's. Write "if l < level.Two", and keep the old code in a file named level1.go.
+//  3. Add a new kind of command, field or enum value to its .proto file, and use it only from its
+//     level on. Package state sees that level 1 lacks it, writes a command that uses it in the newer
+//     format, and refuses that until the cluster is there. For a level after Two, first record the
+//     released schema as state/level1.go does.
 //  4. Leave a new field of the stored state unset below its level, so that the bytes and the hash
 //     stay the same. State that must be converted is converted in State.raise.
 //  5. Add the case to the workload of e2e/upgrade, which runs beside the released program.

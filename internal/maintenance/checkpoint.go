@@ -41,7 +41,7 @@ type checkpointer struct {
 
 func checkpointDue(view *state.View) bool {
 	last := view.Jobs().Checkpoint()
-	return last == nil ||
+	return last == nil || last.Index < view.Roster().Raised ||
 		time.Duration(view.Clock().Wall-last.Wall).Abs() >= checkpointInterval ||
 		view.Position().Index >= last.Index+checkpointEntries ||
 		uint64(view.Catalog().Len()) >= last.Files+checkpointFiles

@@ -10,7 +10,7 @@ import (
 // A change is encoded by hand, because every replica decodes every one, and generated code would
 // make seven allocations a file. Numbers are uvarints, and text follows its length.
 //
-//	command   0, with which no protobuf message starts; the version as a byte; the id; change
+//	command   0, with which no protobuf message starts; the format as a byte; the id; change
 //	change    number of additions, number of removals, additions, removals
 //	span      minTime as 8 bytes, maxTime - minTime
 //	identity  id, table, span
@@ -24,7 +24,7 @@ const (
 )
 
 func encodeChange(c model.Change) []byte {
-	data := append(append(make([]byte, 0, 32+128*len(c.Add)+64*len(c.Remove)), 0, Version), c.ID[:]...)
+	data := append(append(make([]byte, 0, 32+128*len(c.Add)+64*len(c.Remove)), 0, level1Format), c.ID[:]...)
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(len(c.Add))), uint64(len(c.Remove)))
 	for i := range c.Add {
 		f := &c.Add[i]
@@ -57,9 +57,9 @@ func appendText[T string | []byte](data []byte, text T) []byte {
 	return append(binary.AppendUvarint(data, uint64(len(text))), text...)
 }
 
-// cutChange splits a command that encodeChange of this version wrote.
+// cutChange splits a command that encodeChange wrote.
 func cutChange(data []byte) (id model.ID, change []byte, ok bool) {
-	if len(data) < 2+len(id) || data[0] != 0 || data[1] != Version {
+	if len(data) < 2+len(id) || data[0] != 0 || data[1] != level1Format {
 		return id, nil, false
 	}
 	return model.ID(data[2:]), data[2+len(id):], true

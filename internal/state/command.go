@@ -6,20 +6,17 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// Version is the format of commands.
-	Version = 3
-	// MaxCommandBytes bounds the data of an entry.
-	MaxCommandBytes = 8 << 20
-)
+// MaxCommandBytes bounds the data of an entry.
+const MaxCommandBytes = 8 << 20
 
 // encode is deterministic, so that a retry through any node has the same body.
 func encode(cmd *logpb.Command) ([]byte, error) {
-	cmd.Version = Version
+	cmd.Version = formatOf(needs(cmd.ProtoReflect()))
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(cmd)
 	if err != nil {
 		return nil, model.Refuse(model.Invalid, "the request cannot be encoded: %v", err)
@@ -92,7 +89,7 @@ func MayPropose(role model.Role, data []byte) bool {
 		return true
 	}
 	var cmd logpb.Command
-	if proto.Unmarshal(data, &cmd) != nil || cmd.Version != Version || len(cmd.GetId()) == 0 {
+	if proto.Unmarshal(data, &cmd) != nil || CheckProposal(level.Newest, data) != nil || len(cmd.GetId()) == 0 {
 		return false
 	}
 	jobs := cmd.GetJobs()

@@ -15,7 +15,7 @@ type Outcome struct {
 	// Expired is set if the command's id is behind the horizon. This copy changed nothing, but an
 	// earlier one may have been applied.
 	Expired bool
-	// Halt is set if the command is of another format. Other nodes may have applied it, so this
+	// Halt is set if the command needs a newer build. Other nodes may have applied it, so this
 	// one must stop.
 	Halt error
 }

@@ -6,8 +6,6 @@ package state
 import (
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -80,28 +78,28 @@ func (s *State) apply(e Entry) Outcome {
 	if id, change, ok := cutChange(e.Data); ok && !e.Reconfigures {
 		return s.once(id, e.Data, func() error { return s.commit(id, change) })
 	}
-	var cmd logpb.Command
-	err := proto.Unmarshal(e.Data, &cmd)
-	if len(e.Data) >= 2 && e.Data[0] == 0 && e.Data[1] != Version {
-		cmd.Version, err = uint32(e.Data[1]), nil // a change of another format
+	cmd, err := decode(e.Data)
+	if err != nil {
+		return s.outcome(err)
+	}
+	if err := unsupported(cmd); err != nil {
+		return Outcome{Position: s.position, Halt: fmt.Errorf("log entry %d needs a newer Keelson: %w", e.Index, err)}
 	}
 	switch {
-	case err != nil || cmd.Version == 0:
-		return s.outcome(model.Refuse(model.Invalid, "the log entry is not a command"))
-	case cmd.Version != Version:
-		halt := fmt.Errorf("log entry %d has format %d, and this build reads only format %d", e.Index, cmd.Version, Version)
-		return Outcome{Position: s.position, Halt: halt}
 	case e.Reconfigures && (cmd.GetRoster() == nil || len(cmd.Id) > 0):
 		return s.outcome(model.Refuse(model.Invalid, "only a roster command may change the configuration"))
 	case len(cmd.Id) > 0:
-		return s.once(idOf(cmd.Id), e.Data, func() error { return s.applyRequest(&cmd) })
+		return s.once(idOf(cmd.Id), e.Data, func() error { return s.applyRequest(cmd) })
 	default:
-		return s.outcome(s.applyOwn(&cmd, e.Reconfigures))
+		return s.outcome(s.applyOwn(cmd, e.Reconfigures))
 	}
 }
 
 // applyOwn applies a command that the cluster gave itself.
 func (s *State) applyOwn(cmd *logpb.Command, reconfigures bool) (err error) {
+	if err := checkLevel(cmd, s.Level()); err != nil {
+		return err
+	}
 	switch kind := cmd.Kind.(type) {
 	case *logpb.Command_Tick:
 		s.clock = s.clock.tick(kind.Tick, s.roster.Formed)
@@ -111,6 +109,8 @@ func (s *State) applyOwn(cmd *logpb.Command, reconfigures bool) (err error) {
 		s.roster, err = s.roster.Apply(kind.Roster, s.position, reconfigures)
 	case *logpb.Command_Jobs:
 		err = s.applyJobs(kind.Jobs, false)
+	case *logpb.Command_Raise:
+		s.raise(level.Level(kind.Raise.GetLevel()))
 	default:
 		err = model.Refuse(model.Invalid, "the command is unknown, or needs an id")
 	}
@@ -119,6 +119,9 @@ func (s *State) applyOwn(cmd *logpb.Command, reconfigures bool) (err error) {
 
 // applyRequest applies a command that a client caused.
 func (s *State) applyRequest(cmd *logpb.Command) (err error) {
+	if err := checkLevel(cmd, s.Level()); err != nil {
+		return err
+	}
 	switch kind := cmd.Kind.(type) {
 	case *logpb.Command_Mark:
 		s.mark()

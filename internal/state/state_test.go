@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
@@ -235,15 +234,6 @@ func TestOnlyTheRosterReconfigures(t *testing.T) {
 	for _, data := range [][]byte{nil, l.Encode(model.Change{Add: l.Traffic(1)}), state.EncodeClock(l.Now, 0, state.Settings{})} {
 		if o := l.State.Apply(state.Entry{Index: l.State.Position().Index + 1, Term: 2, Data: data, Reconfigures: true}); o.Refusal == nil {
 			t.Fatalf("%q was not vetoed", data)
-		}
-	}
-}
-
-func TestAnotherFormatHalts(t *testing.T) {
-	command, _ := proto.Marshal(&logpb.Command{Version: state.Version + 1})
-	for _, data := range [][]byte{command, {0, state.Version + 1}} {
-		if o := statetest.New(t).Apply(data); o.Halt == nil || o.Refusal != nil || state.MayPropose(model.Reader, data) {
-			t.Fatalf("%q got %+v", data, o)
 		}
 	}
 }

@@ -113,6 +113,10 @@ func (c *Core) enqueue(r *request) {
 		r.fail(model.Refuse(model.Overloaded, "%s has too many changes waiting", c.Self.Name))
 		return
 	}
+	if err := state.CheckProposal(c.roster.Level, r.op.GetCommand()); err != nil {
+		r.fail(err)
+		return
+	}
 	rs.queue = append(rs.queue, r)
 }
 

@@ -24,8 +24,9 @@ const (
 // Command is the data of a log entry, unless that is a change to the catalog, which package state
 // encodes itself.
 type Command struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The oldest format that has all that the command uses.
+	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Set when a client caused the command. Its first answer is remembered, and final.
 	Id []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Types that are valid to be assigned to Kind:
@@ -34,6 +35,7 @@ type Command struct {
 	//	*Command_Roster
 	//	*Command_Jobs
 	//	*Command_Mark
+	//	*Command_Raise
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -126,6 +128,15 @@ func (x *Command) GetMark() *Mark {
 	return nil
 }
 
+func (x *Command) GetRaise() *Raise {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Raise); ok {
+			return x.Raise
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -146,6 +157,10 @@ type Command_Mark struct {
 	Mark *Mark `protobuf:"bytes,8,opt,name=mark,proto3,oneof"`
 }
 
+type Command_Raise struct {
+	Raise *Raise `protobuf:"bytes,9,opt,name=raise,proto3,oneof"`
+}
+
 func (*Command_Tick) isCommand_Kind() {}
 
 func (*Command_Roster) isCommand_Kind() {}
@@ -153,6 +168,53 @@ func (*Command_Roster) isCommand_Kind() {}
 func (*Command_Jobs) isCommand_Kind() {}
 
 func (*Command_Mark) isCommand_Kind() {}
+
+func (*Command_Raise) isCommand_Kind() {}
+
+// Raise finishes an upgrade. It takes no id: a second copy changes nothing.
+type Raise struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Level         uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Raise) Reset() {
+	*x = Raise{}
+	mi := &file_keelson_log_v1_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Raise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Raise) ProtoMessage() {}
+
+func (x *Raise) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Raise.ProtoReflect.Descriptor instead.
+func (*Raise) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Raise) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
 
 // Tick carries the leader's view of time, in nanoseconds.
 type Tick struct {
@@ -169,7 +231,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[1]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +243,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[1]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +256,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{1}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Tick) GetWall() int64 {
@@ -238,7 +300,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +312,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +325,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{2}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -306,7 +368,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +380,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +393,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Summary) GetIndex() uint64 {
@@ -401,15 +463,18 @@ var File_keelson_log_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xff\x01\n" +
+	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xae\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12*\n" +
 	"\x04tick\x18\x04 \x01(\v2\x14.keelson.log.v1.TickH\x00R\x04tick\x127\n" +
 	"\x06roster\x18\x06 \x01(\v2\x1d.keelson.log.v1.RosterCommandH\x00R\x06roster\x121\n" +
 	"\x04jobs\x18\a \x01(\v2\x1b.keelson.log.v1.JobsCommandH\x00R\x04jobs\x12*\n" +
-	"\x04mark\x18\b \x01(\v2\x14.keelson.log.v1.MarkH\x00R\x04markB\x06\n" +
-	"\x04kind\"d\n" +
+	"\x04mark\x18\b \x01(\v2\x14.keelson.log.v1.MarkH\x00R\x04mark\x12-\n" +
+	"\x05raise\x18\t \x01(\v2\x15.keelson.log.v1.RaiseH\x00R\x05raiseB\x06\n" +
+	"\x04kind\"\x1d\n" +
+	"\x05Raise\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"d\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x18\n" +
 	"\aelapsed\x18\x02 \x01(\x03R\aelapsed\x12\x18\n" +
@@ -443,28 +508,30 @@ func file_keelson_log_v1_command_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_command_proto_rawDescData
 }
 
-var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_keelson_log_v1_command_proto_goTypes = []any{
 	(*Command)(nil),       // 0: keelson.log.v1.Command
-	(*Tick)(nil),          // 1: keelson.log.v1.Tick
-	(*Mark)(nil),          // 2: keelson.log.v1.Mark
-	(*Summary)(nil),       // 3: keelson.log.v1.Summary
-	(*RosterCommand)(nil), // 4: keelson.log.v1.RosterCommand
-	(*JobsCommand)(nil),   // 5: keelson.log.v1.JobsCommand
-	(*Roster)(nil),        // 6: keelson.log.v1.Roster
+	(*Raise)(nil),         // 1: keelson.log.v1.Raise
+	(*Tick)(nil),          // 2: keelson.log.v1.Tick
+	(*Mark)(nil),          // 3: keelson.log.v1.Mark
+	(*Summary)(nil),       // 4: keelson.log.v1.Summary
+	(*RosterCommand)(nil), // 5: keelson.log.v1.RosterCommand
+	(*JobsCommand)(nil),   // 6: keelson.log.v1.JobsCommand
+	(*Roster)(nil),        // 7: keelson.log.v1.Roster
 }
 var file_keelson_log_v1_command_proto_depIdxs = []int32{
-	1, // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
-	4, // 1: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
-	5, // 2: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
-	2, // 3: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
-	6, // 4: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
-	2, // 5: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
+	5, // 1: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
+	6, // 2: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
+	3, // 3: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
+	1, // 4: keelson.log.v1.Command.raise:type_name -> keelson.log.v1.Raise
+	7, // 5: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
+	3, // 6: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_command_proto_init() }
@@ -479,15 +546,16 @@ func file_keelson_log_v1_command_proto_init() {
 		(*Command_Roster)(nil),
 		(*Command_Jobs)(nil),
 		(*Command_Mark)(nil),
+		(*Command_Raise)(nil),
 	}
-	file_keelson_log_v1_command_proto_msgTypes[2].OneofWrappers = []any{}
+	file_keelson_log_v1_command_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_command_proto_rawDesc), len(file_keelson_log_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

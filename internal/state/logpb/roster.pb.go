@@ -243,6 +243,7 @@ type Roster struct {
 	Retired       []*Retired             `protobuf:"bytes,8,rep,name=retired,proto3" json:"retired,omitempty"`
 	// Zero at level 1.
 	Level         uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
+	Raised        uint64 `protobuf:"varint,10,opt,name=raised,proto3" json:"raised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +337,13 @@ func (x *Roster) GetRetired() []*Retired {
 func (x *Roster) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+func (x *Roster) GetRaised() uint64 {
+	if x != nil {
+		return x.Raised
 	}
 	return 0
 }
@@ -668,7 +676,7 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"for_health\x18\x05 \x01(\bR\tforHealth\"5\n" +
 	"\aRetired\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
-	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xc5\x02\n" +
+	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xdd\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -678,7 +686,9 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x03(\v2\x16.keelson.log.v1.MemberR\amembers\x12-\n" +
 	"\x06reigns\x18\a \x03(\v2\x15.keelson.log.v1.ReignR\x06reigns\x121\n" +
 	"\aretired\x18\b \x03(\v2\x17.keelson.log.v1.RetiredR\aretired\x12\x14\n" +
-	"\x05level\x18\t \x01(\rR\x05level\"8\n" +
+	"\x05level\x18\t \x01(\rR\x05level\x12\x16\n" +
+	"\x06raised\x18\n" +
+	" \x01(\x04R\x06raised\"8\n" +
 	"\x04Swap\x12\x18\n" +
 	"\apromote\x18\x01 \x01(\x06R\apromote\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\x06R\x06remove\"\b\n" +

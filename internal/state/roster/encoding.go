@@ -13,7 +13,7 @@ import (
 func (r Roster) Proto() *logpb.Roster {
 	p := &logpb.Roster{
 		Cluster: r.Cluster, Epoch: r.Epoch, ExpectWriters: uint32(r.ExpectWriters),
-		Formed: r.Formed, Reconfigured: r.Reconfigured, Level: r.Level.Stored(),
+		Formed: r.Formed, Reconfigured: r.Reconfigured, Level: r.Level.Stored(), Raised: r.Raised,
 	}
 	for _, m := range r.Members {
 		p.Members = append(p.Members, m.Proto())
@@ -31,7 +31,7 @@ func (r Roster) Proto() *logpb.Roster {
 func FromProto(p *logpb.Roster) (Roster, error) {
 	r := Roster{
 		Cluster: p.GetCluster(), Epoch: p.GetEpoch(), ExpectWriters: int(p.GetExpectWriters()),
-		Formed: p.GetFormed(), Reconfigured: p.GetReconfigured(), Level: level.FromStored(p.GetLevel()),
+		Formed: p.GetFormed(), Reconfigured: p.GetReconfigured(), Level: level.FromStored(p.GetLevel()), Raised: p.GetRaised(),
 	}
 	if err := r.Level.Check(); err != nil {
 		return Roster{}, err

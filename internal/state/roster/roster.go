@@ -88,7 +88,9 @@ type Roster struct {
 	// Epoch rises with each restore.
 	Epoch uint64
 	// Level says which behaviour and formats every member keeps to. It never falls within an epoch.
-	Level         level.Level
+	Level level.Level
+	// Raised is the log index at which the level last rose, or zero.
+	Raised        uint64
 	ExpectWriters int
 	// Formed turns true, for good, once ExpectWriters vote. No client's change is accepted before.
 	Formed bool

@@ -9,15 +9,21 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // Genesis returns the first state of a cluster with one writer.
-func Genesis() *state.State {
+func Genesis() *state.State { return GenesisAt(level.Newest) }
+
+// GenesisAt is Genesis for a cluster at a level.
+func GenesisAt(at level.Level) *state.State {
 	founder := roster.Member{ID: 1, Name: "writer-1", Role: model.Writer, Address: "127.0.0.1:7401"}
-	return state.New(roster.Found("test", 1, founder, 1))
+	members := roster.Found("test", 1, founder, 1)
+	members.Level = at
+	return state.New(members)
 }
 
 // Log plays the leader: it numbers entries, applies them and keeps a clock. The same calls always
@@ -38,8 +44,11 @@ type Log struct {
 }
 
 // New returns the log of a cluster whose clock has been set.
-func New(t testing.TB) *Log {
-	l := &Log{State: Genesis(), Term: 2, Now: time.Unix(1_800_000_000, 0), t: t, entropy: rand.NewChaCha8([32]byte{}), flushes: map[uint64]int64{}}
+func New(t testing.TB) *Log { return NewAt(t, level.Newest) }
+
+// NewAt is New for a cluster at a level.
+func NewAt(t testing.TB, at level.Level) *Log {
+	l := &Log{State: GenesisAt(at), Term: 2, Now: time.Unix(1_800_000_000, 0), t: t, entropy: rand.NewChaCha8([32]byte{}), flushes: map[uint64]int64{}}
 	l.random = rand.New(l.entropy)
 	l.zipf = rand.NewZipf(l.random, 1.1, 1, 999)
 	l.Pass(0)

@@ -14,13 +14,18 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Version is the format of manifests and of all that they name.
-const Version = 4
+// level1Format is the format of the first release's manifests, and of all that they name.
+const level1Format = 4
+
+// formatOf returns the format of the snapshots of a state. Each level has its own, so a build that
+// does not support the level refuses the snapshot by its header.
+func formatOf(l level.Level) uint32 { return level1Format + uint32(l-level.One) }
 
 var (
 	// ErrNone says that there is no snapshot.
@@ -35,7 +40,7 @@ func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
 }
 
-// A stored manifest is the magic, the version, the length and checksum of the body, and the body.
+// A stored manifest is the magic, the format, the length and checksum of the body, and the body.
 const (
 	magic       = "KEELSNAP"
 	headerBytes = len(magic) + 4 + 4 + 8
@@ -62,6 +67,9 @@ type location struct {
 func (m *Manifest) Position() model.Position {
 	return model.Position{Index: m.summary.GetIndex(), Term: m.summary.GetTerm()}
 }
+
+// Level returns the cluster's level at that entry.
+func (m *Manifest) Level() level.Level { return level.FromStored(m.summary.GetRoster().GetLevel()) }
 
 // Summary returns the small part of the state. The caller must not change it.
 func (m *Manifest) Summary() *logpb.Summary { return m.summary }
@@ -92,34 +100,40 @@ func (m *Manifest) Encode() ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode manifest: %w", err)
 	}
-	return frame(body), nil
+	return frame(formatOf(m.Level()), body), nil
 }
 
-func frame(body []byte) []byte {
-	header := order.AppendUint32(order.AppendUint32([]byte(magic), Version), uint32(len(body)))
-	return append(order.AppendUint64(header, xxhash.Sum64(body)), body...)
+func frame(format uint32, body []byte) []byte {
+	start := order.AppendUint32(order.AppendUint32([]byte(magic), format), uint32(len(body)))
+	return append(order.AppendUint64(start, xxhash.Sum64(body)), body...)
 }
 
-// parseHeader returns the length and the checksum of the body.
-func parseHeader(data []byte) (length uint32, checksum uint64, err error) {
+// header is the start of a stored manifest. The length and the checksum are the body's.
+type header struct {
+	format, length uint32
+	checksum       uint64
+}
+
+func parseHeader(data []byte) (header, error) {
 	fields, ok := bytes.CutPrefix(data, []byte(magic))
 	if !ok || len(data) < headerBytes {
-		return 0, 0, damaged("it does not start as a Keelson snapshot does")
+		return header{}, damaged("it does not start as a Keelson snapshot does")
 	}
-	if version := order.Uint32(fields); version != Version {
-		return 0, 0, fmt.Errorf("%w %d: this build reads only format %d", ErrVersion, version, Version)
+	h := header{order.Uint32(fields), order.Uint32(fields[4:]), order.Uint64(fields[8:])}
+	if oldest, newest := formatOf(level.Oldest), formatOf(level.Newest); h.format < oldest || h.format > newest {
+		return header{}, fmt.Errorf("%w %d: this build reads formats %d to %d", ErrVersion, h.format, oldest, newest)
 	}
-	return order.Uint32(fields[4:]), order.Uint64(fields[8:]), nil
+	return h, nil
 }
 
 // ParseManifest undoes Encode.
 func ParseManifest(data []byte) (*Manifest, error) {
-	length, checksum, err := parseHeader(data)
+	h, err := parseHeader(data)
 	if err != nil {
 		return nil, err
 	}
 	var p logpb.Manifest
-	if body := data[headerBytes:]; len(body) != int(length) || xxhash.Sum64(body) != checksum || proto.Unmarshal(body, &p) != nil {
+	if body := data[headerBytes:]; len(body) != int(h.length) || xxhash.Sum64(body) != h.checksum || proto.Unmarshal(body, &p) != nil {
 		return nil, damaged("the manifest fails its checksum")
 	}
 	if len(p.Sections) == 0 {
@@ -131,6 +145,9 @@ func ParseManifest(data []byte) (*Manifest, error) {
 		}
 	}
 	m := &Manifest{summary: p.Summary, hash: p.Hash, packs: p.Packs}
+	if h.format != formatOf(m.Level()) { // the checksum leaves the header out
+		return nil, damaged("the manifest has format %d, and holds a state of level %d", h.format, m.Level())
+	}
 	for i, section := range p.Sections {
 		parts, ok := m.parseSection(section)
 		if !ok {

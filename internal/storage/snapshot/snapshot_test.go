@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -177,7 +178,7 @@ func FuzzLoad(f *testing.F) {
 	check(f, err)
 	f.Add(data[headerBytes:], packs[0].Bytes())
 	f.Fuzz(func(t *testing.T, body, content []byte) {
-		manifest, err := ParseManifest(frame(body))
+		manifest, err := ParseManifest(frame(formatOf(level.Newest), body))
 		if err == nil {
 			for _, pack := range manifest.packs {
 				pack.Checksum = xxhash.Sum64(content)
@@ -188,4 +189,20 @@ func FuzzLoad(f *testing.F) {
 			t.Fatalf("an unnamed error: %v", err)
 		}
 	})
+}
+
+func TestTheHeaderGivesTheLevel(t *testing.T) {
+	for at, want := range map[level.Level]byte{level.One: 4, level.Two: 5} {
+		stream := streamOf(t, statetest.GenesisAt(at).View())
+		if format := stream[len(magic)]; format != want {
+			t.Errorf("level %d has format %d, want %d", at, format, want)
+		}
+		stream[len(magic)] ^= 1 // the other level's
+		if _, err := Read(bytes.NewReader(stream)); !errors.Is(err, ErrDamaged) {
+			t.Errorf("level %d under the other format gave %v", at, err)
+		}
+	}
+	if _, err := Read(bytes.NewReader(streamOf(t, statetest.GenesisAt(level.Newest+1).View()))); !errors.Is(err, ErrVersion) {
+		t.Errorf("a later level gave %v", err)
+	}
 }

@@ -38,11 +38,11 @@ func Read(r io.Reader) (*state.State, error) {
 	if _, err := io.CopyN(&data, r, int64(headerBytes)); err != nil {
 		return nil, readError("the manifest", err)
 	}
-	length, _, err := parseHeader(data.Bytes())
+	h, err := parseHeader(data.Bytes())
 	if err != nil {
 		return nil, err
 	}
-	if _, err := io.CopyN(&data, r, int64(length)); err != nil {
+	if _, err := io.CopyN(&data, r, int64(h.length)); err != nil {
 		return nil, readError("the manifest", err)
 	}
 	manifest, err := ParseManifest(data.Bytes())

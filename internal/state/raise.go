@@ -1,0 +1,20 @@
+package state
+
+import (
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+)
+
+// EncodeRaise returns the command that finishes an upgrade. It halts every member that does not
+// support the level, so the caller must have checked that there is none.
+func EncodeRaise(to level.Level) []byte {
+	return mustEncode(&logpb.Command{Kind: &logpb.Command_Raise{Raise: &logpb.Raise{Level: uint32(to)}}})
+}
+
+// raise moves the state to a higher level. A second copy of the command changes nothing, and is no
+// refusal, since its sender has what it asked for.
+func (s *State) raise(to level.Level) {
+	if to > s.roster.Level {
+		s.roster.Level, s.roster.Raised = to, s.position.Index
+	}
+}
