@@ -79,7 +79,7 @@ func (n *Node) assemble(credentials *identity.Credentials) (err error) {
 	}
 	n.consensus, err = node.Open(node.Config{
 		Name: c.Name, Role: c.Role, Address: c.Advertise, Dir: c.Dir, ExpectWriters: c.ExpectWriters,
-		Build: roster.Build{Version: c.Version, Level: uint32(level.Newest)},
+		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
 		Settings: state.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace},
 		Bucket:   n.store, Replica: n.replica, Credentials: peers, Load: c.Load, Logger: c.Logger,
 	})

@@ -33,8 +33,10 @@ const (
 	// Two is the first level that records itself in the log, the snapshots and the bucket.
 	Two Level = 2
 
-	// Oldest and Newest bound the levels that this build supports.
-	Oldest, Newest = One, Two
+	// Oldest is the lowest level that this build supports.
+	Oldest = One
+	// Newest is the highest, and that of a cluster which this build founds.
+	Newest = Two
 )
 
 // FromStored reads a level from a message or an object, in which the first release left none.

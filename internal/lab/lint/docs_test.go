@@ -37,7 +37,7 @@ func TestTheTableOfFormatsIsCurrent(t *testing.T) {
 	for what, file := range map[string]string{
 		"`identity.json`, and the log's records in `log/`": "internal/node/directory.go",
 		"Snapshots, checkpoints and backups":               "internal/storage/snapshot/manifest.go",
-		"Commands":                                         "internal/state/command.go",
+		"Commands":                                         "internal/state/level1.go",
 		"`_keelson/cluster` and `_keelson/writers/`":       "internal/cluster/discovery/claim.go",
 		"`_keelson/head`":                                  "internal/maintenance/head.go",
 		"The engine's Parquet files":                       "engine/internal/parquetfile/schema.go",
@@ -45,7 +45,7 @@ func TestTheTableOfFormatsIsCurrent(t *testing.T) {
 		"The data of `keelson bucket`":                     "internal/lab/s3server/disk/disk.go",
 	} {
 		declared := regexp.MustCompile(`(?i)(?:version|format|protocol) += \D*(\d+)`).FindStringSubmatch(read(t, file))
-		if declared == nil || !strings.Contains(page, "| "+what+" | "+declared[1]+" |") {
+		if declared == nil || !strings.Contains(page, "| "+what+" | "+declared[1]+" ") {
 			t.Errorf("the row of %s does not agree with %q in %s", what, declared, file)
 		}
 	}

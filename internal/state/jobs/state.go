@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -82,6 +83,7 @@ type Catalog interface {
 // Env is what surrounds the command that is being applied.
 type Env struct {
 	At      model.Position
+	Level   level.Level
 	Clock   Clock
 	Catalog Catalog
 	// Requested is set if any node may have sent the command. Otherwise the leader made it.
