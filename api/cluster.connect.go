@@ -41,6 +41,9 @@ const (
 	// ClusterServiceRemoveMemberProcedure is the fully-qualified name of the ClusterService's
 	// RemoveMember RPC.
 	ClusterServiceRemoveMemberProcedure = "/keelson.v1.ClusterService/RemoveMember"
+	// ClusterServiceFinishUpgradeProcedure is the fully-qualified name of the ClusterService's
+	// FinishUpgrade RPC.
+	ClusterServiceFinishUpgradeProcedure = "/keelson.v1.ClusterService/FinishUpgrade"
 )
 
 // ClusterServiceClient is a client for the keelson.v1.ClusterService service.
@@ -51,6 +54,9 @@ type ClusterServiceClient interface {
 	TransferLeadership(context.Context, *connect.Request[TransferLeadershipRequest]) (*connect.Response[TransferLeadershipResponse], error)
 	// RemoveMember removes a member for good.
 	RemoveMember(context.Context, *connect.Request[RemoveMemberRequest]) (*connect.Response[RemoveMemberResponse], error)
+	// FinishUpgrade raises the cluster, for good, to the newest level of the answering node. It is
+	// refused while a voter is down, or a live member does not support that level. It may be repeated.
+	FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error)
 }
 
 // NewClusterServiceClient constructs a client for the keelson.v1.ClusterService service. By
@@ -82,6 +88,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("RemoveMember")),
 			connect.WithClientOptions(opts...),
 		),
+		finishUpgrade: connect.NewClient[FinishUpgradeRequest, FinishUpgradeResponse](
+			httpClient,
+			baseURL+ClusterServiceFinishUpgradeProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("FinishUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -90,6 +102,7 @@ type clusterServiceClient struct {
 	getStatus          *connect.Client[GetStatusRequest, GetStatusResponse]
 	transferLeadership *connect.Client[TransferLeadershipRequest, TransferLeadershipResponse]
 	removeMember       *connect.Client[RemoveMemberRequest, RemoveMemberResponse]
+	finishUpgrade      *connect.Client[FinishUpgradeRequest, FinishUpgradeResponse]
 }
 
 // GetStatus calls keelson.v1.ClusterService.GetStatus.
@@ -107,6 +120,11 @@ func (c *clusterServiceClient) RemoveMember(ctx context.Context, req *connect.Re
 	return c.removeMember.CallUnary(ctx, req)
 }
 
+// FinishUpgrade calls keelson.v1.ClusterService.FinishUpgrade.
+func (c *clusterServiceClient) FinishUpgrade(ctx context.Context, req *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error) {
+	return c.finishUpgrade.CallUnary(ctx, req)
+}
+
 // ClusterServiceHandler is an implementation of the keelson.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	// GetStatus answers from the node's own state, with or without a leader.
@@ -115,6 +133,9 @@ type ClusterServiceHandler interface {
 	TransferLeadership(context.Context, *connect.Request[TransferLeadershipRequest]) (*connect.Response[TransferLeadershipResponse], error)
 	// RemoveMember removes a member for good.
 	RemoveMember(context.Context, *connect.Request[RemoveMemberRequest]) (*connect.Response[RemoveMemberResponse], error)
+	// FinishUpgrade raises the cluster, for good, to the newest level of the answering node. It is
+	// refused while a voter is down, or a live member does not support that level. It may be repeated.
+	FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error)
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -142,6 +163,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("RemoveMember")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceFinishUpgradeHandler := connect.NewUnaryHandler(
+		ClusterServiceFinishUpgradeProcedure,
+		svc.FinishUpgrade,
+		connect.WithSchema(clusterServiceMethods.ByName("FinishUpgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.v1.ClusterService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterServiceGetStatusProcedure:
@@ -150,6 +177,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceTransferLeadershipHandler.ServeHTTP(w, r)
 		case ClusterServiceRemoveMemberProcedure:
 			clusterServiceRemoveMemberHandler.ServeHTTP(w, r)
+		case ClusterServiceFinishUpgradeProcedure:
+			clusterServiceFinishUpgradeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -169,4 +198,8 @@ func (UnimplementedClusterServiceHandler) TransferLeadership(context.Context, *c
 
 func (UnimplementedClusterServiceHandler) RemoveMember(context.Context, *connect.Request[RemoveMemberRequest]) (*connect.Response[RemoveMemberResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.ClusterService.RemoveMember is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.ClusterService.FinishUpgrade is not implemented"))
 }

@@ -122,7 +122,9 @@ type Report struct {
 	// Its own bound when it reported; absent if it had none.
 	Staleness *durationpb.Duration `protobuf:"bytes,5,opt,name=staleness,proto3" json:"staleness,omitempty"`
 	// Writers only.
-	Health        *Health `protobuf:"bytes,6,opt,name=health,proto3" json:"health,omitempty"`
+	Health *Health `protobuf:"bytes,6,opt,name=health,proto3" json:"health,omitempty"`
+	// Absent if it is not known.
+	Build         *Build `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,68 @@ func (x *Report) GetHealth() *Health {
 	return nil
 }
 
+func (x *Report) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
+// Build is the program that a member runs.
+type Build struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the first release, which reports none.
+	Version string `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The newest level that it supports.
+	NewestLevel   uint32 `protobuf:"varint,2,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Build) Reset() {
+	*x = Build{}
+	mi := &file_keelson_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Build) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Build) ProtoMessage() {}
+
+func (x *Build) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Build.ProtoReflect.Descriptor instead.
+func (*Build) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Build) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Build) GetNewestLevel() uint32 {
+	if x != nil {
+		return x.NewestLevel
+	}
+	return 0
+}
+
 // Health is the strain on each thing that a leader needs. A strain of 1 or more is sickness.
 type Health struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -214,7 +278,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[2]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +290,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[2]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +303,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Health) GetCpu() float64 {
@@ -289,7 +353,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[3]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +365,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[3]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +378,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Problem) GetKind() string {
@@ -344,7 +408,7 @@ type Term struct {
 
 func (x *Term) Reset() {
 	*x = Term{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +420,7 @@ func (x *Term) String() string {
 func (*Term) ProtoMessage() {}
 
 func (x *Term) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +433,7 @@ func (x *Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Term.ProtoReflect.Descriptor instead.
 func (*Term) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Term) GetTerm() uint64 {
@@ -408,7 +472,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +484,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +497,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 type GetStatusResponse struct {
@@ -468,14 +532,18 @@ type GetStatusResponse struct {
 	Work     *ListJobsResponse `protobuf:"bytes,17,opt,name=work,proto3" json:"work,omitempty"`
 	Runs     []*Run            `protobuf:"bytes,18,rep,name=runs,proto3" json:"runs,omitempty"`
 	// The answering node's clock.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=time,proto3" json:"time,omitempty"`
+	Time *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=time,proto3" json:"time,omitempty"`
+	// The cluster's level. Zero if the node has no state yet, or runs the first release.
+	Level uint32 `protobuf:"varint,20,opt,name=level,proto3" json:"level,omitempty"`
+	// The newest level that the answering node supports. Zero from the first release.
+	NewestLevel   uint32 `protobuf:"varint,21,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +555,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +568,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetStatusResponse) GetName() string {
@@ -636,6 +704,20 @@ func (x *GetStatusResponse) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *GetStatusResponse) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetNewestLevel() uint32 {
+	if x != nil {
+		return x.NewestLevel
+	}
+	return 0
+}
+
 type TransferLeadershipRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -645,7 +727,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +739,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +752,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TransferLeadershipRequest) GetTo() string {
@@ -690,7 +772,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +784,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +797,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -741,7 +823,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +835,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +848,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -785,7 +867,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +879,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +892,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveMemberResponse) GetIndex() uint64 {
@@ -818,6 +900,148 @@ func (x *RemoveMemberResponse) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+type FinishUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeRequest) Reset() {
+	*x = FinishUpgradeRequest{}
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeRequest) ProtoMessage() {}
+
+func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+type FinishUpgradeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Level uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	// The log index at which the cluster rose to it; zero if it began its epoch there.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeResponse) Reset() {
+	*x = FinishUpgradeResponse{}
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeResponse) ProtoMessage() {}
+
+func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FinishUpgradeResponse) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *FinishUpgradeResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// Upgrade is what `keelson upgrade --json` prints.
+type Upgrade struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Level         uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	Members       []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upgrade) Reset() {
+	*x = Upgrade{}
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upgrade) ProtoMessage() {}
+
+func (x *Upgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
+func (*Upgrade) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Upgrade) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Upgrade) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 var File_keelson_v1_cluster_proto protoreflect.FileDescriptor
@@ -833,14 +1057,18 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12*\n" +
 	"\x06report\x18\x05 \x01(\v2\x12.keelson.v1.ReportR\x06report\x12 \n" +
 	"\fsafe_to_stop\x18\x06 \x01(\bR\n" +
-	"safeToStop\"\xed\x01\n" +
+	"safeToStop\"\x96\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x123\n" +
 	"\asilence\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asilence\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12\x10\n" +
 	"\x03lag\x18\x04 \x01(\x04R\x03lag\x127\n" +
 	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\x12*\n" +
-	"\x06health\x18\x06 \x01(\v2\x12.keelson.v1.HealthR\x06health\"n\n" +
+	"\x06health\x18\x06 \x01(\v2\x12.keelson.v1.HealthR\x06health\x12'\n" +
+	"\x05build\x18\a \x01(\v2\x11.keelson.v1.BuildR\x05build\"D\n" +
+	"\x05Build\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12!\n" +
+	"\fnewest_level\x18\x02 \x01(\rR\vnewestLevel\"n\n" +
 	"\x06Health\x12\x10\n" +
 	"\x03cpu\x18\x01 \x01(\x01R\x03cpu\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x01R\x04disk\x12\x16\n" +
@@ -855,7 +1083,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x120\n" +
 	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x12\n" +
-	"\x10GetStatusRequest\"\xc5\x05\n" +
+	"\x10GetStatusRequest\"\xfe\x05\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -876,7 +1104,9 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\bpolicies\x18\x10 \x03(\v2\x12.keelson.v1.PolicyR\bpolicies\x120\n" +
 	"\x04work\x18\x11 \x01(\v2\x1c.keelson.v1.ListJobsResponseR\x04work\x12#\n" +
 	"\x04runs\x18\x12 \x03(\v2\x0f.keelson.v1.RunR\x04runs\x12.\n" +
-	"\x04time\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x04timeB\x14\n" +
+	"\x04time\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
+	"\x05level\x18\x14 \x01(\rR\x05level\x12!\n" +
+	"\fnewest_level\x18\x15 \x01(\rR\vnewestLevelB\x14\n" +
 	"\x12_failure_tolerance\"+\n" +
 	"\x19TransferLeadershipRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\"H\n" +
@@ -886,11 +1116,19 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x13RemoveMemberRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\",\n" +
 	"\x14RemoveMemberResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index2\x92\x02\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\x16\n" +
+	"\x14FinishUpgradeRequest\"C\n" +
+	"\x15FinishUpgradeResponse\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"M\n" +
+	"\aUpgrade\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\x12,\n" +
+	"\amembers\x18\x02 \x03(\v2\x12.keelson.v1.MemberR\amembers2\xe8\x02\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12c\n" +
 	"\x12TransferLeadership\x12%.keelson.v1.TransferLeadershipRequest\x1a&.keelson.v1.TransferLeadershipResponse\x12Q\n" +
-	"\fRemoveMember\x12\x1f.keelson.v1.RemoveMemberRequest\x1a .keelson.v1.RemoveMemberResponseB&Z$github.com/tidewell-grid/keelson/apib\x06proto3"
+	"\fRemoveMember\x12\x1f.keelson.v1.RemoveMemberRequest\x1a .keelson.v1.RemoveMemberResponse\x12T\n" +
+	"\rFinishUpgrade\x12 .keelson.v1.FinishUpgradeRequest\x1a!.keelson.v1.FinishUpgradeResponseB&Z$github.com/tidewell-grid/keelson/apib\x06proto3"
 
 var (
 	file_keelson_v1_cluster_proto_rawDescOnce sync.Once
@@ -904,50 +1142,58 @@ func file_keelson_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_cluster_proto_rawDescData
 }
 
-var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_keelson_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                     // 0: keelson.v1.Member
 	(*Report)(nil),                     // 1: keelson.v1.Report
-	(*Health)(nil),                     // 2: keelson.v1.Health
-	(*Problem)(nil),                    // 3: keelson.v1.Problem
-	(*Term)(nil),                       // 4: keelson.v1.Term
-	(*GetStatusRequest)(nil),           // 5: keelson.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),          // 6: keelson.v1.GetStatusResponse
-	(*TransferLeadershipRequest)(nil),  // 7: keelson.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 8: keelson.v1.TransferLeadershipResponse
-	(*RemoveMemberRequest)(nil),        // 9: keelson.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),       // 10: keelson.v1.RemoveMemberResponse
-	(*durationpb.Duration)(nil),        // 11: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 12: google.protobuf.Timestamp
-	(*Policy)(nil),                     // 13: keelson.v1.Policy
-	(*ListJobsResponse)(nil),           // 14: keelson.v1.ListJobsResponse
-	(*Run)(nil),                        // 15: keelson.v1.Run
+	(*Build)(nil),                      // 2: keelson.v1.Build
+	(*Health)(nil),                     // 3: keelson.v1.Health
+	(*Problem)(nil),                    // 4: keelson.v1.Problem
+	(*Term)(nil),                       // 5: keelson.v1.Term
+	(*GetStatusRequest)(nil),           // 6: keelson.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 7: keelson.v1.GetStatusResponse
+	(*TransferLeadershipRequest)(nil),  // 8: keelson.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 9: keelson.v1.TransferLeadershipResponse
+	(*RemoveMemberRequest)(nil),        // 10: keelson.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),       // 11: keelson.v1.RemoveMemberResponse
+	(*FinishUpgradeRequest)(nil),       // 12: keelson.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),      // 13: keelson.v1.FinishUpgradeResponse
+	(*Upgrade)(nil),                    // 14: keelson.v1.Upgrade
+	(*durationpb.Duration)(nil),        // 15: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 16: google.protobuf.Timestamp
+	(*Policy)(nil),                     // 17: keelson.v1.Policy
+	(*ListJobsResponse)(nil),           // 18: keelson.v1.ListJobsResponse
+	(*Run)(nil),                        // 19: keelson.v1.Run
 }
 var file_keelson_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: keelson.v1.Member.report:type_name -> keelson.v1.Report
-	11, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
-	11, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
-	2,  // 3: keelson.v1.Report.health:type_name -> keelson.v1.Health
-	12, // 4: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
-	0,  // 5: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
-	4,  // 6: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
-	11, // 7: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
-	3,  // 8: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	13, // 9: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
-	14, // 10: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
-	15, // 11: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
-	12, // 12: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
-	5,  // 13: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	7,  // 14: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
-	9,  // 15: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
-	6,  // 16: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	8,  // 17: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
-	10, // 18: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
+	15, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
+	3,  // 3: keelson.v1.Report.health:type_name -> keelson.v1.Health
+	2,  // 4: keelson.v1.Report.build:type_name -> keelson.v1.Build
+	16, // 5: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
+	0,  // 6: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
+	5,  // 7: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
+	15, // 8: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
+	4,  // 9: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
+	17, // 10: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
+	18, // 11: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
+	19, // 12: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
+	16, // 13: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
+	0,  // 14: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
+	6,  // 15: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	8,  // 16: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
+	10, // 17: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
+	12, // 18: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
+	7,  // 19: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	9,  // 20: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
+	11, // 21: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
+	13, // 22: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
+	19, // [19:23] is the sub-list for method output_type
+	15, // [15:19] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_cluster_proto_init() }
@@ -956,14 +1202,14 @@ func file_keelson_v1_cluster_proto_init() {
 		return
 	}
 	file_keelson_v1_maintenance_proto_init()
-	file_keelson_v1_cluster_proto_msgTypes[6].OneofWrappers = []any{}
+	file_keelson_v1_cluster_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_cluster_proto_rawDesc), len(file_keelson_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

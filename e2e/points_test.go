@@ -72,6 +72,9 @@ func aggregates(points []point, turbine string, every time.Duration) map[int64]a
 	return rows
 }
 
+// wrongAnswer tells an answer that is wrong from a call that got none.
+type wrongAnswer struct{ error }
+
 // holdsExactly fails unless a linearizable query of each turbine gives the aggregates of the
 // points and nothing else. With every set to a second, it compares point by point.
 func holdsExactly(ctx context.Context, cl *client.Client, table string, every time.Duration, points []point) error {
@@ -87,13 +90,13 @@ func holdsExactly(ctx context.Context, cl *client.Client, table string, every ti
 		for _, r := range answer.Msg.Rows {
 			window := r.Time.GetSeconds()
 			if got := (aggregate{r.Count, r.Sum, r.Min, r.Max}); got != want[window] || got.count == 0 {
-				return fmt.Errorf("%s, %s at %v: got %+v, want %+v", table, turbine, r.Time.AsTime(), got, want[window])
+				return wrongAnswer{fmt.Errorf("%s, %s at %v: got %+v, want %+v", table, turbine, r.Time.AsTime(), got, want[window])}
 			}
 			delete(want, window)
 		}
 		if len(want) > 0 {
 			first := time.Unix(slices.Min(slices.Collect(maps.Keys(want))), 0)
-			return fmt.Errorf("%s, %s: %d rows are missing, the first at %v", table, turbine, len(want), first)
+			return wrongAnswer{fmt.Errorf("%s, %s: %d rows are missing, the first at %v", table, turbine, len(want), first)}
 		}
 	}
 	return nil

@@ -89,6 +89,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} kept working after its term had ended. The fence stopped it."
 
+      - alert: KeelsonUpgradeUnfinished
+        expr: max by (job) (keelson_problems{kind="upgrade_unfinished"} and on (job, instance) (keelson_is_leader == 1)) > 0
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: Every voter has run a newer build for a day. Finish the upgrade, or roll it back.
+
       - alert: KeelsonCredentials
         expr: sum by (job) (keelson_problems{kind="credentials"} > bool 0) > 0
         for: 10m

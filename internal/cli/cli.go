@@ -31,6 +31,7 @@ type commands struct {
 	Status   statusCommand   `cmd:"" group:"Operate" help:"Show who leads, who votes, who lags and what is stuck."`
 	Transfer transferCommand `cmd:"" group:"Operate" help:"Hand the lead to another writer."`
 	Member   memberCommand   `cmd:"" group:"Operate" help:"List, check, replace and remove members."`
+	Upgrade  upgradeCommand  `cmd:"" group:"Operate" help:"Show the cluster's level and each member's build, and finish an upgrade."`
 	Policy   policyCommand   `cmd:"" group:"Operate" help:"Manage retention and rollups."`
 	Job      jobCommand      `cmd:"" group:"Operate" help:"See and unblock the maintenance that is under way."`
 	History  historyCommand  `cmd:"" group:"Operate" help:"Show who changed a policy or deleted what."`

@@ -50,6 +50,21 @@ func (g guard) allows(ctx context.Context, s *session, table, change string, reh
 	return true, nil
 }
 
+// confirm has the user type a word, unless --yes was given.
+func (c *Console) confirm(ctx context.Context, yes bool, warning, word string) error {
+	switch {
+	case yes:
+		return nil
+	case !c.Interactive:
+		return fmt.Errorf("%s Confirm it with --yes", warning)
+	}
+	fmt.Fprintf(c.Err, "%s Type %s to go ahead: ", warning, word)
+	if readLine(ctx, c) != word {
+		return errors.New("it was not confirmed")
+	}
+	return nil
+}
+
 // readLine returns what the user types next, or nothing once ctx has ended.
 func readLine(ctx context.Context, console *Console) string {
 	typed := make(chan string, 1)

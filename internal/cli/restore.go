@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -39,8 +38,8 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 	if c.DryRun {
 		fmt.Fprintln(text, "Nothing was changed.")
 	} else {
-		if err := c.confirm(ctx, console); err != nil {
-			return err
+		if err := console.confirm(ctx, c.Yes, "This ends the old cluster for good.", "restore"); err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
 		}
 		if err := restore.Apply(ctx, c.ExpectWriters); err != nil {
 			return fmt.Errorf("the restore did not finish, and is safe to run again: %w", err)
@@ -64,20 +63,6 @@ func (c *restoreCommand) survey(ctx context.Context, console *Console) (*recover
 	}
 	fmt.Fprintln(console.Err, "Checking that the cluster has stopped, and listing the bucket.")
 	return recovery.Survey(ctx, store, source, recovery.Quiet)
-}
-
-func (c *restoreCommand) confirm(ctx context.Context, console *Console) error {
-	if c.Yes {
-		return nil
-	}
-	if !console.Interactive {
-		return errors.New("nothing was changed: confirm the restore with --yes")
-	}
-	fmt.Fprint(console.Err, "This ends the old cluster for good. Type restore to go ahead: ")
-	if readLine(ctx, console) != "restore" {
-		return errors.New("nothing was changed: not confirmed")
-	}
-	return nil
 }
 
 func printLosses(out io.Writer, r recovery.Report) {

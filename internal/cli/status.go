@@ -55,6 +55,9 @@ func printLead(out io.Writer, status *api.GetStatusResponse) {
 	rows := newTable(out)
 	rows.row("Leader", lead)
 	rows.row("Voters", voters)
+	if status.Level != 0 && status.Level < status.NewestLevel {
+		rows.row("Level", fmt.Sprintf("%d until `keelson upgrade finish`, which raises it to %d", status.Level, status.NewestLevel))
+	}
 	rows.row("Catalog", count(status.Files, "file")+"; "+describeCollection(status.Work))
 	if n := len(status.Runs); n > 0 {
 		last := status.Runs[n-1]

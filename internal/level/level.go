@@ -19,7 +19,7 @@
 //     released schema as state/level1.go does.
 //  4. Leave a new field of the stored state unset below its level, so that the bytes and the hash
 //     stay the same. State that must be converted is converted in State.raise.
-//  5. Add the case to the workload of e2e/upgrade, which runs beside the released program.
+//  5. Add the case to the workload in e2e/upgrade_work_test.go, which runs beside the released program.
 package level
 
 import "fmt"

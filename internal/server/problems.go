@@ -36,11 +36,12 @@ const (
 	sweepHeld      = "sweep_held"
 	clockBehind    = "clock_behind"
 	badCredentials = "credentials"
+	unfinished     = "upgrade_unfinished"
 )
 
 var problemKinds = []string{
 	noLeader, notReady, stale, writerDown, writerStalled, writersSick,
-	halted, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, clockBehind, badCredentials,
+	halted, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, clockBehind, badCredentials, unfinished,
 }
 
 type problems []*api.Problem
@@ -60,6 +61,7 @@ func problemsOf(status *api.GetStatusResponse) problems {
 	found.inNode(status)
 	found.inWriters(status)
 	found.inMaintenance(status)
+	found.inUpgrade(status)
 	return found
 }
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -24,7 +25,7 @@ func (s *Server) status() *api.GetStatusResponse {
 	status := &api.GetStatusResponse{
 		Name: news.Self.Name, Role: string(news.Self.Role), Version: s.version, Time: timestamppb.New(now),
 		Term: news.Term, Leader: news.Leader, Waiting: news.Waiting,
-		AppliedIndex: read.Index, Staleness: api.StalenessOf(read.Staleness),
+		AppliedIndex: read.Index, Staleness: api.StalenessOf(read.Staleness), NewestLevel: uint32(level.Newest),
 	}
 	if news.Self.Role == model.Writer {
 		status.FailureTolerance = new(int32(news.Tolerance))
@@ -32,6 +33,7 @@ func (s *Server) status() *api.GetStatusResponse {
 	if view != nil {
 		r := view.Roster()
 		status.Cluster, status.Epoch, status.Files = r.Cluster, r.Epoch, uint64(view.Catalog().Len())
+		status.Level = uint32(r.Level)
 		status.Members, status.Terms = membersOf(r, news.Reports()), termsOf(r.Reigns)
 		status.Policies, status.Work = policiesOf(view, "", now), jobsOf(view, "", now)
 		status.Runs = runsOf(view, &api.ListRunsRequest{Latest: statusRuns})
@@ -52,7 +54,7 @@ func membersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member 
 			cmp.Compare(slices.Index(roleOrder, a.Role), slices.Index(roleOrder, b.Role)),
 			cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
 	})
-	voters := r.Voters()
+	voters, relayed := r.Voters(), buildsAreRelayed(r, reports)
 	members := make([]*api.Member, len(sorted))
 	for i, m := range sorted {
 		members[i] = &api.Member{
@@ -61,6 +63,7 @@ func membersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member 
 		}
 		if report, ok := reports[m.ID]; ok {
 			members[i].Report = reportOf(m.Role, report, furthest)
+			members[i].Report.Build = buildOf(report, m.Role == model.Writer || relayed)
 		}
 	}
 	return members

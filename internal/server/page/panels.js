@@ -15,7 +15,7 @@ import { between, count, duration, instant, seconds } from "./format.js";
  * @typedef {{kind: string, table: string, windowStart?: string, landed?: string, files?: string, node: string, term: string}} Run
  * @typedef {{kind: string, table?: string, state: string, stuckOn?: string, node?: string, since?: string}} Job
  * @typedef {{name: string, role: string, version?: string, time: string, term?: string, leader?: string,
- *   appliedIndex?: string, files?: string, failureTolerance?: number, problems?: {kind: string, message: string}[],
+ *   appliedIndex?: string, files?: string, level?: number, failureTolerance?: number, problems?: {kind: string, message: string}[],
  *   members?: Member[], terms?: Term[], policies?: Policy[], runs?: Run[], work?: {jobs?: Job[], tombstones?: string}}} Status
  * @typedef {(status: Status, entriesPerSecond: number) => Content[]} Panel
  */
@@ -81,7 +81,7 @@ function figures(s, entriesPerSecond) {
     figure("Maintenance late by", policy ? duration(seconds(policy.late)) : "–", policy ? `${policy.kind} of ${policy.table}` : "no policy is set",
       policy && punctuality(policy) !== "good" ? punctuality(policy) : ""),
     figure("Stalest live reader", reader ? news(reader) : "–", reader?.name ?? "none reports", ""),
-    figure("Log entries a second", Number.isFinite(entriesPerSecond) ? count(entriesPerSecond) : "–", `index ${count(s.appliedIndex)}`, ""),
+    figure("Log entries a second", Number.isFinite(entriesPerSecond) ? count(entriesPerSecond) : "–", `index ${count(s.appliedIndex)}` + (s.level ? `, level ${s.level}` : ""), ""),
     figure("Live files", count(s.files), `${count(s.work?.tombstones)} more await deletion`, ""),
   ];
 }

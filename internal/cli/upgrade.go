@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
+)
+
+// buildPatience is how long a member has to say which build it runs.
+const buildPatience = 2 * time.Second
+
+type upgradeCommand struct {
+	Show   upgradeShow   `cmd:"" default:"1" help:"Show the cluster's level, and each member's build and the levels that it supports."`
+	Finish upgradeFinish `cmd:"" help:"Raise the level, for good, once every member runs the new build."`
+	remote
+}
+
+type upgradeShow struct{}
+
+func (upgradeShow) Run(ctx context.Context, s *session) error {
+	upgrade, err := s.upgrade(ctx)
+	if err != nil {
+		return err
+	}
+	return s.show(upgrade, func() {
+		fmt.Fprintf(s.Out, "The cluster is at level %d.\n\n", upgrade.Level)
+		rows := newTable(s.Out, "NAME", "ROLE", "STATE", "BUILD", "SUPPORTS")
+		for _, m := range upgrade.Members {
+			version, supports := "unknown", ""
+			if build := m.Report.GetBuild(); build != nil {
+				version, supports = cmp.Or(build.Version, "unnamed"), fmt.Sprint("up to level ", build.NewestLevel)
+			}
+			rows.row(m.Name, m.Role, condition(m.Report), version, supports)
+		}
+		rows.flush()
+		if newest := newestSupported(upgrade); newest > upgrade.Level {
+			fmt.Fprintf(s.Out, "\nOnce every member supports level %d, run `keelson upgrade finish`. Until then you can roll back.\n", newest)
+		}
+	})
+}
+
+func newestSupported(upgrade *api.Upgrade) (newest uint32) {
+	for _, m := range upgrade.Members {
+		newest = max(newest, m.Report.GetBuild().GetNewestLevel())
+	}
+	return newest
+}
+
+// upgrade returns the level and the members. The first release neither reports its build nor passes
+// on another's, so a member whose version is missing is asked itself.
+func (s *session) upgrade(ctx context.Context) (*api.Upgrade, error) {
+	status, err := s.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(status.Members) == 0 {
+		return nil, fmt.Errorf("%s does not know the cluster yet: %s", status.Name, status.Waiting)
+	}
+	var group errgroup.Group
+	group.SetLimit(auditWidth)
+	for _, m := range status.Members {
+		if m.Report.GetLive() && m.Report.Build.GetVersion() == "" {
+			group.Go(func() error {
+				m.Report.Build = cmp.Or(s.buildOf(ctx, m), m.Report.Build)
+				return ctx.Err()
+			})
+		}
+	}
+	return &api.Upgrade{Level: uint32(level.FromStored(status.Level)), Members: status.Members}, group.Wait()
+}
+
+// buildOf returns nil if the member does not answer.
+func (s *session) buildOf(ctx context.Context, m *api.Member) *api.Build {
+	node, err := s.only(m.Address)
+	if err != nil {
+		return nil
+	}
+	defer node.Close()
+	ctx, cancel := context.WithTimeout(ctx, buildPatience)
+	defer cancel()
+	status, err := node.status(ctx)
+	if err != nil || status.Name != m.Name {
+		return nil
+	}
+	return &api.Build{Version: status.Version, NewestLevel: uint32(level.FromStored(status.NewestLevel))}
+}
+
+type upgradeFinish struct {
+	Yes bool `short:"y" help:"Do not ask."`
+}
+
+func (c *upgradeFinish) Run(ctx context.Context, s *session) error {
+	upgrade, err := s.upgrade(ctx)
+	if err != nil {
+		return unchanged(err)
+	}
+	if newest := newestSupported(upgrade); newest > upgrade.Level {
+		// The node checks again. This names the members before the question, and when the node is itself too old.
+		if old := olderThan(newest, upgrade); len(old) > 0 {
+			return unchanged(fmt.Errorf("the cluster cannot rise to level %d: on an older build: %s", newest, strings.Join(old, ", ")))
+		}
+		warning := fmt.Sprintf("This raises the cluster to level %d for good: no older build can run it after that.", newest)
+		if err := s.confirm(ctx, c.Yes, warning, "finish"); err != nil {
+			return unchanged(err)
+		}
+	}
+	finished, err := call(ctx, s, s.Cluster.FinishUpgrade, &api.FinishUpgradeRequest{})
+	switch {
+	case connect.CodeOf(err) == connect.CodeUnimplemented:
+		return unchanged(fmt.Errorf("the cluster cannot leave level 1: on the first release: %s", strings.Join(olderThan(uint32(level.Two), upgrade), ", ")))
+	case err != nil:
+		return err
+	case finished.Level == upgrade.Level:
+		return s.showf(finished, "The cluster is already at level %d.", finished.Level)
+	}
+	return s.showf(finished, "The cluster is at level %d, from index %d.", finished.Level, finished.Index)
+}
+
+// olderThan names the members that are known not to support a level, if they vote or are live.
+func olderThan(newest uint32, upgrade *api.Upgrade) (names []string) {
+	for _, m := range upgrade.Members {
+		if build := m.Report.GetBuild(); (m.Voter || m.Report.GetLive()) && build != nil && build.NewestLevel < newest {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,140 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// newsPatience is longer than a writer takes to hear of a live learner, and to count a stopped
+	// one as down. Without the wait, a writer that has just started would overlook an old reader.
+	newsPatience = 4 * time.Second
+	newsInterval = 50 * time.Millisecond
+	// maxNamed bounds each list of names in a message.
+	maxNamed = 20
+)
+
+// FinishUpgrade implements api.ClusterServiceHandler.
+func (s *Server) FinishUpgrade(ctx context.Context, _ *connect.Request[api.FinishUpgradeRequest]) (*connect.Response[api.FinishUpgradeResponse], error) {
+	view := s.node.Replica().View()
+	if view == nil || view.Level() < level.Newest {
+		if err := s.awaitSupport(ctx); err != nil {
+			return nil, err
+		}
+		at, err := s.node.Propose(ctx, state.EncodeRaise(level.Newest))
+		if err != nil {
+			return nil, err
+		}
+		s.logger.Info("finished an upgrade", "to", level.Newest, "by", callerName(ctx))
+		if err := s.node.Replica().WaitApplied(ctx, at.Index); err != nil {
+			return nil, err
+		}
+		view = s.node.Replica().View()
+	}
+	return connect.NewResponse(&api.FinishUpgradeResponse{Level: uint32(view.Level()), Index: view.Roster().Raised}), nil
+}
+
+// awaitSupport refuses unless every voter, and every other member that is live, supports the newest level.
+func (s *Server) awaitSupport(ctx context.Context) error {
+	for deadline := time.Now().Add(newsPatience); ; {
+		status := s.status()
+		s.leader.complete(status)
+		support, late := supportIn(status), time.Now().After(deadline)
+		informed := status.FailureTolerance != nil && len(status.Members) > 0
+		switch {
+		case informed && support.obstacles() == "" && (late || len(support.unheard) == 0):
+			return nil
+		case late && !informed:
+			return model.Refuse(model.NoMajority, "%s has no news of the members' builds", status.Name)
+		case late:
+			return model.Refuse(model.Precondition, "the cluster cannot rise to level %d: %s", level.Newest, support.obstacles())
+		case !machine.Sleep(ctx, newsInterval):
+			return ctx.Err()
+		}
+	}
+}
+
+// support names the members that are not known to support the newest level.
+type support struct {
+	// A voter that is down may come back with any build.
+	downVoters, oldVoters []string
+	// The other members matter only while they are live: one that starts later is refused.
+	oldLearners, unknownLearners, unheard []string
+}
+
+func supportIn(status *api.GetStatusResponse) (s support) {
+	for _, m := range status.Members {
+		switch live, build := m.Report.GetLive(), m.Report.GetBuild(); {
+		case m.Voter && !live:
+			s.downVoters = append(s.downVoters, m.Name)
+		case m.Report == nil:
+			s.unheard = append(s.unheard, m.Name)
+		case !live, build.GetNewestLevel() >= status.NewestLevel:
+		case m.Voter:
+			s.oldVoters = append(s.oldVoters, m.Name)
+		case build == nil:
+			s.unknownLearners = append(s.unknownLearners, m.Name)
+		default:
+			s.oldLearners = append(s.oldLearners, m.Name)
+		}
+	}
+	return s
+}
+
+// obstacles says what keeps the level from rising, or nothing.
+func (s support) obstacles() string {
+	var found []string
+	add := func(what string, names []string) {
+		if len(names) > maxNamed {
+			names = append(names[:maxNamed:maxNamed], fmt.Sprintf("and %d more", len(names)-maxNamed))
+		}
+		if len(names) > 0 {
+			found = append(found, what+": "+strings.Join(names, ", "))
+		}
+	}
+	add("on an older build", slices.Concat(s.oldVoters, s.oldLearners))
+	add("down, and voting", s.downVoters)
+	add("build not yet known", s.unknownLearners)
+	return strings.Join(found, "; ")
+}
+
+// inUpgrade asks for the finish once every voter supports it. Before that, a roll is under way.
+func (p *problems) inUpgrade(status *api.GetStatusResponse) {
+	support := supportIn(status)
+	if status.Level == 0 || status.Level >= status.NewestLevel || len(support.oldVoters)+len(support.downVoters) > 0 {
+		return
+	}
+	first := ""
+	if obstacles := support.obstacles(); obstacles != "" {
+		first = fmt.Sprintf(" First upgrade the rest (%s).", obstacles)
+	}
+	p.add(unfinished, "The cluster is at level %d, and every voter supports level %d. Run `keelson upgrade finish`, or roll back.%s",
+		status.Level, status.NewestLevel, first)
+}
+
+// buildOf returns a member's build, or nil if it is not known. The first release reports none, so
+// silence names that release, provided that a newer one would have been heard.
+func buildOf(r roster.Report, wouldBeHeard bool) *api.Build {
+	if r.Build.Level == 0 && !wouldBeHeard {
+		return nil
+	}
+	return &api.Build{Version: r.Build.Version, NewestLevel: uint32(level.FromStored(r.Build.Level))}
+}
+
+// buildsAreRelayed reports whether each learner's build reaches this node. A writer of the first
+// release leaves it out of the reports that it passes on.
+func buildsAreRelayed(r roster.Roster, reports map[uint64]roster.Report) bool {
+	return !slices.ContainsFunc(r.Writers(), func(m roster.Member) bool { return reports[m.ID].Build.Level == 0 })
+}
