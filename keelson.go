@@ -49,12 +49,22 @@ func (n *Node) AwaitReady(ctx context.Context) error { return n.service.AwaitRea
 //
 // After any other error, commit the same change again to learn its outcome, and leave its objects
 // alone: the sweep removes them if they were never registered.
+//
+// A reader's or compactor's credential has no right to commit. Such a node needs a token that has, in
+// the file "token" of its credential directory.
 func (n *Node) Commit(ctx context.Context, change model.Change) (at model.Position, err error) {
-	err = retry.Do(ctx, 1, func() bool { return !n.stopped.Load() }, func(int) (err error) {
-		at, err = n.service.Commit(ctx, change)
+	err = retry.Do(ctx, func() bool { return !n.stopped.Load() }, func() (err error) {
+		at, err = n.commit(ctx, change)
 		return err
 	})
 	return at, err
+}
+
+func (n *Node) commit(ctx context.Context, change model.Change) (model.Position, error) {
+	if n.relay != nil {
+		return n.relay.Commit(ctx, change)
+	}
+	return n.service.Commit(ctx, change)
 }
 
 // List returns the live files of a selection from the node's own copy of the catalog, by their

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/relay"
 	"github.com/tidewell-grid/keelson/internal/server"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -34,6 +35,7 @@ type Node struct {
 	replica   *replica.Replica
 	consensus *node.Node
 	service   *service.Service
+	relay     *relay.Relay // nil on a writer, and without credentials
 	server    *server.Server
 	// used is set by Run or Close, whichever comes first.
 	used, stopped atomic.Bool
@@ -87,8 +89,11 @@ func (n *Node) assemble(credentials *identity.Credentials) (err error) {
 		return err
 	}
 	n.service = service.New(service.Config{Replica: n.replica, Consensus: n.consensus})
+	if credentials != nil && c.Role != model.Writer {
+		n.relay = relay.New(n.service, credentials)
+	}
 	n.server = server.New(server.Config{
-		Version: c.Version, Node: n.service, Bucket: n.store, Credentials: credentials, Logger: c.Logger,
+		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.store, Credentials: credentials, Logger: c.Logger,
 	})
 	n.server.HandlePeers(peer.PathPrefix, n.consensus.Handler())
 	return nil

@@ -1,7 +1,8 @@
 // Package client talks to a Keelson cluster through any of its nodes.
 //
 // A call goes to the node that last answered and moves on when that node is dead, frozen or cut off.
-// A change is retried with its id, so it applies once, and it ends in one of three ways:
+// A change also goes on to the writers, if a reader or compactor cannot take it and names them.
+// It is retried with its id, so it applies once, and it ends in one of three ways:
 //
 //   - no error: it is saved;
 //   - an error that wraps a *model.Refusal: no attempt of this call was applied;
@@ -21,6 +22,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/rpc"
 )
 
 // Config says where the cluster is and who calls.
@@ -46,8 +48,9 @@ type Client struct {
 
 	catalog   api.CatalogServiceClient
 	transport *http.Transport
-	nodes     []*node
-	preferred atomic.Int32 // the index of the node that last answered
+	// given holds the nodes of Config.URLs. Changes go to the same route, until a node names the writers.
+	given   *route
+	changes atomic.Pointer[route]
 }
 
 // New returns a client. It connects on first use.
@@ -62,8 +65,8 @@ func New(cfg Config) (*Client, error) {
 		}
 		cfg.TLS = credentials.ClientTLS()
 	}
-	c := &Client{transport: newTransport(cfg.TLS)}
-	routed := &router{c.transport, strings.TrimSpace(cfg.Token)}
+	c := &Client{given: &route{}, transport: rpc.NewTransport(cfg.TLS)}
+	routed := &router{c.transport, strings.TrimSpace(cfg.Token), c.addWriters}
 	// The router replaces this host with that of each attempt's node.
 	const base = "http://keelson"
 	// Nodes are near, and gzip would cost more time than it saves.
@@ -79,8 +82,9 @@ func New(cfg Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.nodes = append(c.nodes, &node{url: u, catalog: c.catalog})
+		c.given.nodes = append(c.given.nodes, &node{url: u, catalog: c.catalog})
 	}
+	c.changes.Store(c.given)
 	return c, nil
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -26,11 +27,8 @@ func (c *Client) Commit(ctx context.Context, change model.Change) (model.Positio
 	defer cancel()
 	request := api.CommitRequestOf(change)
 	r := race{
-		client:  c,
-		attempt: attempt{ctx: ctx, request: request, size: proto.Size(request), answers: make(chan answer, len(c.nodes))},
-		tally:   retry.Begin(len(c.nodes)),
-		next:    int(c.preferred.Load()),
-		waiting: make([]bool, len(c.nodes)),
+		turns:   c.beginTurns(true),
+		attempt: attempt{ctx: ctx, request: request, size: proto.Size(request), answers: make(chan answer, maxRacing)},
 	}
 	return r.run(ctx)
 }
@@ -53,12 +51,9 @@ const maxRacing = 3
 
 // race is the attempts of one Commit, of which at most one waits on each node.
 type race struct {
-	client  *Client
+	*turns
 	attempt attempt
-	tally   retry.Tally
-	next    int    // the node to try next
-	waiting []bool // by node
-	pending int    // how many are waiting
+	waiting []*node
 }
 
 func (r *race) run(ctx context.Context) (model.Position, error) {
@@ -70,25 +65,24 @@ func (r *race) run(ctx context.Context) (model.Position, error) {
 			again.Reset(r.launch())
 		case a := <-r.attempt.answers:
 			if a.err == nil {
-				r.client.preferred.Store(int32(a.node))
+				r.answered(a.node)
 				return a.at, nil
 			}
-			r.waiting[a.node] = false
-			r.pending--
-			r.tally.Add(a.err)
+			r.waiting = slices.DeleteFunc(r.waiting, func(n *node) bool { return n == a.node })
+			r.failed(a.err)
 			switch {
-			case !r.tally.Exhausted(ctx):
-				again.Reset(r.tally.Pause())
-			case r.pending == 0:
-				return model.Position{}, r.tally.Err()
+			case !r.Exhausted(ctx):
+				again.Reset(r.Pause())
+			case len(r.waiting) == 0:
+				return model.Position{}, r.Err()
 			default:
 				again.Stop() // one that is still waiting may yet be saved
 			}
 		case <-ctx.Done():
-			if r.pending > 0 {
-				r.tally.Add(errors.New("the change was sent and not answered, so its outcome is unknown"))
+			if len(r.waiting) > 0 {
+				r.Add(errors.New("the change was sent and not answered, so its outcome is unknown"))
 			}
-			return model.Position{}, errors.Join(ctx.Err(), r.tally.Err())
+			return model.Position{}, errors.Join(ctx.Err(), r.Err())
 		}
 	}
 }
@@ -96,14 +90,13 @@ func (r *race) run(ctx context.Context) (model.Position, error) {
 // launch sends the change to the next node that does not hold it, and returns how long to wait
 // before another.
 func (r *race) launch() time.Duration {
-	if r.pending == min(maxRacing, len(r.waiting)) {
+	if len(r.waiting) >= min(maxRacing, len(r.route.nodes)) {
 		return retry.Limit // an answer comes sooner
 	}
-	for r.waiting[r.next] {
-		r.next = (r.next + 1) % len(r.waiting)
+	n := r.take()
+	for slices.Contains(r.waiting, n) {
+		n = r.take()
 	}
-	at := r.next
-	r.next, r.waiting[at], r.attempt.node = (at+1)%len(r.waiting), true, at
-	r.pending++
-	return r.client.nodes[at].enqueue(r.attempt) * time.Duration(r.pending*r.pending)
+	r.waiting = append(r.waiting, n)
+	return n.enqueue(r.attempt) * time.Duration(len(r.waiting)*len(r.waiting))
 }

@@ -37,12 +37,11 @@ type attempt struct {
 	ctx     context.Context
 	request *api.CommitRequest
 	size    int
-	node    int
 	answers chan answer // has room for every answer
 }
 
 type answer struct {
-	node int
+	node *node
 	at   model.Position
 	err  error
 }
@@ -63,7 +62,7 @@ func (n *node) enqueue(a attempt) (patience time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if len(n.queue) >= maxQueued {
-		a.answers <- answer{node: a.node, err: model.Refuse(model.Overloaded, "%d changes are waiting for %s", maxQueued, n.url.Host)}
+		a.answers <- answer{node: n, err: model.Refuse(model.Overloaded, "%d changes are waiting for %s", maxQueued, n.url.Host)}
 		return maxPatience
 	}
 	n.queue = append(n.queue, a)
@@ -78,7 +77,7 @@ func (n *node) drain() {
 	for batch := n.take(); batch != nil; batch = n.take() {
 		results, err := n.send(batch)
 		for i, a := range batch {
-			reply := answer{node: a.node, err: err}
+			reply := answer{node: n, err: err}
 			if err == nil {
 				reply.at, reply.err = results[i].Model()
 			}

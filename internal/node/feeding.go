@@ -10,8 +10,8 @@ import (
 	follow "github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/rights"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -90,27 +90,37 @@ func (w *writer) serveFeed(response http.ResponseWriter, request *http.Request) 
 	defer out.Close()
 	go w.sendFeed(out)
 	conn.ReadTimeout = feedTimeout
+	learner := rights.Learner{Member: from.Member, Boot: from.Boot, Certified: from.Certified}
 	for {
 		m, err := conn.Receive()
 		if err != nil {
 			return
 		}
-		w.receiveFeed(from.Member, m, out)
+		w.receiveFeed(learner, m, out)
 	}
 }
 
-func (w *writer) receiveFeed(from roster.Member, message proto.Message, out *outbox) {
+func (w *writer) receiveFeed(from rights.Learner, message proto.Message, out *outbox) {
+	view := w.cfg.Replica.View()
+	if !from.OwnsID(view) {
+		out.Close()
+		return
+	}
 	switch m := message.(type) {
 	case *peerpb.Subscribe:
 		out.Send(m) // The sending goroutine owns the place in the log.
 	case *peerpb.Ask:
 		_, label := w.cfg.Replica.Read(time.Now())
 		out.Send(voter.News(m, label, w.node.Status()))
-		w.tell(func(c *voter.Core) { c.Attend(from, m) })
+		w.tell(func(c *voter.Core) { c.Attend(from.Member, m) })
 	case *peerpb.Forward:
 		for _, op := range m.GetOps() {
 			done := func(at model.Position, err error) {
 				out.Send(&peerpb.Answers{Answers: []*peerpb.Answer{peerpb.NewAnswer(op.GetSeq(), at, err)}})
+			}
+			if err := from.Check(view, op); err != nil {
+				done(model.Position{}, err)
+				continue
 			}
 			w.tell(func(c *voter.Core) { c.SubmitFor(from.Role, op, done) })
 		}

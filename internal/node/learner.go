@@ -11,6 +11,7 @@ import (
 
 	follow "github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/cluster/rights"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
@@ -35,11 +36,11 @@ type learner struct {
 
 // runLearner follows the log until ctx ends or something fails.
 func (n *Node) runLearner(ctx context.Context, id identity) error {
-	process := id
-	process.ID = randomID() // A learner keeps no log, so each process is a new member.
+	endpoint := n.endpoint(id)
+	endpoint.Self.ID = rights.LearnerID(endpoint.Self.Boot) // A learner keeps no log, so each process is a new member.
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	l := &learner{node: n, ctx: running, epoch: id.Epoch, endpoint: n.endpoint(process)}
+	l := &learner{node: n, ctx: running, epoch: id.Epoch, endpoint: endpoint}
 	l.core = follow.New(follow.Config{Self: l.endpoint.Self.Member, Build: n.cfg.Build, Replica: n.cfg.Replica, World: l, Logger: n.cfg.Logger}, time.Now())
 	n.learner.Store(l)
 	defer n.learner.Store(nil)

@@ -38,6 +38,9 @@ type Tally struct {
 // Begin starts the tally of a call that can choose among so many nodes.
 func Begin(nodes int) Tally { return Tally{nodes: nodes, began: time.Now()} }
 
+// Restart begins a new round, of so many nodes. What is known of the outcome stays.
+func (t *Tally) Restart(nodes int) { t.nodes, t.failures = nodes, 0 }
+
 // Add records a failed attempt.
 func (t *Tally) Add(err error) {
 	t.failures++
@@ -62,7 +65,7 @@ func (t *Tally) Exhausted(ctx context.Context) bool {
 
 // Pause is the wait before the next attempt: none until every node has had its turn.
 func (t *Tally) Pause() time.Duration {
-	if t.failures%t.nodes != 0 {
+	if t.failures == 0 || t.failures%t.nodes != 0 {
 		return 0
 	}
 	limit := min(minPause<<min(t.failures/t.nodes-1, 10), maxPause)
@@ -82,19 +85,28 @@ func (t *Tally) Err() error {
 	}
 }
 
-// Do calls attempt, with turns from zero, until it succeeds or the tally is exhausted. While the
-// outcome is in doubt it goes on only if repeatable says so.
-func Do(ctx context.Context, nodes int, repeatable func() bool, attempt func(turn int) error) error {
-	for t := Begin(nodes); ; {
-		err := attempt(t.failures)
+// Wait returns nil when the next attempt is due, or the call's error if there is to be none. While
+// the outcome is in doubt, only a repeatable call goes on.
+func (t *Tally) Wait(ctx context.Context, repeatable bool) error {
+	if t.Exhausted(ctx) || (t.doubt != nil && !repeatable) {
+		return t.Err()
+	}
+	if !machine.Sleep(ctx, t.Pause()) {
+		return errors.Join(ctx.Err(), t.Err())
+	}
+	return nil
+}
+
+// Do calls attempt on a single node, until it succeeds or Wait ends the call.
+func Do(ctx context.Context, repeatable func() bool, attempt func() error) error {
+	for t := Begin(1); ; {
+		err := attempt()
 		if err == nil {
 			return nil
 		}
-		if t.Add(err); t.Exhausted(ctx) || (t.doubt != nil && !repeatable()) {
-			return t.Err()
-		}
-		if !machine.Sleep(ctx, t.Pause()) {
-			return errors.Join(ctx.Err(), t.Err())
+		t.Add(err)
+		if err := t.Wait(ctx, repeatable()); err != nil {
+			return err
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -45,7 +46,7 @@ func demand(caller identity.Holder, right model.Right, action string) error {
 // that it only reads or commits.
 func rightOfMethod(r *http.Request) model.Right {
 	switch method := path.Base(r.URL.Path); {
-	case strings.HasPrefix(method, "Get"), strings.HasPrefix(method, "List"), method == "Watch":
+	case rpc.Reads(method):
 		return model.ReadRight
 	case method == "Commit", method == "CommitBatch":
 		return model.IngestRight

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -76,7 +77,7 @@ func (l *leaderStatus) ask(status *api.GetStatusResponse) *api.GetStatusResponse
 			continue
 		}
 		request := connect.NewRequest(&api.GetStatusRequest{})
-		request.Header().Set("Keelson-From", status.Name) // as on every connection between nodes
+		request.Header().Set(rpc.FromHeader, status.Name)
 		res, err := api.NewClusterServiceClient(l.client, l.scheme+m.Address).GetStatus(context.Background(), request)
 		if err == nil && res.Msg.Cluster == status.Cluster && res.Msg.Name == m.Name {
 			l.answer = res.Msg

@@ -7,12 +7,14 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/relay"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -24,7 +26,9 @@ type Config struct {
 	Bucket  bucket.Store
 	// Credentials is nil on loopback without TLS, where every local program has every right.
 	Credentials *identity.Credentials
-	Logger      *slog.Logger
+	// Relay is set on a reader or compactor that has credentials.
+	Relay  *relay.Relay
+	Logger *slog.Logger
 }
 
 // Server implements the services of package api.
@@ -32,6 +36,7 @@ type Server struct {
 	version     string
 	node        *service.Service
 	credentials *identity.Credentials
+	relay       *relay.Relay
 	logger      *slog.Logger
 
 	mux      *http.ServeMux
@@ -46,7 +51,7 @@ type Server struct {
 // New returns a server with Keelson's own routes.
 func New(cfg Config) *Server {
 	s := &Server{
-		version: cfg.Version, node: cfg.Node,
+		version: cfg.Version, node: cfg.Node, relay: cfg.Relay,
 		credentials: cfg.Credentials, logger: cfg.Logger, leader: newLeaderStatus(cfg.Credentials),
 		mux: http.NewServeMux(), listings: listings{open: map[string]*openListing{}},
 	}
@@ -57,6 +62,9 @@ func New(cfg Config) *Server {
 	s.handlePage()
 
 	options := HandlerOptions()
+	if s.relay != nil {
+		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.relay.Intercept)))
+	}
 	s.handleService(api.NewCatalogServiceHandler(catalogService{s}, options))
 	s.handleService(api.NewClusterServiceHandler(s, options))
 	s.handleService(api.NewMaintenanceServiceHandler(maintenanceService{s}, options))
@@ -87,6 +95,9 @@ func (s *Server) HandlePeers(pattern string, handler http.Handler) {
 func (s *Server) handleService(path string, handler http.Handler) {
 	name, _ := serviceAt(path)
 	s.services = append(s.services, name)
+	if s.relay != nil {
+		handler = s.relay.NameWriters(handler)
+	}
 	s.mux.Handle(path, s.authorize(rightOfMethod, s.guardRPC(handler)))
 }
 

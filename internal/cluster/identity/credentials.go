@@ -82,6 +82,9 @@ func (c *Credentials) Problem() error {
 // Holder returns whom the certificate names. It is zero if there is none.
 func (c *Credentials) Holder() Holder { return c.current().holder }
 
+// Token returns the content of TokenFile, if there is one.
+func (c *Credentials) Token() string { return strings.TrimSpace(c.current().source.token) }
+
 // Expires returns when the certificate does. It is zero if there is none.
 func (c *Credentials) Expires() time.Time {
 	if leaf := c.current().pair.Leaf; leaf != nil {

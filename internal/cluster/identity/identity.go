@@ -22,6 +22,9 @@ const (
 	KeyFile  = "tls.key"
 	// RevokedFile is optional. It lists, one to a line, the names that a node turns away.
 	RevokedFile = "revoked"
+	// TokenFile is optional. It holds the token with which a reader or compactor commits the changes
+	// of the program that embeds it.
+	TokenFile = "token"
 
 	caKeyFile = "ca.key"
 )

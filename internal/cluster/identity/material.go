@@ -17,11 +17,11 @@ import (
 )
 
 // files is the content of a credential directory. A file that is absent is empty.
-type files struct{ ca, cert, key, revoked string }
+type files struct{ ca, cert, key, revoked, token string }
 
 func readFiles(dir string) (files, error) {
 	var f files
-	for name, into := range map[string]*string{CAFile: &f.ca, CertFile: &f.cert, KeyFile: &f.key, RevokedFile: &f.revoked} {
+	for name, into := range map[string]*string{CAFile: &f.ca, CertFile: &f.cert, KeyFile: &f.key, RevokedFile: &f.revoked, TokenFile: &f.token} {
 		content, err := readText(filepath.Join(dir, name))
 		if err != nil && (name == CAFile || !errors.Is(err, fs.ErrNotExist)) {
 			return files{}, err

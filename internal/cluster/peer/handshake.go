@@ -42,6 +42,8 @@ type Identity struct {
 	Boot uint64
 	// Cluster names the cluster and its epoch.
 	Cluster string
+	// Certified is set on a caller whose certificate proved its role.
+	Certified bool
 }
 
 // Endpoint is this node's end of its connections.
@@ -164,6 +166,7 @@ func (e Endpoint) identify(r *http.Request, roles []model.Role) (Identity, error
 		ID: unhex(h.Get("Keelson-Id")), Name: h.Get("Keelson-From"),
 		Role: model.Role(h.Get("Keelson-Role")), Address: h.Get("Keelson-Address"),
 	}}
+	from.Certified = e.Credentials != nil
 	switch {
 	case h.Get("Upgrade") != protocol:
 		return from, fmt.Errorf("%s speaks %s, not %.40q", e.Self.Name, protocol, h.Get("Upgrade"))

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/tidewell-grid/keelson/internal/retry"
+)
+
+// maxNamedWriters bounds what one answer can add to a route. No cluster has more.
+const maxNamedWriters = 15
+
+// route is the nodes that a call may go to.
+type route struct {
+	nodes []*node
+	// writers is the header from which the nodes after the given ones were made.
+	writers   string
+	preferred atomic.Int32 // the index of the node that last answered
+}
+
+// addWriters puts the named writers on the route of changes. They come after the given nodes, since
+// the addresses at which nodes reach each other may be closed to this program.
+func (c *Client) addWriters(addresses string) {
+	old := c.changes.Load()
+	if old.writers == addresses {
+		return
+	}
+	next := &route{nodes: slices.Clone(c.given.nodes), writers: addresses}
+	for address := range strings.SplitSeq(addresses, ",") {
+		u, err := parseURL(address, true)
+		if err == nil && len(next.nodes) < len(c.given.nodes)+maxNamedWriters &&
+			!slices.ContainsFunc(next.nodes, func(n *node) bool { return n.url.Host == u.Host }) {
+			next.nodes = append(next.nodes, &node{url: u, catalog: c.catalog})
+		}
+	}
+	next.preferred.Store(c.given.preferred.Load())
+	c.changes.CompareAndSwap(old, next)
+}
+
+// turns is one call's way round a route.
+type turns struct {
+	retry.Tally
+	route *route
+	next  int
+	// latest is where a longer route may appear. It is nil for a read, and once the call has taken
+	// one: nodes that named different writers would otherwise keep the call going for ever.
+	latest *atomic.Pointer[route]
+}
+
+func (c *Client) beginTurns(change bool) *turns {
+	t := &turns{route: c.given}
+	if change {
+		t.route, t.latest = c.changes.Load(), &c.changes
+	}
+	t.Tally, t.next = retry.Begin(len(t.route.nodes)), int(t.route.preferred.Load())
+	return t
+}
+
+// take returns the node to try next.
+func (t *turns) take() *node {
+	n := t.route.nodes[t.next]
+	t.next = (t.next + 1) % len(t.route.nodes)
+	return n
+}
+
+// failed records a failed attempt, and starts a new round if its answer named the writers.
+func (t *turns) failed(err error) {
+	t.Add(err)
+	if t.latest != nil && t.latest.Load() != t.route {
+		t.route, t.latest = t.latest.Load(), nil
+		t.next %= len(t.route.nodes)
+		t.Restart(len(t.route.nodes))
+	}
+}
+
+// answered makes later calls start at a node.
+func (t *turns) answered(n *node) {
+	if i := slices.Index(t.route.nodes, n); i >= 0 {
+		t.route.preferred.Store(int32(i))
+	}
+}

@@ -1,0 +1,164 @@
+package e2e_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// tokenClient calls the given nodes with a new token that has one right.
+func (c cluster) tokenClient(right model.Right, nodes ...*local.Node) *client.Client {
+	c.t.Helper()
+	token := c.issue("token", "has-"+string(right), "--right", string(right))
+	cl, err := client.New(client.Config{URLs: local.URLs(nodes), TLS: c.outsider(), Token: token})
+	c.check(err)
+	c.t.Cleanup(cl.Close)
+	return cl
+}
+
+// addRogue starts a node with a role's true credential. It also trusts an authority of its holder's
+// own, in the directory that it returns, so it takes that authority's administrator for the cluster's.
+func (c cluster) addRogue(role model.Role) (rogue *local.Node, own string) {
+	own, held := filepath.Join(c.t.TempDir(), "own"), filepath.Join(c.t.TempDir(), "held")
+	c.check(identity.Init(own, nil, time.Hour))
+	c.check(os.CopyFS(held, os.DirFS(c.Credentials(string(role)))))
+	dirs := []string{held, filepath.Join(own, identity.AdminDir)}
+	var both []byte
+	for _, dir := range dirs {
+		ca, err := os.ReadFile(filepath.Join(dir, identity.CAFile))
+		c.check(err)
+		both = append(both, ca...)
+	}
+	for _, dir := range dirs {
+		c.check(os.WriteFile(filepath.Join(dir, identity.CAFile), both, 0o600))
+	}
+	rogue, err := c.NewNode(role)
+	c.check(err)
+	rogue.Flags = append(rogue.Flags, "--credentials", held)
+	c.check(rogue.Start())
+	c.check(rogue.WaitReady(c.ctx()))
+	return rogue, own
+}
+
+func TestALearnersCredentialChangesNothing(t *testing.T) {
+	c := start(t, local.Config{Writers: 3, TLS: true})
+	leader := c.leader()
+	c.check(c.postLines(c.ctx(), leader, "wind power=1"))
+	for _, role := range []model.Role{model.Reader, model.Compactor} {
+		rogue, own := c.addRogue(role)
+		admin, err := identity.Load(filepath.Join(own, identity.AdminDir))
+		c.check(err)
+		authority, err := identity.OpenAuthority(filepath.Join(own, identity.AuthorityDir))
+		c.check(err)
+		token, err := authority.Token(admin.Holder(), time.Minute)
+		c.check(err)
+		caller := &http.Client{Transport: &http.Transport{TLSClientConfig: admin.ClientTLS()}}
+		for procedure, message := range map[string]proto.Message{
+			api.MaintenanceServiceDeleteProcedure:         &api.DeleteRequest{Id: model.NewID().String(), Table: "wind", MinTime: api.TimeOf(0), MaxTime: timestamppb.Now()},
+			api.MaintenanceServiceSetRetentionProcedure:   &api.SetRetentionRequest{Id: model.NewID().String(), Table: "wind", Keep: durationpb.New(time.Hour)},
+			api.CatalogServiceCommitProcedure:             api.CommitRequestOf(model.Change{ID: model.NewID(), Remove: c.files("wind", leader)}),
+			api.RecoveryServiceMarkStateProcedure:         &api.MarkStateRequest{Id: model.NewID().String()},
+			api.ClusterServiceRemoveMemberProcedure:       &api.RemoveMemberRequest{Name: c.writersBut(leader)[0].Name},
+			api.ClusterServiceTransferLeadershipProcedure: &api.TransferLeadershipRequest{},
+		} {
+			// Each refusal is a writer's: the rogue has taken the call and passed it on.
+			for authorization, refusal := range map[string]string{"": "cannot vouch", "Bearer " + token: "was not signed by"} {
+				request, err := http.NewRequestWithContext(c.ctx(), http.MethodPost, rogue.URL()+procedure, strings.NewReader(protojson.Format(message)))
+				c.check(err)
+				request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {authorization}}
+				response, err := caller.Do(request)
+				c.check(err)
+				answer, err := io.ReadAll(response.Body)
+				c.check(errors.Join(err, response.Body.Close()))
+				if !strings.Contains(string(answer), refusal) {
+					t.Errorf("%s through a %s: got %s, want %q", procedure, role, answer, refusal)
+				}
+			}
+		}
+	}
+	status, err := leader.Status(c.ctx())
+	c.check(err)
+	files := c.files("wind", leader)
+	if status.Leader != leader.Name || len(local.Voters(status)) != 3 || len(status.Policies) != 0 || len(files) != 1 || len(files[0].PendingDeletes) != 0 {
+		t.Errorf("something changed: %v, files %v", status, files)
+	}
+}
+
+func TestChangesSentToAReaderReachAWriter(t *testing.T) {
+	c := start(t, local.Config{Writers: 3, Readers: 1, TLS: true})
+	reader := c.Nodes(model.Reader)[0]
+	clients := map[string]*client.Client{"token": c.tokenClient(model.IngestRight, reader), "certificate": c.client(reader)}
+	commitWithEach := func() {
+		t.Helper()
+		for table, cl := range clients {
+			file := foreignFile(table, time.Now())
+			c.eventually("a change is saved with a "+table, func(ctx context.Context) error {
+				_, err := cl.Commit(ctx, adding(file))
+				if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason != model.NoMajority {
+					t.Fatal(err)
+				}
+				return err
+			})
+		}
+	}
+	commitWithEach()
+
+	c.keelson("policy", "retention", "wind", "30d", "--url", reader.URL())
+	c.keelson("transfer", "--url", reader.URL())
+	c.try("audit", "--url", reader.URL()).expect(t, 3, "The same state", "Files with no object: 2")
+
+	_, err := clients["token"].Commit(c.ctx(), model.Change{ID: model.NewID(), Remove: c.files("token")})
+	if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Denied {
+		t.Errorf("the ingest right removed a file through a reader: %v", err)
+	}
+
+	// A program that is not the Go client follows nothing by itself.
+	outsider := &http.Client{Transport: &http.Transport{TLSClientConfig: c.outsider(), ForceAttemptHTTP2: true}}
+	token := c.issue("token", "alice", "--right", "admin")
+	for _, protocol := range []connect.ClientOption{connect.WithGRPC(), connect.WithProtoJSON()} {
+		hold := connect.NewRequest(&api.SweepRequest{Id: model.NewID().String()})
+		_, err := api.NewMaintenanceServiceClient(c.HTTP, reader.URL(), connect.WithProtoJSON()).HoldSweep(c.ctx(), hold)
+		refusal, ok := errors.AsType[*connect.Error](err)
+		if !ok || !strings.Contains(refusal.Message(), "send changes to a writer") || !strings.Contains(refusal.Meta().Get("Keelson-Writers"), strings.TrimPrefix(c.leader().URL(), "https://")) {
+			t.Errorf("with a certificate: got %v", err)
+		}
+		if held, err := api.NewMaintenanceServiceClient(outsider, reader.URL(), protocol).HoldSweep(c.ctx(), withToken(token, hold.Msg)); err != nil || held.Msg.Index == 0 {
+			t.Errorf("with a token: got %v, %v", held, err)
+		}
+	}
+
+	c.leader().Kill()
+	commitWithEach()
+	c.leader().Kill()
+	c.eventually("a change is refused for lack of a majority", func(ctx context.Context) error {
+		_, err := api.NewCatalogServiceClient(outsider, reader.URL()).Commit(ctx, withToken(token, api.CommitRequestOf(adding(foreignFile("token", time.Now())))))
+		if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.NoMajority {
+			return errors.Join(errors.New("another answer"), err)
+		}
+		return nil
+	})
+}
+
+func withToken[T any](token string, message *T) *connect.Request[T] {
+	request := connect.NewRequest(message)
+	request.Header().Set("Authorization", "Token "+token)
+	return request
+}

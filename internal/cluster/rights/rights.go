@@ -1,0 +1,92 @@
+// Package rights decides what a reader or compactor may cause through its feed.
+//
+// A learner's word is never enough. Many pods hold one role's credential, and whoever has it can run
+// a node that says anything. So a feed carries only the work of the role itself, and a client's
+// change must reach a writer together with the client's own proof.
+package rights
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// maxClaimBytes fits the longest key, table, shard and name. Open and failed claims stay in every
+// node's memory, so they must be small.
+const maxClaimBytes = 2 << 10
+
+// Learner is the far end of a feed.
+type Learner struct {
+	roster.Member
+	// Boot is a random number that the process tells only to writers.
+	Boot uint64
+	// Certified is set if a certificate proved the role. Otherwise the cluster is on loopback, where
+	// every program has every right.
+	Certified bool
+}
+
+// LearnerID returns the member id of the process that drew boot. Every learner can read the ids in
+// the roster. If one could connect under another's id, it could say that it is leaving, and so evict it.
+func LearnerID(boot uint64) uint64 {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(nil, boot))
+	return 1 + binary.BigEndian.Uint64(sum[:])>>1
+}
+
+// bound reports whether the learner is held to its role. At level 1 it may be of the first release,
+// which draws its id at random and passes its clients' changes over the feed.
+func (l Learner) bound(view *state.View) bool { return l.Certified && view.Level() >= level.Two }
+
+// OwnsID reports whether the learner may speak for the member that it says it is.
+func (l Learner) OwnsID(view *state.View) bool { return !l.bound(view) || l.ID == LearnerID(l.Boot) }
+
+// Check refuses a request that is not the work of the learner's role. A reader may confirm reads. A
+// compactor may also claim a compaction, and end a claim that is in its own name.
+func (l Learner) Check(view *state.View, op *peerpb.Op) error {
+	if !l.bound(view) {
+		return nil
+	}
+	if op.GetTransfer() == nil && op.GetRemove() == 0 {
+		if op.GetRead() && len(op.GetCommand()) == 0 {
+			return nil
+		}
+		var cmd logpb.Command
+		if l.Role == model.Compactor && proto.Unmarshal(op.GetCommand(), &cmd) == nil {
+			switch work := cmd.GetJobs().GetChange().(type) {
+			case *logpb.JobsCommand_Claim:
+				return l.checkClaim(work.Claim)
+			case *logpb.JobsCommand_End:
+				return l.checkEnd(view.Jobs().Job(work.End.GetId()))
+			}
+		}
+	}
+	// The caller may well have the right. This reason makes every client try its next node.
+	return model.Refuse(model.Unreachable,
+		"%s is a %s, which cannot vouch for a caller's certificate: send changes to a writer, or send them with a token", l.Name, l.Role)
+}
+
+func (l Learner) checkClaim(claim *logpb.Job) error {
+	switch {
+	case claim.GetNode() != l.Name:
+		return model.Refuse(model.Denied, "%s may claim only in its own name", l.Name)
+	case len(claim.GetOutputs()) != 1 || proto.Size(claim) > maxClaimBytes:
+		return model.Refuse(model.Invalid, "a claim reserves one key, and takes at most %d bytes", maxClaimBytes)
+	}
+	return nil
+}
+
+// checkEnd passes the end of a job that is not open, so that a resent landing gets its first answer.
+// The state machine refuses any other, and any request to end a job of the leader.
+func (l Learner) checkEnd(job *logpb.Job) error {
+	if job != nil && job.GetNode() != l.Name {
+		return model.Refuse(model.Denied, "the job is that of %s, and %s may end only its own", job.GetNode(), l.Name)
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package rights_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/rights"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func certified(name string, role model.Role) rights.Learner {
+	const boot = 7
+	return rights.Learner{Member: roster.Member{ID: rights.LearnerID(boot), Name: name, Role: role}, Boot: boot, Certified: true}
+}
+
+func viewAt(l level.Level) *state.View {
+	members := statetest.Genesis().View().Roster()
+	members.Level = l
+	return state.New(members).View()
+}
+
+func TestAFeedCarriesOnlyItsRolesWork(t *testing.T) {
+	log := statetest.New(t)
+	work := func(cmd *logpb.JobsCommand) *peerpb.Op {
+		data, err := state.EncodeJobs(log.ID(), cmd)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return &peerpb.Op{Command: data}
+	}
+	job := func(node, table string) *logpb.Job {
+		return &logpb.Job{Id: log.ID().Bytes(), Kind: jobs.Compaction, Node: node, Table: table, Outputs: []string{log.ID().String()}}
+	}
+	claim := func(job *logpb.Job) *peerpb.Op {
+		return work(&logpb.JobsCommand{Change: &logpb.JobsCommand_Claim{Claim: job}})
+	}
+	end := func(job *logpb.Job) *peerpb.Op {
+		return work(&logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: &logpb.JobEnd{Id: job.Id}}})
+	}
+	own, others := job("me", "wind"), job("other", "solar")
+	for _, open := range []*logpb.Job{own, others} {
+		if err := log.Apply(claim(open).Command).Err(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	longest := job("me", strings.Repeat("t", model.MaxTableBytes))
+	longest.Shard, longest.Outputs[0] = strings.Repeat("s", model.MaxShardBytes), strings.Repeat("k", model.MaxKeyBytes)
+	twoKeys := job("me", "wind")
+	twoKeys.Outputs = append(twoKeys.Outputs, log.ID().String())
+	commit := log.Encode(model.Change{Add: log.Traffic(1)})
+
+	for _, c := range []struct {
+		name              string
+		op                *peerpb.Op
+		reader, compactor bool
+	}{
+		{"a read", &peerpb.Op{Read: true}, true, true},
+		{"its own claim", claim(job("me", "hydro")), false, true},
+		{"a claim with the longest names", claim(longest), false, true},
+		{"the end of its own claim", end(own), false, true},
+		{"the end of a closed claim, sent again", end(job("me", "wind")), false, true},
+		{"a claim in another's name", claim(job("other", "hydro")), false, false},
+		{"the end of another's claim", end(others), false, false},
+		{"a claim of two keys", claim(twoKeys), false, false},
+		{"a huge claim", claim(job("me", strings.Repeat("t", 1<<20))), false, false},
+		{"an intent", work(&logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: &logpb.Intent{}}}), false, false},
+		{"an order", work(&logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: &logpb.Order{}}}), false, false},
+		{"a commit", &peerpb.Op{Command: commit}, false, false},
+		{"a mark", &peerpb.Op{Command: state.EncodeMark(log.ID())}, false, false},
+		{"a transfer", &peerpb.Op{Transfer: &peerpb.Transfer{}}, false, false},
+		{"a removal", &peerpb.Op{Remove: 1}, false, false},
+		{"an empty entry", &peerpb.Op{}, false, false},
+		{"a commit that says it reads", &peerpb.Op{Read: true, Command: commit}, false, false},
+		{"a removal beside a claim", &peerpb.Op{Remove: 1, Command: claim(job("me", "hydro")).Command}, false, false},
+	} {
+		for role, want := range map[model.Role]bool{model.Reader: c.reader, model.Compactor: c.compactor} {
+			err := certified("me", role).Check(log.State.View(), c.op)
+			if _, refused := errors.AsType[*model.Refusal](err); refused == want {
+				t.Errorf("%s from a %s: got %v", c.name, role, err)
+			}
+		}
+	}
+}
+
+func TestALearnerIsBoundOnlyWithCredentialsFromLevelTwo(t *testing.T) {
+	for _, c := range []struct {
+		level            level.Level
+		certified, bound bool
+	}{{level.One, true, false}, {level.Two, false, false}, {level.Two, true, true}} {
+		view, honest := viewAt(c.level), certified("me", model.Reader)
+		honest.Certified = c.certified
+		impostor := honest
+		impostor.ID = rights.LearnerID(honest.Boot + 1)
+		if !honest.OwnsID(view) || impostor.OwnsID(view) == c.bound {
+			t.Errorf("%+v: owns its own id %v, and another's %v", c, honest.OwnsID(view), impostor.OwnsID(view))
+		}
+		if err := honest.Check(view, &peerpb.Op{Remove: 1}); (err != nil) != c.bound {
+			t.Errorf("%+v: a removal got %v", c, err)
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A frozen node keeps its connections open and its kernel even accepts new ones, so only silence
+// gives it away. A node that is merely working on a slow request still answers pings.
+const (
+	connectTimeout = 2 * time.Second
+	pingAfter      = 500 * time.Millisecond
+	pingTimeout    = time.Second
+	// Silence is how long a call waits for a node that says nothing.
+	Silence = pingAfter + pingTimeout
+)
+
+// NewTransport returns an HTTP/2 transport that soon gives up on a frozen node, and whose failure to
+// connect is a refusal.
+func NewTransport(config *tls.Config) *http.Transport {
+	dialer := &net.Dialer{Timeout: connectTimeout}
+	secure := &tls.Dialer{NetDialer: dialer, Config: &tls.Config{}}
+	if config != nil {
+		secure.Config = config.Clone()
+	}
+	secure.Config.NextProtos = []string{"h2"}
+	t := &http.Transport{
+		DialContext:        unreachableOnError(dialer.DialContext),
+		DialTLSContext:     unreachableOnError(secure.DialContext),
+		DisableCompression: true,
+		IdleConnTimeout:    time.Minute,
+		Protocols:          new(http.Protocols),
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+	}
+	t.Protocols.SetHTTP2(true)
+	t.Protocols.SetUnencryptedHTTP2(true)
+	return t
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// unreachableOnError makes a failure to connect a refusal. That is sound because net/http sends a
+// POST on a second connection only when it knows that the first did not deliver it.
+func unreachableOnError(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, model.Refuse(model.Unreachable, "cannot reach %s: %v", address, err)
+		}
+		return conn, nil
+	}
+}
