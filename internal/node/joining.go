@@ -9,11 +9,10 @@ import (
 	mathrand "math/rand/v2"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -72,7 +71,7 @@ func (n *Node) createIdentity() (identity, error) {
 	id := identity{Name: n.cfg.Name, Role: n.cfg.Role, ID: randomID()}
 	err := n.dir.setAside()
 	if err == nil && id.Role == model.Writer {
-		err = log.Create(vfs.Default, n.dir.join(logDir), n.cfg.Logger)
+		err = log.Dir{FS: disk.OS{}, Path: n.dir.join(logDir), Logger: n.cfg.Logger}.Create(level.One)
 	}
 	if err != nil {
 		return id, err

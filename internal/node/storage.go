@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -47,7 +45,7 @@ func openStorage(dir directory, logger *slog.Logger) (*storage, voter.Stored, er
 	}
 	var contents log.Contents
 	if err == nil || errors.Is(err, snapshot.ErrNone) {
-		s.log, contents, err = log.Open(vfs.Default, dir.join(logDir), logger)
+		s.log, contents, err = log.Dir{FS: disk.OS{}, Path: dir.join(logDir), Logger: logger}.Open()
 	}
 	if errors.Is(err, snapshot.ErrDamaged) || errors.Is(err, log.ErrDamaged) {
 		err = fmt.Errorf("%w: %w", voter.ErrStartOver, err)

@@ -43,7 +43,9 @@ type Memory struct {
 type inode struct {
 	content, syncedContent content
 	names, syncedNames     map[string]*inode // nil in a file
-	locked                 bool
+	// abandoned are the pages that the file had when a sync last failed.
+	abandoned []*page
+	locked    bool
 }
 
 func newDir() *inode { return &inode{names: map[string]*inode{}, syncedNames: map[string]*inode{}} }

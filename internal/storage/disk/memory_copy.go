@@ -14,6 +14,12 @@ type Random interface {
 	IntN(n int) int
 }
 
+// KeepNothing is the Random under which a power cut drops all that is unsynced.
+type KeepNothing struct{}
+
+// IntN implements Random.
+func (KeepNothing) IntN(n int) int { return n - 1 }
+
 // Clone returns a backup: a disk that durably holds what this one shows now. The two share their
 // bytes, so it costs a pointer for each page.
 func (m *Memory) Clone() *Memory {
@@ -76,7 +82,7 @@ func durableCopy(n *inode, names func(*inode) map[string]*inode, bytes func(*ino
 // drawSurvival returns a coin that keeps nothing, everything or a share. With one fair coin, a long
 // write would never survive whole, nor vanish whole.
 func drawSurvival(random Random) (keep func() bool) {
-	eighths := []int{0, 4, 7, 8}[random.IntN(4)]
+	eighths := []int{8, 7, 4, 0}[random.IntN(4)]
 	return func() bool { return random.IntN(8) < eighths }
 }
 

@@ -99,8 +99,30 @@ func (f *memoryFile) Truncate(size int64) error {
 	return f.disk.change(OpTruncate, f.path, f.ifOpen(func() { f.node.content.resize(size) }))
 }
 
+// Sync fails as it does on Linux: the pages that it should have written can still be read, but no
+// later sync writes them unless they are written to again.
 func (f *memoryFile) Sync() error {
-	return f.disk.change(OpSync, f.path, f.ifOpen(func() { f.node.syncedContent = f.node.content.clone() }))
+	n := f.node
+	err := f.disk.change(OpSync, f.path, f.ifOpen(func() {
+		synced := n.content.clone()
+		for i, p := range synced.pages[:min(len(synced.pages), len(n.abandoned))] {
+			if p == n.abandoned[i] {
+				synced.pages[i] = n.syncedContent.page(i)
+			}
+		}
+		n.syncedContent = synced
+	}))
+	if err != nil {
+		f.disk.mu.Lock()
+		defer f.disk.mu.Unlock()
+		n.abandoned = slices.Clone(n.content.pages)
+		for i, p := range n.abandoned {
+			if p == &zeroPage {
+				n.abandoned[i] = nil // Shared by all, so it cannot stand for one write.
+			}
+		}
+	}
+	return err
 }
 
 func (f *memoryFile) Close() error {

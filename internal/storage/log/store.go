@@ -1,176 +1,160 @@
-// Package log keeps a writer's Raft log on disk, as a sequence of atomic records in Pebble.
-// Pebble checksums every block and tells a torn last write, which it drops, from damage to synced data.
+// Package log keeps a writer's Raft log on disk, as a sequence of atomic records. A log of level 2
+// is in package segment's form, and one of level 1 in package level1's.
 package log
 
 import (
-	"encoding/binary"
-	"errors"
+	"cmp"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
+	"sync"
 	"sync/atomic"
-	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
+	"github.com/tidewell-grid/keelson/internal/storage/log/level1"
+	"github.com/tidewell-grid/keelson/internal/storage/log/record"
+	"github.com/tidewell-grid/keelson/internal/storage/log/segment"
 )
 
 // ErrDamaged says that the store has lost something that it had made durable.
-var ErrDamaged = errors.New("the log is damaged")
+var ErrDamaged = record.ErrDamaged
 
-// Store is an open log. One goroutine appends; any may trim.
-type Store struct {
-	db *pebble.DB
-	// A record's key is its number, from 1, and then the highest entry index written up to it.
-	writes  atomic.Uint64
-	highest uint64
+type (
+	// Record is one atomic write.
+	Record = record.Record
+	// Contents is what a run of records adds up to.
+	Contents = record.Contents
+)
+
+const defaultSegmentBytes = 16 << 20
+
+// Dir is a directory that holds one log and nothing else. The caller keeps other processes out.
+type Dir struct {
+	FS     disk.FS
+	Path   string
+	Logger *slog.Logger
+	// SegmentBytes is the unit in which a log of level 2 is trimmed. Zero means 16 MiB.
+	SegmentBytes int
 }
 
-// Create makes an empty store.
-func Create(files vfs.FS, dir string, logger *slog.Logger) error {
-	opts := options(files, logger)
-	opts.ErrorIfExists = true
-	db, err := pebble.Open(dir, opts)
+func (d Dir) segments() segment.Dir {
+	return segment.Dir{FS: d.FS, Path: d.Path, SegmentBytes: cmp.Or(d.SegmentBytes, defaultSegmentBytes)}
+}
+
+func (d Dir) level1() level1.Dir { return level1.Dir{FS: d.FS, Path: d.Path, Logger: d.Logger} }
+
+// Create makes an empty log for a cluster of the given level, durably. The directory must be empty
+// or absent. The simulator can run only a log of level 2.
+func (d Dir) Create(at level.Level) error {
+	if err := disk.MakeDir(d.FS, d.Path); err != nil {
+		return err
+	}
+	if names, err := d.FS.List(d.Path); err != nil || len(names) > 0 {
+		return fmt.Errorf("create a log in %s: %w", d.Path, cmp.Or(err, fs.ErrExist))
+	}
+	if at < level.Two {
+		return d.level1().Create()
+	}
+	draft, err := d.segments().Draft()
 	if err != nil {
 		return err
 	}
-	return db.Close()
+	return cmp.Or(draft.Publish(), draft.Close())
 }
 
-// Open reads a store back.
-func Open(files vfs.FS, dir string, logger *slog.Logger) (*Store, Contents, error) {
-	opts := options(files, logger)
-	opts.ErrorIfNotExists = true
-	db, err := pebble.Open(dir, opts)
-	if err != nil {
-		return nil, Contents{}, classify(err)
+// Open reads back a log of either level. What it returns is durable. A missing log is ErrDamaged.
+func (d Dir) Open() (*Store, Contents, error) {
+	s := &Store{dir: d}
+	var contents Contents
+	upgraded, err := d.segments().Exists()
+	switch {
+	case err != nil:
+	case upgraded:
+		if s.segments, err = d.segments().Open(contents.Add); err == nil {
+			if err = d.removeLevel1(); err != nil {
+				err = cmp.Or(err, s.Close())
+			}
+		}
+	default:
+		var old *level1.Log
+		old, err = d.level1().Open(contents.Add)
+		s.old.Store(old)
 	}
-	s := &Store{db: db}
-	contents, err := s.replay()
 	if err != nil {
-		return nil, Contents{}, errors.Join(classify(err), db.Close())
+		return nil, Contents{}, err
 	}
 	return s, contents, nil
 }
 
-func options(files vfs.FS, logger *slog.Logger) *pebble.Options {
-	opts := &pebble.Options{
-		FS:                 files,
-		Logger:             pebbleLogger{logger},
-		FormatMajorVersion: pebble.FormatWALSyncChunks,
-		MemTableSize:       16 << 20,
-		// Keys only rise and are read once, at start, so overlapping tables cost nothing.
-		L0StopWritesThreshold:       1000,
-		MemTableStopWritesThreshold: 8,
-		// Corruption is returned to the reader. By default it would end the process.
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
-	}
-	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	return opts
+// form is a log in the form of one level.
+type form interface {
+	Append(records ...Record) error
+	Trim(index uint64) error
+	Close() error
 }
 
-// classify tells damage from a failure of the machine, such as a full disk, which may pass.
-func classify(err error) error {
-	if _, system := errors.AsType[syscall.Errno](err); system && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", ErrDamaged, err)
+// Store is an open log. One goroutine appends, and one trims and upgrades.
+type Store struct {
+	dir Dir
+	// The log is in old until that is nil, and then in segments.
+	old      atomic.Pointer[level1.Log]
+	segments *segment.Log
+	// switching holds appends to old back while an upgrade copies the last records.
+	switching sync.Mutex
+	failure   atomic.Pointer[error]
 }
 
-func (s *Store) replay() (contents Contents, err error) {
-	records, err := s.db.NewIter(nil)
+func (s *Store) form() form {
+	if old := s.old.Load(); old != nil {
+		return old
+	}
+	return s.segments
+}
+
+// unlessFailed makes a call, unless an earlier one has failed. What the disk holds is unknown after
+// a failure, and a later sync that succeeds would not cover the write that was lost.
+func (s *Store) unlessFailed(call func() error) error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	err := call()
 	if err != nil {
-		return contents, err
+		s.failure.CompareAndSwap(nil, new(err))
 	}
-	defer func() { err = errors.Join(err, records.Close()) }()
-	for records.First(); records.Valid(); records.Next() {
-		number, highest := parseKey(records.Key())
-		if previous := s.writes.Swap(number); number == 0 || previous != 0 && number != previous+1 {
-			return contents, fmt.Errorf("record %d follows record %d", number, previous)
-		}
-		s.highest = highest
-		record, err := decodeRecord(records.Value())
-		if err == nil {
-			err = contents.Add(record)
-		}
-		if err != nil {
-			return contents, fmt.Errorf("record %d: %w", number, err)
-		}
-	}
-	return contents, nil
+	return err
 }
 
-// Append makes the records durable with one sync.
+// Append makes the records durable, all or none, with one sync.
 func (s *Store) Append(records ...Record) error {
-	batch := s.db.NewBatch()
-	defer batch.Close()
-	number := s.writes.Load()
-	for _, r := range records {
-		if n := len(r.Entries); n > 0 {
-			s.highest = max(s.highest, r.Entries[n-1].GetIndex())
-		}
-		number++
-		value, err := r.encode()
-		if err == nil {
-			err = batch.Set(key(number, s.highest), value, nil)
-		}
-		if err != nil {
-			return err
-		}
+	if s.Level() == level.One {
+		s.switching.Lock()
+		defer s.switching.Unlock()
 	}
-	if err := batch.Commit(pebble.Sync); err != nil {
-		return err
-	}
-	s.writes.Store(number)
-	return nil
+	return s.unlessFailed(func() error { return s.form().Append(records...) })
 }
 
-// Writes counts the records ever made durable. An older copy of the store has a lower count.
-func (s *Store) Writes() uint64 { return s.writes.Load() }
-
-// Trim drops the oldest records that hold no entry after index. The newest always stays, for its
-// hard state and its number.
+// Trim drops some of the oldest records that hold no entry after index. The newest always stays,
+// for its hard state.
 func (s *Store) Trim(index uint64) error {
-	records, err := s.db.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	var keep uint64
-	for records.First(); records.Valid(); records.Next() {
-		number, highest := parseKey(records.Key())
-		if keep = number; highest > index || number >= s.Writes() {
-			break
-		}
-	}
-	if err := records.Close(); err != nil || keep == 0 {
-		return err
-	}
-	return s.db.DeleteRange(key(0, 0), key(keep, 0), pebble.NoSync)
+	return s.unlessFailed(func() error { return s.form().Trim(index) })
 }
 
-// Close releases the store.
-func (s *Store) Close() error { return s.db.Close() }
-
-func key(number, highest uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, number), highest)
-}
-
-func parseKey(key []byte) (number, highest uint64) {
-	if len(key) != 16 {
-		return 0, 0
+// Level returns the level of the log's form.
+func (s *Store) Level() level.Level {
+	if s.old.Load() != nil {
+		return level.One
 	}
-	return binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])
+	return level.Two
 }
 
-type pebbleLogger struct{ *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, args ...any) { l.Debug(fmt.Sprintf(format, args...)) }
-
-func (l pebbleLogger) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
-
-// Fatalf follows a failed sync. What the disk holds is then unknown, so no write may follow it.
-func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.Error("the disk failed a write to the log", "error", fmt.Sprintf(format, args...))
-	os.Exit(1)
+// Writes counts the records ever made durable in a log of level 1. At level 2 it is zero.
+func (s *Store) Writes() uint64 {
+	if old := s.old.Load(); old != nil {
+		return old.Writes()
+	}
+	return 0
 }
+
+// Close releases the store. No other call may be under way.
+func (s *Store) Close() error { return s.form().Close() }

@@ -3,153 +3,161 @@ package log
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io/fs"
 	"log/slog"
-	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 )
 
-var quiet = slog.New(slog.DiscardHandler)
-
-// record returns a write of the entries first to last, with a commit just behind them.
-func record(term, first, last uint64) Record {
-	r := Record{HardState: &raftpb.HardState{Term: &term, Commit: new(first - 1)}}
+// write returns a record of the entries first to last, with a commit just behind them.
+func write(term, first, last uint64, size int) Record {
+	r := Record{HardState: &raftpb.HardState{Term: &term, Vote: new(term + 7), Commit: new(first - 1)}}
 	for index := first; index <= last; index++ {
-		r.Entries = append(r.Entries, &raftpb.Entry{Term: &term, Index: &index, Data: bytes.Repeat([]byte{byte(index)}, 4000)})
+		r.Entries = append(r.Entries, &raftpb.Entry{Term: &term, Index: &index, Data: bytes.Repeat([]byte{byte(index)}, size)})
 	}
 	return r
 }
 
-func must(t *testing.T, err error) {
+// failer is a *testing.T or a *rapid.T.
+type failer interface {
+	Helper()
+	Fatalf(format string, args ...any)
+}
+
+func must(t failer, err error) {
 	t.Helper()
 	if err != nil {
-		t.Fatal(err)
+		t.Fatalf("%v", err)
 	}
 }
 
-func open(t *testing.T, files vfs.FS, dir string) (*Store, Contents) {
+// on returns a directory whose segments fill after a few records.
+func on(files disk.FS) Dir {
+	return Dir{FS: files, Path: "log", Logger: slog.New(slog.DiscardHandler), SegmentBytes: 8 << 10}
+}
+
+func open(t failer, d Dir) (*Store, Contents) {
 	t.Helper()
-	s, contents, err := Open(files, dir, quiet)
+	s, contents, err := d.Open()
 	must(t, err)
 	return s, contents
 }
 
-func create(t *testing.T, files vfs.FS, dir string, records ...Record) *Store {
+func read(d Dir) (Contents, error) {
+	s, contents, err := d.Open()
+	if err != nil {
+		return contents, err
+	}
+	return contents, s.Close()
+}
+
+// create syncs each record by itself.
+func create(t failer, d Dir, at level.Level, records ...Record) *Store {
 	t.Helper()
-	must(t, Create(files, dir, quiet))
-	s, _ := open(t, files, dir)
+	must(t, d.Create(at))
+	s, _ := open(t, d)
 	for _, r := range records {
 		must(t, s.Append(r))
 	}
 	return s
 }
 
-// terms returns the index of the first entry and the term of each.
-func terms(c Contents) (first uint64, terms []uint64) {
-	for _, e := range slices.Backward(c.Entries) {
-		first, terms = e.GetIndex(), slices.Insert(terms, 0, e.GetTerm())
-	}
-	return first, terms
-}
-
-func TestAppendedRecordsSurvivePowerLoss(t *testing.T) {
-	files := vfs.NewCrashableMem()
-	s := create(t, files, "log", record(1, 2, 5), record(2, 4, 4), record(2, 5, 6))
-	defer s.Close()
-	for _, kept := range []int{0, 50, 100} {
-		after, contents := open(t, files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: rand.New(rand.NewPCG(1, 2))}), "log")
-		first, got := terms(contents)
-		if want := []uint64{1, 1, 2, 2, 2}; first != 2 || !slices.Equal(got, want) || contents.HardState.GetCommit() != 4 || after.Writes() != 3 {
-			t.Fatalf("from %d: terms %v, %v, %d writes", first, got, contents.HardState, after.Writes())
-		}
-		must(t, after.Close())
-	}
-}
-
-func TestARestoreEndsTheEarlierEntries(t *testing.T) {
-	restored := Record{HardState: &raftpb.HardState{Term: new(uint64(3))}, Restored: true}
-	files := vfs.NewMem()
-	must(t, create(t, files, "log", record(1, 2, 9), restored, record(3, 6, 6)).Close())
-	s, contents := open(t, files, "log")
-	defer s.Close()
-	if first, got := terms(contents); first != 6 || !slices.Equal(got, []uint64{3}) {
-		t.Fatalf("from %d: terms %v", first, got)
-	}
-}
-
-func TestTrimKeepsLaterEntriesAndTheCount(t *testing.T) {
-	for through, wantFirst := range map[uint64]uint64{1: 2, 4: 4, 5: 6, 100: 6} {
-		files := vfs.NewMem()
-		s := create(t, files, "log", record(1, 2, 3), record(1, 4, 5), record(1, 6, 7))
-		must(t, errors.Join(s.Trim(through), s.Close()))
-		s, contents := open(t, files, "log")
-		if first, _ := terms(contents); first != wantFirst || s.Writes() != 3 {
-			t.Errorf("trimmed through %d: starts at %d after %d writes, want %d after 3", through, first, s.Writes(), wantFirst)
-		}
-		must(t, s.Close())
-	}
-}
-
-// harmed returns a copy of a store that was never closed, with its write-ahead file changed.
-func harmed(t *testing.T, harm func(wal []byte, lastWrite int) []byte) string {
-	dir, crashed := filepath.Join(t.TempDir(), "log"), t.TempDir()
-	s := create(t, vfs.Default, dir)
-	defer s.Close()
-	for index := uint64(2); index <= 40; index++ {
-		must(t, s.Append(record(1, index, index)))
-	}
-	must(t, os.CopyFS(crashed, os.DirFS(dir)))
-	wals, err := filepath.Glob(filepath.Join(crashed, "*.log"))
-	must(t, err)
-	path := slices.Max(wals)
-	wal, err := os.ReadFile(path)
-	must(t, errors.Join(err, os.WriteFile(path, harm(wal, bytes.LastIndex(wal, bytes.Repeat([]byte{40}, 100))), 0o600)))
-	return crashed
-}
-
-func TestATornLastWriteIsDropped(t *testing.T) {
-	s, contents := open(t, vfs.Default, harmed(t, func(wal []byte, lastWrite int) []byte { return wal[:lastWrite] }))
-	defer s.Close()
-	if first, got := terms(contents); first != 2 || len(got) != 38 || contents.HardState.GetCommit() != 38 {
-		t.Fatalf("%d entries from %d with %v, want all but the last record", len(got), first, contents.HardState)
-	}
-}
-
-func TestDamageToSyncedDataIsReported(t *testing.T) {
-	dir := harmed(t, func(wal []byte, _ int) []byte {
-		wal[10_000] ^= 1
-		return wal
-	})
-	for _, dir := range []string{dir, filepath.Join(dir, "missing")} {
-		if _, _, err := Open(vfs.Default, dir, quiet); !errors.Is(err, ErrDamaged) {
-			t.Errorf("got %v, want ErrDamaged", err)
+func sum(records ...Record) (c Contents) {
+	for _, r := range records {
+		if err := c.Add(r); err != nil {
+			panic(err)
 		}
 	}
+	return c
 }
 
-func FuzzRecords(f *testing.F) {
-	seed := func(r Record) []byte {
-		value, _ := r.encode()
-		return value
+// holds says whether got is want, less some of the entries up to trimmed.
+func holds(got, want Contents, trimmed uint64) bool {
+	lost := len(want.Entries) - len(got.Entries)
+	return lost >= 0 && (lost == 0 || want.Entries[lost-1].GetIndex() <= trimmed) && proto.Equal(got.HardState, want.HardState) &&
+		slices.EqualFunc(got.Entries, want.Entries[lost:], func(a, b *raftpb.Entry) bool { return proto.Equal(a, b) })
+}
+
+// describe returns the commit, and each entry as index@term.
+func describe(c Contents) string {
+	text := fmt.Sprint("commit ", c.HardState.GetCommit(), ":")
+	for _, e := range c.Entries {
+		text += fmt.Sprint(" ", e.GetIndex(), "@", e.GetTerm())
 	}
-	f.Add(seed(record(1, 2, 3)), seed(record(2, 3, 4)))
-	f.Add(seed(record(1, 5, 5)), seed(Record{Restored: true}))
-	f.Fuzz(func(t *testing.T, a, b []byte) {
-		var contents Contents
-		for _, value := range [][]byte{a, b} {
-			if r, err := decodeRecord(value); err != nil || contents.Add(r) != nil {
-				return
+	return text
+}
+
+func atEachLevel(t *testing.T, test func(*testing.T, level.Level)) {
+	for _, at := range []level.Level{1, 2} {
+		t.Run(fmt.Sprint("level ", at), func(t *testing.T) { test(t, at) })
+	}
+}
+
+func TestRecordsAddUp(t *testing.T) {
+	restored := Record{HardState: &raftpb.HardState{Term: new(uint64(3)), Commit: new(uint64(5))}, Restored: true}
+	atEachLevel(t, func(t *testing.T, at level.Level) {
+		for want, records := range map[string][]Record{
+			"commit 0:":                     nil,
+			"commit 4: 2@1 3@1 4@2 5@2 6@2": {write(1, 2, 5, 10), write(2, 4, 4, 10), write(2, 5, 6, 10)},
+			"commit 5:":                     {write(1, 2, 9, 10), restored},
+			"commit 5: 6@3":                 {write(1, 2, 9, 10), restored, write(3, 6, 6, 10)},
+			"commit 8: 9@1":                 {write(1, 2, 3, 10), write(1, 9, 9, 10)},
+		} {
+			d := on(disk.NewMemory())
+			must(t, create(t, d, at, records...).Close())
+			s, got := open(t, d)
+			if describe(got) != want || s.Level() != at {
+				t.Errorf("got %q at level %d, want %q", describe(got), s.Level(), want)
 			}
+			must(t, s.Close())
 		}
-		for i, e := range contents.Entries {
-			if want := contents.Entries[0].GetIndex() + uint64(i); e.GetIndex() != want {
-				t.Fatalf("entry %d stands where %d should", e.GetIndex(), want)
+	})
+}
+
+func TestTrimKeepsLaterEntriesAndTheNewestRecord(t *testing.T) {
+	atEachLevel(t, func(t *testing.T, at level.Level) {
+		for through, wantFirst := range map[uint64]uint64{1: 2, 4: 4, 5: 6, 100: 6} {
+			d := on(disk.NewMemory())
+			s := create(t, d, at, write(1, 2, 3, 4000), write(1, 4, 5, 4000), write(1, 6, 7, 4000))
+			must(t, errors.Join(s.Trim(through), s.Close()))
+			got, err := read(d)
+			if must(t, err); got.Entries[0].GetIndex() != wantFirst {
+				t.Errorf("trimmed through %d: %s, want it to start at %d", through, describe(got), wantFirst)
 			}
 		}
 	})
+}
+
+func TestCreateRefusesToReplaceALog(t *testing.T) {
+	atEachLevel(t, func(t *testing.T, at level.Level) {
+		d := on(disk.NewMemory())
+		must(t, d.Create(at))
+		if err := d.Create(2); !errors.Is(err, fs.ErrExist) {
+			t.Fatalf("got %v", err)
+		}
+	})
+}
+
+func TestAnAppendCostsOneSync(t *testing.T) {
+	files, syncs := disk.NewMemory(), 0
+	s := create(t, Dir{FS: files, Path: "log"}, 2)
+	files.Before = func(op disk.Op, _ string) error {
+		if op == disk.OpSync || op == disk.OpSyncDir {
+			syncs++
+		}
+		return nil
+	}
+	for i := range uint64(1000) {
+		must(t, s.Append(write(1, 2*i+1, 2*i+1, 100), write(1, 2*i+2, 2*i+2, 100)))
+	}
+	if syncs != 1000 {
+		t.Fatalf("1000 appends took %d syncs", syncs)
+	}
 }

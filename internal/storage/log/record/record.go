@@ -1,4 +1,5 @@
-package log
+// Package record says what a writer's log holds, whatever its form on disk.
+package record
 
 import (
 	"errors"
@@ -7,6 +8,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
+
+// ErrDamaged says that a log has lost something that it had made durable.
+var ErrDamaged = errors.New("the log is damaged")
+
+// Damaged returns an ErrDamaged that says what is wrong.
+func Damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+}
 
 // Record is one atomic write.
 type Record struct {
@@ -17,8 +26,16 @@ type Record struct {
 	Entries []*raftpb.Entry
 }
 
-// encode uses the message in which the Raft library itself describes a write to storage.
-func (r Record) encode() ([]byte, error) {
+// LastIndex returns the index of the last entry, or zero.
+func (r Record) LastIndex() uint64 {
+	if len(r.Entries) == 0 {
+		return 0
+	}
+	return r.Entries[len(r.Entries)-1].GetIndex()
+}
+
+// AppendTo encodes the record, as the message in which the Raft library describes a write to storage.
+func (r Record) AppendTo(buffer []byte) ([]byte, error) {
 	m := &raftpb.Message{
 		Type: raftpb.MsgStorageAppend.Enum(), Entries: r.Entries,
 		Term: new(r.HardState.GetTerm()), Vote: new(r.HardState.GetVote()), Commit: new(r.HardState.GetCommit()),
@@ -26,16 +43,17 @@ func (r Record) encode() ([]byte, error) {
 	if r.Restored {
 		m.Snapshot = &raftpb.Snapshot{}
 	}
-	return proto.Marshal(m)
+	return proto.MarshalOptions{}.MarshalAppend(buffer, m)
 }
 
-func decodeRecord(value []byte) (Record, error) {
+// Decode reverses AppendTo. The record shares no memory with the value.
+func Decode(value []byte) (Record, error) {
 	var m raftpb.Message
 	if err := proto.Unmarshal(value, &m); err != nil {
-		return Record{}, err
+		return Record{}, Damaged("%v", err)
 	}
 	if m.GetType() != raftpb.MsgStorageAppend {
-		return Record{}, errors.New("it is not a write")
+		return Record{}, Damaged("a record is not a write")
 	}
 	hard := &raftpb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
 	return Record{HardState: hard, Restored: m.GetSnapshot() != nil, Entries: m.GetEntries()}, nil
@@ -59,7 +77,7 @@ func (c *Contents) Add(r Record) error {
 			first, next := c.Entries[0].GetIndex(), c.Entries[len(c.Entries)-1].GetIndex()+1
 			switch index := e.GetIndex(); {
 			case i > 0 && index != next:
-				return fmt.Errorf("entry %d follows entry %d", index, next-1)
+				return Damaged("entry %d follows entry %d", index, next-1)
 			case index < first || index > next:
 				// A gap is left where a snapshot outran the log. The reader checks that it covers it.
 				c.Entries = nil

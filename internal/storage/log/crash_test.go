@@ -1,0 +1,184 @@
+package log
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
+)
+
+// history drives a log through faults, and knows what it must hold.
+type history struct {
+	t     *rapid.T
+	files *disk.Memory
+	store *Store
+	// saved were acknowledged or read back. The batch in doubt may be there too.
+	saved, inDoubt []Record
+	trimmed        uint64
+	upgraded       bool
+
+	// mu guards the fault, since Pebble changes the disk from goroutines of its own.
+	mu     sync.Mutex
+	random *rand.Rand
+	// fuse counts the changes of the disk down to the one that fails.
+	fuse   int
+	cut    bool
+	frozen *disk.Memory // what a power cut left
+}
+
+func (h *history) before(disk.Op, string) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.fuse--; h.fuse == 0 {
+		if h.cut {
+			h.frozen = h.files.AfterPowerCut(h.random)
+		}
+		return syscall.EIO
+	}
+	if h.frozen != nil {
+		return syscall.EIO
+	}
+	return nil
+}
+
+// arm draws the next fault: a power cut, or one failed call after which the process restarts.
+func (h *history) arm() {
+	fuse, cut := rapid.IntRange(1, 60).Draw(h.t, "fuse"), rapid.Bool().Draw(h.t, "cut")
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.frozen != nil {
+		h.files = h.frozen
+	}
+	h.files.Before, h.fuse, h.cut, h.frozen = h.before, fuse, cut, nil
+}
+
+// failed checks that an error is the one that was planted.
+func (h *history) failed(err error) bool {
+	if err != nil && (!errors.Is(err, syscall.EIO) || errors.Is(err, ErrDamaged)) {
+		h.t.Fatalf("a fault of the disk gave %v", err)
+	}
+	return err != nil
+}
+
+// reopen checks what the log holds, and that all of it would survive a power cut.
+func (h *history) reopen() (opened bool) {
+	store, got, err := on(h.files).Open()
+	if h.failed(err) {
+		return false
+	}
+	if with := slices.Concat(h.saved, h.inDoubt); holds(got, sum(with...), h.trimmed) {
+		h.saved = with
+	}
+	h.store, h.inDoubt = store, nil
+	if want := sum(h.saved...); !holds(got, want, h.trimmed) {
+		h.t.Fatalf("got %s, want %s trimmed through %d", describe(got), describe(want), h.trimmed)
+	}
+	if h.upgraded && store.Level() != 2 {
+		h.t.Fatalf("the upgrade was undone")
+	}
+	h.upgraded = store.Level() == 2
+	if after, err := read(on(h.files.AfterPowerCut(disk.KeepNothing{}))); err != nil || !holds(after, got, h.trimmed) {
+		h.t.Fatalf("Open returned %s, but a power cut left %s, %v", describe(got), describe(after), err)
+	}
+	return true
+}
+
+// drawBatch returns what Raft might write next. Each record has a term of its own.
+func (h *history) drawBatch() (batch []Record) {
+	for range rapid.IntRange(1, 3).Draw(h.t, "records") {
+		all := slices.Concat(h.saved, batch)
+		next := h.trimmed + 1
+		if entries := sum(all...).Entries; len(entries) > 0 {
+			last := entries[len(entries)-1].GetIndex()
+			next = max(next, entries[0].GetIndex(), last+1-min(last, rapid.Uint64Range(0, 2).Draw(h.t, "replaced")))
+		}
+		size := rapid.SampledFrom([]int{0, 50, 480, 3000}).Draw(h.t, "size")
+		r := write(uint64(len(all)+1), next, next+rapid.Uint64Range(0, 3).Draw(h.t, "entries")-1, size)
+		r.Restored = rapid.IntRange(0, 30).Draw(h.t, "restored") == 30
+		batch = append(batch, r)
+	}
+	return batch
+}
+
+func (h *history) step(mayUpgrade bool) error {
+	switch choice := rapid.IntRange(0, 9).Draw(h.t, "step"); {
+	case choice == 9 && mayUpgrade:
+		err := h.store.Upgrade()
+		h.upgraded = h.upgraded || err == nil
+		return err
+	case choice >= 7:
+		h.trimmed = max(h.trimmed, sum(h.saved...).HardState.GetCommit())
+		return h.store.Trim(h.trimmed)
+	}
+	h.inDoubt = h.drawBatch()
+	err := h.store.Append(h.inDoubt...)
+	// Pebble may finish a sync that was under way when another goroutine met the power cut.
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if err == nil && h.frozen != nil {
+		return syscall.EIO
+	}
+	if err == nil {
+		h.saved, h.inDoubt = append(h.saved, h.inDoubt...), nil
+	}
+	return err
+}
+
+func checkHistories(t *testing.T, start level.Level, mayUpgrade bool) {
+	rapid.Check(t, func(t *rapid.T) {
+		h := &history{t: t, files: disk.NewMemory(), random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}
+		must(t, on(h.files).Create(start))
+		h.files = h.files.AfterPowerCut(h.random)
+		for range 8 {
+			if h.arm(); !h.reopen() {
+				continue
+			}
+			for range 30 {
+				if h.failed(h.step(mayUpgrade)) {
+					break
+				}
+			}
+			h.failed(h.store.Close())
+		}
+		h.arm()
+		h.files.Before = nil
+		h.reopen()
+		must(t, h.store.Close())
+	})
+}
+
+func TestFaultsLoseNothingThatWasSaved(t *testing.T) {
+	atEachLevel(t, func(t *testing.T, at level.Level) { checkHistories(t, at, false) })
+	t.Run("with an upgrade", func(t *testing.T) { checkHistories(t, 1, true) })
+}
+
+func TestAfterOneFailureEveryCallFails(t *testing.T) {
+	atEachLevel(t, func(t *testing.T, at level.Level) {
+		for _, failing := range []disk.Op{disk.OpWrite, disk.OpSync} {
+			files := disk.NewMemory()
+			var armed atomic.Bool
+			files.Before = func(op disk.Op, _ string) error {
+				if op == failing && armed.Swap(false) {
+					return syscall.ENOSPC
+				}
+				return nil
+			}
+			s := create(t, on(files), at)
+			armed.Store(true)
+			for i, err := range []error{s.Append(write(1, 1, 1, 10)), s.Append(write(1, 2, 2, 10)), s.Trim(1), s.Upgrade()} {
+				if !errors.Is(err, syscall.ENOSPC) {
+					t.Errorf("call %d after a failed %s gave %v", i, failing, err)
+				}
+			}
+			must(t, s.Close())
+		}
+	})
+}

@@ -1,0 +1,193 @@
+package segment
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
+	"github.com/tidewell-grid/keelson/internal/storage/log/record"
+)
+
+// A segment is a run of sectors, each with a checksum of its own:
+//
+//	guard (1) | payload (506) | CRC-32C (4) | guard (1)
+//
+// The first page holds two marks. Batches follow, each starting in a fresh sector, and then zeros.
+// The payloads of a batch hold its length (8), and then each record after its length (4).
+const (
+	sectorSize  = disk.SectorSize
+	payloadSize = sectorSize - 6
+	guard       = 0xA5
+	// headerSize keeps batches out of the page that is rewritten after every sync.
+	headerSize   = 4096
+	batchPrefix  = 8
+	recordPrefix = 4
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	order      = binary.LittleEndian
+)
+
+// number names a segment. They count from one.
+type number uint64
+
+// checksum covers the sector's place too, so that one that lands in the wrong place is damage.
+func (n number) checksum(offset int, payload []byte) uint32 {
+	return crc32.Update(uint32(n)<<20+uint32(offset/sectorSize), castagnoli, payload)
+}
+
+// appendSectors appends the sectors that hold a payload at an offset in the segment.
+func (n number) appendSectors(sectors []byte, offset int, payload []byte) []byte {
+	for part := range slices.Chunk(payload, payloadSize) {
+		sectors = append(append(append(sectors, guard), part...), make([]byte, payloadSize-len(part))...)
+		sectors = append(order.AppendUint32(sectors, n.checksum(offset, sectors[len(sectors)-payloadSize:])), guard)
+		offset += sectorSize
+	}
+	return sectors
+}
+
+// payload returns what the sector at an offset holds, or nil unless it is there and whole.
+func (n number) payload(segment []byte, offset int) []byte {
+	if offset+sectorSize > len(segment) {
+		return nil
+	}
+	sector := segment[offset:][:sectorSize]
+	payload := sector[1:][:payloadSize]
+	if sector[0] != guard || sector[sectorSize-1] != guard || order.Uint32(sector[1+payloadSize:]) != n.checksum(offset, payload) {
+		return nil
+	}
+	return payload
+}
+
+// unwritten says whether a write has yet to reach one end of a sector. Batches are written over
+// zeros, so a power cut leaves each sector whole or unwritten. A flipped bit leaves it neither.
+func unwritten(sector []byte) bool { return sector[0] == 0 || sector[sectorSize-1] == 0 }
+
+// mark says how much of a segment has been synced. Without it, a lost block at the end of the log
+// would look like a write that never happened.
+type mark struct {
+	end int
+	// sealed says that the log goes on in the next segment.
+	sealed bool
+}
+
+// rank is the stored form of a mark. A later mark never has a lower one.
+func (m mark) rank() uint64 {
+	if m.sealed {
+		return uint64(m.end) + 1
+	}
+	return uint64(m.end)
+}
+
+// markSector returns the sector that holds a mark in slot 0 or 1.
+func (n number) markSector(slot int, m mark) []byte {
+	return n.appendSectors(nil, slot*sectorSize, order.AppendUint64(nil, m.rank()))
+}
+
+// parsed is what a segment says of itself.
+type parsed struct {
+	// mark is the later of the two, and slot holds it.
+	mark mark
+	slot int
+	// synced is how far whole batches must reach.
+	synced int
+	// end follows the last whole batch. It may be past the mark, which trails by a sync.
+	end int
+}
+
+// readMarks allows one mark to be unreadable, since they are written in place. But a mark is
+// written only after a batch that the other does not cover was synced, so that batch must be there.
+func (n number) readMarks(segment []byte) (p parsed, err error) {
+	var best uint64
+	torn := 0
+	for slot := range 2 {
+		if payload := n.payload(segment, slot*sectorSize); payload == nil {
+			torn++
+		} else if rank := order.Uint64(payload); rank > best {
+			best, p.slot = rank, slot
+		}
+	}
+	end := best &^ 1
+	if end < headerSize || end%sectorSize != 0 {
+		return p, record.Damaged("its header is unreadable")
+	}
+	if end > uint64(len(segment)) {
+		return p, record.Damaged("it has %d bytes, but %d were synced", len(segment), end)
+	}
+	p.mark, p.synced = mark{end: int(end), sealed: best != end}, int(end)+torn*sectorSize
+	return p, nil
+}
+
+// appendBatch encodes records as one batch.
+func appendBatch(batch []byte, records []record.Record) (_ []byte, err error) {
+	start := len(batch)
+	batch = order.AppendUint64(batch, 0)
+	for _, r := range records {
+		at := len(batch)
+		if batch, err = r.AppendTo(order.AppendUint32(batch, 0)); err != nil {
+			return nil, err
+		}
+		order.PutUint32(batch[at:], uint32(len(batch)-at-recordPrefix))
+	}
+	order.PutUint64(batch[start:], uint64(len(batch)-start))
+	return batch, nil
+}
+
+// batchAt gathers the batch at an offset into the buffer, and returns the offset after it. That is
+// zero if a sector is not whole.
+func (n number) batchAt(segment []byte, offset int, buffer []byte) (batch []byte, end int) {
+	for batch = buffer[:0]; len(batch) == 0 || uint64(len(batch)) < order.Uint64(batch); offset += sectorSize {
+		payload := n.payload(segment, offset)
+		if payload == nil {
+			return nil, 0
+		}
+		batch = append(batch, payload...)
+	}
+	return batch[:max(order.Uint64(batch), batchPrefix)], offset
+}
+
+func playBatch(batch []byte, play func(record.Record) error) error {
+	for rest := batch[batchPrefix:]; len(rest) > 0; {
+		if len(rest) < recordPrefix || uint64(order.Uint32(rest)) > uint64(len(rest)-recordPrefix) {
+			return record.Damaged("a record overruns its batch")
+		}
+		value := rest[recordPrefix:][:order.Uint32(rest)]
+		r, err := record.Decode(value)
+		if err == nil {
+			err = play(r)
+		}
+		if err != nil {
+			return err
+		}
+		rest = rest[recordPrefix+len(value):]
+	}
+	return nil
+}
+
+// parse plays the records of a segment's whole batches. What follows them is a torn write only if
+// it lies past the mark and each of its sectors is whole or unwritten. Anything else is damage.
+func (n number) parse(segment []byte, play func(record.Record) error) (p parsed, err error) {
+	if p, err = n.readMarks(segment); err != nil {
+		return p, err
+	}
+	var batch []byte
+	for next := headerSize; next != 0; {
+		p.end = next
+		if batch, next = n.batchAt(segment, p.end, batch); next != 0 {
+			if err := playBatch(batch, play); err != nil {
+				return p, err
+			}
+		}
+	}
+	if p.end < p.synced {
+		return p, record.Damaged("the batch at byte %d is unreadable, but was synced", p.end)
+	}
+	for offset := p.end; offset+sectorSize <= len(segment); offset += sectorSize {
+		if !unwritten(segment[offset:]) && n.payload(segment, offset) == nil {
+			return p, record.Damaged("the sector at byte %d fails its checksum", offset)
+		}
+	}
+	return p, nil
+}

@@ -1,0 +1,93 @@
+package segment
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/tidewell-grid/keelson/internal/storage/log/record"
+)
+
+// aheadShare is the part of a segment that is filled with zeros at a time.
+const aheadShare = 64
+
+// Log is an open log. One goroutine appends, and one trims. After an error it must only be closed.
+type Log struct {
+	dir Dir
+
+	// These belong to the goroutine that appends.
+	tail    *tail
+	batch   []byte
+	highest uint64 // of all the entries so far
+
+	mu sync.Mutex
+	// first is the oldest segment, and newest the last one that holds a record.
+	first, newest number
+	// sealed has an element for each sealed segment: the highest index in it or before it.
+	sealed []uint64
+}
+
+// Publish makes a draft the directory's log, in one durable step.
+func (l *Log) Publish() error { return l.dir.writeFirst(1) }
+
+// Append makes the records durable, all or none, with one sync unless the segment is full.
+func (l *Log) Append(records ...record.Record) (err error) {
+	if len(records) == 0 {
+		return nil
+	}
+	if l.tail.end > max(headerSize, l.dir.SegmentBytes-1) {
+		if err := l.nextSegment(); err != nil {
+			return err
+		}
+	}
+	if l.batch, err = appendBatch(l.batch[:0], records); err != nil {
+		return err
+	}
+	if err := l.tail.append(l.batch, l.dir.SegmentBytes/aheadShare); err != nil {
+		return err
+	}
+	for _, r := range records {
+		l.highest = max(l.highest, r.LastIndex())
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.newest = l.tail.number
+	return nil
+}
+
+func (l *Log) nextSegment() error {
+	full := l.tail
+	next, err := l.dir.createTail(full.number + 1)
+	if err != nil {
+		return err
+	}
+	l.tail = next
+	if err := errors.Join(full.seal(), full.file.Close()); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sealed = append(l.sealed, l.highest)
+	return nil
+}
+
+// Trim removes the oldest segments that hold no entry after index. The newest record always stays,
+// for its hard state.
+func (l *Log) Trim(index uint64) error {
+	l.mu.Lock()
+	before := l.first
+	for l.first < l.newest && l.sealed[0] <= index {
+		l.first, l.sealed = l.first+1, l.sealed[1:]
+	}
+	first := l.first
+	l.mu.Unlock()
+	if first == before {
+		return nil
+	}
+	if err := l.dir.writeFirst(first); err != nil {
+		return err
+	}
+	return l.dir.removeBefore(first)
+}
+
+// Close releases the log.
+func (l *Log) Close() error { return l.tail.file.Close() }

@@ -1,0 +1,104 @@
+package segment
+
+import (
+	"errors"
+
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
+)
+
+// tail is the segment that takes appends.
+type tail struct {
+	number number
+	file   disk.File
+	// Batches reach to end, and zeros from there to size.
+	end, size int
+	// slot holds the newest mark. The slots take turns, so a power cut can tear only one of them.
+	slot    int
+	sectors []byte
+}
+
+// createTail makes an empty segment, durably.
+func (d Dir) createTail(n number) (*tail, error) {
+	file, err := d.FS.Create(d.segmentPath(n))
+	if err != nil {
+		return nil, err
+	}
+	t := &tail{number: n, file: file, end: headerSize, size: headerSize}
+	header := make([]byte, headerSize)
+	for slot := range 2 {
+		copy(header[slot*sectorSize:], n.markSector(slot, mark{end: headerSize}))
+	}
+	if err = t.writeAndSync(header, 0); err == nil {
+		err = d.FS.SyncDir(d.Path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return t, nil
+}
+
+// reopenTail makes all that was read from a segment durable, and cuts off a torn write, whose
+// sectors could otherwise complete a later one.
+//
+// What no sync is known to have covered is written again: after a failed sync, Linux still serves
+// the data from its cache, but no later sync writes it.
+func (d Dir) reopenTail(n number, segment []byte, p parsed) (*tail, error) {
+	file, err := d.FS.Open(d.segmentPath(n))
+	if err != nil {
+		return nil, err
+	}
+	t := &tail{number: n, file: file, end: p.end, size: p.end, slot: p.slot}
+	if err = errors.Join(t.writeMark(p.mark), file.Truncate(int64(p.end))); err == nil {
+		err = t.writeAndSync(segment[p.mark.end:p.end], p.mark.end)
+	}
+	if err == nil && p.end > p.mark.end {
+		err = t.advanceMark()
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return t, nil
+}
+
+// append makes a batch durable. A small one that makes the file grow also writes zeros ahead, so
+// that the next ones are overwrites, whose syncs do not wait for the file system's journal.
+func (t *tail) append(batch []byte, ahead int) error {
+	t.sectors = t.number.appendSectors(t.sectors[:0], t.end, batch)
+	end := t.end + len(t.sectors)
+	if end > t.size && len(t.sectors) < ahead/4 {
+		t.sectors = append(t.sectors, make([]byte, ahead)...)
+	}
+	if err := t.writeAndSync(t.sectors, t.end); err != nil {
+		return err
+	}
+	t.end, t.size = end, max(t.size, t.end+len(t.sectors))
+	return t.advanceMark()
+}
+
+// advanceMark records a sync that has just returned. The mark becomes durable with the next one, or
+// when the kernel writes it back. Sent along with its batch, it could reach the disk first, and a
+// torn write would look like damage.
+func (t *tail) advanceMark() error {
+	t.slot ^= 1
+	return t.writeMark(mark{end: t.end})
+}
+
+// seal says durably that the next segment exists, so that its loss will be noticed.
+func (t *tail) seal() error {
+	if err := t.writeMark(mark{end: t.end, sealed: true}); err != nil {
+		return err
+	}
+	return t.file.Sync()
+}
+
+func (t *tail) writeMark(m mark) error {
+	_, err := t.file.WriteAt(t.number.markSector(t.slot, m), int64(t.slot*sectorSize))
+	return err
+}
+
+func (t *tail) writeAndSync(data []byte, offset int) error {
+	if _, err := t.file.WriteAt(data, int64(offset)); err != nil {
+		return err
+	}
+	return t.file.Sync()
+}
