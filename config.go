@@ -11,8 +11,15 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/server"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -81,6 +88,17 @@ func (c Config) validate() error {
 		}
 	}
 	return roster.Member{ID: 1, Name: c.Name, Role: c.Role, Address: cmp.Or(c.Advertise, c.Listen)}.Validate()
+}
+
+// member describes the node on a real machine. Its address and network are known only once it listens.
+func (c Config) member(store bucket.Store, held *replica.Replica) node.Config {
+	return node.Config{
+		Name: c.Name, Role: c.Role, Dir: c.Dir, ExpectWriters: c.ExpectWriters,
+		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
+		Settings: state.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace},
+		Replica:  held, Load: c.Load, Logger: c.Logger,
+		Runtime: machine.System(), Disk: disk.OS{}, Bucket: store,
+	}
 }
 
 // loadCredentials returns nil if there are none.

@@ -3,35 +3,28 @@ package keelson
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/relay"
 	"github.com/tidewell-grid/keelson/internal/server"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
-	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-// handOverTimeout bounds a stopping writer's attempt to pass the lead on.
-const handOverTimeout = 3 * time.Second
 
 // Node is one member of a cluster. Its methods are safe for concurrent use.
 type Node struct {
 	config    Config
 	listener  net.Listener
 	store     bucket.Store
-	probed    bool // the store has been seen to honour conditional writes
 	replica   *replica.Replica
 	consensus *node.Node
 	service   *service.Service
@@ -56,36 +49,32 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	if n.store, err = bucket.Open(ctx, bucket.Config{URL: config.Bucket, Endpoint: config.S3Endpoint}); err != nil {
 		return nil, err
 	}
+	member := config.member(n.store, n.replica)
 	// Until it listens, clients are turned away at once instead of waiting out the bucket.
-	if err := n.probeAtStart(ctx); err != nil {
-		return nil, err
+	if member.Probed, err = node.Probe(ctx, member); err != nil {
+		return nil, fmt.Errorf("cannot use %s: %w", config.Bucket, err)
 	}
 	if n.listener, err = net.Listen("tcp", config.Listen); err != nil {
 		return nil, err
 	}
-	if err := n.assemble(credentials); err != nil {
+	if err := n.assemble(member, credentials); err != nil {
 		n.listener.Close()
 		return nil, err
 	}
 	return n, nil
 }
 
-func (n *Node) assemble(credentials *identity.Credentials) (err error) {
+func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (err error) {
 	c := &n.config
 	if c.Advertise, err = c.address(n.listener.Addr().(*net.TCPAddr).Port); err != nil {
 		return err
 	}
-	var peers peer.Credentials
+	var network peer.TCP
 	if credentials != nil {
-		peers = credentials
+		network.Credentials = credentials
 	}
-	n.consensus, err = node.Open(node.Config{
-		Name: c.Name, Role: c.Role, Address: c.Advertise, Dir: c.Dir, ExpectWriters: c.ExpectWriters,
-		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
-		Settings: state.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace},
-		Bucket:   n.store, Replica: n.replica, Credentials: peers, Load: c.Load, Logger: c.Logger,
-	})
-	if err != nil {
+	member.Address, member.Network = c.Advertise, network
+	if n.consensus, err = node.Open(member); err != nil {
 		return err
 	}
 	n.service = service.New(service.Config{Replica: n.replica, Consensus: n.consensus})
@@ -95,7 +84,7 @@ func (n *Node) assemble(credentials *identity.Credentials) (err error) {
 	n.server = server.New(server.Config{
 		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.store, Credentials: credentials, Logger: c.Logger,
 	})
-	n.server.HandlePeers(peer.PathPrefix, n.consensus.Handler())
+	n.server.HandlePeers(peer.PathPrefix, network.Handler(n.consensus.Serve))
 	return nil
 }
 
@@ -113,12 +102,13 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// Consensus outlives the server, whose last requests still need it.
 	member, leave := context.WithCancel(context.WithoutCancel(ctx))
-	group.Go(func() error { return n.consensus.Run(member) })
+	group.Go(func() error {
+		return n.consensus.Run(member, node.Database{Executor: executor, Objects: n.Objects(), Fenced: n.service.CountFencedWrite})
+	})
 	group.Go(func() error {
 		defer leave()
 		return n.server.Serve(ctx, n.listener, func() { n.handOver(member) })
 	})
-	group.Go(func() error { return n.maintain(ctx, executor) })
 	return group.Wait()
 }
 
@@ -133,8 +123,6 @@ func (n *Node) Close() error {
 }
 
 func (n *Node) handOver(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
-	defer cancel()
 	if err := n.consensus.Resign(ctx); err != nil {
 		n.config.Logger.Warn("stopping without a successor", "error", err)
 	}

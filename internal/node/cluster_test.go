@@ -13,10 +13,13 @@ import (
 	"testing"
 	"time"
 
-	consensus "github.com/tidewell-grid/keelson/internal/node"
+	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -26,7 +29,7 @@ type cluster struct {
 	bucket  *flakyBucket
 	dir     string
 	writers int
-	nodes   map[string]*node
+	nodes   map[string]*member
 	saved   []model.ID
 }
 
@@ -43,8 +46,8 @@ func (b *flakyBucket) Get(ctx context.Context, key string) ([]byte, string, erro
 	return b.Store.Get(ctx, key)
 }
 
-type node struct {
-	*consensus.Node
+type member struct {
+	*node.Node
 	replica *replica.Replica
 	stop    func()
 	ended   chan error
@@ -52,7 +55,7 @@ type node struct {
 
 func newCluster(t *testing.T, writers int) *cluster {
 	t.Parallel()
-	c := &cluster{T: t, bucket: &flakyBucket{Store: bucket.NewMemory(time.Now)}, dir: t.TempDir(), writers: writers, nodes: map[string]*node{}}
+	c := &cluster{T: t, bucket: &flakyBucket{Store: bucket.NewMemory(time.Now)}, dir: t.TempDir(), writers: writers, nodes: map[string]*member{}}
 	t.Cleanup(func() {
 		for name := range c.nodes {
 			c.stop(name)
@@ -65,29 +68,30 @@ func newCluster(t *testing.T, writers int) *cluster {
 	return c
 }
 
-func (c *cluster) start(name string, role model.Role) *node {
+func (c *cluster) start(name string, role model.Role) *member {
 	n, err := c.open(name, role, filepath.Join(c.dir, name))
 	c.must(err)
 	c.nodes[name] = n
 	return n
 }
 
-func (c *cluster) open(name string, role model.Role, dir string) (*node, error) {
+func (c *cluster) open(name string, role model.Role, dir string) (*member, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	c.must(err)
-	n := &node{replica: replica.New(), ended: make(chan error, 1)}
-	n.Node, err = consensus.Open(consensus.Config{
+	n := &member{replica: replica.New(), ended: make(chan error, 1)}
+	n.Node, err = node.Open(node.Config{
 		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers,
-		Bucket: c.bucket, Replica: n.replica, Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
+		Runtime: machine.System(), Disk: disk.OS{}, Network: peer.TCP{}, Bucket: c.bucket,
+		Replica: n.replica, Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 	})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	server := &http.Server{Handler: n.Handler()}
+	server := &http.Server{Handler: peer.TCP{}.Handler(n.Serve)}
 	go func() { _ = server.Serve(listener) }()
 	returned := make(chan struct{})
-	go func() { n.ended <- n.Run(ctx); close(returned) }()
+	go func() { n.ended <- n.Run(ctx, node.Database{}); close(returned) }()
 	n.stop = func() {
 		cancel()
 		_ = server.Close()

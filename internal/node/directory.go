@@ -8,33 +8,34 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// The layout of a data directory. directoryVersion covers the identity and the log's records.
+// The layout of a data directory.
 const (
-	directoryVersion = 1
-	lockFile         = "lock"
-	identityFile     = "identity.json"
-	logDir           = "log"
-	snapshotDir      = "snapshot"
-	setAsideDir      = "set-aside"
+	lockFile     = "lock"
+	identityFile = "identity.json"
+	logDir       = "log"
+	snapshotDir  = "snapshot"
+	setAsideDir  = "set-aside"
 )
 
 // identity binds a directory to one name, role and cluster, and a writer's to one Raft id.
 type identity struct {
-	Version int        `json:"version"`
-	Name    string     `json:"name"`
-	Role    model.Role `json:"role"`
-	ID      uint64     `json:"id,string"`
+	// Version is the level that the log has, or is being raised to.
+	Version level.Level `json:"version"`
+	Name    string      `json:"name"`
+	Role    model.Role  `json:"role"`
+	ID      uint64      `json:"id,string"`
 	// Cluster is zero until the bucket has said which it is.
 	discovery.Cluster
 	// Writers lets a reader or compactor that restarts find the cluster while the bucket is down.
@@ -54,34 +55,45 @@ func (s sealed) open(id *identity) bool {
 
 // directory is a node's data directory, locked against other processes.
 type directory struct {
-	path string
-	lock io.Closer
+	files disk.FS
+	path  string
+	lock  io.Closer
 }
 
-func openDirectory(path string) (directory, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+func openDirectory(files disk.FS, path string) (directory, error) {
+	if err := disk.MakeDir(files, path); err != nil {
 		return directory{}, err
 	}
-	lock, err := disk.OS{}.Lock(filepath.Join(path, lockFile))
+	lock, err := files.Lock(filepath.Join(path, lockFile))
 	if err != nil {
 		return directory{}, fmt.Errorf("another process is using %s: %w", path, err)
 	}
-	return directory{path, lock}, nil
+	return directory{files, path, lock}, nil
 }
 
 func (d directory) join(name string) string { return filepath.Join(d.path, name) }
+
+func (d directory) snapshots() snapshot.Dir {
+	return snapshot.Dir{FS: d.files, Path: d.join(snapshotDir)}
+}
+
+// StoredID returns the Raft id of a writer's directory, or zero if it has none.
+func StoredID(files disk.FS, path string) uint64 {
+	id, _ := directory{files: files, path: path}.readIdentity("", model.Writer) // Any name will do.
+	return id.ID
+}
 
 // readIdentity returns fs.ErrNotExist if there is none, and refuses one that is another node's.
 func (d directory) readIdentity(name string, role model.Role) (identity, error) {
 	var id identity
 	var stored sealed
-	data, err := os.ReadFile(d.join(identityFile))
+	data, err := disk.ReadFile(d.files, d.join(identityFile))
 	switch {
 	case err != nil:
 	case json.Unmarshal(data, &stored) != nil || !stored.open(&id):
 		err = fmt.Errorf("%w: %s is damaged", voter.ErrStartOver, identityFile)
-	case id.Version != directoryVersion:
-		err = fmt.Errorf("%s has format %d, and this build reads only format %d", d.path, id.Version, directoryVersion)
+	case id.Version.Check() != nil:
+		err = fmt.Errorf("%s has format %d, and this build reads formats %d to %d", d.path, id.Version, level.Oldest, level.Newest)
 	case id.Role != role:
 		err = fmt.Errorf("%s belongs to a %s, and a role never changes; a %s needs a directory of its own", d.path, id.Role, role)
 	case id.Name != name && role == model.Writer:
@@ -91,7 +103,6 @@ func (d directory) readIdentity(name string, role model.Role) (identity, error) 
 }
 
 func (d directory) writeIdentity(id identity) error {
-	id.Version = directoryVersion
 	data, err := json.Marshal(id)
 	if err == nil {
 		data, err = json.Marshal(sealed{data, crc32.ChecksumIEEE(data)})
@@ -99,21 +110,22 @@ func (d directory) writeIdentity(id identity) error {
 	if err != nil {
 		return err
 	}
-	if err := disk.WriteFile(disk.OS{}, d.join(identityFile), bytes.NewReader(data)); err != nil {
-		return err
-	}
-	return errors.Join(disk.OS{}.SyncDir(d.path), disk.OS{}.SyncDir(filepath.Dir(d.path)))
+	return disk.WriteFile(d.files, d.join(identityFile), bytes.NewReader(data))
 }
 
 // setAside moves the node's data out of the way. The identity goes first, so that after a crash
 // midway no id is left with part of its data. Nothing is ever erased.
-func (d directory) setAside() error {
-	aside := filepath.Join(d.path, setAsideDir, time.Now().UTC().Format("20060102T150405.000000000"))
-	for _, name := range []string{identityFile, logDir, snapshotDir} {
-		if _, err := os.Lstat(d.join(name)); errors.Is(err, fs.ErrNotExist) {
+func (d directory) setAside(now time.Time) error {
+	return d.moveAside(now, identityFile, logDir, snapshotDir)
+}
+
+func (d directory) moveAside(now time.Time, names ...string) error {
+	aside := filepath.Join(d.path, setAsideDir, now.UTC().Format("20060102T150405.000000000"))
+	for _, name := range names {
+		if _, err := d.files.Stat(d.join(name)); errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		err := errors.Join(os.MkdirAll(aside, 0o700), os.Rename(d.join(name), filepath.Join(aside, name)), disk.OS{}.SyncDir(d.path))
+		err := errors.Join(disk.MakeDir(d.files, aside), d.files.Rename(d.join(name), filepath.Join(aside, name)), d.files.SyncDir(d.path))
 		if err != nil {
 			return fmt.Errorf("set %s aside: %w", name, err)
 		}

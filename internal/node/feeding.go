@@ -1,13 +1,14 @@
 package node
 
 import (
-	"net/http"
+	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	follow "github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/rights"
@@ -16,7 +17,6 @@ import (
 )
 
 const (
-	feedPurpose = "feed"
 	// Entries go out at most once in this time, which grows with the number of feeds. It makes the
 	// cost of a feed depend on the bytes and not on the number of changes.
 	minFeedPace = 1500 * time.Microsecond
@@ -27,47 +27,59 @@ const (
 	maxLoadPace  = 10 * time.Millisecond
 	// feedTimeout closes the feed of a learner that has stopped asking.
 	feedTimeout = 10 * time.Second
-	// feedBacklog holds an answer to every request that a learner may have in flight, and some news.
-	feedBacklog = follow.MaxRequests + 64
 )
 
-// feeds wakes the open feeds when there are new entries.
-type feeds struct {
-	mu    sync.Mutex
-	wakes map[chan struct{}]bool
+// feed is a writer's end of a learner's connection. It keeps no entries of its own, only a place in
+// the shared log, so a slow learner delays nobody and costs bounded memory.
+type feed struct {
+	*outbox
+	conn peer.Conn
+	// due is set when there may be entries to send.
+	due atomic.Bool
+	// after is the place in the log, or zero while there is none. Only the sending task uses it.
+	after model.Position
 }
 
-func (fs *feeds) open() (wake chan struct{}, closeFeed func()) {
-	wake = make(chan struct{}, 1)
+func (f *feed) wake() {
+	f.due.Store(true)
+	f.queue.Raise()
+}
+
+// feeds are those that are open.
+type feeds struct {
+	mu   sync.Mutex
+	open []*feed
+}
+
+func (fs *feeds) add(f *feed) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	fs.wakes[wake] = true
-	return wake, func() {
-		fs.mu.Lock()
-		defer fs.mu.Unlock()
-		delete(fs.wakes, wake)
-	}
+	fs.open = append(fs.open, f)
+}
+
+func (fs *feeds) remove(f *feed) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	fs.open = slices.DeleteFunc(fs.open, func(open *feed) bool { return open == f })
 }
 
 func (fs *feeds) wakeAll() (count int) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	for wake := range fs.wakes {
-		signal(wake)
+	for _, f := range fs.open {
+		f.wake()
 	}
-	return len(fs.wakes)
+	return len(fs.open)
 }
 
-func (w *writer) paceFeeds() error {
+// paceFeeds wakes the feeds when there are new entries.
+func (w *writer) paceFeeds(ctx context.Context) error {
 	for sent := w.cfg.Replica.Position().Index; ; {
 		changed, applied := w.cfg.Replica.Changed(), w.cfg.Replica.Position().Index
-		time.Sleep(feedPace(w.feeds.wakeAll(), applied-sent))
-		sent = applied
-		select {
-		case <-changed:
-		case <-w.ctx.Done():
+		if w.cfg.Runtime.Sleep(ctx, feedPace(w.feeds.wakeAll(), applied-sent)) != nil || w.cfg.Runtime.Await(ctx, changed) != nil {
 			return nil
 		}
+		sent = applied
 	}
 }
 
@@ -75,29 +87,22 @@ func feedPace(feeds int, entries uint64) time.Duration {
 	return max(minFeedPace, time.Duration(feeds)*pacePerFeed) + time.Duration(min(entries, uint64(maxLoadPace/pacePerEntry)))*pacePerEntry
 }
 
-// serveFeed serves one learner. It keeps no entries of its own for it, only a place in the shared
-// log, so a slow learner delays nobody and costs bounded memory.
-func (w *writer) serveFeed(response http.ResponseWriter, request *http.Request) {
-	if !w.hasState() {
-		http.Error(response, w.cfg.Name+" has no catalog yet", http.StatusServiceUnavailable)
+func (w *writer) serveFeed(call peer.Call) {
+	if w.applied() == 0 {
+		call.Decline(w.cfg.Name + " has no catalog yet")
 		return
 	}
-	conn, from, err := w.endpoint.Accept(response, request, model.Reader, model.Compactor)
+	conn, from, err := w.accept(call, model.Reader, model.Compactor)
 	if err != nil {
 		return
 	}
-	out := newOutbox(w.ctx, conn, feedBacklog)
-	defer out.Close()
-	go w.sendFeed(out)
-	conn.ReadTimeout = feedTimeout
-	learner := rights.Learner{Member: from.Member, Boot: from.Boot, Certified: from.Certified}
-	for {
-		m, err := conn.Receive()
-		if err != nil {
-			return
-		}
-		w.receiveFeed(learner, m, out)
-	}
+	f := &feed{outbox: newOutbox(w.ctx, w.cfg.Runtime), conn: conn}
+	defer f.Close()
+	w.feeds.add(f)
+	defer w.feeds.remove(f)
+	caller := rights.Learner{Member: from.Member, Boot: from.Boot, Certified: from.Certified}
+	receive := func(m proto.Message) { w.receiveFeed(caller, m, f.outbox) }
+	conn.converse(f.ctx, func(ctx context.Context) { w.sendFeed(ctx, f) }, conn.receiveAll(receive), conn.untilSilent(feedTimeout))
 }
 
 func (w *writer) receiveFeed(from rights.Learner, message proto.Message, out *outbox) {
@@ -108,9 +113,9 @@ func (w *writer) receiveFeed(from rights.Learner, message proto.Message, out *ou
 	}
 	switch m := message.(type) {
 	case *peerpb.Subscribe:
-		out.Send(m) // The sending goroutine owns the place in the log.
+		out.Send(m) // The sending task owns the place in the log.
 	case *peerpb.Ask:
-		_, label := w.cfg.Replica.Read(time.Now())
+		_, label := w.cfg.Replica.Read(w.cfg.Runtime.Now())
 		out.Send(voter.News(m, label, w.node.Status()))
 		w.tell(func(c *voter.Core) { c.Attend(from.Member, m) })
 	case *peerpb.Forward:
@@ -127,45 +132,36 @@ func (w *writer) receiveFeed(from rights.Learner, message proto.Message, out *ou
 	}
 }
 
-func (w *writer) sendFeed(out *outbox) {
-	defer out.Close()
-	wake, closeFeed := w.feeds.open()
-	defer closeFeed()
-	var after model.Position // zero until the learner subscribes
-	for err := error(nil); err == nil; err = out.flushIfIdle() {
-		select {
-		case m := <-out.queue:
+func (w *writer) sendFeed(ctx context.Context, f *feed) {
+	for f.queue.Wait(ctx) == nil {
+		for _, m := range f.queue.Take() {
 			if subscribe, ok := m.(*peerpb.Subscribe); ok {
-				after = subscribe.GetAfter().Model()
-				signal(wake)
-			} else if out.conn.Send(m) != nil {
+				f.after = subscribe.GetAfter().Model()
+				f.due.Store(true)
+			} else if f.conn.Send(m) != nil {
 				return
 			}
-		case <-wake:
-			if after.Index == 0 {
-				continue
-			}
-			applied := w.cfg.Replica.Position().Index
-			if after, err = w.sendEntries(out.conn, after, applied); err != nil {
-				return
-			}
-			if after.Index < applied {
-				signal(wake)
-			}
-		case <-out.ctx.Done():
+		}
+		if f.due.Swap(false) && f.after.Index != 0 && w.sendEntries(f) != nil || f.conn.Flush() != nil {
 			return
 		}
 	}
 }
 
-// sendEntries sends one batch, and returns the new place in the log; after a gap, none.
-func (w *writer) sendEntries(conn *peer.Conn, after model.Position, applied uint64) (model.Position, error) {
-	batch, err := w.raftLog.Following(after, applied)
+// sendEntries sends one batch, so that answers do not wait behind a long backlog.
+func (w *writer) sendEntries(f *feed) error {
+	applied := w.cfg.Replica.Position().Index
+	batch, err := w.raftLog.Following(f.after, applied)
 	switch {
 	case err != nil:
-		return model.Position{}, conn.Send(&peerpb.Gap{})
+		f.after = model.Position{}
+		return f.conn.Send(&peerpb.Gap{})
 	case batch == nil:
-		return after, nil
+		return nil
 	}
-	return model.Position{Index: after.Index + uint64(len(batch.GetData())), Term: batch.GetTerm()}, conn.Send(batch)
+	f.after = model.Position{Index: f.after.Index + uint64(len(batch.GetData())), Term: batch.GetTerm()}
+	if f.after.Index < applied {
+		f.wake()
+	}
+	return f.conn.Send(batch)
 }

@@ -1,7 +1,9 @@
 package node
 
 import (
-	"net/http"
+	"context"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
@@ -9,46 +11,53 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Handler serves other nodes. Mount it at peer.PathPrefix. Only a writer may open a lane, so no
-// message from a reader or compactor ever reaches Raft.
-func (n *Node) Handler() http.Handler {
-	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		w := n.writer.Load()
-		switch purpose := peer.Purpose(request); {
-		case w == nil:
-			http.Error(response, n.cfg.Name+" is not a running writer", http.StatusServiceUnavailable)
-		case purpose == controlLane || purpose == dataLane:
-			w.serveLane(response, request)
-		case purpose == feedPurpose:
-			w.serveFeed(response, request)
-		case purpose == snapshotPurpose:
-			w.serveSnapshot(response, request)
-		default:
-			http.NotFound(response, request)
-		}
-	})
+// Serve answers another node's call, and returns when the connection ends. Only a writer may open a
+// route, so no message from a reader or compactor ever reaches Raft.
+func (n *Node) Serve(call peer.Call) {
+	switch w, kind := n.writer.Load(), call.Purpose().Kind; {
+	case w == nil:
+		call.Decline(n.cfg.Name + " is not a running writer")
+	case kind == peer.Control || kind == peer.Data:
+		w.serveRoute(call)
+	case kind == peer.Feed:
+		w.serveFeed(call)
+	case kind == peer.Snapshot:
+		w.serveSnapshot(call)
+	default:
+		call.Decline(n.cfg.Name + " knows no such kind of connection")
+	}
 }
 
-func (w *writer) serveLane(response http.ResponseWriter, request *http.Request) {
-	conn, from, err := w.endpoint.Accept(response, request, model.Writer)
+func (w *writer) accept(call peer.Call, roles ...model.Role) (*connection, peer.Identity, error) {
+	conn, from, err := call.Accept(w.self, roles...)
+	if err != nil {
+		return nil, from, err
+	}
+	return w.node.newConnection(conn), from, nil
+}
+
+func (w *writer) serveRoute(call peer.Call) {
+	conn, from, err := w.accept(call, model.Writer)
 	if err != nil {
 		return
 	}
-	defer conn.Close()
-	go keepAlive(w.ctx, conn)
-	w.tell(func(*voter.Core) { w.links.hurry(from.Member) })
-	// A lane that has gone silent is closed, or TCP would deliver what it holds a partition later.
-	conn.ReadTimeout = laneTimeout
+	w.tell(func(*voter.Core) { w.hurry(from.Member) })
 	sender := voter.Sender{Member: from.Member, Boot: from.Boot}
-	for {
-		m, err := conn.Receive()
-		if err != nil {
-			break
-		}
+	receive := func(m proto.Message) {
 		if _, keepalive := m.(*peerpb.Keepalive); !keepalive {
 			w.tell(func(c *voter.Core) { c.Receive(sender, m) })
 		}
 	}
-	// Each lane says so, because the other may still deliver a dead leader's last words.
+	// A route that has gone silent is closed, or TCP would deliver what it holds a partition later.
+	conn.converse(w.ctx, conn.receiveAll(receive), conn.keepAlive, conn.untilSilent(routeTimeout))
+	// Each route says so, because the other may still deliver a dead leader's last words.
 	w.tell(func(c *voter.Core) { c.Disconnected(sender) })
+}
+
+func (c *connection) keepAlive(ctx context.Context) {
+	for c.runtime.Sleep(ctx, keepaliveInterval) == nil {
+		if c.Send(&peerpb.Keepalive{}) != nil || c.Flush() != nil {
+			return
+		}
+	}
 }

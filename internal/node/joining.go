@@ -2,25 +2,21 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
+	"encoding/base32"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
-	mathrand "math/rand/v2"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
-	"github.com/tidewell-grid/keelson/internal/storage/disk"
-	"github.com/tidewell-grid/keelson/internal/storage/log"
-	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -40,7 +36,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 		return id, false, err
 	}
 	if id.Epoch != 0 {
-		ctx, cancel := context.WithTimeout(ctx, claimPatience)
+		ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, claimPatience)
 		defer cancel()
 		if _, err := checkClaim(ctx, n.cfg.Bucket, id.Cluster); err != nil {
 			return id, false, err
@@ -49,8 +45,10 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 	}
 	// An identity with no cluster may be an early copy of one that went on to vote, so it is not fresh.
 	for {
-		if id.Cluster, err = n.join(ctx, id); err == nil {
-			return id, fresh, n.dir.writeIdentity(id)
+		claim, err := n.join(ctx, id)
+		if err == nil {
+			id, err = n.bind(id, claim)
+			return id, fresh, err
 		}
 		if errors.Is(err, discovery.ErrBehind) {
 			return id, false, fmt.Errorf("%w: %w", voter.ErrStartOver, err)
@@ -59,7 +57,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 			return id, false, err
 		}
 		n.announce(fmt.Sprintf("looking for the cluster in the bucket: %v", err))
-		if !machine.Sleep(ctx, claimRetry) {
+		if n.cfg.Runtime.Sleep(ctx, claimRetry) != nil {
 			return id, false, ctx.Err()
 		}
 	}
@@ -68,51 +66,62 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 // createIdentity makes the id durable before anyone hears of it, so that a founder that crashes
 // recognises its own claim.
 func (n *Node) createIdentity() (identity, error) {
-	id := identity{Name: n.cfg.Name, Role: n.cfg.Role, ID: randomID()}
-	err := n.dir.setAside()
-	if err == nil && id.Role == model.Writer {
-		err = log.Dir{FS: disk.OS{}, Path: n.dir.join(logDir), Logger: n.cfg.Logger}.Create(level.One)
-	}
-	if err != nil {
+	id := identity{Version: level.One, Name: n.cfg.Name, Role: n.cfg.Role, ID: n.randomID()}
+	if err := n.dir.setAside(n.cfg.Runtime.Wall()); err != nil {
 		return id, err
 	}
 	return id, n.dir.writeIdentity(id)
 }
 
+// bind gives the directory to a cluster, and a writer an empty log of that cluster's level. A log that
+// is there already is from an attempt that crashed, and has never been written to.
+func (n *Node) bind(id identity, claim discovery.Claim) (identity, error) {
+	if id.Cluster = claim.Cluster; id.Role == model.Writer {
+		id.Version = min(level.FromStored(claim.Level), level.Newest)
+		if err := n.dir.moveAside(n.cfg.Runtime.Wall(), logDir); err != nil {
+			return id, err
+		}
+		if err := n.logDir().Create(id.Version); err != nil {
+			return id, err
+		}
+	}
+	return id, n.dir.writeIdentity(id)
+}
+
 // join finds the cluster, which the first writer to come founds. It is safe to repeat.
-func (n *Node) join(ctx context.Context, id identity) (discovery.Cluster, error) {
+func (n *Node) join(ctx context.Context, id identity) (discovery.Claim, error) {
 	if id.Role != model.Writer {
-		claim, err := discovery.ReadClaim(ctx, n.cfg.Bucket)
-		return claim.Cluster, err
+		return discovery.ReadClaim(ctx, n.cfg.Bucket)
 	}
 	claim, err := discovery.Stake(ctx, n.cfg.Bucket, discovery.Claim{
-		Cluster: discovery.Cluster{ID: rand.Text(), Epoch: 1}, Founder: id.ID, ExpectWriters: n.cfg.ExpectWriters,
+		Cluster: discovery.Cluster{ID: n.randomText(), Epoch: 1}, Founder: id.ID, ExpectWriters: n.cfg.ExpectWriters,
+		Level: level.Newest.Stored(),
 	})
 	if err != nil {
-		return discovery.Cluster{}, err
+		return claim, err
 	}
-	self := n.member(id)
+	self := n.cfg.member(id.ID)
 	if claim.Founder == id.ID {
-		genesis, err := genesisOf(ctx, n.cfg.Bucket, claim, self)
+		genesis, err := n.genesisOf(ctx, claim, self)
 		if err != nil {
-			return discovery.Cluster{}, err
+			return claim, err
 		}
-		if err := (snapshot.Dir{FS: disk.OS{}, Path: n.dir.join(snapshotDir)}).Save(genesis.View()); err != nil {
-			return discovery.Cluster{}, err
+		if err := n.dir.snapshots().Save(genesis.View()); err != nil {
+			return claim, err
 		}
 	}
 	// Every id has a witness from before its first promise.
 	witness := discovery.Witness{Cluster: claim.Cluster, Writer: self.ID, Name: self.Name, Address: self.Address}
-	return claim.Cluster, discovery.NewKeeper(n.cfg.Bucket, witness).Raise(ctx, discovery.Progress{})
+	return claim, discovery.NewKeeper(n.cfg.Bucket, witness).Raise(ctx, discovery.Progress{})
 }
 
 // genesisOf returns the first state of an epoch: an empty one, or the one that a restore left.
-func genesisOf(ctx context.Context, store bucket.Store, claim discovery.Claim, founder roster.Member) (*state.State, error) {
+func (n *Node) genesisOf(ctx context.Context, claim discovery.Claim, founder roster.Member) (*state.State, error) {
 	members := roster.Found(claim.ID, claim.Epoch, founder, claim.ExpectWriters)
 	if claim.Seed == "" {
 		return state.New(members), nil
 	}
-	restored, err := checkpoint.LoadKey(ctx, machine.System(), store, claim.Seed)
+	restored, err := checkpoint.LoadKey(ctx, n.cfg.Runtime, n.cfg.Bucket, claim.Seed)
 	if err == nil {
 		restored.Refound(members)
 	}
@@ -140,13 +149,20 @@ func checkClaim(ctx context.Context, store bucket.Store, cluster discovery.Clust
 	return true, nil
 }
 
-func (n *Node) member(id identity) roster.Member {
-	return roster.Member{ID: id.ID, Name: n.cfg.Name, Role: n.cfg.Role, Address: n.cfg.Address}
+// newBoot returns who this process is to its peers.
+func (n *Node) newBoot(id identity) peer.Identity {
+	return peer.Identity{Member: n.cfg.member(id.ID), Boot: n.randomID(), Cluster: id.String()}
 }
 
 // randomID avoids zero and the highest values, which the Raft library reserves.
-func randomID() uint64 { return 1 + mathrand.Uint64N(1<<63) }
+func (n *Node) randomID() uint64 { return 1 + binary.BigEndian.Uint64(n.randomBytes(8))>>1 }
 
-func (n *Node) endpoint(id identity) peer.Endpoint {
-	return peer.Endpoint{Self: peer.Identity{Member: n.member(id), Boot: randomID(), Cluster: id.String()}, Credentials: n.cfg.Credentials}
+func (n *Node) randomText() string {
+	return base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(n.randomBytes(16))
+}
+
+func (n *Node) randomBytes(count int) []byte {
+	random := make([]byte, count)
+	_, _ = n.cfg.Runtime.Read(random) // It never fails.
+	return random
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,82 +9,54 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
-// A link to a peer is two one-way connections, so that heartbeats and votes never queue behind data.
 const (
-	controlLane = "control"
-	dataLane    = "data"
-)
-
-const (
-	laneCapacity      = 2048
+	routeCapacity     = 2048
 	redialInterval    = 40 * time.Millisecond
 	keepaliveInterval = 250 * time.Millisecond
-	// laneTimeout replaces a connection that has died silently, whose TCP would back off for minutes.
-	laneTimeout = 2 * time.Second
-	linkIdle    = 10 * time.Second
+	// routeTimeout replaces a connection that has died silently, whose TCP would back off for minutes.
+	routeTimeout = 2 * time.Second
+	linkIdle     = 10 * time.Second
 )
-
-// links are the outgoing connections. Only the loop's goroutine calls its methods.
-type links struct {
-	endpoint peer.Endpoint
-	rejected func(roster.Member, *peer.Rejection)
-	open     map[linkKey]*link
-}
 
 type linkKey struct {
 	id      uint64
 	address string
 }
 
+// link is this writer's way to another. It has two routes, so that heartbeats and votes never queue
+// behind data.
 type link struct {
-	control, data lane
+	control, data *route
 	used          bool
 	close         context.CancelFunc
 }
 
-type lane struct {
-	purpose string
-	queue   chan proto.Message
+// route is a queue of messages, and a one-way connection that is opened again whenever it fails.
+type route struct {
+	queue *machine.Queue[proto.Message]
 	// redial cuts short the wait before the next attempt to connect.
-	redial chan struct{}
+	redial machine.Signal
 }
 
-func newLane(purpose string) lane {
-	return lane{purpose, make(chan proto.Message, laneCapacity), make(chan struct{}, 1)}
-}
-
-// hurry connects at once to a peer that has just connected here. Otherwise a restarted writer could
-// pass on changes over its own lanes while their answers waited for ours.
-func (ls *links) hurry(to roster.Member) {
-	if l := ls.open[linkKey{to.ID, to.Address}]; l != nil {
-		signal(l.control.redial)
-		signal(l.data.redial)
-	}
-}
-
-// send drops the message if its lane is full. Raft sends again what matters.
-func (ls *links) send(ctx context.Context, to roster.Member, m proto.Message) {
+// Send implements voter.World. It drops the message if its route is full: Raft sends again what matters.
+func (w *writer) Send(to roster.Member, m proto.Message) {
+	w.cfg.Observer.Sending(m)
 	key := linkKey{to.ID, to.Address}
-	l := ls.open[key]
+	l := w.links[key]
 	if l == nil {
-		ctx, cancel := context.WithCancel(ctx)
-		l = &link{control: newLane(controlLane), data: newLane(dataLane), close: cancel}
-		ls.open[key] = l
-		go ls.keepLane(ctx, to, l.control)
-		go ls.keepLane(ctx, to, l.data)
+		ctx, cancel := context.WithCancel(w.ctx)
+		l = &link{control: w.openRoute(ctx, to, peer.Control), data: w.openRoute(ctx, to, peer.Data), close: cancel}
+		w.links[key] = l
 	}
-	l.used = true
-	queue := l.control.queue
-	if carriesData(m) {
-		queue = l.data.queue
-	}
-	select {
-	case queue <- m:
-	default:
+	if l.used = true; carriesData(m) {
+		l.data.queue.Offer(m)
+	} else {
+		l.control.queue.Offer(m)
 	}
 }
 
@@ -99,77 +70,49 @@ func carriesData(message proto.Message) bool {
 	return false
 }
 
-// closeIdle closes the links that have carried nothing since the last call.
-func (ls *links) closeIdle() {
-	for key, l := range ls.open {
-		if !l.used {
-			l.close()
-			delete(ls.open, key)
-		}
-		l.used = false
+// hurry connects at once to a peer that has just connected here. Otherwise a restarted writer could
+// pass on changes over its own link while their answers waited for ours.
+func (w *writer) hurry(to roster.Member) {
+	if l := w.links[linkKey{to.ID, to.Address}]; l != nil {
+		l.control.redial.Raise()
+		l.data.redial.Raise()
 	}
 }
 
-func (ls *links) keepLane(ctx context.Context, to roster.Member, l lane) {
-	for ctx.Err() == nil {
-		conn, err := ls.endpoint.Dial(ctx, to, l.purpose)
-		if err == nil {
-			serveOutgoing(ctx, conn, l.queue)
-		} else if rejection, ok := errors.AsType[*peer.Rejection](err); ok {
-			ls.rejected(to, rejection)
-		}
-		select {
-		case <-time.After(redialInterval):
-		case <-l.redial:
-		}
-		for len(l.queue) > 0 {
-			<-l.queue
-		}
-	}
-}
-
-// serveOutgoing carries a lane until the peer's keepalives stop.
-func serveOutgoing(ctx context.Context, conn *peer.Conn, queue chan proto.Message) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, conn.Close)
-	conn.ReadTimeout = laneTimeout
-	go func() {
-		defer cancel()
-		for {
-			keepalive, err := conn.Receive()
-			if err != nil {
-				return
+// closeIdleLinks closes each link that has carried nothing for a whole round.
+func (w *writer) closeIdleLinks(ctx context.Context) error {
+	for w.cfg.Runtime.Sleep(ctx, linkIdle) == nil {
+		w.tell(func(*voter.Core) {
+			for key, l := range w.links {
+				if !l.used {
+					l.close()
+					delete(w.links, key)
+				}
+				l.used = false
 			}
-			select {
-			case queue <- keepalive: // The echo keeps an idle lane open at the other end.
-			default:
-			}
-		}
-	}()
-	pump(ctx, conn, queue)
+		})
+	}
+	return nil
 }
 
-// pump writes the queue to conn until that fails or ctx ends.
-func pump(ctx context.Context, conn *peer.Conn, queue <-chan proto.Message) {
-	for {
-		select {
-		case m := <-queue:
-			if conn.Send(m) != nil || len(queue) == 0 && conn.Flush() != nil {
-				return
+func (w *writer) openRoute(ctx context.Context, to roster.Member, kind peer.Kind) *route {
+	runtime := w.cfg.Runtime
+	r := &route{machine.NewQueue[proto.Message](runtime, routeCapacity), runtime.NewSignal()}
+	w.group.Go(func() {
+		for ctx.Err() == nil {
+			if conn, err := w.node.dial(ctx, w.self, to, peer.Purpose{Kind: kind}); err == nil {
+				r.carry(ctx, conn)
 			}
-		case <-ctx.Done():
-			return
+			_ = r.redial.WaitUntil(ctx, runtime.Now().Add(redialInterval)) // The loop sees ctx end.
+			r.queue.Take()                                                 // What has waited is out of date.
 		}
-	}
+	})
+	return r
 }
 
-// keepAlive answers an incoming lane until it closes.
-func keepAlive(ctx context.Context, conn *peer.Conn) {
-	defer conn.Close()
-	for machine.Sleep(ctx, keepaliveInterval) && conn.Send(&peerpb.Keepalive{}) == nil {
-		if conn.Flush() != nil {
-			return
-		}
-	}
+// carry sends the queue until the peer's keepalives stop. Their echo keeps an idle route open at the
+// other end.
+func (r *route) carry(ctx context.Context, conn *connection) {
+	echo := func(keepalive proto.Message) { r.queue.Offer(keepalive) }
+	conn.converse(ctx, conn.sendAll(r.queue), conn.receiveAll(echo), conn.untilSilent(routeTimeout))
 }

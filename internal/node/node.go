@@ -1,76 +1,56 @@
-// Package node runs a node's part in the cluster on a real machine. The decisions are those of
-// package voter for a writer, and of package follow for a reader or compactor. Here are the data
+// Package node runs one member of a cluster. The decisions are those of package voter for a writer,
+// of package learner for a reader or compactor, and of package maintenance. Here are the data
 // directory, the loops, the connections and the calls to the bucket.
+//
+// It reaches the world only through the seams in its Config, so production and the simulator run the
+// same code. Package machine has the rules for that.
+//
+// To read it, start with Run. A node first finds its cluster (joining.go, directory.go). A writer
+// then runs writer.go, with its disk in storage.go and its peers in links.go and inbound.go. It
+// serves feeding.go and streaming.go to the learners, which run reader.go.
 package node
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Config describes a node.
-type Config struct {
-	Name string
-	Role model.Role
-	// Address is where other nodes reach this one.
-	Address string
-	Dir     string
-	// ExpectWriters is read only by the writer that founds the cluster.
-	ExpectWriters int
-	Build         roster.Build
-	Settings      state.Settings
-	Bucket        bucket.Store
-	Replica       *replica.Replica
-	Credentials   peer.Credentials
-	// Load, if set, reports the embedding database's load, where 1 is all that it can take. It is
-	// called from the Raft loop and must not block.
-	Load   func() float64
-	Logger *slog.Logger
-}
+// rejectionInterval spaces the warnings about a peer that turns every redial away.
+const rejectionInterval = 10 * time.Second
 
 // Node is a member of the cluster.
 type Node struct {
 	cfg Config
 	dir directory
 	// The one for the node's role is set, except while the node starts or starts over.
-	writer  atomic.Pointer[writer]
-	learner atomic.Pointer[learner]
+	writer atomic.Pointer[writer]
+	reader atomic.Pointer[reader]
 
-	status     atomic.Pointer[roster.Status]
-	leads      leads
-	resigning  atomic.Bool
-	rejections rate.Sometimes
+	maintainer   *maintainer
+	status       atomic.Pointer[roster.Status]
+	resigning    atomic.Bool
+	lastRejected atomic.Pointer[time.Time]
 }
 
 // Open locks the data directory and checks that it is this node's. Run or Close releases it.
 func Open(cfg Config) (*Node, error) {
-	n := &Node{cfg: cfg, leads: leads{changed: make(chan struct{})}, rejections: rate.Sometimes{Interval: 10 * time.Second}}
-	if err := n.member(identity{ID: 1}).Validate(); err != nil {
+	if err := cfg.validate(); err != nil {
 		return nil, err
 	}
-	if cfg.Role == model.Writer && (cfg.ExpectWriters < 1 || cfg.ExpectWriters >= roster.MaxWriters) {
-		return nil, fmt.Errorf("a cluster expects 1 to %d writers, not %d", roster.MaxWriters-1, cfg.ExpectWriters)
-	}
-	var err error
-	if n.dir, err = openDirectory(cfg.Dir); err != nil {
+	dir, err := openDirectory(cfg.Disk, cfg.Dir)
+	if err != nil {
 		return nil, err
 	}
-	_, err = n.dir.readIdentity(cfg.Name, cfg.Role)
+	n := &Node{cfg: cfg.withDefaults(), dir: dir}
+	_, err = dir.readIdentity(cfg.Name, cfg.Role)
 	if curedByRun := errors.Is(err, fs.ErrNotExist) || errors.Is(err, voter.ErrStartOver); err != nil && !curedByRun {
 		return nil, errors.Join(err, n.Close())
 	}
@@ -81,12 +61,23 @@ func Open(cfg Config) (*Node, error) {
 // Close releases the data directory of a node that is not run.
 func (n *Node) Close() error { return n.dir.lock.Close() }
 
-// Run takes part in the cluster until ctx ends. A directory that proves damaged or old is set aside,
-// and the node joins again under a new id.
-func (n *Node) Run(ctx context.Context) error {
+// Run takes part in the cluster, and does the role's share of maintenance, until ctx ends.
+func (n *Node) Run(ctx context.Context, database Database) error {
 	defer n.Close()
+	tasks := newTasks(ctx, n.cfg.Runtime)
+	n.maintainer = newMaintainer(n, database)
+	tasks.start(n.maintainer.probe)
+	tasks.start(n.takePart)
+	err := tasks.wait()
+	n.maintainer.awaitEnd()
+	return err
+}
+
+// takePart sets a directory that proves damaged or old aside, and joins again under a new id.
+func (n *Node) takePart(ctx context.Context) error {
 	for {
 		err := n.runOnce(ctx)
+		n.cfg.Observer.Ended(err)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -95,7 +86,7 @@ func (n *Node) Run(ctx context.Context) error {
 		}
 		n.cfg.Logger.Error("setting the data directory aside and joining again", "reason", err)
 		n.announce("starting over: " + err.Error())
-		if err := n.dir.setAside(); err != nil {
+		if err := n.dir.setAside(n.cfg.Runtime.Wall()); err != nil {
 			return err
 		}
 	}
@@ -109,20 +100,43 @@ func (n *Node) runOnce(ctx context.Context) error {
 	if id.Role == model.Writer {
 		return n.runWriter(ctx, id, fresh)
 	}
-	return n.runLearner(ctx, id)
+	return n.runReader(ctx, id)
 }
 
 // announce sets the status of a node that has no Core yet.
 func (n *Node) announce(waiting string) {
-	previous := n.status.Swap(&roster.Status{Self: n.member(identity{}), Waiting: waiting, Tolerance: -1})
+	previous := n.status.Swap(&roster.Status{Self: n.cfg.member(0), Waiting: waiting, Tolerance: -1})
 	if previous != nil && previous.Waiting != waiting {
 		n.cfg.Logger.Info(waiting)
 	}
 }
 
-// rejected logs why a peer turns this node away, such as a version or role that it does not accept.
-func (n *Node) rejected(by roster.Member, rejection *peer.Rejection) {
-	n.rejections.Do(func() { n.cfg.Logger.Warn("a peer rejects this node", "peer", by.Name, "reason", rejection.Reason) })
+// dial logs why a peer turns this node away, such as a version or role that it does not accept.
+func (n *Node) dial(ctx context.Context, self peer.Identity, to roster.Member, purpose peer.Purpose) (*connection, error) {
+	conn, err := n.cfg.Network.Dial(ctx, self, to, purpose)
+	if rejection, ok := errors.AsType[*peer.Rejection](err); ok {
+		now, last := n.cfg.Runtime.Now(), n.lastRejected.Load()
+		if (last == nil || now.Sub(*last) >= rejectionInterval) && n.lastRejected.CompareAndSwap(last, &now) {
+			n.cfg.Logger.Warn("a peer rejects this node", "peer", to.Name, "reason", rejection.Reason)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return n.newConnection(conn), nil
+}
+
+// waitApplied is the replica's WaitApplied, by way of the Runtime.
+func (n *Node) waitApplied(ctx context.Context, index uint64) error {
+	for {
+		changed := n.cfg.Replica.Changed()
+		if n.cfg.Replica.Position().Index >= max(1, index) {
+			return nil
+		}
+		if err := n.cfg.Runtime.Await(ctx, changed); err != nil {
+			return err
+		}
+	}
 }
 
 // Status returns this node's view of the cluster. It is at most a tick old, and never waits.

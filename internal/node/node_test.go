@@ -264,13 +264,13 @@ func TestAReaderCannotProposeALeadersCommand(t *testing.T) {
 	}
 }
 
-func TestASilentLaneIsClosedByItsReceiver(t *testing.T) {
+func TestASilentRouteIsClosedByItsReceiver(t *testing.T) {
 	c := newCluster(t, 1)
-	stranger := peer.Endpoint{Self: peer.Identity{
+	stranger := peer.Identity{
 		Member: roster.Member{ID: 7, Name: "w7", Role: model.Writer, Address: "127.0.0.1:1"},
 		Boot:   7, Cluster: c.nodes["w1"].replica.Roster().Cluster + "/1",
-	}}
-	conn, err := stranger.Dial(t.Context(), c.nodes["w1"].Status().Self, "control")
+	}
+	conn, err := peer.TCP{}.Dial(t.Context(), stranger, c.nodes["w1"].Status().Self, peer.Purpose{Kind: peer.Control})
 	c.must(err)
 	defer conn.Close()
 	c.await("the keepalives end", func() bool { _, err := conn.Receive(); return err != nil })

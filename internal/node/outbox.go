@@ -5,39 +5,33 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/cluster/learner"
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
-// outbox is the sending half of a feed. It never blocks and never drops a message: if it overflows,
-// the feed closes, and the learner opens another.
+// feedBacklog holds an answer to every request that a learner may have in flight, and some news.
+const feedBacklog = learner.MaxRequests + 64
+
+// outbox is the sending half of a feed, at either end. It never blocks and never drops a message: if
+// it overflows, the feed closes, and the learner opens another.
 type outbox struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	conn   *peer.Conn
-	queue  chan proto.Message
+	// ctx ends when the feed should close.
+	ctx   context.Context
+	end   context.CancelFunc
+	queue *machine.Queue[proto.Message]
 }
 
-func newOutbox(ctx context.Context, conn *peer.Conn, capacity int) *outbox {
-	ctx, cancel := context.WithCancel(ctx)
-	context.AfterFunc(ctx, conn.Close)
-	return &outbox{ctx, cancel, conn, make(chan proto.Message, capacity)}
+func newOutbox(ctx context.Context, runtime machine.Runtime) *outbox {
+	ctx, end := context.WithCancel(ctx)
+	return &outbox{ctx, end, machine.NewQueue[proto.Message](runtime, feedBacklog)}
 }
 
-// Send implements follow.Feed.
+// Send implements learner.Feed.
 func (o *outbox) Send(m proto.Message) {
-	select {
-	case o.queue <- m:
-	default:
+	if !o.queue.Offer(m) {
 		o.Close()
 	}
 }
 
-// Close implements follow.Feed.
-func (o *outbox) Close() { o.cancel() }
-
-func (o *outbox) flushIfIdle() error {
-	if len(o.queue) > 0 {
-		return nil
-	}
-	return o.conn.Flush()
-}
+// Close implements learner.Feed.
+func (o *outbox) Close() { o.end() }

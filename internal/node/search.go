@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
-	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
@@ -32,14 +31,14 @@ func (n *Node) search(ctx context.Context, cluster discovery.Cluster, introduce 
 		default:
 			lost = true
 		}
-		if !machine.Sleep(ctx, wait) {
+		if n.cfg.Runtime.Sleep(ctx, wait) != nil {
 			return nil
 		}
 	}
 }
 
 func (n *Node) searchOnce(ctx context.Context, cluster discovery.Cluster, introduce func(roster.Member)) error {
-	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	if reached, err := checkClaim(ctx, n.cfg.Bucket, cluster); err != nil || !reached {
 		return err

@@ -4,49 +4,59 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"sync"
+	"math"
+	"sync/atomic"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/log"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
 
 // A snapshot writes only what changed, and bounds the log that a restart applies again.
 const (
-	snapshotInterval = 15 * time.Second
-	snapshotEntries  = 200_000
+	defaultSnapshotInterval = 15 * time.Second
+	snapshotEntries         = 200_000
 )
 
 // storage is a writer's log and snapshot.
 type storage struct {
-	log *log.Store
-
-	// mu guards queue, which Raft's flow control bounds.
-	mu    sync.Mutex
-	queue []voter.Write
-	wake  chan struct{}
+	log      *log.Store
+	observer Observer
+	// hardState is the newest that is durable.
+	hardState atomic.Pointer[raftpb.HardState]
+	// Raft's flow control bounds the queue.
+	queue *machine.Queue[voter.Write]
 
 	// saving guards snapshots and saved.
-	saving    sync.Mutex
+	saving    machine.Semaphore
 	snapshots snapshot.Dir
 	saved     uint64
 }
 
-func openStorage(dir directory, logger *slog.Logger) (*storage, voter.Stored, error) {
-	s := &storage{wake: make(chan struct{}, 1), snapshots: snapshot.Dir{FS: disk.OS{}, Path: dir.join(snapshotDir)}}
+func (n *Node) logDir() log.Dir {
+	return log.Dir{FS: n.cfg.Disk, Path: n.dir.join(logDir), Logger: n.cfg.Logger, SegmentBytes: n.cfg.SegmentBytes}
+}
+
+func (n *Node) openStorage() (*storage, voter.Stored, error) {
+	cfg := n.cfg
+	s := &storage{
+		observer: cfg.Observer, queue: machine.NewQueue[voter.Write](cfg.Runtime, math.MaxInt),
+		saving: cfg.Runtime.NewSemaphore(1), snapshots: n.dir.snapshots(),
+	}
 	loaded, err := s.snapshots.Load()
 	if err == nil {
 		s.saved = loaded.Position().Index
 	}
 	var contents log.Contents
 	if err == nil || errors.Is(err, snapshot.ErrNone) {
-		s.log, contents, err = log.Dir{FS: disk.OS{}, Path: dir.join(logDir), Logger: logger}.Open()
+		s.log, contents, err = n.logDir().Open()
 	}
+	s.hardState.Store(contents.HardState)
 	if errors.Is(err, snapshot.ErrDamaged) || errors.Is(err, log.ErrDamaged) {
 		err = fmt.Errorf("%w: %w", voter.ErrStartOver, err)
 	}
@@ -54,33 +64,25 @@ func openStorage(dir directory, logger *slog.Logger) (*storage, voter.Stored, er
 }
 
 // Write implements voter.World.
-func (s *storage) Write(w voter.Write) {
-	s.mu.Lock()
-	s.queue = append(s.queue, w)
-	s.mu.Unlock()
-	signal(s.wake)
-}
+func (s *storage) Write(w voter.Write) { s.queue.Offer(w) }
 
 // writeAll makes the queued writes durable, as many to a sync as have gathered.
 func (s *storage) writeAll(ctx context.Context, written func(n int)) error {
-	for {
-		select {
-		case <-s.wake:
-		case <-ctx.Done():
-			return nil
-		}
-		s.mu.Lock()
-		writes := s.queue
-		s.queue = nil
-		s.mu.Unlock()
+	for s.queue.Wait(ctx) == nil {
+		writes := s.queue.Take()
 		if len(writes) == 0 {
 			continue
 		}
 		if err := s.persist(writes); err != nil {
 			return fmt.Errorf("write the log: %w", err)
 		}
+		for _, w := range writes {
+			s.hardState.Store(w.HardState)
+			s.observer.Stored(w.Entries)
+		}
 		written(len(writes))
 	}
+	return nil
 }
 
 func (s *storage) persist(writes []voter.Write) error {
@@ -98,8 +100,8 @@ func (s *storage) persist(writes []voter.Write) error {
 
 // save stores the view unless a newer one is stored, and returns the index of the one that is.
 func (s *storage) save(view *state.View) (uint64, error) {
-	s.saving.Lock()
-	defer s.saving.Unlock()
+	_ = s.saving.Acquire(context.Background()) // That context never ends.
+	defer s.saving.Release()
 	if index := view.Position().Index; index > s.saved {
 		if err := s.snapshots.Save(view); err != nil {
 			return 0, fmt.Errorf("save a snapshot: %w", err)
@@ -109,12 +111,17 @@ func (s *storage) save(view *state.View) (uint64, error) {
 	return s.saved, nil
 }
 
-// keepSnapshots saves the state from time to time, and trims the log on disk as it is in memory.
-func (w *writer) keepSnapshots() error {
-	saved, savedAt := w.progress().Commit.Index, time.Now()
-	for machine.Sleep(w.ctx, time.Second) {
-		applied := w.progress().Commit.Index
-		due := applied >= saved+snapshotEntries || applied > saved && time.Since(savedAt) >= snapshotInterval
+// keepSnapshots saves the state from time to time, and trims the log on disk as it is in memory. It also
+// upgrades the log, which must not overlap a trim.
+func (w *writer) keepSnapshots(ctx context.Context, id identity) error {
+	runtime := w.cfg.Runtime
+	saved, savedAt := w.applied(), runtime.Now()
+	for runtime.Sleep(ctx, time.Second) == nil {
+		if err := w.upgradeLog(id); err != nil {
+			return fmt.Errorf("upgrade the log: %w", err)
+		}
+		applied := w.applied()
+		due := applied >= saved+snapshotEntries || applied > saved && runtime.Now().Sub(savedAt) >= w.cfg.SnapshotInterval
 		if !due {
 			continue
 		}
@@ -122,7 +129,7 @@ func (w *writer) keepSnapshots() error {
 		if saved, err = w.save(w.cfg.Replica.View()); err != nil {
 			return err
 		}
-		savedAt = time.Now()
+		savedAt = runtime.Now()
 		if err := w.log.Trim(min(saved, w.raftLog.First()-1)); err != nil {
 			return fmt.Errorf("trim the log: %w", err)
 		}

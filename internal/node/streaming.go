@@ -3,13 +3,10 @@ package node
 import (
 	"context"
 	"io"
-	"net/http"
-	"strconv"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
@@ -17,7 +14,6 @@ import (
 )
 
 const (
-	snapshotPurpose = "snapshot"
 	// These bound the load that joiners put on one writer.
 	maxSnapshotStreams = 4
 	snapshotRate       = 128 << 20 // bytes a second, for each stream
@@ -25,58 +21,60 @@ const (
 	snapshotPatience   = 5 * time.Second
 )
 
-func (w *writer) serveSnapshot(response http.ResponseWriter, request *http.Request) {
-	select {
-	case w.snapshotStreams <- struct{}{}:
-		defer func() { <-w.snapshotStreams }()
-	default:
-		http.Error(response, "busy with other snapshots", http.StatusTooManyRequests)
+func (w *writer) serveSnapshot(call peer.Call) {
+	defer w.snapshotStreams.Add(-1)
+	if w.snapshotStreams.Add(1) > maxSnapshotStreams {
+		call.Decline("busy with other snapshots")
 		return
 	}
-	conn, _, err := w.endpoint.Accept(response, request, model.Writer, model.Reader, model.Compactor)
+	conn, _, err := w.accept(call, model.Writer, model.Reader, model.Compactor)
 	if err != nil {
 		return
 	}
-	defer conn.Close()
-	defer context.AfterFunc(w.ctx, conn.Close)()
-	ctx, cancel := context.WithTimeout(w.ctx, snapshotPatience)
-	defer cancel()
-	minIndex, _ := strconv.ParseUint(request.URL.Query().Get("min"), 10, 64)
-	if !w.hasState() || w.cfg.Replica.WaitApplied(ctx, minIndex) != nil {
-		return
-	}
-	if snapshot.Write(paced{w.ctx, conn, rate.NewLimiter(snapshotRate, snapshotBurst)}, w.cfg.Replica.View()) == nil {
-		_ = conn.Flush() // The receiver sees any failure as a snapshot cut short.
-	}
+	runtime := w.cfg.Runtime
+	conn.converse(w.ctx, func(ctx context.Context) {
+		waiting, cancel := runtime.WithTimeout(ctx, snapshotPatience)
+		defer cancel()
+		if w.applied() == 0 || w.node.waitApplied(waiting, call.Purpose().MinIndex) != nil {
+			return
+		}
+		if snapshot.Write(&paced{ctx: ctx, runtime: runtime, out: conn}, w.cfg.Replica.View()) == nil {
+			_ = conn.Flush() // The receiver sees any failure as a snapshot cut short.
+		}
+	})
 }
 
-// hasState reports whether the replica is this run's. Until then it may hold an earlier epoch's.
-func (w *writer) hasState() bool { return w.progress().Commit.Index > 0 }
-
+// paced holds a stream to snapshotRate.
 type paced struct {
 	ctx     context.Context
+	runtime machine.Runtime
 	out     io.Writer
-	limiter *rate.Limiter
+	// The present burst has room for left more bytes, and the next may begin at next.
+	left int
+	next time.Time
 }
 
-func (p paced) Write(data []byte) (written int, err error) {
-	for written < len(data) && err == nil {
-		n := min(len(data)-written, snapshotBurst)
-		if err = p.limiter.WaitN(p.ctx, n); err == nil {
-			n, err = p.out.Write(data[written : written+n])
-			written += n
+func (p *paced) Write(data []byte) (written int, err error) {
+	for written < len(data) {
+		if p.left == 0 {
+			if err := p.runtime.Sleep(p.ctx, max(0, p.next.Sub(p.runtime.Now()))); err != nil {
+				return written, err
+			}
+			p.left, p.next = snapshotBurst, p.runtime.Now().Add(time.Second*snapshotBurst/snapshotRate)
+		}
+		n, err := p.out.Write(data[written:min(len(data), written+p.left)])
+		if written, p.left = written+n, p.left-n; err != nil {
+			return written, err
 		}
 	}
-	return written, err
+	return written, nil
 }
 
-func fetchSnapshot(ctx context.Context, endpoint peer.Endpoint, from roster.Member, minIndex uint64) (*state.State, error) {
-	conn, err := endpoint.Dial(ctx, from, snapshotPurpose+"?min="+strconv.FormatUint(minIndex, 10))
+func (n *Node) fetchSnapshot(ctx context.Context, self peer.Identity, from roster.Member, minIndex uint64) (fetched *state.State, err error) {
+	conn, err := n.dial(ctx, self, from, peer.Purpose{Kind: peer.Snapshot, MinIndex: minIndex})
 	if err != nil {
 		return nil, err
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, conn.Close)()
-	conn.ReadTimeout = snapshotPatience
-	return snapshot.Read(conn)
+	conn.converse(ctx, func(context.Context) { fetched, err = snapshot.Read(conn) }, conn.untilSilent(snapshotPatience))
+	return fetched, err
 }

@@ -38,6 +38,8 @@ type Claim struct {
 	// the first writer that comes.
 	Founder       uint64 `json:"founder,string"`
 	ExpectWriters int    `json:"expectWriters"`
+	// Level is what the cluster was founded at, as level.Stored gives it. It may have risen since.
+	Level uint32 `json:"level,omitempty"`
 	// Seed is the key of the state that a restored epoch begins with.
 	Seed string `json:"seed,omitempty"`
 }

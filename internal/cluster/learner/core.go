@@ -69,7 +69,9 @@ type Core struct {
 
 	news   *peerpb.News
 	newsAt time.Duration
-	// led is when news last named a leader.
+	// leader is the last that news has named, and led is when. A writer that is cut off names none,
+	// and the learner that leaves it must still know whom to spare.
+	leader  string
 	led     time.Duration
 	reports map[uint64]roster.Report
 

@@ -51,7 +51,7 @@ func (c *Core) receiveNews(m *peerpb.News) {
 	c.asks = c.asks[i+1:]
 	c.news, c.newsAt = m, c.awake
 	if m.GetLeader() != "" {
-		c.led = c.awake
+		c.leader, c.led = m.GetLeader(), c.awake
 	}
 	c.reports = map[uint64]roster.Report{}
 	for _, r := range m.GetWriters() {

@@ -70,7 +70,7 @@ func (c *Core) cost(s *source) int {
 		return 3
 	case known && report.Staleness > staleSource:
 		return 2
-	case s.Name == c.news.GetLeader():
+	case s.Name == c.leader:
 		return 1
 	}
 	return 0

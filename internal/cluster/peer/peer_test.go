@@ -1,13 +1,18 @@
 package peer
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -26,13 +31,18 @@ type certified struct {
 func (c certified) ClientTLS() *tls.Config                        { return c.config }
 func (c certified) Role(*tls.ConnectionState) (model.Role, error) { return c.role, nil }
 
+type caller struct {
+	Self Identity
+	TCP
+}
+
 // echo starts a writer that takes writers only and returns one message. Callers' certificates name
 // the given role.
-func echo(t *testing.T, callers model.Role) (roster.Member, Endpoint) {
+func echo(t *testing.T, callers model.Role) (roster.Member, caller) {
 	self := Identity{Member: roster.Member{ID: 1, Name: "w1", Role: model.Writer}, Boot: 1, Cluster: "c/1"}
-	listener := Endpoint{self, certified{role: callers}}
-	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		conn, _, err := listener.Accept(w, r, model.Writer)
+	listener := TCP{certified{role: callers}}
+	server := httptest.NewTLSServer(listener.Handler(func(call Call) {
+		conn, _, err := call.Accept(self, model.Writer)
 		if err != nil {
 			return
 		}
@@ -42,16 +52,17 @@ func echo(t *testing.T, callers model.Role) (roster.Member, Endpoint) {
 		}
 	}))
 	t.Cleanup(server.Close)
-	self.Address = server.Listener.Addr().String()
-	return self.Member, Endpoint{
+	to := self.Member
+	to.Address = server.Listener.Addr().String()
+	return to, caller{
 		Identity{Member: roster.Member{ID: 2, Name: "w2", Role: model.Writer, Address: "host:2"}, Boot: 2, Cluster: "c/1"},
-		certified{server.Client().Transport.(*http.Transport).TLSClientConfig, model.Writer},
+		TCP{certified{server.Client().Transport.(*http.Transport).TLSClientConfig, model.Writer}},
 	}
 }
 
 func TestALargeMessageGoesBothWays(t *testing.T) {
-	to, caller := echo(t, model.Writer)
-	conn, err := caller.Dial(t.Context(), to, "data")
+	to, from := echo(t, model.Writer)
+	conn, err := from.Dial(t.Context(), from.Self, to, Purpose{Kind: Data})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -65,22 +76,54 @@ func TestALargeMessageGoesBothWays(t *testing.T) {
 	}
 }
 
+func TestALargeMessageCrossesANarrowLinkAndReportsItsProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		sender, receiver := newSocket(near, nil), newSocket(far, bufio.NewReader(narrow{far}))
+		defer receiver.Close()
+		sent := &peerpb.Forward{Ops: []*peerpb.Op{{Command: make([]byte, 8<<20)}}}
+		go func() {
+			if err := errors.Join(sender.Send(sent), sender.Flush()); err != nil {
+				t.Error(err)
+			}
+		}()
+		var last time.Time
+		receiver.OnProgress(func() {
+			if gap := time.Since(last); !last.IsZero() && (gap < ProgressInterval || gap > 2*ProgressInterval) {
+				t.Errorf("a report came %v after the last", gap)
+			}
+			last = time.Now()
+		})
+		if got, err := receiver.Receive(); err != nil || !proto.Equal(got, sent) || time.Since(last) > 2*ProgressInterval {
+			t.Fatalf("got %v, and the last report came %v ago", err, time.Since(last))
+		}
+	})
+}
+
+// narrow reads at 1 Mbit/s.
+type narrow struct{ io.Reader }
+
+func (n narrow) Read(p []byte) (int, error) {
+	time.Sleep(10 * time.Millisecond)
+	return n.Reader.Read(p[:min(len(p), 1250)])
+}
+
 func TestTheHandshakeNamesWhatItRefuses(t *testing.T) {
 	for want, tc := range map[string]struct {
 		certificate model.Role
-		change      func(caller *Endpoint, to *roster.Member)
+		change      func(from *caller, to *roster.Member)
 	}{
-		"reader's credential cannot act as a writer": {model.Reader, func(*Endpoint, *roster.Member) {}},
-		"reader may not open":                        {model.Reader, func(e *Endpoint, _ *roster.Member) { e.Self.Role = model.Reader }},
-		"another cluster or epoch":                   {model.Writer, func(e *Endpoint, _ *roster.Member) { e.Self.Cluster = "c/2" }},
-		"under another id":                           {model.Writer, func(_ *Endpoint, to *roster.Member) { to.ID = 7 }},
-		"compactor's credential cannot act": {model.Writer, func(e *Endpoint, _ *roster.Member) {
+		"reader's credential cannot act as a writer": {model.Reader, func(*caller, *roster.Member) {}},
+		"reader may not open":                        {model.Reader, func(e *caller, _ *roster.Member) { e.Self.Role = model.Reader }},
+		"another cluster or epoch":                   {model.Writer, func(e *caller, _ *roster.Member) { e.Self.Cluster = "c/2" }},
+		"under another id":                           {model.Writer, func(_ *caller, to *roster.Member) { to.ID = 7 }},
+		"compactor's credential cannot act": {model.Writer, func(e *caller, _ *roster.Member) {
 			e.Credentials = certified{e.Credentials.ClientTLS(), model.Compactor}
 		}},
 	} {
-		to, caller := echo(t, tc.certificate)
-		tc.change(&caller, &to)
-		if _, err := caller.Dial(t.Context(), to, "control"); err == nil || !strings.Contains(err.Error(), want) {
+		to, from := echo(t, tc.certificate)
+		tc.change(&from, &to)
+		if _, err := from.Dial(t.Context(), from.Self, to, Purpose{Kind: Control}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -90,7 +133,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	request := httptest.NewRequest(http.MethodGet, PathPrefix+"control", nil)
 	request.Header.Set("Upgrade", "keelson-peer/99")
 	response := httptest.NewRecorder()
-	if _, _, err := (Endpoint{}).Accept(response, request, model.Writer); err == nil || !strings.Contains(response.Body.String(), "speaks "+protocol) {
+	if _, _, err := (httpCall{TCP{}, response, request}).Accept(Identity{}, model.Writer); err == nil || !strings.Contains(response.Body.String(), "speaks "+protocol) {
 		t.Fatalf("got %v and %q", err, response.Body)
 	}
 }

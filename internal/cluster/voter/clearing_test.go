@@ -127,7 +127,7 @@ func TestACopyFromBeforeTheDirectoryJoinedStartsOver(t *testing.T) {
 	n := s.Nodes[0]
 	n.Wipe()
 	n.Start()
-	s.Run(ms)
+	s.Await("it has an id", time.Second, func() bool { return n.ID() != 0 })
 	early := n.Backup()
 	s.AwaitReady(n)
 	s.Run(2 * time.Second)

@@ -149,6 +149,7 @@ func TestASoleVoterConfirmsNoReadBeforeItHasCommittedInItsTerm(t *testing.T) {
 	leader.PowerOff() // The commit index of that change is not on its disk.
 	leader.Sync = 200 * ms
 	leader.Start()
+	s.Await("it has opened its directory", 5*time.Second, func() bool { return leader.Status().Self.ID != 0 })
 	s.Await("it leads", time.Second, func() bool { return leader.Status().Leading })
 	equal(t, "the read sees the change", s.Confirm(leader).Succeeds(time.Second).Index >= saved.Index, true)
 }

@@ -29,6 +29,7 @@ var (
 	worldlyImport = regexp.MustCompile(`^(os|net|syscall|crypto/rand|math/rand|golang.org/x/(sync|sys|time))(/[a-z/]+)?$`)
 	worldlyName   = regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|` +
 		`context\.(WithTimeout|WithDeadline|AfterFunc)\w*|sync\.(WaitGroup|Cond)|ulid\.(Now|Make)|model\.NewID|` +
+		`machine\.(System|Sleep)|disk\.OS|peer\.TCP|` +
 		`rand\.N|rand\.(Int|Uint|Float|Perm|Shuffle|Norm|Exp)\w*)$`)
 )
 
@@ -88,7 +89,7 @@ func (table layers) check(name, source string) (broken []string) {
 		}
 	}
 	if own.io != anyIO {
-		broken = append(broken, worldlyUses(file)...)
+		broken = append(broken, worldlyUses(file, own.io)...)
 	}
 	return broken
 }
@@ -111,8 +112,11 @@ func (table layers) checkImport(name string, own layer, imported string) (why st
 	return ""
 }
 
-func worldlyUses(file *ast.File) (uses []string) {
+func worldlyUses(file *ast.File, io int) (uses []string) {
 	for node := range ast.Preorder(file) {
+		if io == throughSeams && usesChannel(node) {
+			uses = append(uses, "uses a channel, on which the simulator cannot see it wait")
+		}
 		switch n := node.(type) {
 		case *ast.GoStmt:
 			uses = append(uses, "starts a goroutine")
@@ -123,6 +127,16 @@ func worldlyUses(file *ast.File) (uses []string) {
 		}
 	}
 	return uses
+}
+
+func usesChannel(node ast.Node) bool {
+	switch n := node.(type) {
+	case *ast.ChanType, *ast.SelectStmt, *ast.SendStmt:
+		return true
+	case *ast.UnaryExpr:
+		return n.Op == token.ARROW
+	}
+	return false
 }
 
 func TestPackagesKeepToTheTable(t *testing.T) {
@@ -152,6 +166,9 @@ func TestEachRuleCatchesABreach(t *testing.T) {
 		{"internal/state/jobs", `var now = time.Now`, "uses time.Now"},
 		{"internal/cluster/voter", `var n = rand.IntN(5)`, "uses rand.IntN"},
 		{"internal/maintenance", `func f() { go f() }`, "starts a goroutine"},
+		{"internal/node", `func f() { <-ctx.Done() }`, "uses a channel"},
+		{"internal/node", `var files = disk.OS{}`, "uses disk.OS"},
+		{"internal/node", `var ok = machine.Sleep(ctx, 1)`, "uses machine.Sleep"},
 	} {
 		broken := table.check(plant.dir+"/planted.go", "package p\n"+plant.source)
 		if len(broken) != 1 || !strings.Contains(broken[0], plant.want) {

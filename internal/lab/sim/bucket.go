@@ -3,9 +3,12 @@ package sim
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // bucketTimeout ends a request whose caller has set no limit of its own.
@@ -45,6 +48,7 @@ var (
 
 func (b bucketClient) do(ctx context.Context, apply func(*bucket.Memory) error) error {
 	p, c, n := b.p, b.p.c, b.p.node
+	p.step()
 	return p.answer(ctx, func(done func(error)) {
 		var m mishap
 		if n.BucketDown {
@@ -75,6 +79,9 @@ func (b bucketClient) do(ctx context.Context, apply func(*bucket.Memory) error) 
 func (b bucketClient) Get(ctx context.Context, key string) (body []byte, etag string, err error) {
 	err = b.do(ctx, func(m *bucket.Memory) (err error) {
 		body, etag, err = m.Get(context.Background(), key)
+		if n := b.p.node; err == nil && n.Role != model.Writer && strings.HasPrefix(key, jobs.CheckpointPrefix+"packs/") {
+			n.c.note(n.Name, "a learner loads a checkpoint")
+		}
 		return err
 	})
 	return unlessFailed(body, err), unlessFailed(etag, err), err
@@ -99,7 +106,7 @@ func (b bucketClient) List(ctx context.Context, prefix, after string) (page []bu
 func (b bucketClient) Create(ctx context.Context, key string, body []byte) (etag string, err error) {
 	err = b.do(ctx, func(m *bucket.Memory) (err error) {
 		etag, err = m.Create(context.Background(), key, body)
-		b.p.c.checkPut(b.p.node, key, body, err)
+		b.notePut(key, body, err)
 		return err
 	})
 	return unlessFailed(etag, err), err
@@ -108,10 +115,17 @@ func (b bucketClient) Create(ctx context.Context, key string, body []byte) (etag
 func (b bucketClient) Swap(ctx context.Context, key string, body []byte, old string) (etag string, err error) {
 	err = b.do(ctx, func(m *bucket.Memory) (err error) {
 		etag, err = m.Swap(context.Background(), key, body, old)
-		b.p.c.checkPut(b.p.node, key, body, err)
+		b.notePut(key, body, err)
 		return err
 	})
 	return unlessFailed(etag, err), err
+}
+
+func (b bucketClient) notePut(key string, body []byte, err error) {
+	b.p.c.checkPut(b.p.node, key, body, err)
+	if err == nil {
+		b.p.noteWitness(key)
+	}
 }
 
 func (b bucketClient) Delete(ctx context.Context, keys []string) error {

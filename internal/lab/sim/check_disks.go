@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -29,7 +27,7 @@ type votes struct {
 type ballot struct{ id, term uint64 }
 
 type candidacy struct {
-	by  *process
+	by  *writer
 	log model.Position
 }
 
@@ -44,7 +42,7 @@ func newVotes() votes {
 // without winning is void.
 func (v *votes) binds(b ballot) bool {
 	stood, found := v.candidacies[b]
-	return v.leaders[b.term] == b.id || found && !stood.by.dead
+	return v.leaders[b.term] == b.id || found && !stood.by.over()
 }
 
 func (c *Cluster) notePromises(id uint64) {
@@ -63,7 +61,7 @@ func (c *Cluster) checkMessage(w *writer, message proto.Message) {
 		switch {
 		case m.GetReject():
 		case m.GetType() == raftpb.MsgVote:
-			c.votes.candidacies[ballot{m.GetFrom(), m.GetTerm()}] = candidacy{w.process, model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}}
+			c.votes.candidacies[ballot{m.GetFrom(), m.GetTerm()}] = candidacy{w, model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}}
 		case m.GetType() == raftpb.MsgVoteResp:
 			c.checkVote(m.GetFrom(), m.GetTerm(), m.GetTo())
 		case m.GetType() == raftpb.MsgAppResp:
@@ -93,17 +91,9 @@ func (c *Cluster) checkVote(voter, term, candidate uint64) {
 	}
 }
 
-// behindWitness reports whether the bucket now shows that an earlier process got further than the
-// disk that this one found.
-func (w *writer) behindWitness() bool {
-	return slices.ContainsFunc(must(discovery.Witnesses(context.Background(), w.c.store, w.witness.Cluster)), func(stored discovery.Witness) bool {
-		return stored.Writer == w.self.ID && stored.Boot != w.self.Boot && stored.Writes > w.witness.Writes
-	})
-}
-
 // noteRecovery counts on a disk again once its node is ready, as an operator would.
 func (c *Cluster) noteRecovery(w *writer, pulse *peerpb.Pulse) {
-	n, id := w.node, w.self.ID
+	n, id := w.node, w.core.Self.ID
 	if n.removing || !w.witnessed || !pulse.GetTrusted() || time.Duration(pulse.GetStaleness()) == model.UnknownStaleness ||
 		!slices.Contains(c.history.voters.New, id) || w.core.Status().Waiting != "" {
 		return

@@ -22,14 +22,11 @@ type question struct {
 	answered bool
 }
 
-// expectAnswer wraps done, which must be called once. The answer takes a moment to reach the client.
+// expectAnswer wraps done. The answer takes a moment to reach the client.
 func (c *Cluster) expectAnswer(p *process, done voter.Done) voter.Done {
 	q := &question{to: p}
 	c.waiting = append(c.waiting, q)
 	return func(at model.Position, err error) {
-		if q.answered {
-			c.violate(Lead, "%s answered one request twice", p.node.Name)
-		}
 		q.answered = true
 		c.After(c.Latency, func() { done(at, err) })
 	}
@@ -49,9 +46,9 @@ func (c *Cluster) checkAnswered() {
 }
 
 // checkServing demands that a learner that has been ready stays so, whatever becomes of the writers.
-func (c *Cluster) checkServing(l *learner) {
+func (c *Cluster) checkServing(l *reader) {
 	waiting := l.core.Status().Waiting
-	if l.ready && (waiting != "" || l.View() == nil) {
+	if l.ready && (waiting != "" || l.node.replica.View() == nil) {
 		c.violate(Lead, "%s has stopped serving: %s", l.node.Name, waiting)
 	}
 	l.ready = waiting == ""

@@ -10,7 +10,7 @@ import (
 // checkRoster goes by what each machine really is, not by what the roster says of it.
 func (c *Cluster) checkRoster(r roster.Roster) {
 	for _, m := range r.Members {
-		if n := c.named(m.Address); m.Votes() && n.Role != model.Writer {
+		if n := c.at(m.Address); m.Votes() && n.Role != model.Writer {
 			c.violate(Roles, "%s votes", n.Name)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -56,9 +57,12 @@ func newHistory() history {
 	return history{holders: map[model.Position][]uint64{}, changes: map[string]*Change{}}
 }
 
-func (c *Cluster) found(founding roster.Roster) {
+// found starts the history from the first state that any writer has, which is the founder's.
+func (c *Cluster) found(genesis *state.View) {
 	if h := &c.history; h.state == nil {
-		h.state, h.voters, h.former = state.New(founding), founding.Voters(), founding.Voters()
+		var stream bytes.Buffer
+		h.state = must(snapshot.Read(must(&stream, snapshot.Write(&stream, genesis))))
+		h.voters, h.former = genesis.Roster().Voters(), genesis.Roster().Voters()
 		h.entries = []*saved{{view: h.state.View()}}
 	}
 }

@@ -1,6 +1,6 @@
 // Package sim runs a whole cluster in one thread, on a clock, disks, a network and a bucket that a
-// seed controls. The decisions are made by the production code of packages voter, follow, discovery,
-// state and maintenance; what package consensus does with real I/O is mirrored here.
+// seed controls. Each machine runs package node as production does, on those four seams. Here are
+// only the scheduler, the fakes, the faults, the load and the checks.
 //
 // Every promise is checked as the cluster runs. Explore plays a random scenario, and a test can
 // script its own on a Cluster. The same seed always gives the same run.
@@ -55,6 +55,7 @@ type Cluster struct {
 
 	store     *bucket.Memory
 	processes []*process
+	running   *task
 	history   history
 	data      data
 	votes     votes

@@ -23,8 +23,6 @@ func (c *Cluster) between(least, most time.Duration) time.Duration {
 
 func pick[T any](c *Cluster, from ...T) T { return from[c.dice.IntN(len(from))] }
 
-func (c *Cluster) randomID() uint64 { return 1 + c.dice.Uint64N(1<<63) }
-
 // Read yields the seed's random bytes.
 func (c *Cluster) Read(p []byte) (int, error) {
 	for i := range p {

@@ -1,51 +1,73 @@
 package sim
 
 import (
-	"bytes"
-	"slices"
-	"time"
+	"cmp"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
-	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/storage/log"
-	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+	"github.com/tidewell-grid/keelson/internal/node"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
+	"github.com/tidewell-grid/keelson/model"
 )
 
-// Directory is what a data directory holds durably.
-type Directory struct {
-	id       uint64
-	cluster  discovery.Cluster
-	snapshot *state.View
-	records  []record
-	// writes counts the records ever made durable.
-	writes uint64
-}
+// dataDir is where each node keeps its directory.
+const dataDir = "data"
 
-type record struct {
-	log.Record
-	// highest is the highest entry index written up to this record.
-	highest uint64
-}
+// Directory is a copy of a data directory. The zero value is an empty one.
+type Directory struct{ files *disk.Memory }
 
-type disk struct {
-	Directory
-	// blocked is the write that waits for a stall to end.
+// drive is a machine's disk.
+type drive struct {
+	files *disk.Memory
+	// blocked are the tasks that wait for a stall to end, and syncing counts the syncs under way.
 	stalled bool
-	blocked func()
+	blocked waiters
+	syncing int
 	// backups are the earlier states to which a fault may roll it back.
 	backups []Directory
 	// lacking holds while the cluster cannot count on this disk: it is new, wiped or rolled back, and
 	// its node does not yet vote with all that it needs. rolledBack holds in the last case.
 	lacking, rolledBack bool
+	// behind holds if the running process found the disk behind its witness.
+	behind bool
 }
 
-// Backup returns a copy of the node's directory.
-func (n *Node) Backup() Directory {
-	copied := n.disk.Directory
-	copied.records = slices.Clip(copied.records)
-	return copied
+// mount gives the process the disk, with the time that its calls take.
+func (p *process) mount() disk.FS {
+	d := &p.node.disk
+	d.files.ReleaseLocks()
+	d.syncing, d.files.Before = 0, func(op disk.Op, _ string) error {
+		if op == disk.OpSync || op == disk.OpSyncDir {
+			d.syncing++
+			defer func() { d.syncing-- }()
+			p.busy(p.c.around(p.node.Sync))
+		}
+		p.c.wait(&d.blocked, func() bool { return !d.stalled && !p.dead })
+		return nil
+	}
+	return d.files
 }
+
+// StallDisk holds back every write, or lets them go on.
+func (n *Node) StallDisk(stalled bool) {
+	if n.disk.stalled = stalled; stalled {
+		n.c.note(n.Name, "disk stall")
+	} else if n.Up() {
+		n.process.after(0, n.disk.blocked.wakeAll)
+	}
+}
+
+// cutPower keeps, drops or tears each write that has not been synced.
+func (n *Node) cutPower() {
+	if n.Up() && n.disk.syncing > 0 {
+		n.c.note(n.Name, "the power fails during a sync")
+	}
+	n.disk.files = n.disk.files.AfterPowerCut(n.c.dice)
+}
+
+// storedID returns the id of the node's directory, or zero.
+func (n *Node) storedID() uint64 { return node.StoredID(n.disk.files, dataDir) }
+
+// Backup returns a copy of the node's directory.
+func (n *Node) Backup() Directory { return Directory{n.disk.files.Clone()} }
 
 // Wipe crashes the node and empties its disk.
 func (n *Node) Wipe() {
@@ -58,139 +80,11 @@ func (n *Node) Wipe() {
 func (n *Node) RollBack(backup Directory) {
 	n.Crash()
 	n.c.note(n.Name, "rollback")
-	n.c.tracef(n.Name, "from write %d of %x to write %d of %x", n.disk.writes, n.disk.id, backup.writes, backup.id)
-	n.c.notePromises(n.disk.id)
+	n.c.notePromises(n.storedID())
 	n.replaceDirectory(backup)
 }
 
 func (n *Node) replaceDirectory(with Directory) {
-	n.disk.Directory, n.disk.lacking, n.disk.rolledBack, n.Exit = with, true, with.id != 0, nil
-}
-
-// StallDisk holds back every write, or lets them go on.
-func (n *Node) StallDisk(stalled bool) {
-	d := &n.disk
-	if d.stalled = stalled; stalled {
-		n.c.note(n.Name, "disk stall")
-	} else if d.blocked != nil {
-		n.c.After(0, d.blocked)
-		d.blocked = nil
-	}
-}
-
-// open reads the directory back as a process does at its start.
-func (d *Directory) open() (stored voter.Stored, err error) {
-	var contents log.Contents
-	for _, r := range d.records {
-		if err := contents.Add(r.Record); err != nil {
-			return stored, err
-		}
-	}
-	stored.HardState, stored.Entries = contents.HardState, contents.Entries
-	if d.snapshot != nil {
-		stored.State, err = thaw(d.snapshot)
-	}
-	return stored, err
-}
-
-// thaw takes a view through its stored form.
-func thaw(view *state.View) (*state.State, error) {
-	var stream bytes.Buffer
-	if err := snapshot.Write(&stream, view); err != nil {
-		return nil, err
-	}
-	return snapshot.Read(&stream)
-}
-
-func (d *Directory) save(view *state.View) {
-	if d.snapshot == nil || view.Position().Index > d.snapshot.Position().Index {
-		d.snapshot = view
-	}
-}
-
-func (d *Directory) append(w voter.Write) {
-	r := record{Record: log.Record{HardState: w.HardState, Restored: w.Snapshot != nil, Entries: slices.Clone(w.Entries)}}
-	if n := len(d.records); n > 0 {
-		r.highest = d.records[n-1].highest
-	}
-	if n := len(w.Entries); n > 0 {
-		r.highest = max(r.highest, w.Entries[n-1].GetIndex())
-	}
-	d.records, d.writes = append(d.records, r), d.writes+1
-}
-
-func (d *Directory) trim(index uint64) {
-	for len(d.records) > 1 && d.records[0].highest <= index {
-		d.records = d.records[1:]
-	}
-}
-
-// Write implements voter.World.
-func (w *writer) Write(write voter.Write) {
-	if w.queued = append(w.queued, write); w.syncing == nil {
-		w.startSync()
-	}
-}
-
-// startSync makes the queued writes durable as one batch. The disk works on through a pause.
-func (w *writer) startSync() {
-	w.syncing, w.queued, w.synced = w.queued, nil, false
-	var finish func()
-	finish = func() {
-		switch d := &w.node.disk; {
-		case w.dead:
-		case d.stalled:
-			d.blocked = finish
-		default:
-			w.persist(true)
-			w.after(w.c.around(w.node.Sync/8), w.finishSync)
-		}
-	}
-	w.c.After(w.c.around(w.node.Sync), finish)
-}
-
-// persist saves the snapshots of the batch, which are written first, and perhaps its records.
-func (w *writer) persist(records bool) {
-	w.synced = true
-	for _, write := range w.syncing {
-		if write.Snapshot != nil {
-			w.node.disk.save(write.Snapshot)
-		}
-		if records {
-			w.node.disk.append(write)
-			w.c.noteDurable(w.self.ID, write.Entries)
-		}
-	}
-}
-
-func (w *writer) finishSync() {
-	n := len(w.syncing)
-	if w.syncing = nil; len(w.queued) > 0 {
-		w.startSync()
-	}
-	w.tell(func(c *voter.Core) { c.Written(n) })
-}
-
-// interruptWrite decides how much of the batch in flight outlives the process.
-func (w *writer) interruptWrite(powerLoss bool) {
-	switch {
-	case w.syncing == nil || w.synced:
-	case !w.node.disk.stalled && (!powerLoss || w.c.chance(0.3)):
-		w.persist(true)
-	default:
-		w.c.note(w.node.Name, "an unsynced write is lost")
-		if w.c.chance(0.5) {
-			w.persist(false)
-		}
-	}
-}
-
-// snapshotInterval is far below production's, so that short runs restart from snapshots too.
-const snapshotInterval = 2 * time.Second
-
-func (w *writer) keepSnapshot() {
-	if d := &w.node.disk; w.hasState() && !d.stalled {
-		d.save(w.View())
-		d.trim(min(d.snapshot.Position().Index, w.core.Log().First()-1))
-	}
+	n.disk.files = cmp.Or(with.files, disk.NewMemory()).Clone()
+	n.disk.lacking, n.disk.rolledBack, n.Exit = n.Role == model.Writer, n.storedID() != 0, nil
 }

@@ -119,7 +119,7 @@ func (s *scenario) operate() {
 		if n.Exit == nil {
 			continue
 		}
-		if retired, ok := s.View().Roster().Retirement(n.disk.id); !ok || retired.Replaced {
+		if retired, ok := s.View().Roster().Retirement(n.ID()); !ok || retired.Replaced {
 			s.violate(Liveness, "%s has exited: %v", n.Name, n.Exit)
 		}
 		n.replaceDirectory(Directory{})

@@ -21,7 +21,7 @@ const defaultSeeds = 300
 // rarePaths must each be reached by some seed, or the seeds have stopped testing it.
 var rarePaths = []string{
 	"cleared to take part: all peers", "cleared to take part: peers", "cleared to take part: witnesses",
-	"a disk is behind its witness", "a rolled-back disk catches up under its old id", "an unsynced write is lost", "start over",
+	"a disk is behind its witness", "a rolled-back disk catches up under its old id", "the power fails during a sync", "start over",
 	"leading: crash", "leading: silence", "leading: transfer", "leading: shutdown", "leading: removal",
 	"leading: sick: bucket", "leading: sick: cpu", "leading: sick: disk", "leading: sick: load",
 	"the handover timed out", "giving up the lead, since no entry gets through", "removal done",

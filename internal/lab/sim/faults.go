@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -188,16 +189,12 @@ func loseLargeMessages(s *scenario, n *Node) {
 
 func resetConnections(s *scenario, n *Node) {
 	s.note(n.Name, "reset")
-	for _, peer := range s.Nodes {
+	for _, other := range s.Nodes {
 		if s.chance(0.6) {
-			s.Reset(n, peer)
+			s.Reset(n, other)
 		}
 	}
-	if n.writer != nil {
-		for _, f := range n.writer.feeds {
-			f.lose()
-		}
-	}
+	n.breakConns(func(end *conn) bool { return end.kind == peer.Feed && !end.dialed })
 }
 
 func slowDisk(s *scenario, n *Node) {

@@ -1,16 +1,13 @@
 package sim
 
 import (
-	"context"
-	"errors"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // maxNodes bounds the machines of a cluster.
@@ -22,7 +19,8 @@ type Network struct {
 	Latency time.Duration
 	// Disorder is the share of the messages between writers that is lost, repeated or held back.
 	Disorder float64
-	// Intercept, if set, sees each message between writers, and drops it by returning true.
+	// Intercept, if set, sees each message that a writer puts on a connection to another, and drops
+	// it by returning true.
 	Intercept func(from, to *Node, m proto.Message) (drop bool)
 
 	links [maxNodes][maxNodes]*link
@@ -31,11 +29,11 @@ type Network struct {
 // link is one direction between two machines.
 type link struct {
 	cut bool
-	// patient is set if the writers' connections outlast the cut, and then deliver what they hold.
+	// patient is set if the writers' connections hold what is sent during the cut, and do not lose it.
 	patient bool
 	held    []func()
-	// Each lane keeps its order: these are the times of their last deliveries.
-	control, data time.Duration
+	// bandwidth is in bytes a second, or zero for no limit.
+	bandwidth int
 }
 
 func (c *Cluster) link(from, to *Node) *link {
@@ -44,6 +42,11 @@ func (c *Cluster) link(from, to *Node) *link {
 		*l = &link{}
 	}
 	return *l
+}
+
+// Throttle limits each connection from one node to another to so many bytes a second. Zero lifts the limit.
+func (c *Cluster) Throttle(from, to *Node, bytesPerSecond int) {
+	c.link(from, to).bandwidth = bytesPerSecond
 }
 
 // Cut stops what one node sends to another.
@@ -75,102 +78,84 @@ func (c *Cluster) mend(from, to *Node) {
 	}
 }
 
-// carry calls arrive at the other end, behind all else on that lane, once the link allows.
-func (c *Cluster) carry(l *link, lane *time.Duration, arrive func()) {
+// carry calls arrive at the other end once the link allows, and no sooner than the last arrival.
+func (c *Cluster) carry(l *link, last *time.Duration, arrive func()) {
 	if l.cut {
-		l.held = append(l.held, func() { c.carry(l, lane, arrive) })
+		l.held = append(l.held, func() { c.carry(l, last, arrive) })
 		return
 	}
-	*lane = max(*lane, c.now+c.around(c.Latency))
-	c.After(*lane-c.now, arrive)
+	*last = max(*last, c.now+c.around(c.Latency))
+	c.After(*last-c.now, arrive)
 }
 
-// Send implements voter.World.
-func (w *writer) Send(to roster.Member, m proto.Message) {
-	c, target := w.c, w.c.named(to.Address)
-	c.checkMessage(w, m)
-	c.absorb(to.ID)
-	if c.TraceMessages {
-		c.tracef(w.node.Name, "to %s: %T %v", to.Name, m, m)
-	}
-	l := c.link(w.node, target)
-	if c.Intercept != nil && c.Intercept(w.node, target, m) || l.cut && !l.patient {
-		return
-	}
-	lane, repeatable := &l.control, true
-	switch m := m.(type) {
-	case *raftpb.Message:
-		if m.GetType() == raftpb.MsgApp {
-			lane = &l.data
-		}
-	case *peerpb.Forward, *peerpb.Answers:
-		lane, repeatable = &l.data, false // A refusal is final only because no request is repeated.
-	}
-	if w.node.narrow && lane == &l.data {
-		return
-	}
-	if c.chance(c.Disorder) {
-		late := proto.Clone(m)
-		if c.chance(0.7) {
-			c.After(c.between(time.Millisecond, 3*time.Second), func() { target.deliver(to.ID, w.self, late) })
-		}
-		if !repeatable || c.chance(0.7) {
-			return
+// Reset breaks the connections from one writer to another, which it then opens again.
+func (c *Cluster) Reset(from, to *Node) {
+	from.breakConns(func(end *conn) bool { return end.dialed && end.betweenWriters() && end.remote == to })
+}
+
+func (n *Node) breakConns(match func(*conn) bool) {
+	if n.Up() {
+		for _, end := range n.process.conns {
+			if match(end) {
+				end.hangUp()
+				end.broken = true
+				n.c.After(0, func() { end.arrive(packet{last: true}) })
+			}
 		}
 	}
-	c.carry(l, lane, func() { target.deliver(to.ID, w.self, m) })
+}
+
+// Source returns the writer that feeds a running learner, or nil.
+func (n *Node) Source() *Node {
+	if n.learner != nil {
+		for _, end := range n.process.conns {
+			if end.kind == peer.Feed && end.other != nil {
+				return end.remote
+			}
+		}
+	}
+	return nil
+}
+
+// Sender returns the identity of a running writer.
+func (n *Node) Sender() voter.Sender {
+	return voter.Sender{Member: n.writer.core.Self, Boot: n.writer.core.Boot}
 }
 
 // Deliver hands a writer a message, whoever claims to send it.
 func (n *Node) Deliver(from voter.Sender, m proto.Message) {
-	n.c.After(0, func() { n.deliver(n.disk.id, from, m) })
+	n.c.After(0, func() { n.deliver(n.ID(), from, m) })
 }
 
-// Sender returns the identity of a running writer.
-func (n *Node) Sender() voter.Sender { return n.writer.self }
-
+// deliver uses a connection of its own, which no handshake guards and which never ends.
 func (n *Node) deliver(id uint64, from voter.Sender, m proto.Message) {
-	if w := n.writer; w != nil && w.self.ID == id {
-		w.handle(func() { w.tell(func(c *voter.Core) { c.Receive(from, m) }) })
-	}
-}
-
-// Reset closes the connections from one writer to another, which it opens again at once.
-func (c *Cluster) Reset(from, to *Node) {
-	if from.writer == nil || to.writer == nil || from == to {
+	w := n.writer
+	if w == nil || w.core.Self.ID != id {
 		return
 	}
-	sender, w, l := from.writer.self, to.writer, c.link(from, to)
-	closed := func() { w.handle(func() { w.tell(func(c *voter.Core) { c.Disconnected(sender) }) }) }
-	c.carry(l, &l.control, closed)
-	c.carry(l, &l.data, closed)
+	if w.sides[from] == nil {
+		side := &conn{p: w.process}
+		w.sides[from] = side
+		w.handle(func() { w.spawn(func() { w.member.Serve(sideCall{side, from}) }) })
+	}
+	w.sides[from].arrive(packet{message: m})
 }
 
-var errRefused = errors.New("connection refused")
+// sideCall opens the connection for deliver.
+type sideCall struct {
+	*conn
+	from voter.Sender
+}
 
-// call runs serve as a task of another writer, on a connection of its own.
-func (p *process) call(to roster.Member, patience time.Duration, serve func(context.Context, *writer) error) error {
-	c, target := p.c, p.c.named(to.Address)
-	ctx, cancel := p.WithTimeout(p.ctx, patience)
-	defer cancel()
-	return p.answer(ctx, func(done func(error)) {
-		reply := func(err error) {
-			c.carry(c.link(target, p.node), new(time.Duration), func() { p.handle(func() { done(err) }) })
-		}
-		c.carry(c.link(p.node, target), new(time.Duration), func() {
-			switch w := target.writer; {
-			case target.dark:
-			case w == nil || w.self.ID != to.ID:
-				reply(errRefused)
-			default:
-				w.handle(func() {
-					w.spawn(func() {
-						ctx, cancel := w.WithTimeout(w.ctx, patience)
-						defer cancel()
-						reply(serve(ctx, w))
-					})
-				})
-			}
-		})
-	})
+func (sideCall) Purpose() peer.Purpose { return peer.Purpose{Kind: peer.Control} }
+func (sideCall) Decline(string)        {}
+
+// Send echoes a keepalive, as a writer would.
+func (s sideCall) Send(m proto.Message) error {
+	s.p.c.After(0, func() { s.arrive(packet{message: m}) })
+	return nil
+}
+
+func (s sideCall) Accept(peer.Identity, ...model.Role) (peer.Conn, peer.Identity, error) {
+	return s, peer.Identity{Member: s.from.Member, Boot: s.from.Boot}, nil
 }

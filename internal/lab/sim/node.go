@@ -1,15 +1,16 @@
 package sim
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -41,7 +42,7 @@ type Node struct {
 	c      *Cluster
 	index  int
 	logger *slog.Logger
-	disk   disk
+	disk   drive
 	// dark is set while the machine has no power, and so refuses no connection.
 	dark bool
 	// narrow is set while only small messages leave it.
@@ -51,13 +52,12 @@ type Node struct {
 	// removing is set while an operator's request to remove it is open.
 	removing bool
 
-	// The replica, and the origin of the monotonic clock, outlast a start over but not a restart.
-	replica *replica.Replica
-	origin  time.Time
 	process *process
+	// replica is that of the last process.
+	replica *replica.Replica
 	// The one for its role is set once the process has joined the cluster.
 	writer  *writer
-	learner *learner
+	learner *reader
 }
 
 // Add starts a node on an empty disk.
@@ -66,13 +66,15 @@ func (c *Cluster) Add(role model.Role) *Node {
 		Name: fmt.Sprintf("%s-%d", role, len(c.Nodes)+1), Role: role, c: c, index: len(c.Nodes),
 		Sync: time.Millisecond, BucketLatency: 10 * time.Millisecond,
 	}
-	n.logger, n.disk.lacking = slog.New(recorder{n}), role == model.Writer
+	n.logger = slog.New(recorder{n})
+	n.replaceDirectory(Directory{})
 	c.Nodes = append(c.Nodes, n)
 	n.Start()
 	return n
 }
 
-func (c *Cluster) named(name string) *Node {
+// at returns the machine that has an address.
+func (c *Cluster) at(name string) *Node {
 	for _, n := range c.Nodes {
 		if n.Name == name {
 			return n
@@ -107,57 +109,92 @@ func (n *Node) Up() bool { return n.process != nil }
 
 // Start starts a process, unless there is one.
 func (n *Node) Start() {
-	if !n.Up() {
-		n.c.tracef(n.Name, "start")
-		n.dark, n.Exit, n.replica = false, nil, replica.New()
-		n.origin = epoch.Add(n.c.between(time.Hour, 1000*time.Hour))
-		n.run()
+	if n.Up() {
+		return
 	}
+	c := n.c
+	c.tracef(n.Name, "start")
+	p := &process{c: c, node: n, origin: epoch.Add(c.between(time.Hour, 1000*time.Hour))}
+	n.process, n.dark, n.Exit, n.replica, c.processes = p, false, nil, replica.New(), append(c.processes, p)
+	p.after(0, func() {
+		p.spawn(func() {
+			if n.Exit = p.run(); n.Exit != nil {
+				n.halt("exit", false)
+			} else {
+				n.halt("stop", false)
+			}
+		})
+	})
+	p.every(auditInterval, func() {
+		if n.writer != nil {
+			c.checkLabel(n)
+		}
+	})
 }
 
-func (n *Node) run() {
-	p := n.newProcess()
-	n.process = p
-	p.after(0, func() { p.spawn(p.join) })
+// These are far below production's, so that short runs restart from snapshots and trimmed logs too.
+const (
+	snapshotInterval = 2 * time.Second
+	segmentBytes     = 8 << 10
+)
+
+// run is the node's program.
+func (p *process) run() (err error) {
+	c, n := p.c, p.node
+	n.disk.behind = n.behindWitness()
+	cfg := node.Config{
+		Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.Name, Dir: dataDir, ExpectWriters: c.Writers,
+		Build: roster.Build{Level: uint32(level.Newest)}, Settings: c.Settings, Replica: n.replica, Load: func() float64 { return n.Load }, Logger: n.logger,
+		Runtime: p, Disk: p.mount(), Network: p, Bucket: p.bucket(),
+		Tail: c.Tail, SnapshotInterval: snapshotInterval, SegmentBytes: segmentBytes, Observer: observer{p},
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	p.stop = stop
+	if cfg.Probed, err = node.Probe(ctx, cfg); err != nil {
+		return err
+	}
+	if p.member, err = node.Open(cfg); err != nil {
+		return err
+	}
+	return p.member.Run(ctx, node.Database{
+		Executor: executor{}, Objects: p.bucket(), Fenced: func() { c.note(n.Name, "a fenced write is refused") },
+	})
 }
 
-// Crash kills the process. Its connections close, and what it has written reaches the disk.
+// Crash kills the process. Its connections close, and what it has written stays in the page cache.
 func (n *Node) Crash() { n.halt("crash", false) }
 
 // PowerOff stops the machine without a word to its peers. What it has not synced may be lost.
-func (n *Node) PowerOff() { n.halt("power loss", true) }
+func (n *Node) PowerOff() {
+	n.cutPower()
+	n.halt("power loss", true)
+}
 
 func (n *Node) halt(how string, dark bool) {
-	if !n.Up() {
+	p := n.process
+	if p == nil {
 		return
 	}
 	n.c.note(n.Name, how)
-	n.process.kill()
-	if w := n.writer; w != nil {
-		w.interruptWrite(dark)
-		if !dark {
-			w.hangUp()
-		}
+	for !dark && len(p.conns) > 0 {
+		p.conns[0].Close()
 	}
-	if l := n.learner; l != nil && !dark {
-		l.hangUp()
-	}
-	n.dark, n.process, n.writer, n.learner = dark, nil, nil, nil
+	p.dead, n.dark, n.process, n.writer, n.learner = true, dark, nil, nil, nil
 }
 
 // Terminate stops the process as SIGTERM does.
 func (n *Node) Terminate() {
-	switch w, l := n.writer, n.learner; {
-	case w != nil:
-		w.after(0, func() { w.spawn(w.resign) })
-	case l != nil:
-		l.after(0, func() {
-			l.core.Leave()
-			n.halt("stop", false)
-		})
-	default:
+	p := n.process
+	if p == nil || p.member == nil {
 		n.halt("stop", false)
+		return
 	}
+	p.after(0, func() {
+		p.spawn(func() {
+			_ = p.member.Resign(context.Background()) // It stops either way.
+			p.stop()
+		})
+	})
 }
 
 // Pause freezes the process until Resume.
@@ -178,33 +215,15 @@ func (n *Node) Resume() {
 	}
 }
 
-// fail ends a process that has given up. As in production, it starts over by itself if it can.
-func (n *Node) fail(err error) {
-	n.c.tracef(n.Name, "gives up: %v", err)
-	if !errors.Is(err, voter.ErrStartOver) {
-		n.halt("exit", false)
-		n.Exit = err
-		return
-	}
-	if !n.disk.lacking {
-		n.c.violate(Disks, "%s set a sound disk aside: %v", n.Name, err)
-	}
-	n.halt("start over", false)
-	n.replaceDirectory(Directory{})
-	n.run()
-}
-
-func (n *Node) failWitness(err error) {
-	n.c.note(n.Name, "a disk is behind its witness")
-	n.fail(fmt.Errorf("%w: %w", voter.ErrStartOver, err))
-}
-
 // ID returns the id of the node's directory or, on a learner, of its process.
 func (n *Node) ID() uint64 {
-	if n.learner != nil {
+	switch {
+	case n.writer != nil:
+		return n.writer.core.Self.ID
+	case n.learner != nil:
 		return n.learner.core.Self.ID
 	}
-	return n.disk.id
+	return n.storedID()
 }
 
 // Status returns the node's view of the cluster.
@@ -228,48 +247,12 @@ func (n *Node) Submit(op *peerpb.Op, done voter.Done) {
 		n.c.After(0, func() { done(model.Position{}, model.Refuse(model.Unreachable, "%s is down", n.Name)) })
 		return
 	}
-	p.after(0, func() { p.submit(op, n.c.expectAnswer(p, done)) })
-}
-
-func (p *process) submit(op *peerpb.Op, done voter.Done) {
-	switch n := p.node; {
-	case n.writer != nil:
-		n.writer.tell(func(c *voter.Core) { c.Submit(op, done) })
-	case n.learner != nil:
-		n.learner.core.Submit(op, done)
-	default:
-		done(model.Position{}, model.Refuse(model.NoMajority, "%s is not in the cluster yet", n.Name))
-	}
-}
-
-// request is a blocking call on a Core.
-func (p *process) request(ctx context.Context, start func(voter.Done)) (at model.Position, err error) {
-	err = p.answer(ctx, func(done func(error)) {
-		start(func(position model.Position, err error) {
-			at = position
-			done(err)
-		})
+	p.after(0, func() {
+		done := n.c.expectAnswer(p, done)
+		if p.member == nil {
+			done(model.Position{}, model.Refuse(model.Unreachable, "%s does not listen yet", n.Name))
+			return
+		}
+		p.spawn(func() { done(p.member.Submit(context.Background(), op)) })
 	})
-	return at, err
-}
-
-// Propose implements maintenance.Log.
-func (p *process) Propose(ctx context.Context, command []byte) (model.Position, error) {
-	return p.request(ctx, func(done voter.Done) { p.submit(&peerpb.Op{Command: command}, done) })
-}
-
-// View implements maintenance.Replica.
-func (p *process) View() *state.View { return p.node.replica.View() }
-
-// WaitApplied implements maintenance.Replica.
-func (p *process) WaitApplied(ctx context.Context, index uint64) error {
-	r := p.node.replica
-	return p.await(ctx, func() bool { return r.Position().Index >= max(1, index) })
-}
-
-func (p *process) maintenanceDeps() maintenance.Deps {
-	return maintenance.Deps{
-		Node: p.node.Name, Replica: p, Bucket: p.bucket(), Objects: p.bucket(), Executor: executor{}, Runtime: p,
-		Logger: p.node.logger, Fenced: func() { p.c.note(p.node.Name, "a fenced write is refused") },
-	}
 }

@@ -2,46 +2,40 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/node"
 )
 
-// process is one run of a node under one identity. Its blocking code runs as coroutines, one at a
-// time. It is the machine.Runtime.
+// process is one run of a node's program. Its blocking code runs as coroutines, one at a time.
 type process struct {
 	c    *Cluster
 	node *Node
-	ctx  context.Context
-	end  context.CancelFunc
+	// member is nil until the node has opened its directory, and stop ends its Run.
+	member *node.Node
+	stop   context.CancelFunc
+	// origin is that of the monotonic clock.
+	origin time.Time
+	conns  []*conn
 
 	dead, paused bool
-	// backlog holds what happened during a pause, and waking is set while that is taken in.
+	// backlog holds what happened during a pause.
 	backlog []func()
-	waking  bool
 
-	tasks   []*task
-	running *task
+	tasks, runnable []*task
 }
 
 type task struct {
-	// The task goes on when ready holds or ctx ends.
-	ctx   context.Context
-	ready func() bool
+	p      *process
+	queued bool
+	// A parked task is also woken when one of these is closed. Nothing tells of that, so they are polled.
+	watched [2]<-chan struct{}
 
 	resume func() (struct{}, bool)
 	yield  func(struct{}) bool
 	stop   func()
-}
-
-func (n *Node) newProcess() *process {
-	p := &process{c: n.c, node: n}
-	p.ctx, p.end = context.WithCancel(context.Background())
-	n.c.processes = append(n.c.processes, p)
-	return p
 }
 
 func (p *process) after(d time.Duration, do func()) { p.c.schedule(d, p, do) }
@@ -67,28 +61,31 @@ func (p *process) handle(event func()) {
 	}
 }
 
+// wake ends a pause. The tasks that the backlog starts go first, so the requests that have piled up
+// reach a loop together.
 func (p *process) wake() {
-	backlog := p.backlog
-	p.paused, p.backlog, p.waking = false, nil, true
-	p.handle(func() {})
-	for _, event := range backlog {
-		p.handle(event)
-	}
-	p.waking = false
-}
-
-func (p *process) kill() {
-	p.dead = true
-	p.end()
+	backlog, older := p.backlog, len(p.tasks)
+	p.paused, p.backlog = false, nil
+	p.handle(func() {
+		for _, event := range backlog {
+			event()
+		}
+		for _, t := range slices.Clone(p.tasks[older:]) {
+			if !p.dead && !p.paused {
+				p.resume(slices.Index(p.runnable, t))
+			}
+		}
+	})
 }
 
 // unwound is the panic with which a task ends where it waits.
 type unwound struct{}
 
+// unwind ends the newest task first, since an older one may want a lock of its as it cleans up.
 func (p *process) unwind() {
-	p.kill()
-	for _, t := range p.tasks {
-		p.running = t
+	p.dead = true
+	for _, t := range slices.Backward(p.tasks) {
+		p.c.running = t
 		t.stop()
 	}
 }
@@ -98,166 +95,128 @@ func (p *process) spawn(body func()) {
 	if p.dead {
 		return
 	}
-	t := &task{ctx: p.ctx, ready: func() bool { return true }}
+	t := &task{p: p}
 	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
 		defer p.c.catchPanic()
 		t.yield = yield
 		body()
 	})
 	p.tasks = append(p.tasks, t)
+	t.wake()
+}
+
+// wake makes the task runnable. It looks again at whatever it waits for, so a needless wake is harmless.
+func (t *task) wake() {
+	if !t.queued {
+		t.queued, t.p.runnable = true, append(t.p.runnable, t)
+	}
 }
 
 // runTasks runs tasks, in an order that the seed picks, until all of them wait.
 func (p *process) runTasks() {
-	for !p.dead && !p.paused {
-		var next *task
-		runnable := 0
-		for _, t := range p.tasks {
-			if t.ready() || t.ctx.Err() != nil {
-				if runnable++; runnable == 1 || p.c.dice.IntN(runnable) == 0 {
-					next = t
-				}
-			}
+	for !p.dead && !p.paused && (len(p.runnable) > 0 || p.poll()) {
+		i := 0
+		if len(p.runnable) > 1 {
+			i = p.c.dice.IntN(len(p.runnable))
 		}
-		if next == nil {
-			return
-		}
-		p.running = next
-		if _, alive := next.resume(); !alive {
-			p.tasks = slices.DeleteFunc(p.tasks, func(t *task) bool { return t == next })
-		}
+		p.resume(i)
 	}
 }
 
-// await parks the running task until ready holds, or fails when ctx ends first.
-func (p *process) await(ctx context.Context, ready func() bool) error {
-	t := p.running
-	t.ctx, t.ready = ctx, ready
+// resume runs a runnable task until it waits.
+func (p *process) resume(i int) {
+	next := p.runnable[i]
+	p.runnable, next.queued, p.c.running = slices.Delete(p.runnable, i, i+1), false, next
+	if _, alive := next.resume(); !alive {
+		p.tasks = slices.DeleteFunc(p.tasks, func(t *task) bool { return t == next })
+	}
+}
+
+// poll wakes the tasks whose context has ended or whose channel is closed, and reports whether any has.
+func (p *process) poll() bool {
+	for _, t := range p.tasks {
+		if isClosed(t.watched[0]) || isClosed(t.watched[1]) {
+			t.wake()
+		}
+	}
+	return len(p.runnable) > 0
+}
+
+func isClosed(ch <-chan struct{}) bool {
+	if ch == nil {
+		return false
+	}
+	select {
+	case <-ch:
+		return true
+	default:
+		return false
+	}
+}
+
+// park suspends the running task until it is woken, ctx ends or the channel is closed.
+func (c *Cluster) park(ctx context.Context, closed <-chan struct{}) {
+	t := c.running
+	t.watched = [2]<-chan struct{}{ctx.Done(), closed}
 	if !t.yield(struct{}{}) {
 		panic(unwound{})
 	}
-	if ready() {
-		return nil
-	}
-	return ctx.Err()
 }
 
-// wait cannot fail, since a dead process runs no task.
-func (p *process) wait(ready func() bool) { _ = p.await(p.ctx, ready) }
+// waiters are the tasks that wait for one condition.
+type waiters []*task
+
+func (w *waiters) wakeAll() {
+	for _, t := range *w {
+		t.wake()
+	}
+	*w = (*w)[:0]
+}
+
+// await parks the running task until ready holds, or fails when ctx ends first. Whatever makes ready
+// hold must wake the waiters, or close the channel.
+func (c *Cluster) await(ctx context.Context, on *waiters, closed <-chan struct{}, ready func() bool) error {
+	for !ready() {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if !slices.Contains(*on, c.running) {
+			*on = append(*on, c.running)
+		}
+		c.park(ctx, closed)
+	}
+	return nil
+}
+
+// wait is an await that nothing cuts short.
+func (c *Cluster) wait(on *waiters, ready func() bool) {
+	_ = c.await(context.Background(), on, nil, ready) // That context never ends.
+}
+
+// step marks that a task is about to call the bucket, the log or a peer. An ambush takes hold here.
+func (p *process) step() {
+	if p.node.ambush != nil {
+		p.node.ambush()
+		p.c.running.wake()
+		p.c.park(context.Background(), nil)
+	}
+}
 
 // answer parks the running task until start's callback is given a result.
 func (p *process) answer(ctx context.Context, start func(done func(error))) (err error) {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if p.node.ambush != nil {
-		p.node.ambush()
-		p.wait(func() bool { return true }) // A pause takes hold here.
-	}
+	var caller waiters
 	answered := false
 	start(func(result error) {
 		if !answered {
 			answered, err = true, result
+			caller.wakeAll()
 		}
 	})
-	if gaveUp := p.await(ctx, func() bool { return answered }); gaveUp != nil {
+	if gaveUp := p.c.await(ctx, &caller, nil, func() bool { return answered }); gaveUp != nil {
 		return gaveUp
 	}
 	return err
 }
-
-func (p *process) Now() time.Time             { return p.node.origin.Add(p.c.now) }
-func (p *process) Read(b []byte) (int, error) { return p.c.Read(b) }
-
-func (p *process) Sleep(ctx context.Context, d time.Duration) error {
-	over := false
-	p.after(max(0, d), func() { over = true })
-	_ = p.await(ctx, func() bool { return over }) // The result is the context's either way.
-	return ctx.Err()
-}
-
-func (p *process) WithTimeout(ctx context.Context, d time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	p.after(d, func() { cancel(context.DeadlineExceeded) })
-	return timeout{ctx}, func() { cancel(nil) }
-}
-
-type timeout struct{ context.Context }
-
-func (t timeout) Err() error {
-	err := t.Context.Err()
-	if err != nil && errors.Is(context.Cause(t.Context), context.DeadlineExceeded) {
-		return context.DeadlineExceeded
-	}
-	return err
-}
-
-func (p *process) NewGroup() machine.Group { return &group{p: p} }
-
-type group struct {
-	p       *process
-	running int
-}
-
-func (g *group) Go(body func()) {
-	g.running++
-	g.p.spawn(func() {
-		body()
-		g.running--
-	})
-}
-
-func (g *group) Wait() { g.p.wait(func() bool { return g.running == 0 }) }
-
-func (p *process) NewSemaphore(permits int) machine.Semaphore {
-	return &semaphore{p: p, permits: permits}
-}
-
-type semaphore struct {
-	p              *process
-	permits, taken int
-}
-
-func (s *semaphore) Acquire(ctx context.Context) error {
-	err := s.p.await(ctx, func() bool { return s.taken < s.permits })
-	if err == nil {
-		s.taken++
-	}
-	return err
-}
-
-func (s *semaphore) Release() { s.taken = max(0, s.taken-1) }
-
-func (p *process) Wall() time.Time { return p.c.trueTime().Add(p.node.Skew) }
-
-func (p *process) Await(ctx context.Context, closed <-chan struct{}) error {
-	return p.await(ctx, func() bool {
-		select {
-		case <-closed:
-			return true
-		default:
-			return false
-		}
-	})
-}
-
-func (p *process) NewSignal() machine.Signal { return &signal{p: p} }
-
-type signal struct {
-	p      *process
-	raised bool
-}
-
-func (s *signal) Raise() { s.raised = true }
-
-func (s *signal) Wait(ctx context.Context) error {
-	defer func() { s.raised = false }()
-	return s.p.await(ctx, func() bool { return s.raised })
-}
-
-func (s *signal) WaitUntil(ctx context.Context, deadline time.Time) error {
-	s.p.after(max(0, deadline.Sub(s.p.Now())), s.Raise)
-	return s.Wait(ctx)
-}
-
-func (s *signal) WaitWhile(ctx, _ context.Context) error { return s.Wait(ctx) }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+
+	"github.com/tidewell-grid/keelson/internal/node"
 )
 
 // absorb adds to the digest, which differs between two runs unless they are the same.
@@ -32,8 +34,10 @@ func (r recorder) WithAttrs([]slog.Attr) slog.Handler             { return r }
 func (r recorder) WithGroup(string) slog.Handler                  { return r }
 
 func (r recorder) Handle(_ context.Context, record slog.Record) error {
-	c, what := r.node.c, record.Message
+	c := r.node.c
+	what, rest, _ := strings.Cut(record.Message, ": ") // What follows is an error, in its own words.
 	var details strings.Builder
+	details.WriteString(" " + rest)
 	for attr := range record.Attrs {
 		if cause, ok := attr.Value.Any().(string); ok && (attr.Key == "by" || attr.Key == "reason") {
 			what += ": " + cause
@@ -43,5 +47,11 @@ func (r recorder) Handle(_ context.Context, record slog.Record) error {
 	}
 	c.Reached[what]++
 	c.tracef(r.node.Name, "%s%s", what, details.String())
+	switch what {
+	case node.AnsweredTwice:
+		c.violate(Lead, "%s answered one request twice", r.node.Name)
+	case "cleared to take part: witnesses":
+		r.node.checkWitnessed()
+	}
 	return nil
 }

@@ -1,0 +1,110 @@
+// Package peer carries messages between nodes. This file is the seam that a node is written against.
+// The rest is TCP, the real network: a connection opens as an HTTP upgrade on the node's one address,
+// which settles who is at each end, and then carries length-prefixed frames.
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Network opens connections.
+type Network interface {
+	// Dial gives up after HandshakeTimeout. The connection outlives ctx.
+	Dial(ctx context.Context, from Identity, to roster.Member, purpose Purpose) (Conn, error)
+}
+
+// Call is another node's attempt to connect. It is accepted or declined, once.
+type Call interface {
+	Purpose() Purpose
+	// Accept takes the call if self.Admit does. Otherwise the caller gets the error as a *Rejection.
+	Accept(self Identity, roles ...model.Role) (conn Conn, from Identity, err error)
+	// Decline turns the caller away for a reason that may pass.
+	Decline(why string)
+}
+
+// Conn is an open connection, which carries either messages or bytes. One task may read while
+// another writes.
+type Conn interface {
+	// Send and Write buffer until Flush. A message must not be changed afterwards.
+	Send(m proto.Message) error
+	io.Writer
+	Flush() error
+
+	Receive() (proto.Message, error)
+	io.Reader
+	// OnProgress has Receive report, at most once in ProgressInterval, that a part of a message has
+	// arrived. On a narrow link one message can take seconds, and its sender must not seem silent.
+	OnProgress(report func())
+
+	// Close ends the connection, and any call that is blocked on it.
+	Close()
+}
+
+// The limits that every Network keeps.
+const (
+	HandshakeTimeout = 2 * time.Second
+	ProgressInterval = 50 * time.Millisecond
+)
+
+// Purpose is what a connection is for.
+type Purpose struct {
+	Kind Kind
+	// MinIndex is the least that a snapshot must hold.
+	MinIndex uint64
+}
+
+// Kind is a kind of connection.
+type Kind string
+
+// A writer sends to another on two connections, so that heartbeats and votes never queue behind data.
+const (
+	Control Kind = "control"
+	Data    Kind = "data"
+)
+
+// Feed brings the log to a reader or compactor, and Snapshot brings the state to any node.
+const (
+	Feed     Kind = "feed"
+	Snapshot Kind = "snapshot"
+)
+
+// Identity is who is at one end of a connection.
+type Identity struct {
+	roster.Member
+	// Boot tells one process from another with the same id.
+	Boot uint64
+	// Cluster names the cluster and its epoch.
+	Cluster string
+	// Certified is set on a caller whose certificate proved its role.
+	Certified bool
+}
+
+// Admit returns why this node takes no connection from a caller that asks for the given id, or nil.
+func (id Identity) Admit(from Identity, to uint64, roles ...model.Role) error {
+	switch {
+	case from.Cluster != id.Cluster:
+		return fmt.Errorf("%s belongs to another cluster or epoch", id.Name)
+	case to != id.ID:
+		return fmt.Errorf("this is %s, under another id", id.Name)
+	case from.Boot == 0:
+		return errors.New("the handshake names no boot")
+	case !slices.Contains(roles, from.Role):
+		return fmt.Errorf("a %.20s may not open this connection", from.Role)
+	}
+	return from.Validate()
+}
+
+// Rejection is a peer's reason for not taking a connection, when trying again will not help.
+type Rejection struct{ Reason string }
+
+func (r *Rejection) Error() string { return "rejected: " + r.Reason }

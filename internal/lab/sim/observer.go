@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/learner"
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// lagChance is how often a writer's loop is held up, so that several events come before one Flush.
+const lagChance = 0.1
+
+// writer is what the checks know of one run of a voter.Core.
+type writer struct {
+	*process
+	core *voter.Core
+	// checked is the last applied index that has been compared with the history.
+	checked uint64
+	// leading is the term that it leads, or zero.
+	leading uint64
+	// witnessed is set once the disk has passed its witness.
+	witnessed bool
+	// sides are the connections on which messages come that no peer has just sent.
+	sides map[voter.Sender]*conn
+}
+
+// over reports whether the run has ended.
+func (w *writer) over() bool { return w.node.writer != w }
+
+// reader is what the checks know of one run of a learner.Core.
+type reader struct {
+	*process
+	core  *learner.Core
+	ready bool
+}
+
+// observer is the node.Observer of a process: the one place where the checks see inside a node.
+type observer struct{ *process }
+
+func (o observer) Started(core *voter.Core) {
+	o.c.tracef(o.node.Name, "runs as %x", core.Self.ID)
+	o.node.writer = &writer{process: o.process, core: core, sides: map[voter.Sender]*conn{}}
+	o.c.votes.writers = append(o.c.votes.writers, core.Self.ID)
+	if view := o.node.replica.View(); view != nil {
+		o.c.found(view)
+	}
+}
+
+func (o observer) Stored(entries []*raftpb.Entry) { o.c.noteDurable(o.node.ID(), entries) }
+
+func (o observer) Sending(m proto.Message) {
+	if !o.dead {
+		o.c.checkMessage(o.node.writer, m)
+	}
+}
+
+func (o observer) Flushed(core *voter.Core) {
+	c, w := o.c, o.node.writer
+	if o.dead {
+		return
+	}
+	if applied := core.Progress().Commit; applied.Index > w.checked {
+		c.checkApplied(w, applied)
+	}
+	if term, leader := core.Leader(); leader != 0 {
+		c.checkLeader(term, leader)
+	}
+	if term := core.LeadingTerm(); term != w.leading {
+		if w.leading = term; term != 0 {
+			c.replayLandings(o.node)
+		}
+	}
+	if c.chance(lagChance) {
+		o.busy(c.around(c.Latency))
+	}
+}
+
+func (o observer) Ticked(core *learner.Core) {
+	if o.node.learner == nil {
+		o.node.learner = &reader{process: o.process, core: core}
+	}
+	o.c.checkServing(o.node.learner)
+	o.c.checkLabel(o.node)
+}
+
+func (o observer) Proposing(command []byte) {
+	if o.node.Role == model.Writer {
+		o.c.noteProposal(command)
+	}
+	o.step()
+}
+
+func (o observer) Ended(err error) {
+	n := o.node
+	o.c.tracef(n.Name, "ends its run: %v", err)
+	if n.writer, n.learner = nil, nil; !errors.Is(err, voter.ErrStartOver) {
+		return
+	}
+	if errors.Is(err, discovery.ErrBehind) {
+		o.c.note(n.Name, "a disk is behind its witness")
+	}
+	if !n.disk.lacking {
+		o.c.violate(Disks, "%s set a sound disk aside: %v", n.Name, err)
+	}
+	o.c.note(n.Name, "start over")
+	n.disk.rolledBack = false
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/learner"
+	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Config describes a node.
+type Config struct {
+	Name string
+	Role model.Role
+	// Address is where other nodes reach this one.
+	Address string
+	Dir     string
+	// ExpectWriters is read only by the writer that founds the cluster.
+	ExpectWriters int
+	Build         roster.Build
+	Settings      state.Settings
+	Replica       *replica.Replica
+	// Load, if set, reports the embedding database's load, where 1 is all that it can take. It is
+	// called from the Raft loop and must not block.
+	Load   func() float64
+	Logger *slog.Logger
+	// Probed is what Probe returned, if it was called.
+	Probed bool
+
+	// These are the node's only ways to the world. Calls from other nodes come in through Serve.
+	Runtime machine.Runtime
+	Disk    disk.FS
+	Network peer.Network
+	Bucket  bucket.Store
+
+	// The simulator sets these low, so that a short run meets them. Zero means the default.
+	Tail             voter.Tail
+	SnapshotInterval time.Duration
+	SegmentBytes     int
+	// Observer may be nil.
+	Observer Observer
+}
+
+// Observer lets the simulator check a node's promises as it runs. Each method is called on the task
+// that owns its argument.
+type Observer interface {
+	// Started is given a writer's Core before its first event, and Flushed after each Flush.
+	Started(*voter.Core)
+	Flushed(*voter.Core)
+	// Sending is given each message that a writer sends, as it decides to.
+	Sending(proto.Message)
+	// Stored is given the entries that a writer has found in its log, or has just made durable.
+	Stored([]*raftpb.Entry)
+	// Ticked is given a learner's Core after each tick.
+	Ticked(*learner.Core)
+	// Proposing is given each command of maintenance before it is proposed.
+	Proposing(command []byte)
+	// Ended is told why the node stops or starts over.
+	Ended(error)
+}
+
+type unobserved struct{}
+
+func (unobserved) Started(*voter.Core)    {}
+func (unobserved) Flushed(*voter.Core)    {}
+func (unobserved) Sending(proto.Message)  {}
+func (unobserved) Stored([]*raftpb.Entry) {}
+func (unobserved) Ticked(*learner.Core)   {}
+func (unobserved) Proposing([]byte)       {}
+func (unobserved) Ended(error)            {}
+
+func (c Config) withDefaults() Config {
+	c.SnapshotInterval = cmp.Or(c.SnapshotInterval, defaultSnapshotInterval)
+	if c.Observer == nil {
+		c.Observer = unobserved{}
+	}
+	return c
+}
+
+func (c Config) validate() error {
+	if c.Role == model.Writer && (c.ExpectWriters < 1 || c.ExpectWriters >= roster.MaxWriters) {
+		return fmt.Errorf("a cluster expects 1 to %d writers, not %d", roster.MaxWriters-1, c.ExpectWriters)
+	}
+	return c.member(1).Validate()
+}
+
+func (c Config) member(id uint64) roster.Member {
+	return roster.Member{ID: id, Name: c.Name, Role: c.Role, Address: c.Address}
+}

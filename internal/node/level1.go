@@ -1,0 +1,19 @@
+package node
+
+import "github.com/tidewell-grid/keelson/internal/level"
+
+// upgradeLog rewrites a log of level 1 once the cluster has left that level.
+//
+// The identity changes first, so that the first release refuses the directory. It would take an
+// upgraded log for a damaged one, and set the directory aside.
+func (w *writer) upgradeLog(id identity) error {
+	raised := w.applied() > 0 && w.cfg.Replica.View().Level() > level.One
+	if w.log.Level() > level.One || !raised && id.Version == level.One {
+		return nil
+	}
+	id.Version = level.Two
+	if err := w.node.dir.writeIdentity(id); err != nil {
+		return err
+	}
+	return w.log.Upgrade()
+}

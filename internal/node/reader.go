@@ -1,0 +1,146 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/learner"
+	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/cluster/rights"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// leaveGrace lets a stopping learner's last word reach its writer.
+const leaveGrace = 5 * time.Millisecond
+
+// reader runs the learner.Core of a reader or compactor, and is its World.
+type reader struct {
+	// These tasks do what the Core asks. They outlast the run by leaveGrace.
+	*tasks
+	node  *Node
+	cfg   Config
+	self  peer.Identity
+	epoch uint64
+
+	// mu guards core, which is nil once the run has ended.
+	mu   sync.Mutex
+	core *learner.Core
+}
+
+// runReader follows the log until ctx ends or something fails.
+func (n *Node) runReader(ctx context.Context, id identity) error {
+	self, runtime := n.newBoot(id), n.cfg.Runtime
+	self.ID = rights.LearnerID(self.Boot) // A learner keeps no log, so each process is a new member.
+	r := &reader{tasks: newTasks(context.WithoutCancel(ctx), runtime), node: n, cfg: n.cfg, self: self, epoch: id.Epoch}
+	r.core = learner.New(learner.Config{
+		Self: r.self.Member, Build: n.cfg.Build, Replica: n.cfg.Replica, World: r, Logger: n.cfg.Logger,
+	}, runtime.Now())
+	n.reader.Store(r)
+	defer n.reader.Store(nil)
+	defer r.leave()
+
+	for _, m := range id.Writers {
+		r.introduce(m)
+	}
+	loops := newTasks(ctx, runtime)
+	loops.start(r.tickAll)
+	loops.start(func(ctx context.Context) error { return n.search(ctx, id.Cluster, r.introduce) })
+	loops.start(func(ctx context.Context) error { return r.rememberWriters(ctx, id) })
+	if n.cfg.Role == model.Compactor {
+		n.maintainer.compact(loops.ctx)
+	}
+	return loops.wait()
+}
+
+func (r *reader) leave() {
+	r.with(func(c *learner.Core) {
+		c.Leave()
+		r.core = nil
+	})
+	_ = r.cfg.Runtime.Sleep(r.ctx, leaveGrace) // Only the next line ends that context.
+	r.end()
+	r.group.Wait()
+}
+
+// with runs event on the Core, and reports false if the run has ended.
+func (r *reader) with(event func(*learner.Core)) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.core == nil {
+		return false
+	}
+	event(r.core)
+	return true
+}
+
+func (r *reader) introduce(m roster.Member) { r.with(func(c *learner.Core) { c.Introduce(m) }) }
+
+func (r *reader) rememberWriters(ctx context.Context, id identity) error {
+	for r.cfg.Runtime.Sleep(ctx, time.Second) == nil {
+		members := r.cfg.Replica.Roster()
+		if writers := members.Writers(); members.Epoch == id.Epoch && !slices.Equal(writers, id.Writers) {
+			id.Writers = writers
+			if err := r.node.dir.writeIdentity(id); err != nil {
+				r.cfg.Logger.Warn("could not record the writers' addresses", "error", err)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *reader) tickAll(ctx context.Context) (err error) {
+	for {
+		now := r.cfg.Runtime.Now()
+		r.with(func(c *learner.Core) {
+			err = c.Tick(r.cfg.Runtime.Now())
+			r.node.status.Store(new(c.Status()))
+			r.cfg.Observer.Ticked(c)
+		})
+		if err != nil || r.cfg.Runtime.Sleep(ctx, learner.TickInterval-r.cfg.Runtime.Now().Sub(now)) != nil {
+			return err
+		}
+	}
+}
+
+// Dial implements learner.World.
+func (r *reader) Dial(to roster.Member) { r.group.Go(func() { r.follow(to) }) }
+
+// follow opens a feed, and passes what it carries to the Core until it closes.
+func (r *reader) follow(source roster.Member) {
+	conn, err := r.node.dial(r.ctx, r.self, source, peer.Purpose{Kind: peer.Feed})
+	if err != nil {
+		r.with(func(c *learner.Core) { c.Dialed(source.ID, nil) })
+		return
+	}
+	out := newOutbox(r.ctx, r.cfg.Runtime)
+	defer out.Close()
+	r.with(func(c *learner.Core) { c.Dialed(source.ID, out) })
+	receive := func(m proto.Message) { r.with(func(c *learner.Core) { c.Receive(out, m) }) }
+	conn.converse(out.ctx, conn.sendAll(out.queue), conn.receiveAll(receive))
+	r.with(func(c *learner.Core) { c.Lost(out) })
+}
+
+// LoadCheckpoint implements learner.World. Only each request has a timeout. One for the whole load
+// would throw a large catalog away when it is nearly there.
+func (r *reader) LoadCheckpoint() {
+	r.load(func() (*state.State, error) { return checkpoint.Load(r.ctx, r.cfg.Runtime, r.cfg.Bucket, r.epoch) })
+}
+
+// LoadSnapshot implements learner.World.
+func (r *reader) LoadSnapshot(from roster.Member) {
+	r.load(func() (*state.State, error) { return r.node.fetchSnapshot(r.ctx, r.self, from, 0) })
+}
+
+func (r *reader) load(load func() (*state.State, error)) {
+	r.group.Go(func() {
+		loaded, err := load()
+		r.with(func(c *learner.Core) { c.Loaded(loaded, err) })
+	})
+}

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// term is one term that this writer leads, and its maintenance.Term. Holding it proves nothing, since
+// the process may be paused while another leads: only what commits in the term counts.
+type term struct {
+	writer *writer
+	number uint64
+	// ctx ends when this node learns that the term has.
+	ctx context.Context
+	end context.CancelFunc
+}
+
+// lead runs maintenance in the given term, or with zero in none.
+//
+// It does not wait for an earlier term's maintenance, which the fence has made harmless. Otherwise
+// one executor call that never returns would leave this writer leading, and idle, in every later term.
+func (w *writer) lead(number uint64) {
+	if w.term != nil && w.term.number != number {
+		w.term.end()
+		w.term = nil
+	}
+	if w.term == nil && number != 0 {
+		ctx, end := context.WithCancel(w.ctx)
+		w.term = &term{w, number, ctx, end}
+		w.node.maintainer.lead(ctx, w.term)
+	}
+}
+
+func (t *term) Term() uint64 { return t.number }
+
+// Propose appends a command in this term or not at all. It is never sent twice.
+func (t *term) Propose(ctx context.Context, command []byte) (model.Position, error) {
+	t.writer.cfg.Observer.Proposing(command)
+	return t.writer.call(ctx, func(c *voter.Core, done voter.Done) { c.SubmitInTerm(t.number, command, done) })
+}
+
+// ReportGate counts an attempt to swap the head toward this writer's health.
+func (t *term) ReportGate(err error) {
+	if t.ctx.Err() == nil {
+		t.writer.tell(func(c *voter.Core) { c.Gated(err) })
+	}
+}
