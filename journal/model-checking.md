@@ -1,69 +1,82 @@
-# Model checking the fence and the clearing rule
+# Model checking the fence and the evidence rule
 
 Both rules had only been argued on paper. `spec/` has a Promela model of each, and a test that
-searches them exhaustively with Spin. The fence held. The clearing rule broke five times.
+searches them exhaustively with Spin. The fence held. The evidence rule held for commits and
+elections, and its restart check needed two fixes.
 
-## Clearing
+## The clearing rule, which came first
 
-The checks are one leader per term, and every committed entry in every later leader's log. Below,
-W is a writer whose disk is rolled back, and H is the highest term that its peers answered.
+At first a restarted writer was cleared by its peers' answers alone. Spin broke two drafts five
+times, always among five writers: a lost acknowledgement or vote could still be counted by a silent
+peer. Each fix added a rule: a term that shut out silent leaders, a barred term, doubt of peers that
+were still catching up. The third draft held (10,552,152 states among three writers, 2,797,619 in the
+largest finished search among five). But when too few peers answered, it fell back on the witnesses,
+and a copy newer than its last witness lost a committed entry. No check at restart can see that, so
+the evidence must exist before the commit.
 
-Every counterexample needs five writers. Among three, "enough answers" means both peers, and even
-the first draft passed (one rollback, 347,302 states). A three-writer test would have shown nothing.
+## The evidence rule
 
-### The first draft: two holes, both suspected beforehand
+A candidate wins, and an entry commits, with a strong quorum, or with a majority and a swap of the
+ledger. The model checks one leader for each term, that later leaders hold every commit, that no read
+is stale, and that a rolled-back writer never votes against a commit that it held. Below, W is the
+writer with the bad disk.
 
-It cleared W on answers that meet every majority, and barred votes in H.
+### What broke
 
-1. **A lost acknowledgement that has yet to count.** Leader L holds W's acknowledgement and stays
-   silent. The other three answer without the entry. One of them then takes it, and L commits. W
-   and the other two elect a leader that lacks it.
-2. **A lost vote in a term nobody answered.** W voted for a silent candidate in H+1, and votes there
-   again. The term gets two leaders.
+Each was suspected while writing the model, and Spin confirmed it.
 
-### The second draft: three more
+1. **A vote outlives the process that asked for it.** W stands with entry e, and its request is
+   delayed. It restarts without e, e commits, and W stands for the same term. A voter grants the old
+   request, and W leads without e. *Fix:* a vote counts only for the process that asked.
+2. **An old disk has old voters.** W, A and X become W, A and B. W restarts from before the change,
+   and takes A and X for a strong quorum. It misses B's term and confirms A's stale read. Counting by
+   the newest answered log is not enough: if only X answers, and X never saw the change, W can lead
+   one term twice. *Fix:* count by the voters of the newest among W's log, the answered logs and the
+   ledger's position.
 
-It had peers move to H+1 to shut out a silent leader, made pre-votes bound a lost vote to H+1, barred
-that term too, and doubted peers that were not cleared themselves.
+### What each part is for
 
-3. **A vote is also a promise not to follow older leaders.** W's lost vote is in H+1. The leader of H
-   answers, so W clears at H and acknowledges an entry, which commits. The silent candidate then wins
-   with W's lost vote and without the entry. It takes one rollback. Nobody had suspected it: the
-   argument had been only about voting twice. *Fix:* W enters H+1, unless every peer answered.
-4. **Cleared is not caught up.** L, W0 and W1 commit an entry. W0 is rolled back and cleared, but has
-   not fetched the entry yet. W1 is rolled back and trusts W0's log. *Fix:* a peer counts as
-   trustworthy only once its log has reached its floor.
-5. **"Everyone answered" may include a candidate that forgot its candidacy**, having been rolled back
-   too. *Fix:* skip H+1 only if no answer can come from a second old disk.
+| Taken out | What breaks |
+|---|---|
+| Evidence for commits | a commit is lost |
+| Evidence for votes | two leaders in a term |
+| The position check of a reservation | a commit is lost |
+| The term check of a record | a commit is lost |
+| The floor, or the whole restart check | W votes against a commit; without only the floor, nothing else (4,233,322 states) |
+| Adopting the highest term | a stale read, and two leaders in a term |
+| The limit of one bad disk | two leaders in a term |
 
-We suspected 4 and 5 while writing the model, and Spin confirmed them. The fixes made the rule
-shorter: the barred term is always the one that W enters, so no bar is lifted later. The price is an
-election when one of five writers restarts while another is down. Letting W stay in H and ignore its
-leader would avoid that, but would leave W stale until the silent peer returns; we did not model it.
+We had guessed that adopting a term protects only reads. But Raft repeats a vote for the same
+candidate, so a rolled-back leader could win its term again. With that repeat turned off, the guess is
+right. A candidate need not compare its log with the position again when it counts its votes: the
+model never does. Among four voters every majority is strong, so the ledger decides nothing.
 
 ### What was searched
 
-| Writers | Restarts | Terms | Further bounds | States | Result |
+Every restart is from any copy of the disk. "Short" means one restart, its answers gathered in one
+step, and a term reserved only at the win.
+
+| Voters | Terms | Entries a term | Further bounds | States | Result |
 |---|---|---|---|---|---|
-| 3 | 2, by any writer, from any copy | 3 | | 10,552,152 | holds |
-| 5 | 1, from any copy | 2 | | 2,291,206 | holds |
-| 5 | 1, from the oldest copy | 3 | restart in term 1; two candidacies | 529,054 | holds |
-| 5 | 2, from the oldest copy | 1 | | 1,230,313 | holds |
-| 5 | 2, from the oldest copy | 3 | restarts in term 1, one at a time; two candidacies | 2,797,619 | holds |
-| 5 | 1, from any copy | 3 | | over 40 million | **unfinished** after 8 minutes |
-| 5 | 2, from the oldest copy | 2 | | over 47 million | **unfinished** after 8 minutes |
+| 3 | 3 | 1 | | 4,628,268 | holds |
+| 3 | 2 | 2 | | 4,938,860 | holds |
+| 4 | 2 | 1 | | 2,229,423 | holds |
+| 4 | 3 | 1 | short | 2,386,619 | holds |
+| 5 | 1 | 1 | | 91,948 | holds |
+| 5 | 2 | 1 | one restart, in one step | 1,354,181 | holds |
+| 5 | 3 | 1 | short; three candidacies; no reads | 14,673,570 | holds |
+| 3, one replaced | 2 | 2 | short; three candidacies; change at once | 3,461,657 | holds |
+| 3, two replaced | 2 | 2 | short; two candidacies; change at once | 3,866,754 | holds |
+| 5 | 3 | 1 | short; three candidacies | over 14 million | **unfinished** after 2 minutes |
+| 3 | 3 | 2 | short | over 25 million | **unfinished** after 2 minutes |
 
-The unfinished searches had found no violation, which means little: one of the same length, with hole
-4 planted, did not find that either. So each narrow bound is paired in the test with a weakening that
-it does catch. The model has no change of voters, one entry for each term, and no vote request that
-outlives its sender's process. It says nothing about liveness.
+The test pairs the narrowest bound for each size with weakenings that it catches.
 
-### The witnesses
-
-The stated limit is real. A copy newer than its last witness loses a committed entry, or elects two
-leaders if it lost a vote. A copy that lacks only entries up to a witnessed commit is safe. The limit
-is wider than "only a bare majority is up": it applies whenever too few peers *answer*, so in a
-partition too, and whenever the witnesses lower a floor that peers had set.
+The model takes a configuration into use when it is appended, whereas the library waits until it is
+applied. It has one change of voters, which keeps W, and no half of fewer than three. A log is named
+by its last entry, so log matching follows from one leader for each term and is not checked apart.
+Followers have no commit index, so it cannot show a follower applying the wrong entry. It says nothing
+about liveness.
 
 ## The fence
 
@@ -81,5 +94,10 @@ live, and is collected again. The 412 holds for keys that were absent when they 
 
 The first fence model kept every late swap and a flag for every seal, and was unfinished at 2.4 million
 states for two terms. Dropping requests that can never match again, and checking compaction apart from
-rollups, left 33,572. In the clearing model, writers that never restart are kept sorted, and a limit
-of two candidacies did most for three terms: from unfinished at 1.8 million states to 529,054.
+rollups, left 33,572.
+In the evidence model, writers with sound disks are kept sorted. A change of voters
+was unfinished at 8.5 million states, and took 1,154,032 once leaders had to make it at once.
+
+The first check of commits in that model was wrong. It wanted an entry in the log of every later
+term's leader, even when the entry committed only under a still later one, which Raft does not
+promise. It now starts from entries that committed in their own term.

@@ -12,17 +12,14 @@ import (
 
 var wide = flag.Bool("wide", false, "also check the widest bounds, which takes minutes and gigabytes")
 
-// Bounds for the clearing model. Its opening comments explain them.
+// Bounds for the evidence model. Its opening comments explain them.
 const (
-	oneOfThree = "FALLIBLE=1 RESTARTS=1 "
-	oneOfFive  = "WRITERS=5 FALLIBLE=1 RESTARTS=1 "
-	twoOfFive  = "WRITERS=5 FALLIBLE=2 RESTARTS=2 OLDEST_COPY "
+	oneRestart = "RESTARTS=1 AT_ONCE RESERVE_LAST "
 
-	lostVote      = oneOfFive + "TERMS=2 OLDEST_COPY TWO_CAMPAIGNS "
-	lostEntry     = oneOfFive + "FIRST_ENTRY OLDEST_COPY TWO_CAMPAIGNS "
-	twoLostVotes  = twoOfFive + "TERMS=1 "
-	twiceLostAck  = twoOfFive + "FIRST_ENTRY ONE_AT_A_TIME TWO_CAMPAIGNS "
-	witnessedCopy = oneOfThree + "TERMS=2 WITNESSES KEEP_VOTES LOSE_ONLY_WITNESSED "
+	three    = "TERMS=2 "
+	four     = "WRITERS=4 TERMS=2 CAMPAIGNS=2 " + oneRestart
+	five     = "WRITERS=5 TERMS=2 CAMPAIGNS=2 " + oneRestart
+	changing = "WRITERS=4 REPLACED=1 TERMS=2 ENTRIES=2 PROMPT_CHANGE " + oneRestart
 )
 
 // holds stands for no violation anywhere in the state space.
@@ -47,39 +44,51 @@ func TestFence(t *testing.T) {
 	})
 }
 
-func TestClearingAmongThree(t *testing.T) {
-	check(t, "clearing.pml", "-O0", map[string]string{
-		oneOfThree:                       holds,
-		"FALLIBLE=2 TERMS=2 OLDEST_COPY": holds,
-		oneOfThree + "NO_FLOOR":          "commitsSurvive",
-		oneOfThree + "STAND_BELOW_FLOOR": "commitsSurvive",
+// A case that expects a violation has one part of the rule taken out.
+func TestEvidenceAmongThree(t *testing.T) {
+	check(t, "evidence.pml", "-O0", map[string]string{
+		three:                                    holds,
+		three + "COMMIT_BY_MAJORITY IGNORE_OWED": "commitsSurvive",
+		three + "ELECT_BY_MAJORITY":              "oneLeaderPerTerm",
+		three + "NO_POSITION_CHECK":              "commitsSurvive",
+		three + "NO_TERM_CHECK":                  "commitsSurvive",
+		three + "COUNT_OLD_VOTES IGNORE_OWED":    "commitsSurvive",
+		three + "BAD=2 IGNORE_OWED IGNORE_READS": "oneLeaderPerTerm", // a stated limit
 	})
 }
 
-func TestClearingAmongFive(t *testing.T) {
-	check(t, "clearing.pml", "-O0", map[string]string{ // short searches, not worth optimizing
-		oneOfFive + "TERMS=1 FIRST_DRAFT":                        "oneLeaderPerTerm",
-		oneOfFive + "TERMS=2 FIRST_ENTRY KEEP_VOTES FIRST_DRAFT": "commitsSurvive",
-		oneOfFive + "TERMS=2 OLDEST_COPY NO_NEXT_TERM":           "oneLeaderPerTerm",
-		lostVote + "FOLLOW_BELOW_BAR":                            "commitsSurvive",
-	})
-	check(t, "clearing.pml", "-O2", map[string]string{
-		lostVote:                                holds,
-		lostEntry:                               holds,
-		lostVote + "STAND_WITHOUT_MAJORITY":     "commitsSurvive",
-		lostEntry + "NO_FENCE":                  "commitsSurvive",
-		twoLostVotes + "COMPLETE_DESPITE_DOUBT": "oneLeaderPerTerm",
-		twiceLostAck + "TRUST_ANY_CLEARED":      "commitsSurvive",
+// The floor keeps only a writer's own votes sound. Adopting a term protects reads, and stops a writer
+// from winning one term twice with votes that Raft repeats.
+func TestWhatARestartNeeds(t *testing.T) {
+	check(t, "evidence.pml", "-O0", map[string]string{
+		three + "NO_RESTART_CHECK":                   "votesKeepCommits",
+		three + "NO_FLOOR":                           "votesKeepCommits",
+		three + "NO_FLOOR IGNORE_OWED":               holds,
+		three + "NO_ADOPTION VOTE_ONCE":              "readsAreFresh",
+		three + "NO_ADOPTION IGNORE_READS":           "oneLeaderPerTerm",
+		three + "NO_ADOPTION IGNORE_READS VOTE_ONCE": holds,
 	})
 }
 
-// The witnesses cannot tell a copy that is newer than its last witness from the real disk.
-func TestWitnessesAndTheirLimit(t *testing.T) {
-	check(t, "clearing.pml", "-O0", map[string]string{
-		witnessedCopy:                               holds,
-		witnessedCopy + "NO_WITNESS_FLOOR":          "commitsSurvive",
-		oneOfThree + "TERMS=2 WITNESSES KEEP_VOTES": "commitsSurvive",
-		oneOfThree + "TERMS=1 WITNESSES":            "oneLeaderPerTerm",
+// Among four, every majority is strong, so only the restart has anything to weaken.
+func TestEvidenceAmongFourAndFive(t *testing.T) {
+	check(t, "evidence.pml", "-O0", map[string]string{
+		four:                           holds,
+		four + "NO_FLOOR":              "votesKeepCommits",
+		five + "COMMIT_BY_MAJORITY":    "commitsSurvive",
+		five + "ELECT_BY_MAJORITY":     "commitsSurvive",
+		five + "NO_POSITION_CHECK":     "commitsSurvive",
+		five + "NO_TERM_CHECK":         "commitsSurvive",
+		five + "NO_FLOOR":              "votesKeepCommits",
+		five + "NO_ADOPTION VOTE_ONCE": "readsAreFresh",
+	})
+	check(t, "evidence.pml", "-O1", map[string]string{five: holds})
+}
+
+func TestEvidenceAcrossAChangeOfVoters(t *testing.T) {
+	check(t, "evidence.pml", "-O1", map[string]string{
+		changing + "CAMPAIGNS=2 OWN_VOTERS IGNORE_OWED": "readsAreFresh",
+		changing + "CAMPAIGNS=2 ANSWERED_VOTERS":        "votesKeepCommits",
 	})
 }
 
@@ -88,8 +97,18 @@ func TestWidestBounds(t *testing.T) {
 		t.Skip("needs -wide")
 	}
 	check(t, "fence.pml", "-O2", map[string]string{"TERMS=3": holds})
-	check(t, "clearing.pml", "-O2", map[string]string{
-		"WRITERS=3": holds, oneOfFive + "TERMS=2": holds, twoLostVotes: holds, twiceLostAck: holds,
+	check(t, "evidence.pml", "-O2", map[string]string{
+		"TERMS=3":                              holds,
+		"TERMS=2 ENTRIES=2":                    holds,
+		"WRITERS=4 TERMS=2":                    holds,
+		"WRITERS=4 TERMS=3 " + oneRestart:      holds,
+		"WRITERS=5 TERMS=1":                    holds,
+		"WRITERS=5 TERMS=2 RESTARTS=1 AT_ONCE": holds,
+		"TERMS=3 NO_FLOOR IGNORE_OWED":         holds,
+		"WRITERS=5 TERMS=3 CAMPAIGNS=3 IGNORE_READS " + oneRestart:                       holds,
+		"WRITERS=5 REPLACED=2 TERMS=2 ENTRIES=2 CAMPAIGNS=2 PROMPT_CHANGE " + oneRestart: holds,
+		changing + "CAMPAIGNS=3": holds,
+		changing + "CAMPAIGNS=3 ANSWERED_VOTERS IGNORE_OWED IGNORE_READS": "oneLeaderPerTerm",
 	})
 }
 
