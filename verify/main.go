@@ -1,5 +1,5 @@
-// Command verify checks Keelson's promises from outside. It shares no code with Keelson, and knows
-// only what the documentation says.
+// Command verify checks Keelson's promises from outside. Its load and its checks share no code with
+// Keelson, and know only what the documentation says.
 //
 //	verify local -keelson BINARY    start a cluster, and inject faults under load
 //	verify remote -urls URL,URL     load a running cluster, whose faults come from elsewhere
@@ -11,6 +11,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -20,15 +21,19 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
-	"github.com/tidewell-grid/keelson/verify/check"
-	"github.com/tidewell-grid/keelson/verify/load"
-	"github.com/tidewell-grid/keelson/verify/record"
-	"github.com/tidewell-grid/keelson/verify/rig"
+	"github.com/tidewell-grid/keelson/internal/lab/chaos"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/check"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/load"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 )
+
+// A remote cluster must remember ids for horizon. Its expiring table keeps points for keep.
+const horizon, keep = time.Minute, 20 * time.Second
 
 var errBroken = errors.New("a promise was broken")
 
@@ -77,7 +82,7 @@ func parse(mode string, args []string) (o options, err error) {
 	if mode != "check" {
 		flags.DurationVar(&o.duration, "duration", 3*time.Minute, "how long the load lasts")
 		flags.DurationVar(&o.settle, "settle", 3*time.Minute, "how long the cluster may then take to catch up")
-		flags.Float64Var(&o.rate, "rate", 1, "a factor on the load, which is about 400 requests a second")
+		flags.Float64Var(&o.rate, "rate", 1, "a factor on the load, which is about 500 requests a second")
 	}
 	switch mode {
 	case "local":
@@ -110,16 +115,17 @@ func local(ctx context.Context, o options) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := rig.Start(ctx, o.keelson, filepath.Join(dir, "dev"), o.writers)
+	log.Printf("the cluster is in %s", dir)
+	stage, err := chaos.Start(ctx, chaos.Config{
+		Binary: o.keelson, Dir: dir, Writers: o.writers, Readers: 3, Compactors: 1,
+		Seed: o.seed, Rate: o.rate, Patience: o.settle, Narration: os.Stderr,
+	})
 	if err != nil {
 		return err
 	}
-	defer cluster.Stop()
-	log.Printf("the cluster is in %s", dir)
-	o.grace = rig.Grace
-	return drive(ctx, o, cluster.URLs(), cluster.Store(), func(ctx context.Context, l *load.Load) error {
-		return cluster.Inject(ctx, l.Client, l.Record, o.seed)
-	})
+	stage.Random(o.duration)
+	err = stage.End()
+	return save(ctx, o, stage.Record(), err)
 }
 
 func remote(ctx context.Context, o options) error {
@@ -134,45 +140,37 @@ func remote(ctx context.Context, o options) error {
 		}
 		urls[i] = strings.TrimSuffix(url, "/")
 	}
-	return drive(ctx, o, urls, bucket, func(ctx context.Context, _ *load.Load) error {
-		<-ctx.Done()
-		return nil
-	})
-}
-
-// drive records a run. The load lasts until faults returns, which it is asked to after the duration.
-func drive(ctx context.Context, o options, urls []string, bucket *load.Bucket, faults func(context.Context, *load.Load) error) (err error) {
 	client, err := load.NewClient(o.credentials)
 	if err != nil {
 		return err
 	}
-	setup := load.Tables()
-	setup.Grace, setup.Skew = o.grace, o.skew
-	w, err := record.Create(o.record, setup)
-	if err != nil {
+	setup := load.Tables("verify_" + strings.ToLower(rand.Text()[:6]) + "_") // which no earlier run has used
+	setup.Horizon, setup.Grace, setup.Skew = horizon, o.grace, o.skew
+	recorder := record.NewRecorder(setup, nil)
+	l := load.New(ctx, load.Config{Client: client, Bucket: bucket, Record: recorder, Rate: o.rate, Keep: keep, Settle: o.settle}, urls)
+	// A record that cannot be saved is better found out now.
+	if err := recorder.Snapshot().Save(o.record); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, ctx.Err(), w.Close()) }()
-	l := &load.Load{Nodes: urls, Client: client, Bucket: bucket, Record: w, Rate: o.rate, Settle: o.settle}
-	if err := l.Prepare(ctx); err != nil {
+	if err := l.Prepare(); err != nil {
 		return err
 	}
 	log.Printf("load for %v", o.duration)
-	timed, cancel := context.WithTimeout(ctx, o.duration)
+	loading, cancel := context.WithTimeout(ctx, o.duration)
 	defer cancel()
-	loading, stop := context.WithCancel(ctx)
-	failed := make(chan error, 1)
-	go func() {
-		failed <- faults(timed, l)
-		stop()
-	}()
 	l.Run(loading)
-	if err := <-failed; err != nil {
-		return err
-	}
 	log.Print("waiting for maintenance to catch up")
-	l.Finish(ctx)
-	return nil
+	err = l.Finish()
+	return save(ctx, o, recorder.Snapshot(), err)
+}
+
+// save keeps the record of a run. A cluster that got stuck is left for the checks to judge; any
+// other early end means that they cannot tell.
+func save(ctx context.Context, o options, r *record.Record, early error) error {
+	if slices.ContainsFunc(r.Ops, func(op *record.Op) bool { return op.Kind == record.Stuck }) {
+		early = nil
+	}
+	return errors.Join(r.Save(o.record), cmp.Or(ctx.Err(), early))
 }
 
 func judge(o options, out io.Writer) error {

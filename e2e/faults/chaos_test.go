@@ -16,9 +16,9 @@ import (
 func TestMain(m *testing.M) { localtest.Main(m) }
 
 // play runs a script against a cluster under load, and then checks every promise.
-func play(t *testing.T, writers int, script func(*chaos.Stage), flags ...string) {
+func play(t *testing.T, writers int, script func(*chaos.Stage)) {
 	t.Helper()
-	playWith(t, chaos.Config{Writers: writers, Flags: flags}, script)
+	playWith(t, chaos.Config{Writers: writers}, script)
 }
 
 // playOnHealthyDisks is for tests that count elections, which a busy disk would rightly cause.
@@ -38,7 +38,7 @@ func playWith(t *testing.T, config chaos.Config, script func(*chaos.Stage)) {
 		t.Fatal(err)
 	}
 	config.Dir, config.Readers, config.Compactors = dir, 1, 1
-	config.Seed, config.Light, config.Slack, config.Narration = 1, true, time.Second, t.Output()
+	config.Seed, config.Rate, config.Slack, config.Narration = 1, 0.25, time.Second, t.Output()
 	stage, err := chaos.Start(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
@@ -46,7 +46,7 @@ func playWith(t *testing.T, config chaos.Config, script func(*chaos.Stage)) {
 	defer stage.Close()
 	script(stage)
 	if err := stage.Finish().Err(); err != nil {
-		t.Fatalf("%v\nThe record and the logs: %s", err, filepath.Join(dir, "*.{json,log}"))
+		t.Fatalf("%v\nThe record and the logs: %s", err, filepath.Join(dir, "*.{gz,json,log}"))
 	}
 	if err := os.RemoveAll(dir); err != nil {
 		t.Error(err)

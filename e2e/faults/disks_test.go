@@ -36,9 +36,9 @@ func TestALostDiskIsReplacedUnattended(t *testing.T) {
 }
 
 func TestALostDiskNeverCompletesAMajority(t *testing.T) {
-	for name, wipe := range map[string]bool{"empty": true, "old": false} {
-		t.Run(name, func(t *testing.T) {
-			play(t, 3, func(s *chaos.Stage) { s.Amnesia(wipe, vigil) })
+	for _, loss := range []chaos.Loss{chaos.EmptyDisk, chaos.OldCopy} {
+		t.Run(string(loss), func(t *testing.T) {
+			play(t, 3, func(s *chaos.Stage) { s.Amnesia(loss, false, vigil+2*time.Second) })
 		})
 	}
 }

@@ -11,9 +11,9 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/chaos"
-	"github.com/tidewell-grid/keelson/internal/lab/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -52,7 +52,7 @@ func TestTheLeadStaysPutWhenEveryWriterIsSick(t *testing.T) {
 	for _, f := range []chaos.Fault{chaos.BucketDenied, chaos.SlowDisk} {
 		t.Run(f.Kind, func(t *testing.T) {
 			playOnHealthyDisks(t, func(s *chaos.Stage) {
-				expectNoElection(s, func() { s.AllAlike(f, promise.LeadWithin+2*time.Second) })
+				expectNoElection(s, func() { s.AllAlike(f, record.LeadWithin+2*time.Second) })
 			})
 		})
 	}
@@ -65,7 +65,7 @@ func TestOneBadLinkCausesNoElection(t *testing.T) {
 		both := fault.Between(leader.Name, follower.Name)
 		for _, links := range [][]fault.Link{both, both[:1], both[1:]} {
 			expectNoElection(s, func() {
-				defer s.Announce(fmt.Sprint("cut ", links), promise.Kept)()
+				defer s.Announce(fmt.Sprint("cut ", links), record.Kept)()
 				defer s.Rig.Network.Cut(links...)()
 				s.Sleep(vigil / 2)
 			})
@@ -80,7 +80,7 @@ func TestOneBadLinkCausesNoElection(t *testing.T) {
 }
 
 func TestWithAMajorityCutOffTheRestRefuseAndReadersServe(t *testing.T) {
-	play(t, 3, func(s *chaos.Stage) { s.LoseMajority(chaos.Isolate, 3*promise.NoticeWithin) })
+	play(t, 3, func(s *chaos.Stage) { s.LoseMajority(chaos.Isolate, 3*record.NoticeWithin) })
 }
 
 // A write that was given up on may still land. The node must survive that, and raise the alarm.

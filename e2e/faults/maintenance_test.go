@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/chaos"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -99,7 +100,8 @@ func TestADeleteSurvivesACompactionThatReadBeforeIt(t *testing.T) {
 	play(t, 3, func(s *chaos.Stage) {
 		upload := s.HoldNext(chaos.IsCompaction)
 		s.AwaitHit(upload)
-		s.DeletePoints(model.Span{Max: time.Now().Add(time.Hour).UnixNano()})
+		err := s.Load.Delete(record.Block{Last: record.Series - 1, To: time.Hour})
+		s.Expect(err == nil, "%v", err)
 		upload.Lift()
 		s.Sleep(2 * time.Second)
 	})
@@ -115,7 +117,7 @@ func TestAReaderThatIsCutOffNeverAnswersInPart(t *testing.T) {
 }
 
 func TestTheSweepCannotRaceWithALateCommit(t *testing.T) {
-	play(t, 3, func(s *chaos.Stage) {
+	playWith(t, chaos.Config{Writers: 3, IDHorizon: 5 * time.Second}, func(s *chaos.Stage) {
 		writer := chaos.Except(s.Core(model.Writer), s.AwaitLeader())[0]
 		upload := s.HoldNext(func(r fault.Request) bool {
 			return r.Node == writer.Name && r.Method == http.MethodPut && !strings.HasPrefix(r.Key, "_keelson/")
@@ -126,5 +128,5 @@ func TestTheSweepCannotRaceWithALateCommit(t *testing.T) {
 		sweep := s.HoldNext(func(r fault.Request) bool { return slices.Contains(r.Deletes, key) })
 		s.AwaitHit(sweep)
 		sweep.Lift()
-	}, "--id-horizon", "5s")
+	})
 }

@@ -16,7 +16,7 @@ import (
 type chaosCommand struct {
 	Scenario   string        `arg:"" optional:"" enum:"random,reader-churn,overload,stale-leader" default:"random" help:"One of: ${enum}."`
 	Duration   time.Duration `default:"1m" help:"How long to inject faults."`
-	Seed       *uint64       `help:"Draws the faults and the load. The default is random."`
+	Seed       *uint64       `help:"Draws the faults. The default is random."`
 	Writers    int           `default:"5" help:"Writers in the cluster."`
 	Readers    int           `default:"2" help:"Readers, besides those that come and go."`
 	Compactors int           `default:"1" help:"Compactors."`

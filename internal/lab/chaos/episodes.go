@@ -3,13 +3,16 @@ package chaos
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/load"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -19,12 +22,28 @@ import (
 // PowerLoss cuts the power of every node at once. What they had not synced is lost. The given
 // number of writers stay down until the others have saved a change.
 func (s *Stage) PowerLoss(late int) {
-	ended := s.Announce("power loss on all", promise.Doubtful)
+	ended := s.Announce("power loss on all", record.Doubtful)
 	s.cutPower(s.core...)
 	s.revive(Except(s.core, s.shuffledWriters()[:late]...)...)
 	ended()
 	s.AwaitSaves()
 	s.revive(s.core...)
+}
+
+// Blackout cuts the power of every node and kills the bucket, and leaves them down for a while.
+func (s *Stage) Blackout(length time.Duration) {
+	defer s.Announce("power loss on all and the bucket", record.Doubtful)()
+	s.cutPower(s.core...)
+	s.Bucket.Kill()
+	s.stayDown(length, s.core...)
+	s.must(s.StartBucket(s.ctx))
+	s.revive(s.core...)
+}
+
+// stayDown records that no majority is left, and that the nodes but the victims serve all the same.
+func (s *Stage) stayDown(length time.Duration, victims ...*local.Node) {
+	defer s.Announce("no majority", record.Lost, victims...)()
+	s.Sleep(length)
 }
 
 // cutPower first stalls the disks for a moment, so that there are unsynced writes to lose.
@@ -48,18 +67,47 @@ func (s *Stage) cutPower(nodes ...*local.Node) {
 func (s *Stage) LoseMajority(f Fault, length time.Duration) {
 	writers := s.shuffledWriters()
 	victims := writers[len(writers)/2:]
-	defer s.Announce("majority: "+f.Kind, promise.Doubtful, victims...)()
+	defer s.Announce("majority: "+f.Kind, record.Doubtful, victims...)()
 	for _, n := range victims {
 		defer f.begin(s, n)()
 	}
 	s.Sleep(100 * time.Millisecond) // a signal takes a moment
-	defer s.Announce("no majority", promise.Lost, victims...)()
+	s.stayDown(length, victims...)
+}
+
+// BareMajority fails every writer that a majority can spare, and takes the bucket from the rest.
+// They may then refuse changes, unless they meet every other majority in two writers.
+func (s *Stage) BareMajority(stop, bucket Fault, length time.Duration) {
+	writers := s.shuffledWriters()
+	able, victims := writers[:len(writers)/2+1], writers[len(writers)/2+1:]
+	for _, n := range victims {
+		defer s.Inflict(stop, n)()
+	}
+	s.AwaitSaves()
+	defer s.withoutBucket(bucket, able)()
 	s.Sleep(length)
+}
+
+// withoutBucket takes the bucket from a smallest majority, while the other writers are down.
+func (s *Stage) withoutBucket(bucket Fault, able []*local.Node) (end func()) {
+	majority := record.Bare
+	if s.config.Writers%2 == 0 {
+		majority = record.Kept
+	}
+	ends := []func(){s.Announce("bare majority with "+bucket.Kind, majority, Except(s.Core(model.Writer), able...)...)}
+	for _, n := range able {
+		ends = append(ends, bucket.begin(s, n))
+	}
+	return func() {
+		for _, end := range slices.Backward(ends) {
+			end()
+		}
+	}
 }
 
 // Shatter cuts links between writers at random, each direction by itself.
 func (s *Stage) Shatter(length time.Duration) {
-	defer s.Announce("random links cut", promise.Doubtful)()
+	defer s.Announce("random links cut", record.Doubtful)()
 	writers := names(s.Core(model.Writer))
 	for i, from := range writers {
 		links := fault.Between(from, writers[:i]...)
@@ -68,40 +116,57 @@ func (s *Stage) Shatter(length time.Duration) {
 	s.Sleep(length)
 }
 
+// Loss is what a writer returns with in place of its disk.
+type Loss string
+
+// The losses.
+const (
+	EmptyDisk Loss = "empty disk"
+	OldCopy   Loss = "old copy" // from some seconds before the bare majority's last change
+)
+
 // Amnesia sets the trap for a lost disk. A bare majority saves changes, one of them forgets, and
 // the others go down. The one that forgot and those that never knew are now a majority, which
-// would lose the changes if it elected a leader.
-func (s *Stage) Amnesia(wipe bool, length time.Duration) {
+// would lose the changes if it elected a leader. The bucket may be down meanwhile.
+func (s *Stage) Amnesia(loss Loss, bucketDown bool, length time.Duration) {
 	writers := s.shuffledWriters()
 	forgetful, unaware, aware := writers[0], writers[1:(len(writers)+1)/2], writers[(len(writers)+1)/2:]
-	defer s.Announce("lost disk in a bare majority", promise.Doubtful, forgetful)()
 	restore := s.BackUp(forgetful)
-	for _, n := range unaware {
-		n.Kill()
-	}
+	killed := s.Announce(Kill.Kind, record.Kept, unaware...)
+	kill(unaware...)
 	s.AwaitSaves()
-	// A copy that is newer than its witness in the bucket is beyond the promise.
-	s.Sleep(witnessAge)
-	for _, n := range aware {
-		n.Kill()
-	}
-	if restore(); wipe {
+	s.Sleep(2 * time.Second)
+	killed()
+
+	defer s.AwaitReady(forgetful)
+	defer s.Announce(string(loss)+" in a bare majority", record.Doubtful, forgetful)()
+	kill(aware...)
+	if restore(); loss == EmptyDisk {
 		s.must(forgetful.Wipe())
 	}
+	defer s.revive(aware...)
+	if bucketDown {
+		s.Bucket.Kill()
+		defer func() { s.must(s.StartBucket(s.ctx)) }()
+	}
 	s.revive(Except(writers, aware...)...)
-	s.Sleep(length)
-	s.revive(aware...)
-	s.AwaitReady(forgetful)
+	s.stayDown(length, writers...)
 }
 
-// witnessAge is how long a writer may take to record its disk's progress in the bucket.
-const witnessAge = 2 * time.Second
+func kill(nodes ...*local.Node) {
+	for _, n := range nodes {
+		n.Signal(syscall.SIGKILL)
+	}
+	for _, n := range nodes {
+		n.Kill()
+	}
+}
 
 // Outrun fails a writer and a reader until the log has been trimmed past them, and cuts their
 // power once more as they catch up.
 func (s *Stage) Outrun(f Fault) {
-	victims := []*local.Node{s.shuffledWriters()[0], s.anyNode(model.Reader)}
-	defer s.Announce("left behind by the log", promise.Kept, victims...)()
+	victims := []*local.Node{s.shuffledWriters()[0], pick(s.random, s.Core(model.Reader))}
+	defer s.Announce("left behind by the log", record.Kept, victims...)()
 	ends := []func(){f.begin(s, victims[0]), f.begin(s, victims[1])}
 	s.bloat(pick(s.random, Except(s.Core(model.Writer), victims...)))
 	for _, end := range ends {
@@ -114,26 +179,46 @@ func (s *Stage) Outrun(f Fault) {
 
 // AllAlike inflicts on every writer a fault that leaves them up and connected.
 func (s *Stage) AllAlike(f Fault, length time.Duration) {
-	defer s.Announce("every writer: "+f.Kind, promise.Kept)()
+	defer s.Announce("every writer: "+f.Kind, record.Kept)()
 	for _, n := range s.Core(model.Writer) {
 		defer f.begin(s, n)()
 	}
 	s.Sleep(length)
 }
 
-// BucketCrash kills the bucket's server.
-func (s *Stage) BucketCrash(length time.Duration) {
-	defer s.Announce("bucket down", promise.Kept)()
-	s.Bucket.Kill()
+// bloat writes more to the log than a writer keeps. Each change also removes a file that is not
+// live, so it is refused and the catalog stays small.
+func (s *Stage) bloat(n *local.Node) {
+	const changes, files = 280, 1000 // a little over a megabyte each
+	for range changes {
+		request := load.LargeChange(files, model.MaxMetaBytes, true)
+		s.Await("a large change is refused by the state", func(ctx context.Context) error {
+			if fail := s.Load.Client.Call(ctx, n.URL(), "CatalogService/Commit", request, new(struct{})); fail == nil || fail.Reason != "conflict" {
+				return fmt.Errorf("it met no conflict: %+v", fail)
+			}
+			return nil
+		})
+	}
+}
+
+// BucketDown freezes or kills the bucket's server.
+func (s *Stage) BucketDown(freeze bool, length time.Duration) {
+	defer s.Announce("bucket down", record.Kept)()
+	if freeze {
+		s.Bucket.Freeze()
+		defer s.Bucket.Thaw()
+	} else {
+		s.Bucket.Kill()
+		defer func() { s.must(s.StartBucket(s.ctx)) }()
+	}
 	s.Sleep(length)
-	s.must(s.StartBucket(s.ctx))
 }
 
 // AwaitSaves waits until a change is saved that was sent after the call.
 func (s *Stage) AwaitSaves() {
-	since := time.Now()
+	since := s.recorder.Now()
 	s.Await("a new change is saved", func(context.Context) error {
-		if !s.known().saved.After(since) {
+		if s.known().saved <= since {
 			return errors.New("none is")
 		}
 		return nil

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -9,10 +10,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 )
 
 // Fault is something that can go wrong with one node. After its end the node runs again.
@@ -77,7 +77,7 @@ var (
 		held := s.Rig.Bucket.Inject(fault.BucketFault{Node: n.Name, Match: match, Effect: fault.Hold})
 		select {
 		case <-held.Hit:
-		case <-time.After(rollupWindow):
+		case <-time.After(record.Window):
 		}
 		n.Freeze()
 		return func() { held.Lift(); n.Thaw() }
@@ -98,24 +98,24 @@ var (
 
 // Inflict begins a fault on a node, of a minority of the writers or of any other role.
 func (s *Stage) Inflict(f Fault, n *local.Node) (end func()) {
-	ended := s.Announce(f.Kind, promise.Kept, n)
+	ended := s.Announce(f.Kind, record.Kept, n)
 	undo := f.begin(s, n)
 	return sync.OnceFunc(func() { undo(); ended() })
 }
 
 // Announce records a fault that lasts until ended is called. A lost majority must be announced
 // after it is lost and ended before it returns; a doubtful one, the other way round.
-func (s *Stage) Announce(kind string, majority promise.Majority, targets ...*local.Node) (ended func()) {
-	f := promise.Fault{Kind: kind, Targets: names(targets), Majority: majority}
-	if majority == promise.Lost {
-		f.Spared = names(Except(s.core, targets...))
+func (s *Stage) Announce(kind string, majority record.Majority, targets ...*local.Node) (ended func()) {
+	f := &record.Op{Kind: record.Fault, Text: kind, Majority: majority, Targets: local.URLs(targets)}
+	if majority == record.Lost || majority == record.Bare {
+		f.Spared = local.URLs(Except(s.core, targets...))
 	}
-	title := strings.TrimSuffix(kind+": "+strings.Join(f.Targets, ", "), ": ")
+	title := strings.TrimSuffix(kind+": "+strings.Join(names(targets), ", "), ": ")
 	s.say("+ %s", title)
-	f.Start = time.Now()
+	f.Sent = s.recorder.Now()
 	return func() {
-		f.End = time.Now()
-		s.record(func(h *promise.History) { h.Faults = append(h.Faults, f) })
+		f.Got = s.recorder.Now()
+		s.recorder.Add(f)
 		s.say("- %s", title)
 	}
 }
@@ -171,10 +171,11 @@ func (s *Stage) supervise(n *local.Node) {
 
 // Transfer asks a node for the lead to pass to the named one, or to the healthiest.
 func (s *Stage) Transfer(via *local.Node, to string) error {
-	defer s.Announce("request to transfer", promise.Kept, via)()
-	ctx, cancel := context.WithTimeout(s.ctx, attemptTimeout+s.config.Slack)
+	defer s.Announce("request to transfer", record.Kept, via)()
+	ctx, cancel := context.WithTimeout(s.ctx, askTimeout+s.config.Slack)
 	defer cancel()
-	cluster := api.NewClusterServiceClient(s.http, via.URL())
-	_, err := call(ctx, cluster.TransferLeadership, &api.TransferLeadershipRequest{To: to})
-	return err
+	if fail := s.Load.Client.Call(ctx, via.URL(), "ClusterService/TransferLeadership", map[string]string{"to": to}, new(struct{})); fail != nil {
+		return errors.New(fail.Message)
+	}
+	return nil
 }

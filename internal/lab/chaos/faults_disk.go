@@ -37,8 +37,7 @@ var (
 		twin.Flags = append(twin.Flags, "--name", n.Name)
 		s.copyData(n, twin.Data)
 		s.revive(twin)
-		ctx, dismiss := context.WithCancel(s.loading)
-		s.attend(ctx, twin, 1)
+		dismiss := s.Load.Include(twin.URL())
 		return func() {
 			dismiss()
 			s.must(twin.Wipe())

@@ -1,44 +1,68 @@
 package chaos
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
-	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
-	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-func (s *Stage) observeStatus(ctx context.Context, n *local.Node) {
-	status, err := n.Status(ctx)
-	if err != nil {
+// knowledge is what the record has shown so far, for scripts to wait on.
+type knowledge struct {
+	saved  record.Time // when the latest change that was saved at once was sent
+	terms  []term      // those that were seen to have a leader, in order
+	landed uint64      // the highest term in which maintenance has landed
+}
+
+// term is a period of leadership, and when a node first reported it.
+type term struct {
+	record.Lead
+	seen record.Time
+}
+
+func (k knowledge) term() term {
+	if len(k.terms) == 0 {
+		return term{}
+	}
+	return k.terms[len(k.terms)-1]
+}
+
+func (s *Stage) known() knowledge {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.seen
+}
+
+// learn is called with each op that is recorded.
+func (s *Stage) learn(op *record.Op) {
+	if !op.OK() {
 		return
 	}
-	elected := false
-	s.record(func(h *promise.History) {
-		h.Statuses = append(h.Statuses, promise.Status{
-			Node: n.Name, At: time.Now(), Term: status.Term, Leader: status.Leader, Voters: local.Voters(status),
-		})
-		if elected = status.Leader != "" && status.Term > s.seen.term; elected {
-			s.seen.term, s.seen.leader = status.Term, status.Leader
-			s.seen.terms++
-		}
-	})
+	s.mu.Lock()
+	if op.Kind == record.Commit && !op.Again {
+		s.seen.saved = max(s.seen.saved, op.Sent)
+	}
+	for _, r := range op.Runs {
+		s.seen.landed = max(s.seen.landed, r.Term)
+	}
+	elected := op.Status != nil && op.Status.Leader != "" && op.Status.Term > s.seen.term().Term
 	if elected {
-		s.say("%s leads term %d%s", status.Leader, status.Term, reasonFor(status))
+		s.seen.terms = append(s.seen.terms, term{op.Status.Lead, op.Got})
+	}
+	s.mu.Unlock()
+	if elected {
+		s.say("%s leads term %d%s", op.Status.Leader, op.Status.Term, reasonFor(op.Status))
 	}
 }
 
-func reasonFor(status *api.GetStatusResponse) string {
-	for _, t := range status.Terms {
-		if t.Term == status.Term {
-			return ": " + t.Reason
-		}
+func reasonFor(status *record.NodeStatus) string {
+	if i := slices.IndexFunc(status.Terms, func(t record.Lead) bool { return t.Term == status.Term }); i >= 0 {
+		return ": " + status.Terms[i].Reason
 	}
 	return ""
 }
@@ -46,28 +70,17 @@ func reasonFor(status *api.GetStatusResponse) string {
 // Term returns the highest term in which any node has reported a leader.
 func (s *Stage) Term() uint64 {
 	s.AwaitLeader()
-	return s.known().term
+	return s.known().term().Term
 }
 
-// observeRuns adds the runs that a node reports to those seen before, since nodes keep only the newest.
-func (s *Stage) observeRuns(ctx context.Context, n *local.Node) error {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	reply, err := call(ctx, s.maintenance(n).ListRuns, &api.ListRunsRequest{})
-	s.record(func(h *promise.History) {
-		for _, r := range reply.GetRuns() {
-			run := promise.Run{
-				Kind: r.Kind, Table: r.Table, Node: r.Node, Window: r.WindowStart.AsTime().UnixNano(),
-				InputIndex: r.InputIndex, Position: model.Position{Index: r.Index, Term: r.Term},
-			}
-			if !s.seen.runs[run] {
-				s.seen.runs[run] = true
-				run.Seen = time.Now()
-				h.Runs = append(h.Runs, run)
-			}
+// LeadersSince returns the leader of each term that was first reported after a time.
+func (s *Stage) LeadersSince(since time.Time) (leaders []string) {
+	for _, t := range s.known().terms {
+		if t.seen > s.recorder.At(since) {
+			leaders = append(leaders, t.Leader)
 		}
-	})
-	return err
+	}
+	return leaders
 }
 
 // recordCall keeps the bucket's writes.
@@ -75,8 +88,8 @@ func (s *Stage) recordCall(e fault.Exchange) {
 	if !isWrite(e.Request) {
 		return
 	}
-	c := promise.Call{
-		Node: e.Node, Sent: e.Arrived, Interval: promise.Interval{Start: e.Forwarded, End: e.Answered}, Status: e.Status,
+	c := &record.BucketCall{
+		Left: s.recorder.At(e.Arrived), Status: e.Status,
 		Deletes: e.Deletes, Size: len(e.Body), Conditional: e.IfMatch != "" || e.IfNoneMatch != "", Output: IsOutput(e.Request),
 	}
 	if e.Method == http.MethodPut {
@@ -87,7 +100,7 @@ func (s *Stage) recordCall(e fault.Exchange) {
 		s.must(json.Unmarshal(e.Body, &head))
 		c.Term = head.Term
 	}
-	s.record(func(h *promise.History) { h.Calls = append(h.Calls, c) })
+	s.recorder.Add(&record.Op{Kind: record.Call, Node: e.Node, Sent: s.recorder.At(e.Forwarded), Got: s.recorder.At(e.Answered), Call: c})
 }
 
 func isWrite(r fault.Request) bool { return r.Method == http.MethodPut || IsDelete(r) }
@@ -96,15 +109,15 @@ func isWrite(r fault.Request) bool { return r.Method == http.MethodPut || IsDele
 func IsDelete(r fault.Request) bool { return len(r.Deletes) > 0 }
 
 // IsGate reports whether a request swaps the head.
-func IsGate(r fault.Request) bool { return r.Method == http.MethodPut && r.Key == promise.HeadKey }
+func IsGate(r fault.Request) bool { return r.Method == http.MethodPut && r.Key == record.HeadKey }
 
 // IsCompaction reports whether a compactor is uploading the merge of files that are deleted from.
 func IsCompaction(r fault.Request) bool {
-	return r.Method == http.MethodPut && strings.HasPrefix(r.Node, string(model.Compactor)) && strings.Contains(r.Key, lasting+"/")
+	return r.Method == http.MethodPut && strings.HasPrefix(r.Node, string(model.Compactor)) && strings.Contains(r.Key, tables.Lasting+"/")
 }
 
 // IsOutput reports whether a writer is uploading a rollup.
 func IsOutput(r fault.Request) bool {
 	return r.Method == http.MethodPut && len(r.Body) > 0 && strings.HasPrefix(r.Node, string(model.Writer)) &&
-		(strings.Contains(r.Key, rollups[lasting]) || strings.Contains(r.Key, rollups[expiring]))
+		(strings.Contains(r.Key, record.RollupOf(tables.Lasting)) || strings.Contains(r.Key, record.RollupOf(tables.Expiring)))
 }

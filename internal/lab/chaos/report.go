@@ -1,15 +1,16 @@
 package chaos
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/chaos/promise"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/check"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -27,11 +28,20 @@ type Report struct {
 	WorstSaveGap        Gap `json:"worstSaveGap"`
 	WorstMaintenanceGap Gap `json:"worstMaintenanceGap"`
 
-	Verdicts []promise.Verdict `json:"verdicts"`
+	Verdicts []Verdict `json:"verdicts"`
 	// Failure says why the run ended early.
 	Failure string `json:"failure,omitempty"`
 	// Evidence is the file that holds the record of a run that failed.
 	Evidence string `json:"evidence,omitempty"`
+}
+
+// Verdict sums up the checks under one heading.
+type Verdict struct {
+	Promise string `json:"promise"`
+	// Checked counts the observations that were judged.
+	Checked    int      `json:"checked"`
+	Violations int      `json:"violations"`
+	Examples   []string `json:"examples,omitempty"`
 }
 
 // Gap is a stretch without service.
@@ -54,65 +64,99 @@ func (r Report) Err() error {
 	return errors.Join(errs...)
 }
 
-func summarize(h *promise.History) Report {
-	r := Report{
-		Seconds: h.Load.End.Sub(h.Load.Start).Round(time.Second).Seconds(), Verdicts: promise.Check(h),
-		FaultCount: len(h.Faults), Faults: map[string]int{}, Operations: countOperations(h),
-		WorstSaveGap: longest(h.SaveGaps()), WorstMaintenanceGap: longest(h.MaintenanceGaps()),
-	}
-	for _, f := range h.Faults {
-		r.Faults[f.Kind]++
-	}
-	return r
-}
-
-func longest(gaps []promise.Interval) (worst Gap) {
-	for _, gap := range gaps {
-		if ms := gap.End.Sub(gap.Start).Milliseconds(); ms > worst.Ms {
-			worst = Gap{gap.Start, ms}
+// End stops the load, waits for the cluster to catch up, reads everything back and closes the
+// stage. It says why the run ended early, if it did. All faults must have ended.
+func (s *Stage) End() error {
+	s.AwaitReady(s.core...)
+	s.stopLoad()
+	s.clients.Wait()
+	if s.Err() == nil {
+		s.say("the load has stopped; waiting for maintenance to catch up")
+		if err := s.Load.Finish(local.URLs(s.core)...); err != nil {
+			s.abort(err)
+			s.autopsy()
 		}
 	}
-	return worst
+	defer s.Close()
+	return s.Err()
 }
 
-func countOperations(h *promise.History) map[string]int {
-	counts := map[string]int{"deletes": len(h.Deletes), "bucket writes": len(h.Calls)}
-	outcome := map[bool]string{true: "answered", false: "failed"}
-	for _, c := range h.Changes {
-		for _, a := range c.Attempts {
-			counts["commits "+string(a.Outcome)]++
+// Finish ends the run and checks the record.
+func (s *Stage) Finish() Report {
+	failure, r := s.End(), s.Record()
+	report := summarize(r)
+	report.Seed, report.Terms = s.config.Seed, len(s.known().terms)
+	if failure != nil {
+		report.Failure = failure.Error()
+	}
+	if path := filepath.Join(s.config.Dir, "record.jsonl.gz"); report.Err() != nil && r.Save(path) == nil {
+		report.Evidence = path
+	}
+	return report
+}
+
+func summarize(r *record.Record) Report {
+	checked := check.All(r)
+	gap := func(s check.Span) Gap { return Gap{r.Origin.Add(s.From), s.Length().Milliseconds()} }
+	report := Report{
+		Seconds: checked.Load.Length().Round(time.Second).Seconds(), Verdicts: byHeading(checked.Promises),
+		Faults: map[string]int{}, Operations: map[string]int{},
+		WorstSaveGap: gap(checked.SaveGap), WorstMaintenanceGap: gap(checked.MaintenanceGap),
+	}
+	for _, op := range r.Ops {
+		report.count(op)
+	}
+	for kind, count := range checked.Runs {
+		report.Operations[kind+" runs"] = count
+	}
+	return report
+}
+
+func byHeading(checks []check.Verdict) (verdicts []Verdict) {
+	for i, c := range checks {
+		if i == 0 || c.Heading != checks[i-1].Heading {
+			verdicts = append(verdicts, Verdict{Promise: c.Heading})
+		}
+		v := &verdicts[len(verdicts)-1]
+		v.Checked, v.Violations = v.Checked+c.Observations, v.Violations+c.Broken
+		for _, example := range c.Examples {
+			v.Examples = append(v.Examples, c.Promise+": "+example)
 		}
 	}
-	for _, w := range h.Writes {
-		counts["writes "+string(w.Outcome)]++
+	return verdicts
+}
+
+func (r *Report) count(op *record.Op) {
+	change, read := "unknown", "failed"
+	if op.OK() {
+		change, read = "saved", "answered"
+	} else if op.Refused() {
+		change = "refused"
 	}
-	for _, l := range h.Listings {
-		counts["listings "+outcome[l.Error == ""]]++
-	}
-	for _, q := range h.Queries {
-		counts["queries "+outcome[q.Error == ""]]++
-	}
-	for _, w := range h.Watches {
-		counts["watch events"] += len(w.Events)
-	}
-	for _, r := range h.Runs {
-		counts[r.Kind+" runs"]++
-	}
-	for _, c := range h.Calls {
-		if strings.HasPrefix(c.Node, string(model.Compactor)) && c.Size > 0 && !strings.HasPrefix(c.Key, "_keelson/") {
+	switch counts := r.Operations; op.Kind {
+	case record.Fault:
+		r.FaultCount++
+		r.Faults[op.Text]++
+	case record.Commit, record.Write:
+		counts[string(op.Kind)+"s "+change]++
+	case record.Delete:
+		if !op.Again {
+			counts["deletes"]++
+		}
+	case record.List, record.Files:
+		counts["listings "+read]++
+	case record.Query:
+		counts["queries "+read]++
+	case record.Watch:
+		counts["watch events"] += len(op.Changes)
+	case record.Call:
+		counts["bucket writes"]++
+		c := op.Call
+		if strings.HasPrefix(op.Node, string(model.Compactor)) && c.Size > 0 && !strings.HasPrefix(c.Key, model.OwnPrefix) {
 			counts["compactor uploads"]++
 		}
-		if c.Status == http.StatusPreconditionFailed && (c.Output || c.Key == promise.HeadKey) {
+		if c.Status == http.StatusPreconditionFailed && (c.Output || c.Key == record.HeadKey) {
 			counts["fenced writes"]++
 		}
 	}
-	return counts
-}
-
-func saveHistory(h *promise.History, path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(json.NewEncoder(file).Encode(h), file.Close())
 }

@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
-	"github.com/tidewell-grid/keelson/model"
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 // Scenarios holds, by name, what can be played on a stage for about a given time.
@@ -76,28 +76,13 @@ func (s *Stage) Overload(length time.Duration) {
 	s.Expect(len(leaders) <= 1, "the lead moved on: %v", leaders)
 }
 
-// LeadersSince returns the leader of each term that was first reported after a time.
-func (s *Stage) LeadersSince(t time.Time) (leaders []string) {
-	s.record(func(h *promise.History) {
-		var term uint64
-		for _, status := range h.Statuses {
-			if status.Leader != "" && status.Term > term {
-				if term = status.Term; status.At.After(t) {
-					leaders = append(leaders, status.Leader)
-				}
-			}
-		}
-	})
-	return leaders
-}
-
 // The flood is this many clients, each sending this many lines at a time.
 const floodClients, floodLines = 64, 10_000
 
 // Flood sends a writer more ingest than it can take. Relent returns how many writes it answered
 // with 429 and Retry-After.
 func (s *Stage) Flood(n *local.Node) (relent func() (shed int64)) {
-	ended := s.Announce("flood of ingest", promise.Kept, n)
+	ended := s.Announce("flood of ingest", record.Kept, n)
 	fleet := turbines.Fleet{Seed: s.config.Seed, Turbines: floodLines, Tables: 1}
 	var lines []byte
 	for i := range uint64(floodLines) {
@@ -106,9 +91,11 @@ func (s *Stage) Flood(n *local.Node) (relent func() (shed int64)) {
 	var shed atomic.Int64
 	ctx, cancel := context.WithCancel(s.loading)
 	for range floodClients {
-		s.repeat(ctx, 100*time.Millisecond, func() {
-			if refusal, ok := errors.AsType[*model.Refusal](s.post(ctx, n, lines)); ok && refusal.Reason == model.Overloaded {
-				shed.Add(1)
+		s.clients.Go(func() {
+			for ; ctx.Err() == nil; machine.Sleep(ctx, 100*time.Millisecond) {
+				if fail := s.Load.Client.Write(ctx, n.URL(), lines); fail != nil && fail.HTTP == http.StatusTooManyRequests && fail.RetryAfter {
+					shed.Add(1)
+				}
 			}
 		})
 	}
@@ -118,20 +105,27 @@ func (s *Stage) Flood(n *local.Node) (relent func() (shed int64)) {
 // StaleLeader freezes three leaders in turn, each with one fenced write on its way, and lets the
 // write arrive after the successor is at work. It takes as long as that takes.
 func (s *Stage) StaleLeader(time.Duration) {
-	past := time.Now().Add(-time.Hour)
-	s.save(archive, past)
+	const points = 10
+	from := (s.recorder.Now() - time.Hour).Truncate(record.Window)
+	archive, past := tables.Archive, record.Block{From: from, To: from + (points-1)*record.Slot}
+	save := func() { s.need("the points are saved", s.Load.Write(archive, past)) }
+	retain := func(keep time.Duration) { s.need("the retention is set", s.Load.SetRetention(archive, keep)) }
+	save()
 	s.say("the leader is to expire an hour-old window; its DELETE will arrive once the window is live again")
 	expiry := func(r fault.Request) bool {
 		return slices.ContainsFunc(r.Deletes, func(key string) bool { return strings.Contains(key, archive) })
 	}
-	s.Depose(expiry, func() { s.setRetention(archive, time.Minute) }, func() {
-		s.setRetention(archive, 24*time.Hour)
-		s.save(archive, past)
+	s.Depose(expiry, func() { retain(time.Minute) }, func() {
+		retain(24 * time.Hour)
+		save()
 	})
-	s.Await("the backfilled window is read", func(ctx context.Context) error {
-		q, err := s.query(ctx, s.anyNode(model.Reader), archive, model.AllTime(), resolution, linearizable)
-		s.Expect(err != nil || len(q.Rows) == batchPoints, "%d of %d backfilled points are left", len(q.Rows), batchPoints)
-		return err
+	s.Await("the backfilled window is read", func(context.Context) error {
+		q := s.Load.Query(&record.Op{Table: archive, Block: past, Want: record.Want{Linearizable: true}})
+		if !q.OK() {
+			return errors.New(q.Fail.Message)
+		}
+		s.Expect(len(q.Rows) == points, "%d of %d backfilled points are left", len(q.Rows), points)
+		return nil
 	})
 
 	s.say("the leader is to upload a rollup; the upload will arrive after a takeover")
@@ -155,19 +149,21 @@ func (s *Stage) Depose(match func(fault.Request) bool, before, meanwhile func())
 	if s.Err() != nil {
 		return 0
 	}
-	frozen, stale := time.Now(), s.Node(request.Node)
+	frozen, stale := s.recorder.Now(), s.Node(request.Node)
 	defer s.Inflict(Freeze, stale)()
 	s.AwaitLeader(stale)
 	s.AwaitRun(s.Term())
 	meanwhile()
-	released := time.Now()
+	released := s.recorder.Now()
 	held.Lift()
-	s.awaitHistory("the held write arrives", func(h *promise.History) bool {
-		i := slices.IndexFunc(h.Calls, func(c promise.Call) bool { return c.Sent.Before(frozen) && c.Start.After(released) })
-		if i >= 0 {
-			status = h.Calls[i].Status
+	s.Await("the held write arrives", func(context.Context) error {
+		for _, op := range s.Record().Ops {
+			if op.Kind == record.Call && op.Call.Left < frozen && op.Sent > released {
+				status = op.Call.Status
+				return nil
+			}
 		}
-		return i >= 0
+		return errors.New("the record does not show it")
 	})
 	what := "PUT of " + request.Key
 	if IsDelete(request) {
@@ -202,18 +198,10 @@ func (s *Stage) AwaitHit(in *fault.Injection) (request fault.Request) {
 
 // AwaitRun waits until maintenance has landed in the given term or a later one.
 func (s *Stage) AwaitRun(term uint64) {
-	s.awaitHistory(fmt.Sprintf("maintenance lands in term %d", term), func(h *promise.History) bool {
-		return slices.ContainsFunc(h.Runs, func(r promise.Run) bool { return r.Term >= term })
-	})
-}
-
-func (s *Stage) awaitHistory(what string, shows func(*promise.History) bool) {
-	s.Await(what, func(context.Context) (err error) {
-		s.record(func(h *promise.History) {
-			if !shows(h) {
-				err = errors.New("the record does not show it")
-			}
-		})
-		return err
+	s.Await(fmt.Sprintf("maintenance lands in term %d", term), func(context.Context) error {
+		if landed := s.known().landed; landed < term {
+			return fmt.Errorf("the last landed in term %d", landed)
+		}
+		return nil
 	})
 }

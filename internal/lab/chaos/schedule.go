@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -17,8 +17,11 @@ import (
 // One fault in longOneIn outlasts the promised 10 s, so that its end cannot hide a missing leader.
 const (
 	longOneIn = 12
-	longFault = promise.LeadWithin + 2*time.Second
+	longFault = record.LeadWithin + 2*time.Second
 )
+
+// visitors is how many readers may be on a visit at once.
+const visitors = 2
 
 func learnerFaults() []Fault {
 	return []Fault{Kill, Terminate, Freeze, Starve, Isolate, Mute, Deafen, Fray, Lag, BucketThrottled, BucketCut, BucketSilent, BucketHeld, Wipe, Damage, RollBack}
@@ -42,6 +45,8 @@ type schedule struct {
 	cluster sync.RWMutex
 	claims  sync.Mutex
 	victims []*local.Node
+	// round holds the episodes that are still to be played before any is played again.
+	round []int
 }
 
 // Random plays faults of every kind, several at a time.
@@ -65,7 +70,11 @@ func (s *Stage) Random(length time.Duration) {
 	for i, play := range lanes {
 		run(i+2, sc.cluster.RLocker(), 0, time.Second, play)
 	}
-	run(1, &sc.cluster, 5*time.Second, 25*time.Second, sc.episode)
+	// Readers come and go during the episodes too, so that some start with no majority or no bucket.
+	for i := range visitors {
+		run(len(lanes)+2+i, new(sync.Mutex), 0, 4*time.Second, func(r *rand.Rand) { s.Visit(between(r, 0, 2*time.Second)) })
+	}
+	run(1, &sc.cluster, 5*time.Second, 15*time.Second, sc.episode)
 	running.Wait()
 }
 
@@ -78,7 +87,7 @@ func anyLength(r *rand.Rand) time.Duration {
 
 func (sc *schedule) failWriter(r *rand.Rand) {
 	candidates := sc.shuffledWriters()
-	if leader := sc.Node(sc.known().leader); r.IntN(3) > 0 && slices.Contains(candidates, leader) {
+	if leader := sc.Node(sc.known().term().Leader); r.IntN(3) > 0 && slices.Contains(candidates, leader) {
 		candidates = slices.Insert(candidates, 0, leader)
 	}
 	sc.claims.Lock()
@@ -115,15 +124,13 @@ func (sc *schedule) play(r *rand.Rand, f Fault, n *local.Node) {
 func (sc *schedule) disturb(r *rand.Rand) {
 	switch r.IntN(6) {
 	case 0:
-		sc.Visit(between(r, 0, 2*time.Second))
-	case 1:
-		ended := sc.Announce("slow bucket", promise.Kept)
+		ended := sc.Announce("slow bucket", record.Kept)
 		sc.Rig.Bucket.SetLatency(fault.Latency{Median: 40 * time.Millisecond, P99: 600 * time.Millisecond})
 		sc.Sleep(anyLength(r))
 		sc.Rig.Bucket.SetLatency(fault.Latency{})
 		ended()
-	case 2:
-		_ = sc.Transfer(sc.anyNode(), pick(r, sc.core).Name) // may be refused; the checkers judge what comes of it
+	case 1, 2:
+		_ = sc.Transfer(pick(r, sc.core), pick(r, sc.core).Name) // may be refused; the checkers judge what comes of it
 	default:
 		sc.Sleep(anyLength(r) / 2)
 	}
@@ -132,34 +139,42 @@ func (sc *schedule) disturb(r *rand.Rand) {
 func (sc *schedule) episode(r *rand.Rand) {
 	sc.AwaitReady(sc.core...)
 	length := between(r, 0, 4*time.Second)
+	outage := 2*record.NoticeWithin + sc.config.Slack + length/2
+	stop := pick(r, []Fault{Kill, Freeze, Isolate})
 	episodes := []func(){
 		func() { sc.PowerLoss(sc.spare) },
 		func() { sc.PowerLoss(0) },
-		func() {
-			sc.LoseMajority(pick(r, []Fault{Kill, Freeze, Isolate}), 2*promise.NoticeWithin+sc.config.Slack)
-		},
-		func() { sc.Outrun(pick(r, []Fault{Kill, Freeze, Isolate})) },
+		func() { sc.Blackout(outage) },
+		func() { sc.LoseMajority(stop, outage) },
+		func() { sc.Outrun(stop) },
 		func() { sc.Shatter(length) },
 		func() { sc.AllAlike(pick(r, []Fault{BucketThrottled, BucketCut, SlowDisk, Starve}), anyLength(r)) },
-		func() { sc.BucketCrash(length) },
-		func() { sc.Amnesia(r.IntN(3) == 0, 3*time.Second+length) },
+		func() { sc.BucketDown(r.IntN(2) == 0, anyLength(r)) },
+		func() { sc.BareMajority(stop, pick(r, []Fault{BucketThrottled, BucketCut, BucketDenied}), outage) },
+		func() { sc.Amnesia(pick(r, []Loss{EmptyDisk, OldCopy}), r.IntN(3) == 0, outage) },
 	}
-	pick(r, episodes)()
+	if len(sc.round) == 0 {
+		sc.round = r.Perm(len(episodes))
+	}
+	episodes[sc.round[0]]()
+	sc.round = sc.round[1:]
 	sc.AwaitReady(sc.core...)
 }
 
 // Visit starts a new reader, reads from it from its first moment, waits until it is ready, and
-// after a stay kills it without notice.
+// after a stay ends it, with or without notice.
 func (s *Stage) Visit(stay time.Duration) {
 	n, err := s.Add(model.Reader)
 	if s.must(err); err != nil {
 		return
 	}
-	defer s.Announce("reader comes and goes", promise.Kept, n)()
-	ctx, dismiss := context.WithCancel(s.loading)
-	s.attend(ctx, n, 4)
+	defer s.Announce("reader comes and goes", record.Kept, n)()
+	dismiss := s.Load.Include(n.URL())
 	s.AwaitReady(n)
 	s.Sleep(stay)
+	if s.random.IntN(2) == 0 {
+		Terminate.begin(s, n)
+	}
 	dismiss()
 	s.must(n.Wipe())
 }

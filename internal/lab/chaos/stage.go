@@ -1,24 +1,27 @@
-// Package chaos runs a cluster of real processes under load, injects faults, records what the
-// clients and the bucket saw, and has package promise check the record.
+// Package chaos runs a cluster of real processes under the load of package promise, injects
+// faults, adds them and the bucket's writes to the record, and has the record checked.
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/tidewell-grid/keelson/internal/lab/chaos/promise"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/load"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -27,9 +30,16 @@ import (
 const (
 	deleteGrace = 3 * time.Second
 	idHorizon   = 45 * time.Second
-	// patience bounds each wait for the cluster to do something by itself.
-	patience = 60 * time.Second
+	keep        = 10 * time.Second
 )
+
+const (
+	patience   = time.Minute
+	askTimeout = 4 * time.Second
+)
+
+// tables are the load's.
+var tables = load.Tables("")
 
 // Config describes a run. It needs a Dir, at least three Writers and one of Readers.
 type Config struct {
@@ -40,10 +50,14 @@ type Config struct {
 	Writers, Readers, Compactors int
 	// Flags are given to every node.
 	Flags []string
-	// Seed draws the faults and the load. The processes' timing is their own.
+	// IDHorizon is the nodes' --id-horizon. The default is 45 s.
+	IDHorizon time.Duration
+	// Seed draws the faults. The processes' timing is their own.
 	Seed uint64
-	// Light cuts the load to a quarter, for a small machine.
-	Light bool
+	// Rate is a factor on the load. The default is 1.
+	Rate float64
+	// Patience bounds each wait for the cluster to do something by itself. The default is a minute.
+	Patience time.Duration
 	// DetachDisks keeps the machine's own disk from making a writer sick.
 	DetachDisks bool
 	// Slack is added to every promised time, for the delays of a busy machine.
@@ -56,12 +70,14 @@ type Config struct {
 type Stage struct {
 	*local.Cluster
 	Rig *fault.Rig
+	// Load also sends single requests, which are recorded and checked like its own.
+	Load *load.Load
 
 	config Config
 	// core holds the nodes that the run began with. Any other is a visitor.
-	core   []*local.Node
-	http   *http.Client
-	random *rand.Rand
+	core     []*local.Node
+	recorder *record.Recorder
+	random   *rand.Rand
 
 	// ctx ends when the stage closes or the run cannot go on, and loading when the load stops.
 	ctx, loading context.Context
@@ -69,34 +85,33 @@ type Stage struct {
 	stopLoad     context.CancelFunc
 	clients      sync.WaitGroup
 
-	mu      sync.Mutex
-	history promise.History
-	seen    knowledge
+	mu   sync.Mutex
+	seen knowledge
 }
 
 // Start runs a cluster and puts it under load. Close the stage to end it.
 func Start(ctx context.Context, config Config) (*Stage, error) {
-	s := &Stage{
-		config: config,
-		http:   &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
-		random: rand.New(&sharedSource{pcg: *rand.NewPCG(config.Seed, 0)}),
-		seen:   newKnowledge(),
+	config.IDHorizon, config.Rate, config.Patience = cmp.Or(config.IDHorizon, idHorizon), cmp.Or(config.Rate, 1), cmp.Or(config.Patience, patience)
+	client, err := load.NewClient("")
+	if err != nil {
+		return nil, err
 	}
-	s.history.Setup = promise.Setup{Rollups: rollups, Window: rollupWindow, Slack: config.Slack}
-	layout := local.Config{
-		Binary: config.Binary, Dir: config.Dir,
-		Writers: config.Writers, Readers: config.Readers, Compactors: config.Compactors,
-		Flags: append([]string{"--delete-grace", deleteGrace.String(), "--id-horizon", idHorizon.String()}, config.Flags...),
-	}
-	s.Rig = fault.Attach(&layout, fault.Layers{Links: true, Bucket: true, Disks: true, DetachDisks: config.DetachDisks, Observe: s.recordCall})
-	var err error
-	if s.Cluster, err = local.New(layout); err != nil {
+	s := &Stage{config: config, random: rand.New(&sharedSource{pcg: *rand.NewPCG(config.Seed, 0)})}
+	setup := tables
+	setup.Horizon, setup.Grace, setup.Slack = config.IDHorizon, deleteGrace, config.Slack
+	s.recorder = record.NewRecorder(setup, s.learn)
+	if s.Cluster, err = local.New(s.layOut()); err != nil {
 		s.Rig.Close()
 		return nil, err
 	}
 	s.core = s.Nodes()
 	s.ctx, s.abort = context.WithCancelCause(ctx)
 	s.loading, s.stopLoad = context.WithCancel(s.ctx)
+	// The load reaches the bucket past the faults.
+	bucket := &load.Bucket{URL: s.Store.URL + "/" + s.Store.Name, Region: s.Store.Region, Key: s.Store.AccessKey, Secret: s.Store.SecretKey}
+	s.Load = load.New(s.ctx, load.Config{
+		Client: client, Bucket: bucket, Record: s.recorder, Rate: config.Rate, Keep: keep, Settle: config.Patience,
+	}, local.URLs(s.core))
 	if err := s.open(); err != nil {
 		s.Close()
 		return nil, err
@@ -104,18 +119,40 @@ func Start(ctx context.Context, config Config) (*Stage, error) {
 	return s, nil
 }
 
+// layOut puts every node behind the rig, and has each of its starts recorded.
+func (s *Stage) layOut() local.Config {
+	c := s.config
+	layout := local.Config{
+		Binary: c.Binary, Dir: c.Dir, Writers: c.Writers, Readers: c.Readers, Compactors: c.Compactors,
+		Flags: append([]string{"--delete-grace", deleteGrace.String(), "--id-horizon", c.IDHorizon.String()}, c.Flags...),
+	}
+	s.Rig = fault.Attach(&layout, fault.Layers{Links: true, Bucket: true, Disks: true, DetachDisks: c.DetachDisks, Observe: s.recordCall})
+	launch := layout.Launch
+	layout.Launch = func(p *local.Process, cmd *exec.Cmd) error {
+		if role, _, isNode := strings.Cut(p.Name, "-"); isNode {
+			now := s.recorder.Now()
+			s.recorder.Add(&record.Op{Kind: record.Started, Node: "http://" + p.Listen, ID: p.Name, Text: role, Sent: now, Got: now})
+		}
+		return launch(p, cmd)
+	}
+	return layout
+}
+
 func (s *Stage) open() error {
-	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	ctx, cancel := context.WithTimeout(s.ctx, s.config.Patience)
 	defer cancel()
 	if err := s.Start(ctx); err != nil {
 		return err
 	}
-	if err := s.setPolicies(); err != nil {
+	for _, n := range s.core {
+		s.Load.Status(n.URL()) // tells the load which are writers
+	}
+	if err := s.Load.Prepare(); err != nil {
 		return err
 	}
 	s.say("%d nodes are ready; watch them at %s", len(s.core), s.core[len(s.core)-1].URL())
-	s.record(func(h *promise.History) { h.Load.Start = time.Now() })
-	s.startLoad()
+	s.recorder.Note(record.Event, record.Up) // except where a fault says otherwise
+	s.clients.Go(func() { s.Load.Run(s.loading) })
 	return nil
 }
 
@@ -125,8 +162,11 @@ func (s *Stage) Close() {
 	s.clients.Wait()
 	s.Cluster.Close()
 	s.Rig.Close()
-	s.http.CloseIdleConnections()
+	s.Load.Client.Close()
 }
+
+// Record returns what has been recorded so far.
+func (s *Stage) Record() *record.Record { return s.recorder.Snapshot() }
 
 // Err says why the run cannot go on, if it cannot.
 func (s *Stage) Err() error { return context.Cause(s.ctx) }
@@ -144,9 +184,14 @@ func (s *Stage) Await(what string, check func(context.Context) error) {
 	if s.ctx.Err() != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	ctx, cancel := context.WithTimeout(s.ctx, s.config.Patience)
 	defer cancel()
-	if err := local.Poll(ctx, check); err != nil && s.ctx.Err() == nil {
+	s.need(what, local.Poll(ctx, check))
+}
+
+// need ends the run with an incident if the cluster has failed to bring something about.
+func (s *Stage) need(what string, err error) {
+	if err != nil && s.ctx.Err() == nil {
 		err = fmt.Errorf("waited in vain until %s: %w", what, err)
 		s.incident("%v", err)
 		s.abort(err)
@@ -177,7 +222,7 @@ func (s *Stage) AwaitReady(nodes ...*local.Node) {
 				s.must(n.Start())
 				s.Sleep(time.Second)
 			}
-			ctx, cancel := context.WithTimeout(ctx, readTimeout)
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
 			defer cancel()
 			return n.Ready(ctx)
 		})
@@ -192,7 +237,7 @@ func (s *Stage) AwaitLeader(except ...*local.Node) *local.Node {
 		if err != nil {
 			return err
 		}
-		s.observeStatus(ctx, n)
+		s.Load.Status(n.URL())
 		if leader = n; slices.Contains(except, n) {
 			return fmt.Errorf("%s still leads", n.Name)
 		}
@@ -209,16 +254,10 @@ func (s *Stage) Core(roles ...model.Role) []*local.Node {
 // Sleep waits, unless the run ends first.
 func (s *Stage) Sleep(d time.Duration) { machine.Sleep(s.ctx, d) }
 
-func (s *Stage) record(add func(*promise.History)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	add(&s.history)
-}
-
 func (s *Stage) incident(format string, args ...any) {
 	text := fmt.Sprintf(format, args...)
 	s.say("INCIDENT: %s", text)
-	s.record(func(h *promise.History) { h.Incidents = append(h.Incidents, text) })
+	s.recorder.Note(record.Stuck, text)
 }
 
 func (s *Stage) say(format string, args ...any) {
@@ -229,7 +268,7 @@ func (s *Stage) say(format string, args ...any) {
 	}
 }
 
-// sharedSource lets all clients draw from one seed.
+// sharedSource lets concurrent faults draw from one seed.
 type sharedSource struct {
 	mu  sync.Mutex
 	pcg rand.PCG

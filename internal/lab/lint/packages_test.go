@@ -36,6 +36,9 @@ var (
 // seams are the files in which a package that is otherwise bound meets the real machine.
 var seams = []string{"model/id.go"}
 
+// independent holds the load and the checks of the promises. With code of the product's, they could share its bugs.
+const independent = "internal/lab/promise/"
+
 // layer is a row of the table, counted from the top.
 type layer struct{ row, io int }
 
@@ -108,6 +111,8 @@ func (table layers) checkImport(name string, own layer, imported string) (why st
 		return "which does I/O"
 	case strings.HasPrefix(name, "engine/") && strings.HasPrefix(dir, "internal/"):
 		return "which is not public"
+	case strings.HasPrefix(name, independent) && !strings.HasPrefix(dir, independent):
+		return "which the checker must not share with the product"
 	}
 	return ""
 }
@@ -161,6 +166,8 @@ func TestEachRuleCatchesABreach(t *testing.T) {
 		{"internal/node", `import "` + module + `/internal/lab/fault"`, "above it"},
 		{"internal/cluster/voter", `import "` + module + `/internal/storage/bucket"`, "does I/O"},
 		{"engine/internal/points", `import "` + module + `/internal/machine"`, "not public"},
+		{"internal/lab/promise/load", `import "` + module + `/api"`, "must not share"},
+		{"internal/lab/promise/check", `import "` + module + `/model"`, "must not share"},
 		{"internal/state", `import "os"`, "reaches the machine"},
 		{"internal/cluster/learner", `import "net/http"`, "reaches the machine"},
 		{"internal/state/jobs", `var now = time.Now`, "uses time.Now"},

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/verify/record"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 )
 
 // run is an effect that landed, and the first answer that showed it.
@@ -13,17 +13,17 @@ type run struct {
 	in *record.Op
 }
 
-// runs returns every run that any node showed at any time, by index.
-func (h *history) runs() (runs []run) {
+// traceRuns collects every run that any node showed at any time.
+func (h *history) traceRuns() {
 	seen := map[record.Run]bool{}
-	for _, op := range h.succeeded(record.Runs) {
+	for _, op := range sortedBy(h.succeeded(record.Runs), func(op *record.Op) record.Time { return op.Got }) {
 		for _, r := range op.Runs {
 			if !seen[r] {
-				seen[r], runs = true, append(runs, run{r, op})
+				seen[r], h.runs = true, append(h.runs, run{r, op})
 			}
 		}
 	}
-	return sortedBy(runs, func(r run) uint64 { return r.Index })
+	h.runs = sortedBy(h.runs, func(r run) uint64 { return r.Index })
 }
 
 // runsLandOnce requires that a window lands again only for inputs that are newer.
@@ -34,7 +34,7 @@ func runsLandOnce(h *history, v *Verdict) {
 		delete      uint64
 	}
 	last := map[work]uint64{}
-	for _, r := range h.runs() {
+	for _, r := range h.runs {
 		key := work{kind: r.Kind, table: r.Table, window: r.WindowStart}
 		if r.Kind == "delete" {
 			key = work{kind: r.Kind, table: r.Table, delete: r.InputIndex}
@@ -47,7 +47,7 @@ func runsLandOnce(h *history, v *Verdict) {
 // noWindowIsSkipped looks for a rollup of each saved write that came after the write.
 func noWindowIsSkipped(h *history, v *Verdict) {
 	for _, last := range h.succeeded(record.Runs) {
-		if !last.Final || last.Size > 0 {
+		if !last.Final || last.Size > 0 || last.Table == h.Archive {
 			continue
 		}
 		inputs := map[record.Time]uint64{}
@@ -67,17 +67,15 @@ func noWindowIsSkipped(h *history, v *Verdict) {
 }
 
 func leadersLandRuns(h *history, v *Verdict) {
-	for _, r := range h.runs() {
-		if leader, known := h.leaders[r.Term]; known {
-			v.observe(r.Node == leader, r.in, "%+v, but %s led that term", r.Run, leader)
-		}
+	for _, r := range h.runs {
+		v.observe(r.Node == h.leaders[r.Term], r.in, "%+v, but %s led that term", r.Run, h.leaders[r.Term])
 	}
 }
 
 // termsRise would show an old term's work landing among a newer term's entries.
 func termsRise(h *history, v *Verdict) {
 	entries := h.succeeded(record.Commit)
-	for _, r := range h.runs() {
+	for _, r := range h.runs {
 		entries = append(entries, &record.Op{Kind: record.Runs, Table: r.Table, Node: r.Node, Index: r.Index, Term: r.Term})
 	}
 	last := new(record.Op)
@@ -88,47 +86,21 @@ func termsRise(h *history, v *Verdict) {
 	}
 }
 
-func headRises(h *history, v *Verdict) {
-	var marks []mark
-	for _, op := range h.succeeded(record.Head) {
-		marks = append(marks, mark{op.Got, op.Term})
-	}
-	terms := newFrontier(marks)
-	for _, op := range h.ops[record.Head] {
-		if op.OK() || op.Missing() {
-			v.observe(op.Term >= terms.before(op.Sent), op, "the head had term %d and now has %d", terms.before(op.Sent), op.Term)
+// nothingIsOverdue expects, at the end, no file that had expired when the load stopped, and none
+// with a delete still to be done.
+func nothingIsOverdue(h *history, v *Verdict) {
+	for _, last := range h.succeeded(record.Files) {
+		if !last.Final || !slices.Contains(h.RawTables(), last.Table) {
+			continue
 		}
-	}
-}
-
-// listedObjectsExist allows an object to go once the grace has passed since its file was last known
-// to be live. The writers read their clocks only now and then, and clocks that jump can halve it.
-func listedObjectsExist(h *history, v *Verdict) {
-	grace := max(h.Grace/2, h.Grace-h.Skew-time.Second)
-	for _, op := range h.ops[record.Object] {
-		if age := op.Got - freshAsOf(op.Labels[0]); op.OK() || op.Missing() && age < grace {
-			v.observe(op.OK() && op.Size == op.Value, op, "%s was live %v ago with %d bytes, and has %d", op.ID, age, op.Value, op.Size)
+		cutoff := always
+		for _, policy := range h.retentions {
+			if policy.Table == last.Table && policy.settled() < last.Sent {
+				cutoff = h.load().To - policy.Keep - record.Window
+			}
 		}
-	}
-	for _, op := range h.ops[record.Query] {
-		if op.Want.Linearizable && op.Got-op.Sent < grace {
-			v.observe(!op.RefusedAs("object_gone"), op, "%+v", op.Fail)
-		}
-	}
-}
-
-func expiredObjectsGo(h *history, v *Verdict) {
-	for _, op := range h.ops[record.Expired] {
-		if op.OK() || op.Missing() {
-			v.observe(op.Missing(), op, "%s is still there", op.ID)
-		}
-	}
-}
-
-func foreignObjectsStay(h *history, v *Verdict) {
-	for _, op := range h.ops[record.Foreign] {
-		if op.OK() || op.Missing() {
-			v.observe(op.Size == op.Value, op, "%s had %d bytes and has %d", op.ID, op.Value, op.Size)
+		for _, f := range last.Objects {
+			v.observe(f.Newest >= cutoff && !f.Deleting, last, "%+v has expired or has a pending delete", f)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	crand "crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -11,11 +12,11 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/tidewell-grid/keelson/verify/record"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 )
 
-// retryFor is well within record.Horizon, so every retry must be remembered.
-const retryFor = 20 * time.Second
+// watchFor is how long one watch lasts.
+const watchFor = 3 * time.Second
 
 type file struct {
 	ID      string    `json:"id"`
@@ -28,6 +29,8 @@ type file struct {
 	Bytes   int64     `json:"bytes,string"`
 	Meta    []byte    `json:"meta"`
 	Index   uint64    `json:"index,string,omitzero"`
+
+	PendingDeletes []json.RawMessage `json:"pendingDeletes,omitzero"`
 }
 
 type listing struct {
@@ -41,6 +44,23 @@ func newFile(table string) file {
 		ID: id, Key: table + "/" + id + ".bin", Table: table, Shard: pick([]string{"", "a", "b"}),
 		MinTime: start, MaxTime: start.Add(rand.N(2 * time.Hour)), Rows: 1 + rand.Int64N(1<<20), Bytes: 1 + rand.Int64N(1<<34), Meta: []byte(id[20:]),
 	}
+}
+
+// LargeChange returns a Commit of many files to a table that is not checked. If it is to conflict,
+// it also removes a file that is not live.
+func LargeChange(files, metaBytes int, conflict bool) (request any) {
+	const table = "large"
+	var add, remove []file
+	for range files {
+		f := newFile(table)
+		f.Meta = make([]byte, metaBytes)
+		_, _ = crand.Read(f.Meta) // it never fails
+		add = append(add, f)
+	}
+	if conflict {
+		remove = append(remove, newFile(table))
+	}
+	return message{"id": newID(), "add": add, "remove": remove}
 }
 
 // fingerprint differs if any field that a client gave differs.
@@ -70,36 +90,32 @@ func (l *Load) change(ctx context.Context) {
 		remove = append(remove, live[i])
 	}
 
-	op := l.commit(ctx, record.Commit, id, add, remove)
-	if !op.OK() && chance(0.5) {
-		return // a refusal that is never retried must leave no trace
-	}
-	for end := op.Sent + retryFor; !op.OK() && !op.RefusedAs("conflict"); op = l.commit(ctx, record.Commit, id, add, remove) {
-		if !sleep(ctx, time.Second) || l.Record.Now() > end {
-			return
-		}
+	commit := func(again bool) *record.Op { return l.commit(record.Commit, id, add, remove, again) }
+	op := persist(ctx, commit)
+	if !op.OK() && !op.RefusedAs("conflict") {
+		return
 	}
 	if !chance(0.15) || !sleep(ctx, rand.N(retryFor)/time.Duration(pick([]int{1, 1000}))) {
 		return
 	}
 	switch {
 	case !op.OK() || chance(0.7):
-		l.commit(ctx, record.Commit, id, add, remove)
+		commit(true)
 	case chance(0.5):
-		l.commit(ctx, record.Forbidden, id, []file{newFile(table)}, nil)
+		l.commit(record.Forbidden, id, []file{newFile(table)}, nil, false)
 	default:
-		l.commit(ctx, record.Forbidden, newID(), add, nil)
+		l.commit(record.Forbidden, newID(), add, nil, false)
 	}
 }
 
-func (l *Load) commit(ctx context.Context, kind record.Kind, id string, add, remove []file) *record.Op {
-	op := &record.Op{Kind: kind, Node: l.anyNode(), Table: add[0].Table, ID: id, Add: fingerprints(add), Remove: fingerprints(remove)}
-	return l.submit(ctx, op, "CatalogService/Commit", message{"id": id, "add": add, "remove": remove})
+func (l *Load) commit(kind record.Kind, id string, add, remove []file, again bool) *record.Op {
+	op := &record.Op{Kind: kind, Node: l.anyNode(), Table: add[0].Table, ID: id, Add: fingerprints(add), Remove: fingerprints(remove), Again: again}
+	return l.submit(op, "CatalogService/Commit", message{"id": id, "add": add, "remove": remove})
 }
 
 // submit sends a change whose reply is a position.
-func (l *Load) submit(ctx context.Context, op *record.Op, method string, request message) *record.Op {
-	return l.do(ctx, op, func(ctx context.Context) *record.Failure {
+func (l *Load) submit(op *record.Op, method string, request message) *record.Op {
+	return l.do(op, func(ctx context.Context) *record.Failure {
 		var reply position
 		fail := l.Client.Call(ctx, op.Node, method, request, &reply)
 		op.Index, op.Term = reply.Index, reply.Term
@@ -110,13 +126,13 @@ func (l *Load) submit(ctx context.Context, op *record.Op, method string, request
 	})
 }
 
-func (l *Load) listAny(ctx context.Context) {
-	l.list(ctx, &record.Op{Node: l.anyNode(), Table: pick(l.Record.Catalogs), Want: l.anyWant()})
+func (l *Load) listAny(context.Context) {
+	l.list(&record.Op{Node: l.anyNode(), Table: pick(l.Record.Catalogs), Want: l.anyWant()})
 }
 
-func (l *Load) list(ctx context.Context, op *record.Op) *record.Op {
+func (l *Load) list(op *record.Op) *record.Op {
 	op.Kind, op.Files = record.List, map[string]uint64{}
-	return l.do(ctx, op, func(ctx context.Context) *record.Failure {
+	return l.do(op, func(ctx context.Context) *record.Failure {
 		files, fail := l.pages(ctx, op, pick([]int{0, 0, 0, 10}))
 		if fail != nil {
 			return fail
@@ -155,13 +171,15 @@ func (l *Load) pages(ctx context.Context, op *record.Op, size int) (files []file
 	}
 }
 
-// watch follows a table from a recent index until the request times out.
+// watch follows a table from a recent index for a while.
 func (l *Load) watch(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, watchFor)
+	defer cancel()
 	op := &record.Op{Kind: record.Watch, Node: l.anyNode(), Table: pick(l.Record.Catalogs), Index: l.lastIndex.Load()}
 	op.Index -= rand.Uint64N(min(op.Index, 2000) + 1)
 	request, _ := json.Marshal(message{"table": op.Table, "afterIndex": op.Index})
 	framed := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request...)
-	l.do(ctx, op, func(ctx context.Context) *record.Failure {
+	l.do(op, func(context.Context) *record.Failure {
 		return l.Client.post(ctx, op.Node+"/keelson.v1.CatalogService/Watch", "application/connect+json", framed, func(r *http.Response) error {
 			for {
 				change, err := nextChange(r.Body)

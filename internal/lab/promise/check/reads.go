@@ -6,7 +6,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/tidewell-grid/keelson/verify/record"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 )
 
 const always, never record.Time = math.MinInt64 / 2, math.MaxInt64 / 2
@@ -48,7 +48,7 @@ func (f frontier) reached(value uint64) record.Time {
 // traceFrontier notes which index was certainly saved when: no answer may show an unsaved one.
 func (h *history) traceFrontier() {
 	var marks []mark
-	for _, op := range h.succeeded(record.Commit, record.Delete) {
+	for _, op := range h.succeeded(record.Commit, record.Delete, record.Retention) {
 		marks = append(marks, mark{op.Got, op.Index})
 	}
 	for _, op := range h.reads() {
@@ -57,7 +57,7 @@ func (h *history) traceFrontier() {
 	h.frontier = newFrontier(marks)
 }
 
-func (h *history) reads() []*record.Op { return h.succeeded(record.List, record.Query) }
+func (h *history) reads() []*record.Op { return h.succeeded(record.List, record.Files, record.Query) }
 
 // freshAsOf returns a time before which every saved change must be in the answer, by its label.
 // The answer was given after it was asked for, which errs on the side of the node.
@@ -66,6 +66,14 @@ func freshAsOf(label record.Label) record.Time {
 		return always
 	}
 	return label.Sent - label.Staleness
+}
+
+// currentAsOf is freshAsOf for a whole answer, which is as new as its request if it was confirmed.
+func currentAsOf(read *record.Op) record.Time {
+	if read.Labels[0].Linearizable {
+		return read.Labels[0].Sent
+	}
+	return freshAsOf(read.Labels[0])
 }
 
 // linearizable needs no search, because the indexes name the order. Other checks show that each
@@ -93,9 +101,13 @@ func leaderConfirms(h *history, v *Verdict) {
 			ledUntil[c.saved.Term] = c.Sent
 		}
 	}
+	namesakes := map[string]int{} // a second process on a copy of the leader's disk does not lead
+	for _, name := range h.names {
+		namesakes[name]++
+	}
 	for _, op := range h.reads() {
 		label := op.Labels[0]
-		if name := h.names[op.Node]; name != "" && name == h.leaders[label.Term] && op.Got < ledUntil[label.Term] {
+		if name := h.names[op.Node]; namesakes[name] == 1 && name == h.leaders[label.Term] && op.Got < ledUntil[label.Term] {
 			v.observe(label.Linearizable || op.Got-op.Sent > trying, op, "the leader of term %d did not confirm it", label.Term)
 		}
 	}

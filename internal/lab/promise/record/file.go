@@ -9,60 +9,25 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 )
 
-const format = 1
+const format = 2
 
-// Writer saves a record as gzipped lines of JSON: the Setup, then each Op. It is safe for concurrent use.
-type Writer struct {
-	Setup
-	mu   sync.Mutex
-	file *os.File
-	zip  *gzip.Writer
-	err  error
-}
-
-// Create starts a record and its clock.
-func Create(path string, setup Setup) (*Writer, error) {
+// Save writes the record as gzipped lines of JSON: the Setup, then each Op.
+func (r *Record) Save(path string) error {
 	file, err := os.Create(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	now := time.Now()
-	setup.Format = format
-	setup.Origin = now.Add(-time.Duration(now.UnixNano()) % Window) // Truncate would drop the monotonic reading
-	w := &Writer{Setup: setup, file: file}
-	w.zip, _ = gzip.NewWriterLevel(file, gzip.BestSpeed)
-	w.err = json.NewEncoder(w.zip).Encode(setup)
-	return w, nil
-}
-
-// Now reads the record's clock.
-func (w *Writer) Now() Time { return time.Since(w.Origin) }
-
-// Add saves an Op. Close reports a failure.
-func (w *Writer) Add(op *Op) {
-	line, err := json.Marshal(op)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if err == nil {
-		_, err = w.zip.Write(append(line, '\n'))
+	zip, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // the level is valid
+	lines := json.NewEncoder(zip)
+	err = lines.Encode(r.Setup)
+	for i := 0; i < len(r.Ops) && err == nil; i++ {
+		err = lines.Encode(r.Ops[i])
 	}
-	if w.err == nil {
-		w.err = err
-	}
+	return errors.Join(err, zip.Close(), file.Close())
 }
-
-// Note saves an Event or a Stuck, as of now.
-func (w *Writer) Note(kind Kind, text string) {
-	now := w.Now()
-	w.Add(&Op{Kind: kind, Sent: now, Got: now, Text: text})
-}
-
-// Close completes the file.
-func (w *Writer) Close() error { return errors.Join(w.err, w.zip.Close(), w.file.Close()) }
 
 // Read loads a record.
 func Read(path string) (*Record, error) {

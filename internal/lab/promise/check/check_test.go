@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/verify/check"
-	. "github.com/tidewell-grid/keelson/verify/record" //nolint:revive // the records read as a script
+	"github.com/tidewell-grid/keelson/internal/lab/promise/check"
+	. "github.com/tidewell-grid/keelson/internal/lab/promise/record" //nolint:revive // the records read as a script
 )
 
 const s = time.Second

@@ -11,11 +11,22 @@ type Time = time.Duration
 
 // The shape of the load, which the checks must know too.
 const (
-	Slot    = 100 * time.Millisecond // a series has at most one point in each
-	Window  = 2 * time.Second        // of the rollups
-	Keep    = 20 * time.Second       // the retention of the expiring table
-	Horizon = time.Minute            // the shortest --id-horizon that the cluster may have
-	Series  = 32
+	Slot   = 100 * time.Millisecond // a series has at most one point in each
+	Window = 2 * time.Second        // of the rollups
+	Series = 32
+)
+
+// HeadKey names the object that carries the fence's term.
+const HeadKey = "_keelson/head"
+
+// The times that Keelson promises.
+const (
+	// LeadWithin bounds the time without a leader while a majority is up and connected.
+	LeadWithin = 10 * time.Second
+	// RefuseWithin bounds the wait for a refusal while there is no majority.
+	RefuseWithin = 2 * time.Second
+	// NoticeWithin bounds the time after a majority is lost in which a change may be left in doubt.
+	NoticeWithin = 3 * time.Second
 )
 
 // Record is one run.
@@ -31,8 +42,19 @@ type Setup struct {
 	Catalogs []string      // tables of made-up files
 	Lasting  string        // a table of points, with a rollup and deletes
 	Expiring string        // a table of points, with a rollup and retention
+	Archive  string        // a table of points, for a script to write
+	Horizon  time.Duration // the cluster's --id-horizon, or less
 	Grace    time.Duration // the cluster's --delete-grace; zero if the bucket was not watched
 	Skew     time.Duration // how far a majority of the writers' clocks may be ahead of ours
+	Slack    time.Duration // added to every promised time, for the delays of a busy machine
+}
+
+// RawTables returns the tables that take points.
+func (s Setup) RawTables() []string { return []string{s.Lasting, s.Expiring, s.Archive} }
+
+// PointTables returns the raw tables and the rollups.
+func (s Setup) PointTables() []string {
+	return append(s.RawTables(), RollupOf(s.Lasting), RollupOf(s.Expiring))
 }
 
 // RollupOf names the table that a table rolls up into.
@@ -48,17 +70,39 @@ const (
 	List      Kind = "list"      // Table, Want; Labels, Files
 	Watch     Kind = "watch"     // Table, Index; Changes
 	Write     Kind = "write"     // Table, Block, Value
-	Delete    Kind = "delete"    // Table, Block; Index
+	Delete    Kind = "delete"    // one attempt: Table, ID, Block; Index
+	Retention Kind = "retention" // one attempt: Table, ID, Keep; Index
+	Files     Kind = "files"     // a listing of a table of points: Table, Want; Labels, Objects
 	Query     Kind = "query"     // Table, Block, Want; Labels, Rows
 	Runs      Kind = "runs"      // Table; Runs, and as Size the number forgotten
 	Status    Kind = "status"    // Status
 	Ready     Kind = "ready"     // a probe of /readyz
 	Head      Kind = "head"      // Term, and the cluster as ID
 	Object    Kind = "object"    // of a listed file: ID is its key, Labels its listing, Value its bytes; Size
-	Expired   Kind = "expired"   // the same, once retention has dropped the file and the grace has passed
+	Garbage   Kind = "garbage"   // the same, once the file has left the catalog and the grace has passed
 	Foreign   Kind = "foreign"   // the same, of an object that is not Keelson's
 	Event     Kind = "event"     // Text
 	Stuck     Kind = "stuck"     // Text names what did not happen although the faults had ended
+)
+
+// The kinds of Op that only whoever runs the cluster can record.
+const (
+	Started Kind = "started" // a node's process: ID is its name, Text its role
+	Fault   Kind = "fault"   // from Sent to Got: Text is its kind; Majority, Targets, Spared
+	Call    Kind = "call"    // a write that took effect in the bucket from Sent to Got: Node is a name; Call
+)
+
+// Majority says what a fault leaves of the writers' majority.
+type Majority string
+
+// The effects on the majority.
+const (
+	Kept     Majority = "kept"     // a majority is up and connected throughout
+	Lost     Majority = "lost"     // no majority is, throughout
+	Doubtful Majority = "doubtful" // neither is certain
+	// Bare is a majority with no writer to spare, none of which can use the bucket. It has nowhere
+	// to leave evidence against an old disk, so it may refuse changes.
+	Bare Majority = "bare"
 )
 
 // Events that say what is certain until the next of them. Any other text is only a note.
@@ -71,23 +115,31 @@ const (
 // Op is one request and its answer.
 type Op struct {
 	Kind      Kind
-	Node      string `json:",omitzero"`
+	Node      string `json:",omitzero"` // a URL
 	Sent, Got Time
 	Fail      *Failure `json:",omitzero"`
 	Final     bool     `json:",omitzero"` // sent after the load had ended and maintenance had caught up
+	Again     bool     `json:",omitzero"` // an earlier attempt sent the same
 
-	Table       string   `json:",omitzero"`
-	ID          string   `json:",omitzero"`
-	Add, Remove []string `json:",omitzero"` // fingerprints of files
-	Block       Block    `json:",omitzero"`
-	Value       int64    `json:",omitzero"` // unique to a write
-	Want        Want     `json:",omitzero"`
-	Text        string   `json:",omitzero"`
+	Table       string        `json:",omitzero"`
+	ID          string        `json:",omitzero"`
+	Add, Remove []string      `json:",omitzero"` // fingerprints of files
+	Block       Block         `json:",omitzero"`
+	Value       int64         `json:",omitzero"` // unique to a write
+	Want        Want          `json:",omitzero"`
+	Keep        time.Duration `json:",omitzero"`
+	Text        string        `json:",omitzero"`
+
+	Majority Majority    `json:",omitzero"`
+	Targets  []string    `json:",omitzero"` // URLs; none for a fault of the whole cluster
+	Spared   []string    `json:",omitzero"` // URLs of the nodes that must serve although changes may be refused
+	Call     *BucketCall `json:",omitzero"`
 
 	Index, Term uint64            `json:",omitzero"`
 	Labels      []Label           `json:",omitzero"` // one for each page
 	Files       map[string]uint64 `json:",omitzero"` // the index that added each fingerprint
 	Listed      int               `json:",omitzero"` // the number of files in all pages
+	Objects     []File            `json:",omitzero"`
 	Changes     []Change          `json:",omitzero"`
 	Rows        []Row             `json:",omitzero"`
 	Runs        []Run             `json:",omitzero"`
@@ -107,17 +159,21 @@ func (o *Op) Refused() bool { return !o.OK() && o.Fail.Refused }
 // RefusedAs reports whether it said so for the given reason.
 func (o *Op) RefusedAs(reason string) bool { return o.Refused() && o.Fail.Reason == reason }
 
+// Unsent reports whether the request never reached the node.
+func (o *Op) Unsent() bool { return !o.OK() && o.Fail.Unsent }
+
 // Missing reports whether the bucket said that it has no such object.
 func (o *Op) Missing() bool { return !o.OK() && o.Fail.HTTP == http.StatusNotFound }
 
 // Failure is an error answer, or the lack of an answer.
 type Failure struct {
-	HTTP    int    `json:",omitzero"`
-	Code    string `json:",omitzero"`
-	Refused bool   `json:",omitzero"`
-	Reason  string `json:",omitzero"`
-	Unsent  bool   `json:",omitzero"` // no connection was made
-	Message string
+	HTTP       int    `json:",omitzero"`
+	Code       string `json:",omitzero"`
+	Refused    bool   `json:",omitzero"`
+	Reason     string `json:",omitzero"`
+	Unsent     bool   `json:",omitzero"` // no connection was made, which is as good as a refusal
+	RetryAfter bool   `json:",omitzero"` // the header was set
+	Message    string
 }
 
 // Want holds the options of a read.
@@ -142,6 +198,29 @@ type Block struct {
 	First, Last int
 	From, To    Time
 }
+
+// File is a listed file of a table of points.
+type File struct {
+	Key      string
+	Bytes    int64
+	Newest   Time // of its points
+	Deleting bool `json:",omitzero"` // it has a pending delete
+}
+
+// BucketCall is a node's write to the bucket. It either puts Key or removes Deletes.
+type BucketCall struct {
+	Left        Time     // when the node let go of it, which may be long before it took effect
+	Status      int      // zero if the bucket died before it answered
+	Key         string   `json:",omitzero"`
+	Deletes     []string `json:",omitzero"`
+	Size        int      `json:",omitzero"`
+	Conditional bool     `json:",omitzero"`
+	Term        uint64   `json:",omitzero"` // of a write of the head
+	Output      bool     `json:",omitzero"` // only a leader's maintenance writes such a key
+}
+
+// Succeeded reports whether the bucket accepted the call.
+func (c *BucketCall) Succeeded() bool { return c.Status/100 == 2 }
 
 // Change is one message of a watch.
 type Change struct {
@@ -176,6 +255,7 @@ type NodeStatus struct {
 type Lead struct {
 	Term   uint64 `json:",string"`
 	Leader string
+	Reason string `json:",omitzero"`
 }
 
 // Member is one node in a status.

@@ -1,11 +1,12 @@
 package check
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
 
-	"github.com/tidewell-grid/keelson/verify/record"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 )
 
 // change is all the attempts that carried one id.
@@ -15,6 +16,38 @@ type change struct {
 	saved      *record.Op // the first to be answered with success
 	index      uint64     // where it was applied; zero if nobody saw it
 }
+
+func byID(attempts []*record.Op) (changes []*change) {
+	known := map[string]*change{}
+	for _, op := range attempts {
+		c := known[op.ID]
+		if c == nil {
+			c = &change{Op: op}
+			known[op.ID], changes = c, append(changes, c)
+		}
+		c.attempts = append(c.attempts, op)
+		if op.OK() && c.saved == nil {
+			c.saved, c.index = op, op.Index
+		}
+	}
+	return changes
+}
+
+// refused reports whether every attempt was refused, so that none can have been applied.
+func (c *change) refused() bool {
+	return !slices.ContainsFunc(c.attempts, func(op *record.Op) bool { return !op.Refused() })
+}
+
+// settled returns the time by which the change had been applied, if it ever was.
+func (c *change) settled() record.Time {
+	if c.saved == nil {
+		return never
+	}
+	return c.saved.Got
+}
+
+// commands returns everything that carried an id.
+func (h *history) commands() []*change { return slices.Concat(h.changes, h.deletes, h.retentions) }
 
 // traceChanges rebuilds the log. A change that was never answered is placed by whoever saw its
 // first file: no client removes a file that it has not seen, and the run ends by listing the rest.
@@ -30,17 +63,9 @@ func (h *history) traceChanges() {
 			}
 		}
 	}
-	byID := map[string]*change{}
-	for _, op := range h.ops[record.Commit] {
-		c := byID[op.ID]
-		if c == nil {
-			c = &change{Op: op, index: seen[op.Add[0]]}
-			byID[op.ID], h.changes = c, append(h.changes, c)
-		}
-		c.attempts = append(c.attempts, op)
-		if op.OK() && c.saved == nil {
-			c.saved, c.index = op, op.Index
-		}
+	h.changes, h.deletes, h.retentions = byID(h.ops[record.Commit]), byID(h.ops[record.Delete]), byID(h.ops[record.Retention])
+	for _, c := range h.changes {
+		c.index = cmp.Or(c.index, seen[c.Add[0]])
 	}
 	h.log = map[string][]*change{}
 	for _, c := range sortedBy(h.changes, func(c *change) uint64 { return c.index }) {
@@ -86,24 +111,22 @@ func savedIsKept(h *history, v *Verdict) {
 			continue
 		}
 		for _, c := range h.log[last.Table] {
-			if c.saved != nil {
-				lost := slices.ContainsFunc(c.Add, func(file string) bool { return last.Files[file] == 0 && removers[file] == nil })
-				v.observe(!lost, c.saved, "%s was saved at %d, and the last listing lacks its files", c.ID, c.index)
-			}
+			lost := slices.ContainsFunc(c.Add, func(file string) bool { return last.Files[file] == 0 && removers[file] == nil })
+			v.observe(!lost, last, "it lacks the files of %s, which was applied at %d", c.ID, c.index)
 		}
 	}
 }
 
 func refusedIsNotApplied(h *history, v *Verdict) {
 	for _, c := range h.changes {
-		if !slices.ContainsFunc(c.attempts, func(op *record.Op) bool { return !op.Refused() }) {
+		if c.refused() {
 			v.observe(c.index == 0, c.Op, "every attempt of %s was refused, and it was applied at %d", c.ID, c.index)
 		}
 	}
 }
 
 func retriesAgree(h *history, v *Verdict) {
-	for _, c := range h.changes {
+	for _, c := range h.commands() {
 		conflict := false
 		for i, op := range c.attempts {
 			switch {
@@ -113,7 +136,7 @@ func retriesAgree(h *history, v *Verdict) {
 				conflict = true
 				v.observe(c.index == 0, op, "%s got a conflict, and was applied at %d", c.ID, c.index)
 			case !op.OK() && (op.Fail.Code == "failed_precondition" || op.Fail.Code == "invalid_argument") && (c.saved != nil || conflict):
-				v.observe(op.Got-c.Sent+h.Skew > record.Horizon, op, "%s was forgotten: %s", c.ID, op.Fail.Message)
+				v.observe(op.Got-c.Sent+h.Skew+h.Slack > h.Horizon, op, "%s was forgotten: %s", c.ID, op.Fail.Message)
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package load
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
@@ -11,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/big"
 	"net"
 	"net/http"
 	"os"
@@ -19,7 +17,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewell-grid/keelson/verify/record"
+	"github.com/oklog/ulid/v2"
+
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 )
 
 // Client makes single attempts: it never retries, and never turns to another node.
@@ -56,6 +56,18 @@ func (c *Client) Call(ctx context.Context, node, method string, request, reply a
 	})
 }
 
+// Write sends line protocol. An answer that claims to be a refusal is held to it.
+func (c *Client) Write(ctx context.Context, node string, lines []byte) *record.Failure {
+	fail := c.post(ctx, node+"/api/v2/write", "text/plain", lines, nil)
+	if fail != nil && (fail.HTTP/100 == 4 || strings.Contains(fail.Message, "nothing was written")) {
+		fail.Refused = true
+	}
+	return fail
+}
+
+// Close ends the idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
 // Get fetches a page and discards it.
 func (c *Client) Get(ctx context.Context, url string) *record.Failure {
 	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
@@ -73,7 +85,8 @@ func send(client *http.Client, request *http.Request, read func(*http.Response) 
 	response, err := client.Do(request)
 	if err != nil {
 		netErr, ok := errors.AsType[*net.OpError](err)
-		return &record.Failure{Message: err.Error(), Unsent: ok && netErr.Op == "dial"}
+		unsent := ok && netErr.Op == "dial"
+		return &record.Failure{Message: err.Error(), Unsent: unsent, Refused: unsent}
 	}
 	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {
@@ -98,6 +111,7 @@ func failureIn(response *http.Response) *record.Failure {
 		answer.Message = string(body)
 	}
 	fail := &record.Failure{HTTP: response.StatusCode, Code: answer.Code, Message: answer.Message}
+	fail.RetryAfter = response.Header.Get("Retry-After") != ""
 	for _, detail := range answer.Details {
 		value, _ := base64.RawStdEncoding.DecodeString(strings.TrimRight(detail.Value, "="))
 		if detail.Type == "keelson.v1.Refused" && len(value) >= 2 {
@@ -108,15 +122,7 @@ func failureIn(response *http.Response) *record.Failure {
 }
 
 // newID returns a ULID of the present.
-func newID() string {
-	var raw [16]byte
-	big.NewInt(time.Now().UnixMilli()).FillBytes(raw[:6])
-	rand.Read(raw[6:])
-	crockford := func(r rune) rune {
-		return rune("0123456789ABCDEFGHJKMNPQRSTVWXYZ"[strings.IndexRune("0123456789abcdefghijklmnopqrstuv", r)])
-	}
-	return strings.Map(crockford, fmt.Sprintf("%026s", new(big.Int).SetBytes(raw[:]).Text(32)))
-}
+func newID() string { return ulid.Make().String() }
 
 // duration is a protobuf Duration in JSON.
 type duration time.Duration

@@ -1,0 +1,146 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
+)
+
+// anyBlock is usually fresh, often late, and sometimes past the retention.
+func (l *Load) anyBlock(series int, length time.Duration) record.Block {
+	late := rand.N(pick([]time.Duration{1, 1, time.Second, 5 * time.Second, l.Keep * 3 / 2}))
+	to, first := (l.Record.Now() - late).Truncate(record.Slot), rand.N(record.Series-series+1)
+	return record.Block{First: first, Last: first + series - 1, From: to - length, To: to}
+}
+
+func (l *Load) wall(t record.Time) time.Time { return l.Record.Origin.Add(t).UTC() }
+
+func (l *Load) writeAny(ctx context.Context) {
+	table, block := pick(l.rolledUp()), l.anyBlock(1+rand.N(4), 4*record.Slot)
+	if table == l.Record.Expiring && chance(0.02) {
+		block.From, block.To = -24*time.Hour, -24*time.Hour
+	}
+	persist(ctx, l.writing(table, block))
+}
+
+// Write saves the points of a block.
+func (l *Load) Write(table string, block record.Block) error {
+	return l.insist(l.writing(table, block))
+}
+
+// writing gives every point of a block a value that no other write has.
+func (l *Load) writing(table string, block record.Block) attempt {
+	value := l.values.Add(1)
+	var lines []byte
+	for series := block.First; series <= block.Last; series++ {
+		for t := block.From; t <= block.To; t += record.Slot {
+			lines = fmt.Appendf(lines, "%s,series=%d value=%di %d\n", table, series, value, l.wall(t).UnixNano())
+		}
+	}
+	return func(again bool) *record.Op {
+		op := &record.Op{Kind: record.Write, Node: l.anyWriter(), Table: table, Block: block, Value: value, Again: again}
+		return l.do(op, func(ctx context.Context) *record.Failure { return l.Client.Write(ctx, op.Node, lines) })
+	}
+}
+
+// selecting returns a request for the points of a block of one series, or of all.
+func (l *Load) selecting(op *record.Op) message {
+	request := message{"table": op.Table, "minTime": l.wall(op.Block.From), "maxTime": l.wall(op.Block.To)}
+	if op.Block.First == op.Block.Last {
+		request["tags"] = message{"series": strconv.Itoa(op.Block.First)}
+	}
+	return request
+}
+
+// ordering sends an order to the MaintenanceService, each time under the same id.
+func (l *Load) ordering(order record.Op, method string, request message) attempt {
+	order.ID = newID()
+	request["id"] = order.ID
+	return func(again bool) *record.Op {
+		op := order
+		op.Node, op.Again = l.anyNode(), again
+		return l.submit(&op, "MaintenanceService/"+method, request)
+	}
+}
+
+// SetRetention saves a table's policy.
+func (l *Load) SetRetention(table string, keep time.Duration) error {
+	order := record.Op{Kind: record.Retention, Table: table, Keep: keep}
+	return l.insist(l.ordering(order, "SetRetention", message{"table": table, "keep": duration(keep)}))
+}
+
+func (l *Load) deleting(block record.Block) attempt {
+	order := record.Op{Kind: record.Delete, Table: l.Record.Lasting, Block: block}
+	return l.ordering(order, "Delete", l.selecting(&order))
+}
+
+// Delete saves a delete from the lasting table, of one series or of all.
+func (l *Load) Delete(block record.Block) error { return l.insist(l.deleting(block)) }
+
+// deleteAny looks for the deleted points at once.
+func (l *Load) deleteAny(ctx context.Context) {
+	block := l.anyBlock(1, 3*time.Second)
+	if chance(0.2) {
+		block = l.anyBlock(record.Series, 5*record.Slot)
+	}
+	if op := persist(ctx, l.deleting(block)); op.OK() {
+		block.Last = block.First
+		l.Query(&record.Op{Table: op.Table, Block: block, Want: record.Want{MinIndex: op.Index}})
+	}
+}
+
+func (l *Load) queryAny(context.Context) {
+	table, series := pick(l.rolledUp()), pick([]int{1, 1, 1, 1, record.Series})
+	if chance(0.25) {
+		table = record.RollupOf(table)
+	}
+	l.Query(&record.Op{Table: table, Block: l.anyBlock(series, 4*time.Second), Want: l.anyWant()})
+}
+
+// Query asks op's node, or any, for one row for each slot of a raw table or each window of a rollup.
+func (l *Load) Query(op *record.Op) *record.Op {
+	op.Kind, op.Node = record.Query, cmp.Or(op.Node, l.anyNode())
+	request := wanting(op.Want, l.selecting(op))
+	request["field"], request["every"] = "value", duration(record.Window)
+	if slices.Contains(l.Record.RawTables(), op.Table) {
+		request["every"] = duration(record.Slot)
+	}
+	return l.do(op, func(ctx context.Context) *record.Failure {
+		var reply struct {
+			Rows []struct {
+				Time          time.Time
+				Count         int64 `json:",string"`
+				Sum, Min, Max float64
+			}
+			Read read
+		}
+		if fail := l.Client.Call(ctx, op.Node, "QueryService/Query", request, &reply); fail != nil {
+			return fail
+		}
+		op.Labels = []record.Label{reply.Read.label(op.Sent)}
+		for _, r := range reply.Rows {
+			op.Rows = append(op.Rows, record.Row{Time: r.Time.Sub(l.Record.Origin), Count: r.Count, Sum: int64(r.Sum), Min: int64(r.Min), Max: int64(r.Max)})
+		}
+		return nil
+	})
+}
+
+// listRuns reads the latest runs of a table of points, or all of them if latest is zero.
+func (l *Load) listRuns(op *record.Op, latest int) *record.Op {
+	op.Kind = record.Runs
+	return l.do(op, func(ctx context.Context) *record.Failure {
+		var reply struct {
+			Runs      []record.Run
+			Forgotten int64 `json:",string"`
+		}
+		fail := l.Client.Call(ctx, op.Node, "MaintenanceService/ListRuns", message{"table": op.Table, "latest": latest}, &reply)
+		op.Runs, op.Size = reply.Runs, reply.Forgotten
+		return fail
+	})
+}

@@ -1,3 +1,0 @@
-module github.com/tidewell-grid/keelson/verify
-
-go 1.26.0
