@@ -29,6 +29,16 @@ func playOnHealthyDisks(t *testing.T, script func(*chaos.Stage)) {
 
 func playWith(t *testing.T, config chaos.Config, script func(*chaos.Stage)) {
 	t.Helper()
+	s := stage(t, config)
+	script(s)
+	if err := s.Finish().Err(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// stage starts a cluster under load. Its directory is kept if the test fails.
+func stage(t *testing.T, config chaos.Config) *chaos.Stage {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("faults take time")
 	}
@@ -37,20 +47,21 @@ func playWith(t *testing.T, config chaos.Config, script func(*chaos.Stage)) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("The record and the logs:", filepath.Join(dir, "*.{gz,json,log}"))
+		} else if err := os.RemoveAll(dir); err != nil {
+			t.Error(err)
+		}
+	})
 	config.Dir, config.Readers, config.Compactors = dir, 1, 1
 	config.Seed, config.Rate, config.Slack, config.Narration = 1, 0.25, time.Second, t.Output()
-	stage, err := chaos.Start(t.Context(), config)
+	s, err := chaos.Start(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer stage.Close()
-	script(stage)
-	if err := stage.Finish().Err(); err != nil {
-		t.Fatalf("%v\nThe record and the logs: %s", err, filepath.Join(dir, "*.{gz,json,log}"))
-	}
-	if err := os.RemoveAll(dir); err != nil {
-		t.Error(err)
-	}
+	t.Cleanup(s.Close)
+	return s
 }
 
 func needDiskFaults(t *testing.T) {

@@ -21,13 +21,38 @@ import (
 
 // PowerLoss cuts the power of every node at once. What they had not synced is lost. The given
 // number of writers stay down until the others have saved a change.
-func (s *Stage) PowerLoss(late int) {
+func (s *Stage) PowerLoss(late int) { s.PowerLossWithout(s.shuffledWriters()[:late]...) }
+
+// PowerLossWithout is PowerLoss with a choice of the writers that return late.
+func (s *Stage) PowerLossWithout(late ...*local.Node) {
 	ended := s.Announce("power loss on all", record.Doubtful)
 	s.cutPower(s.core...)
-	s.revive(Except(s.core, s.shuffledWriters()[:late]...)...)
+	s.revive(Except(s.core, late...)...)
 	ended()
 	s.AwaitSaves()
 	s.revive(s.core...)
+}
+
+// Replace kills a writer for good and follows the runbook: it adds another, and removes the dead
+// one. It returns as soon as the removal has been answered.
+func (s *Stage) Replace(dead *local.Node) (replacement *local.Node) {
+	defer s.Announce("writer replaced", record.Kept, dead)()
+	dead.Kill()
+	n, err := s.Add(model.Writer)
+	if s.must(err); err != nil {
+		return dead
+	}
+	s.Load.Include(n.URL())
+	s.core = append(Except(s.core, dead), n)
+	s.AwaitReady(n)
+	s.Await(dead.Name+" is removed", func(ctx context.Context) error {
+		fail := s.Call(ctx, s.AwaitLeader(), "ClusterService/RemoveMember", map[string]string{"name": dead.Name})
+		if fail != nil && fail.Reason != "not_found" {
+			return errors.New(fail.Message)
+		}
+		return nil
+	})
+	return n
 }
 
 // Blackout cuts the power of every node and kills the bucket, and leaves them down for a while.
@@ -193,7 +218,7 @@ func (s *Stage) bloat(n *local.Node) {
 	for range changes {
 		request := load.LargeChange(files, model.MaxMetaBytes, true)
 		s.Await("a large change is refused by the state", func(ctx context.Context) error {
-			if fail := s.Load.Client.Call(ctx, n.URL(), "CatalogService/Commit", request, new(struct{})); fail == nil || fail.Reason != "conflict" {
+			if fail := s.Call(ctx, n, "CatalogService/Commit", request); fail == nil || fail.Reason != "conflict" {
 				return fmt.Errorf("it met no conflict: %+v", fail)
 			}
 			return nil

@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -68,9 +69,13 @@ var (
 	BucketDenied    = onBucket("bucket 403", fault.BucketFault{Status: http.StatusForbidden})
 	BucketConflicts = onBucket("bucket 409", fault.BucketFault{Status: http.StatusConflict, Match: isWrite})
 	BucketThrottled = onBucket("bucket 503", fault.BucketFault{Status: http.StatusServiceUnavailable})
-	BucketCut       = onBucket("bucket cut", fault.BucketFault{Effect: fault.Cut})
-	BucketSilent    = onBucket("bucket replies lost", fault.BucketFault{Effect: fault.LoseReply, Match: isWrite})
-	BucketHeld      = onBucket("bucket writes held", fault.BucketFault{Effect: fault.Hold, Match: isWrite})
+	// BucketFlaky throttles nine requests in ten.
+	BucketFlaky = onBucket("bucket mostly 503", fault.BucketFault{
+		Status: http.StatusServiceUnavailable, Match: func(fault.Request) bool { return rand.N(10) > 0 },
+	})
+	BucketCut    = onBucket("bucket cut", fault.BucketFault{Effect: fault.Cut})
+	BucketSilent = onBucket("bucket replies lost", fault.BucketFault{Effect: fault.LoseReply, Match: isWrite})
+	BucketHeld   = onBucket("bucket writes held", fault.BucketFault{Effect: fault.Hold, Match: isWrite})
 	// Stale freezes the node with a fenced write under way, which arrives when the node wakes.
 	Stale = Fault{"freeze with a write held", func(s *Stage, n *local.Node) func() {
 		match := pick(s.random, []func(fault.Request) bool{IsGate, IsOutput, IsOutput, IsDelete})
@@ -169,12 +174,17 @@ func (s *Stage) supervise(n *local.Node) {
 	})
 }
 
+// Call makes one RPC, such as "ClusterService/RemoveMember", which is not recorded.
+func (s *Stage) Call(ctx context.Context, n *local.Node, method string, request any) *record.Failure {
+	return s.Load.Client.Call(ctx, n.URL(), method, request, new(struct{}))
+}
+
 // Transfer asks a node for the lead to pass to the named one, or to the healthiest.
 func (s *Stage) Transfer(via *local.Node, to string) error {
 	defer s.Announce("request to transfer", record.Kept, via)()
 	ctx, cancel := context.WithTimeout(s.ctx, askTimeout+s.config.Slack)
 	defer cancel()
-	if fail := s.Load.Client.Call(ctx, via.URL(), "ClusterService/TransferLeadership", map[string]string{"to": to}, new(struct{})); fail != nil {
+	if fail := s.Call(ctx, via, "ClusterService/TransferLeadership", map[string]string{"to": to}); fail != nil {
 		return errors.New(fail.Message)
 	}
 	return nil

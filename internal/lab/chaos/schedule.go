@@ -148,7 +148,9 @@ func (sc *schedule) episode(r *rand.Rand) {
 		func() { sc.LoseMajority(stop, outage) },
 		func() { sc.Outrun(stop) },
 		func() { sc.Shatter(length) },
-		func() { sc.AllAlike(pick(r, []Fault{BucketThrottled, BucketCut, SlowDisk, Starve}), anyLength(r)) },
+		func() {
+			sc.AllAlike(pick(r, []Fault{BucketThrottled, BucketFlaky, BucketCut, SlowDisk, Starve}), anyLength(r))
+		},
 		func() { sc.BucketDown(r.IntN(2) == 0, anyLength(r)) },
 		func() { sc.BareMajority(stop, pick(r, []Fault{BucketThrottled, BucketCut, BucketDenied}), outage) },
 		func() { sc.Amnesia(pick(r, []Loss{EmptyDisk, OldCopy}), r.IntN(3) == 0, outage) },

@@ -145,8 +145,13 @@ func readChunks(connection io.Reader, ended func()) <-chan chunk {
 // deliver writes each chunk when it is due, and then closes the connection.
 func (n *Network) deliver(link Link, chunks <-chan chunk, to net.Conn) {
 	defer to.Close()
+	var free time.Time // when the connection has carried the chunks so far
 	for c := range chunks {
-		if n.await(link, c.sent) {
+		if c.sent.After(free) {
+			free = c.sent
+		}
+		free = free.Add(n.transmission(link, len(c.data)))
+		if n.await(link, free) {
 			_, _ = to.Write(c.data) // the opposite direction reports a broken connection
 		}
 	}

@@ -27,6 +27,8 @@ type Link struct{ From, To string }
 type condition struct {
 	cuts  int
 	delay time.Duration
+	// perMiB is how long a connection takes to carry a mebibyte.
+	perMiB time.Duration
 }
 
 // NewNetwork returns a network with no faults and no delay.
@@ -59,6 +61,18 @@ func (n *Network) Slow(d time.Duration, links ...Link) (heal func()) {
 	return n.impair(links, condition{delay: d})
 }
 
+// Narrow limits each connection on the links to a number of bytes a second.
+func (n *Network) Narrow(bytesPerSecond int, links ...Link) (heal func()) {
+	return n.impair(links, condition{perMiB: time.Second << 20 / time.Duration(bytesPerSecond)})
+}
+
+// transmission returns how long some bytes occupy a connection on the link.
+func (n *Network) transmission(link Link, bytes int) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.links[link].perMiB * time.Duration(bytes) >> 20
+}
+
 // Between returns both directions between a node and each of the others.
 func Between(node string, others ...string) []Link {
 	var links []Link
@@ -74,7 +88,7 @@ func (n *Network) impair(links []Link, c condition) (heal func()) {
 		defer n.mu.Unlock()
 		for _, link := range links {
 			was := n.links[link]
-			n.links[link] = condition{was.cuts + sign*c.cuts, was.delay + time.Duration(sign)*c.delay}
+			n.links[link] = condition{was.cuts + sign*c.cuts, was.delay + time.Duration(sign)*c.delay, was.perMiB + time.Duration(sign)*c.perMiB}
 		}
 		close(n.changed)
 		n.changed = make(chan struct{})

@@ -116,3 +116,13 @@ func (p pair) dial(t *testing.T) net.Conn {
 		}
 	}
 }
+
+func TestANarrowLinkTakesItsTime(t *testing.T) {
+	p := connect(t)
+	p.Narrow(10_000, Link{"b", "a"})
+	sent := time.Now()
+	fmt.Fprintf(p.b, "%02000d\n", 0)
+	if got := <-p.atA; len(got) != 2000 || time.Since(sent) < 200*time.Millisecond {
+		t.Fatalf("%d bytes arrived after %v", len(got), time.Since(sent))
+	}
+}

@@ -3,6 +3,7 @@ package record
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 )
@@ -28,5 +29,18 @@ func TestAMalformedEventIsRefused(t *testing.T) {
 		if _, err := eventsIn(t, line); err == nil {
 			t.Errorf("%q was accepted", line)
 		}
+	}
+}
+
+func TestASavedRecordReadsBackTheSame(t *testing.T) {
+	recorder := NewRecorder(Setup{Lasting: "l", Slack: time.Second}, nil)
+	recorder.Add(&Op{Kind: Fault, Majority: Bare, Spared: []string{"r"}, Call: &BucketCall{Key: HeadKey, Term: 2}})
+	path := filepath.Join(t.TempDir(), "record")
+	if err := recorder.Snapshot().Save(path); err != nil {
+		t.Fatal(err)
+	}
+	r, err := Read(path)
+	if err != nil || r.Slack != time.Second || !r.Origin.Equal(recorder.Origin) || !reflect.DeepEqual(r.Ops, recorder.Snapshot().Ops) {
+		t.Fatal(r, err)
 	}
 }
