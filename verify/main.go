@@ -61,7 +61,7 @@ func main() {
 }
 
 func run(ctx context.Context, args []string, out io.Writer) error {
-	modes := map[string]func(context.Context, options) error{"local": local, "remote": remote, "check": func(context.Context, options) error { return nil }}
+	modes := map[string]func(context.Context, options) error{"local": runLocal, "remote": runRemote, "check": func(context.Context, options) error { return nil }}
 	if len(args) == 0 || modes[args[0]] == nil {
 		return errors.New("usage: verify local|remote|check [-help]")
 	}
@@ -109,8 +109,8 @@ func parse(mode string, args []string) (o options, err error) {
 	return o, err
 }
 
-// local leaves the nodes' logs beside the record.
-func local(ctx context.Context, o options) error {
+// runLocal leaves the nodes' logs beside the record.
+func runLocal(ctx context.Context, o options) error {
 	dir, err := os.MkdirTemp(filepath.Dir(o.record), "cluster-")
 	if err != nil {
 		return err
@@ -128,7 +128,7 @@ func local(ctx context.Context, o options) error {
 	return save(ctx, o, stage.Record(), err)
 }
 
-func remote(ctx context.Context, o options) error {
+func runRemote(ctx context.Context, o options) error {
 	var bucket *load.Bucket
 	if o.bucket != "" {
 		bucket = &load.Bucket{URL: o.bucket, Region: cmp.Or(os.Getenv("AWS_REGION"), "us-east-1"), Key: os.Getenv("AWS_ACCESS_KEY_ID"), Secret: os.Getenv("AWS_SECRET_ACCESS_KEY")}
