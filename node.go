@@ -77,7 +77,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	if n.consensus, err = node.Open(member); err != nil {
 		return err
 	}
-	n.service = service.New(service.Config{Replica: n.replica, Consensus: n.consensus})
+	n.service = service.New(service.Config{Replica: n.replica, Consensus: n.consensus, Objects: n.Objects()})
 	if credentials != nil && c.Role != model.Writer {
 		n.relay = relay.New(n.service, credentials)
 	}
@@ -99,6 +99,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	}
 	n.config.Logger.Info("serving", "role", n.config.Role, "url", n.URL(), "bucket", n.config.Bucket)
 	defer n.stopped.Store(true)
+	n.service.SetExecutor(executor)
 	group, ctx := errgroup.WithContext(ctx)
 	// Consensus outlives the server, whose last requests still need it.
 	member, leave := context.WithCancel(context.WithoutCancel(ctx))

@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -161,4 +162,44 @@ func withToken[T any](token string, message *T) *connect.Request[T] {
 	request := connect.NewRequest(message)
 	request.Header().Set("Authorization", "Token "+token)
 	return request
+}
+
+func TestTheIngestRightBreaksNoTable(t *testing.T) {
+	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1s", "--window", "1s")
+	c.check(c.postLines(c.ctx(), c.leader(), "wind power=1 1000000000\nsolar power=1"))
+	for _, via := range c.Nodes() {
+		ingest := c.tokenClient(model.IngestRight, via)
+		for name, edit := range map[string]func(*model.File){
+			"among the engine's files":   func(f *model.File) { f.Table = "solar" },
+			"under a rollup":             func(f *model.File) { f.Table = "wind" },
+			"in a rollup's target":       func(f *model.File) { f.Table = "wind_1s" },
+			"in the rollup shard":        func(f *model.File) { f.Shard = model.RollupShard },
+			"that poses as the engine's": func(f *model.File) { f.Table, f.Meta = "wind", c.files("wind")[0].Meta },
+			"with the key of a live one": func(f *model.File) { f.ID, f.Key = c.files("wind")[0].ID, c.files("wind")[0].Key },
+		} {
+			file := foreignFile("theirs", time.Unix(1, 0))
+			edit(&file)
+			if _, err := ingest.Commit(c.ctx(), adding(file)); api.RefusalIn(err) == nil {
+				t.Errorf("a file %s, through %s: got %v", name, via.Name, err)
+			}
+		}
+		_, err := ingest.Commit(c.ctx(), adding(foreignFile("theirs", time.Now())))
+		c.check(err)
+	}
+	c.awaitCount("wind_1s", "power", 1)
+	c.awaitCount("solar", "power", 1)
+}
+
+// awaitCount waits until a query of a whole table counts so many points.
+func (c cluster) awaitCount(table, field string, want uint64) {
+	c.t.Helper()
+	cl := c.client(c.leader())
+	c.eventually(table+" counts its points", func(ctx context.Context) error {
+		res, err := cl.Query.Query(ctx, connect.NewRequest(&api.QueryRequest{Table: table, Field: field}))
+		if err == nil && (len(res.Msg.Rows) != 1 || res.Msg.Rows[0].Count != want) {
+			err = fmt.Errorf("got %v, want a count of %d", res.Msg.Rows, want)
+		}
+		return err
+	})
 }

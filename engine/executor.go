@@ -22,6 +22,12 @@ func newExecutor(c catalog) *executor {
 
 func (*executor) Owns(file model.File) bool { return owns(file) }
 
+// Inspect refuses every file. Only a writer makes one, from points that it has parsed, and no reading
+// of a stranger's Parquet is both cheap and sure.
+func (*executor) Inspect(_ context.Context, _ model.Objects, file model.File) error {
+	return model.Refuse(model.Denied, "file %s has the meta %q of the built-in engine's files: send its points to /api/v2/write, or use the admin right", file.ID, file.Meta)
+}
+
 func (*executor) Key(table, _ string, id model.ID) string { return objectKey(table, id) }
 
 func (e *executor) Pick(now time.Time, candidates []model.File) []model.File {

@@ -32,6 +32,13 @@ type Executor interface {
 	Pick(now time.Time, candidates []File) []File
 }
 
+// Inspector is an Executor that judges the files which it owns, when a caller that has only the
+// ingest right commits them. Of another executor's files, only the object's size is checked.
+type Inspector interface {
+	// Inspect returns a *Refusal unless the file's object can be read and is what the file says.
+	Inspect(ctx context.Context, objects Objects, file File) error
+}
+
 // ErrNoObject says that a key is not in the bucket.
 var ErrNoObject = errors.New("no such object")
 

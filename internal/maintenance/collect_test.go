@@ -184,7 +184,7 @@ func TestTheSweepTouchesOnlyThisClustersOrphans(t *testing.T) {
 			c.put("notes.txt", "x"), c.put(model.OwnPrefix+name(time.Hour), "x"), c.put("seal/"+name(SealLife-time.Hour), ""),
 			c.put("guest/"+HeadKey, "x"), c.put("guest/data/"+name(time.Hour), "x"), c.put("fast/"+name(-time.Hour), "x"),
 			c.put("invoices/00000000000000000000012345.pdf", "x"), c.put("hashes/00A1F3C2D4E5B6978812345678ABCDEF", "x"),
-			c.write("raw", point(0, "a", 1)).Key)
+			c.put("data/"+model.OwnPrefix+name(-time.Hour), "x"), c.write("raw", point(0, "a", 1)).Key)
 		orphans := []string{c.put("seal/"+name(SealLife+time.Hour), "")}
 		for range 2 * jobs.MaxFiles {
 			orphans = append(orphans, c.put("data/"+name(time.Hour), "x"))

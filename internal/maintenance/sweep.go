@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -127,12 +128,24 @@ func (l *leader) inOtherCluster(ctx context.Context, dir string, seen map[string
 		return guest, nil
 	}
 	if guest, err = l.inOtherCluster(ctx, path.Dir(dir), seen); err == nil && !guest {
-		var own []bucket.Object
-		own, _, err = l.list(ctx, dir+"/"+model.OwnPrefix, "")
-		guest = len(own) > 0
+		guest, err = l.isClusterPrefix(ctx, dir)
 	}
 	seen[dir] = guest
 	return guest, err
+}
+
+// isClusterPrefix looks for the objects that a cluster keeps all its life. Not just any object under
+// model.OwnPrefix will do: a table of that name has its files there, and would stop the sweep of all
+// the tables beside it.
+func (l *leader) isClusterPrefix(ctx context.Context, dir string) (bool, error) {
+	for _, name := range []string{discovery.ClaimKey, HeadKey} {
+		key := dir + "/" + name
+		found, _, err := l.list(ctx, key, "")
+		if err != nil || slices.ContainsFunc(found, func(o bucket.Object) bool { return o.Key == key }) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // knownFiles is the files that were live or in grace in one view, as four bytes of a hash each. A

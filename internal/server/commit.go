@@ -35,14 +35,12 @@ func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[ap
 }
 
 func (c catalogService) commit(ctx context.Context, req *api.CommitRequest) (model.Position, error) {
-	if len(req.Remove) > 0 {
-		if err := demand(callerOf(ctx), model.AdminRight, "removing files"); err != nil {
-			return model.Position{}, err
-		}
-	}
 	change, err := req.Model()
 	if err != nil {
 		return model.Position{}, err
 	}
-	return c.s.node.Commit(ctx, change)
+	if callerOf(ctx).May(model.AdminRight) {
+		return c.s.node.Commit(ctx, change)
+	}
+	return c.s.node.Ingest(ctx, change)
 }

@@ -57,6 +57,13 @@ func (v *View) Jobs() *jobs.View { return v.jobs }
 // RememberedIDs returns the number of ids in memory.
 func (v *View) RememberedIDs() int { return v.ids.Len() }
 
+// Answered reports whether a writer remembers an answer to the request with this id.
+func (v *View) Answered(id model.ID) bool {
+	key := memoryKey(id, requestKind)
+	_, ok := v.ids.Get(key[:])
+	return ok
+}
+
 // Tables yields, in order, the tables that have a file.
 func (v *View) Tables() iter.Seq[string] { return v.catalog.Tables() }
 

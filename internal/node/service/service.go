@@ -1,11 +1,13 @@
 // Package service is what a node does for its callers: reads from its replica, and changes through
-// consensus. The embedded API and the RPC server both call it. It knows no protocol and checks no rights.
+// consensus. The embedded API and the RPC server both call it. It knows no protocol and no credentials.
 package service
 
 import (
 	"context"
 	"fmt"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -30,6 +32,7 @@ type Consensus interface {
 type Config struct {
 	Replica   *replica.Replica
 	Consensus Consensus
+	Objects   model.Objects
 }
 
 // Service is safe for concurrent use.
@@ -38,6 +41,10 @@ type Service struct {
 	consensus Consensus
 	metrics   metrics
 
+	objects     model.Objects
+	executor    model.Executor
+	inspections *semaphore.Weighted
+
 	// stopping ends when the node begins to stop.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -45,7 +52,7 @@ type Service struct {
 
 // New returns the service of a node.
 func New(cfg Config) *Service {
-	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, metrics: newMetrics()}
+	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, metrics: newMetrics(), objects: cfg.Objects, inspections: semaphore.NewWeighted(maxInspections)}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -67,6 +68,9 @@ func (s *State) landCompaction(job *logpb.Job, result *logpb.JobResult, env Env)
 	}
 	if slices.ContainsFunc(remove, func(f model.File) bool { return f.Shard != job.Shard || !SpanOf(job).Covers(f.Span) }) {
 		return model.Refuse(model.Invalid, "the compaction replaces a file outside its claim")
+	}
+	if env.Level >= level.Two && slices.ContainsFunc(add, func(f model.File) bool { return f.Shard != job.Shard }) {
+		return model.Refuse(model.Invalid, "the compaction adds a file outside its claim")
 	}
 	return s.swap(add, remove, env)
 }

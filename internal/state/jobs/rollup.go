@@ -238,6 +238,12 @@ func (t *Table) frozenUnder(policy *logpb.Policy, catalog Catalog) *timeline {
 	return &frozen
 }
 
+// InRollup reports whether a table is rolled up, or is the target of a rollup.
+func (v *View) InRollup(table string) bool {
+	t := v.Table(table)
+	return t.Rollup != nil || v.feeder(t) != nil
+}
+
 // feeder returns the table that is rolled up into this one, or nil.
 func (v *View) feeder(t *Table) *Table {
 	if source := v.Table(t.source); source.Rollup != nil && source.Rollup.Into == t.Name {

@@ -1,0 +1,144 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// maxInspections bounds the objects that are being looked at, for all callers together.
+	maxInspections = 64
+	// sampledFiles bounds the search of a table for a file of another format.
+	sampledFiles = 10_000
+)
+
+// SetExecutor tells the service the database's file format. Call it before any Ingest. With a nil
+// executor the node reads no file, so there is none that it could fail to read.
+func (s *Service) SetExecutor(executor model.Executor) { s.executor = executor }
+
+// Ingest is Commit for a caller that has only the ingest right. Such a caller cannot take a file back,
+// so it may add none that would fail the table's queries or hold up its maintenance.
+func (s *Service) Ingest(ctx context.Context, change model.Change) (model.Position, error) {
+	command, err := state.EncodeCommit(change)
+	if err != nil {
+		return model.Position{}, err
+	}
+	if len(change.Remove) > 0 {
+		return model.Position{}, model.Refuse(model.Denied, "removing files needs the admin right")
+	}
+	view := s.replica.View()
+	if view == nil {
+		return model.Position{}, model.Refuse(model.NoMajority, "this node has no catalog yet: %s", s.Waiting())
+	}
+	// A retry gets its first answer, although its objects may have been merged away since.
+	if !view.Answered(change.ID) {
+		owned, err := screen(view, s.executor, change.Add)
+		if err == nil {
+			err = s.inspectAll(ctx, owned)
+		}
+		if err != nil {
+			return model.Position{}, err
+		}
+	}
+	return s.Propose(ctx, command)
+}
+
+// screen refuses the files that have no place in their tables. It returns those that the executor
+// would read, which only their objects can vouch for.
+func screen(view *state.View, executor model.Executor, files []model.File) (owned []model.File, err error) {
+	takesForeign := map[string]bool{}
+	for _, file := range files {
+		switch {
+		case file.Shard == model.RollupShard:
+			return nil, model.Refuse(model.Denied, "file %s is in the shard %q, to which only a rollup or an administrator may add", file.ID, file.Shard)
+		case executor == nil:
+		case executor.Owns(file):
+			owned = append(owned, file)
+		case !takesForeign[file.Table]:
+			if err := checkTakesForeign(view, executor, file); err != nil {
+				return nil, err
+			}
+			takesForeign[file.Table] = true
+		}
+	}
+	return owned, nil
+}
+
+// checkTakesForeign keeps a file that the executor cannot read out of a table that the executor does
+// read. A table that holds another format already stays open to it, or one stray point would lock
+// out the program whose table it is.
+func checkTakesForeign(view *state.View, executor model.Executor, file model.File) error {
+	refuse := func(because string) error {
+		return model.Refuse(model.Denied, "this database cannot read file %s, and table %q %s: add it to another table, or use the admin right", file.ID, file.Table, because)
+	}
+	if view.Jobs().InRollup(file.Table) {
+		return refuse("is part of a rollup")
+	}
+	sampled := 0
+	for other := range view.Files(model.Selection{Table: file.Table, Span: model.AllTime()}) {
+		if !executor.Owns(other) {
+			return nil
+		}
+		if sampled++; sampled == sampledFiles {
+			break
+		}
+	}
+	if sampled > 0 {
+		return refuse("holds the database's own files")
+	}
+	return nil
+}
+
+func (s *Service) inspectAll(ctx context.Context, files []model.File) error {
+	group, inspecting := errgroup.WithContext(ctx)
+	var interrupted error
+	for _, file := range files {
+		if interrupted = s.inspections.Acquire(inspecting, 1); interrupted != nil {
+			break
+		}
+		group.Go(func() error {
+			defer s.inspections.Release(1)
+			return s.inspect(inspecting, file)
+		})
+	}
+	err := group.Wait()
+	if err == nil {
+		err = interrupted
+	}
+	if _, refused := errors.AsType[*model.Refusal](err); refused || err == nil {
+		return err
+	}
+	return model.Refuse(model.Unreachable, "this node cannot check the change's objects: %v", err)
+}
+
+func (s *Service) inspect(ctx context.Context, file model.File) (err error) {
+	if inspector, ok := s.executor.(model.Inspector); ok {
+		err = inspector.Inspect(ctx, s.objects, file)
+	} else {
+		err = checkSize(ctx, s.objects, file)
+	}
+	if errors.Is(err, model.ErrNoObject) {
+		return model.Refuse(model.Precondition, "file %s has no object at %q: upload it first", file.ID, file.Key)
+	}
+	return err
+}
+
+// checkSize reads across the place where the object should end. A file that states no size need only exist.
+func checkSize(ctx context.Context, objects model.Objects, file model.File) error {
+	last := min(max(file.Bytes, 1)-1, math.MaxInt64-2)
+	end, err := objects.GetRange(ctx, file.Key, int64(last), 2)
+	switch {
+	case err != nil && !errors.Is(err, bucket.ErrRange):
+		return err
+	case file.Bytes > 0 && len(end) != 1:
+		return model.Refuse(model.Precondition, "the object at %q does not have the %d bytes that file %s states", file.Key, file.Bytes, file.ID)
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package service_test
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// solo applies each command at once.
+type solo struct {
+	service.Consensus
+	replica *replica.Replica
+}
+
+func (s solo) Propose(_ context.Context, command []byte) (model.Position, error) {
+	outcome := s.replica.Apply([]state.Entry{{Index: s.replica.Position().Index + 1, Term: 1, Data: command}})[0]
+	return outcome.Position, outcome.Err()
+}
+
+// bySuffix owns the keys that end in .own.
+type bySuffix struct{ model.Executor }
+
+func (bySuffix) Owns(f model.File) bool { return strings.HasSuffix(f.Key, ".own") }
+
+// sizes is a bucket of which only the sizes are known. One of -1 fails.
+type sizes map[string]int64
+
+func (s sizes) GetRange(_ context.Context, key string, offset, length int64) ([]byte, error) {
+	switch size, ok := s[key]; {
+	case !ok:
+		return nil, model.ErrNoObject
+	case size < 0:
+		return nil, errors.New("the bucket is down")
+	case offset >= size:
+		return nil, bucket.ErrRange
+	default:
+		return make([]byte, min(length, size-offset)), nil
+	}
+}
+
+func TestIngestAddsNothingThatCannotBeRead(t *testing.T) {
+	objects, log := sizes{}, solo{replica: replica.New()}
+	log.replica.Restore(statetest.Genesis())
+	s := service.New(service.Config{Replica: log.replica, Consensus: log, Objects: objects})
+	s.SetExecutor(bySuffix{})
+	must := func(at model.Position, err error) model.Position {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return at
+	}
+	adding := func(table, shard, suffix string, stated uint64, size ...int64) model.Change {
+		id := model.NewID()
+		file := model.File{ID: id, Key: id.String() + suffix, Table: table, Shard: shard, Bytes: stated}
+		if len(size) > 0 {
+			objects[file.Key] = size[0]
+		}
+		return model.Change{ID: model.NewID(), Add: []model.File{file}}
+	}
+	must(s.Propose(t.Context(), state.EncodeClock(time.Now(), 0, state.Settings{})))
+	order := &logpb.Order{Table: "raw", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "hourly", Window: int64(time.Hour)}}}
+	rollUp, _ := state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
+	must(s.Propose(t.Context(), rollUp))
+
+	for _, c := range []struct { // in order, since some rely on those before
+		name   string
+		change model.Change
+		want   model.Reason
+	}{
+		{"an object as stated", adding("wind", "", ".own", 10, 10), ""},
+		{"an object of no stated size", adding("wind", "", ".own", 0, 10), ""},
+		{"no object", adding("wind", "", ".own", 10), model.Precondition},
+		{"a longer object", adding("wind", "", ".own", 10, 11), model.Precondition},
+		{"a shorter object", adding("wind", "", ".own", 10, 9), model.Precondition},
+		{"an absurd size", adding("wind", "", ".own", math.MaxUint64, 10), model.Precondition},
+		{"a bucket that is down", adding("wind", "", ".own", 10, -1), model.Unreachable},
+		{"the rollup shard", adding("wind", model.RollupShard, ".own", 10, 10), model.Denied},
+		{"a foreign file among owned ones", adding("wind", "", ".csv", 10, 10), model.Denied},
+		{"a foreign file under a rollup", adding("raw", "", ".csv", 10, 10), model.Denied},
+		{"a foreign file in a rollup's target", adding("hourly", "", ".csv", 10, 10), model.Denied},
+		{"a foreign file in a table of its own", adding("theirs", "", ".csv", 10), ""},
+		{"an owned file beside it", adding("theirs", "", ".own", 10, 10), ""},
+		{"another foreign file there", adding("theirs", "", ".csv", 10), ""},
+	} {
+		var got model.Reason
+		at, err := s.Ingest(t.Context(), c.change)
+		if refusal, ok := errors.AsType[*model.Refusal](err); ok {
+			got = refusal.Reason
+		} else {
+			delete(objects, c.change.Add[0].Key)
+			if again := must(s.Ingest(t.Context(), c.change)); again != must(at, err) {
+				t.Errorf("%s: saved at %v, and a retry was told %v", c.name, at, again)
+			}
+		}
+		if got != c.want {
+			t.Errorf("%s: got %q (%v), want %q", c.name, got, err, c.want)
+		}
+	}
+}
