@@ -100,6 +100,8 @@ func (w *writer) serveFeed(call peer.Call) {
 	defer f.Close()
 	w.feeds.add(f)
 	defer w.feeds.remove(f)
+	// The learner's asks wait behind a long change of its own, and it must not take that for silence.
+	conn.receiving = func() { f.Send(&peerpb.Keepalive{}) }
 	caller := rights.Learner{Member: from.Member, Boot: from.Boot, Certified: from.Certified}
 	receive := func(m proto.Message) { w.receiveFeed(caller, m, f.outbox) }
 	conn.converse(f.ctx, func(ctx context.Context) { w.sendFeed(ctx, f) }, conn.receiveAll(receive), conn.untilSilent(feedTimeout))

@@ -122,6 +122,7 @@ func (r *reader) follow(source roster.Member) {
 	out := newOutbox(r.ctx, r.cfg.Runtime)
 	defer out.Close()
 	r.with(func(c *learner.Core) { c.Dialed(source.ID, out) })
+	conn.receiving = func() { r.with(func(c *learner.Core) { c.Receiving(out) }) }
 	receive := func(m proto.Message) { r.with(func(c *learner.Core) { c.Receive(out, m) }) }
 	conn.converse(out.ctx, conn.sendAll(out.queue), conn.receiveAll(receive))
 	r.with(func(c *learner.Core) { c.Lost(out) })

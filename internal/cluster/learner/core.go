@@ -109,6 +109,8 @@ func (c *Core) Receive(from Feed, message proto.Message) {
 		c.receiveNews(m)
 	case *peerpb.Answers:
 		c.receiveAnswers(m)
+	case *peerpb.Keepalive: // The writer is receiving a long message from this node.
+		c.Receiving(from)
 	case *peerpb.Gap:
 		c.Logger.Warn("the log no longer continues this node's catalog", "index", c.Replica.Position().Index)
 		c.loading.held = false
@@ -145,7 +147,7 @@ func (c *Core) checkRoster() {
 	}
 	for _, m := range c.Replica.Roster().Members {
 		if m.Role == model.Writer {
-			c.sources.learn(m, false)
+			c.sources.of(m).listed = m.Address
 			if m.Name == c.Self.Name {
 				c.stopped = cmp.Or(c.stopped, fmt.Errorf("the name %s belongs to a writer", m.Name))
 			}

@@ -78,6 +78,37 @@ func TestAReaderLeavesABadSource(t *testing.T) {
 	}
 }
 
+func TestAReaderFindsWritersThatAllChangeAddress(t *testing.T) {
+	s, _, reader := start(t, longTail)
+	writers := s.Nodes[:3]
+	for range 3 {
+		for _, n := range writers {
+			n.Move()
+			n.Start()
+		}
+		s.AwaitReady(writers...)
+		awaitVisible(s, reader, 3*time.Second)
+	}
+}
+
+func TestALargeChangeCrossesAReadersNarrowLinksBothWays(t *testing.T) {
+	s, _, reader := start(t, longTail)
+	change, source := s.NewLargeChange(2000), reader.Source()
+	const crossing = 4 * time.Second
+	for _, n := range s.Nodes[:3] {
+		s.Throttle(n, reader, len(change.Command)/int(crossing/time.Second))
+		s.Throttle(reader, n, len(change.Command)/int(crossing/time.Second))
+	}
+	s.Send(reader, change)
+	took := s.Await("the change is visible", 2*crossing+time.Second, func() bool {
+		_, label := reader.Read()
+		return change.Applied.Index != 0 && label.Index >= change.Applied.Index
+	})
+	if took < 2*crossing || reader.Source() != source {
+		t.Errorf("it took %v, and ended on %s; want two crossings on %s", took, reader.Source().Name, source.Name)
+	}
+}
+
 func TestAReaderUsesTheLeaderOnlyWhileItReachesNoFollower(t *testing.T) {
 	s, leader, reader := start(t, longTail)
 	_, followers := s.Writers()

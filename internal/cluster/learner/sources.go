@@ -25,7 +25,10 @@ const (
 
 // source is a writer that could feed this learner.
 type source struct {
+	// Member has the address that is dialed next.
 	roster.Member
+	// listed is the writer's address in the roster, and found the last that it was introduced with.
+	listed, found string
 	// shunnedUntil is zero unless it has failed since it last opened a feed.
 	shunnedUntil time.Duration
 	dialing      bool
@@ -41,22 +44,31 @@ type sources struct {
 	patience      time.Duration
 }
 
-// Introduce tells the Core of a writer, with an address that is more recent than the roster's.
+// Introduce tells the Core of a writer, with an address that is likely more recent than the roster's.
 func (c *Core) Introduce(m roster.Member) {
-	c.sources.learn(m, true)
+	if s := c.sources.of(m); s.found != m.Address {
+		s.found, s.Address = m.Address, m.Address
+	}
 	c.steer()
 }
 
-func (ss *sources) learn(m roster.Member, recent bool) {
-	i := slices.IndexFunc(ss.all, func(s *source) bool { return s.ID == m.ID })
-	if i < 0 {
-		ss.all = append(ss.all[max(0, len(ss.all)+1-maxSources):], &source{Member: m})
-		return
+// of returns a writer's source, which it adds if there is none.
+func (ss *sources) of(m roster.Member) *source {
+	if i := slices.IndexFunc(ss.all, func(s *source) bool { return s.ID == m.ID }); i >= 0 {
+		return ss.all[i]
 	}
-	s := ss.all[i]
-	// An address that has failed gives way even to one that may be older.
-	if failed := s.shunnedUntil != 0 && s != ss.current && !s.dialing; recent || failed {
-		s.Address = m.Address
+	s := &source{Member: m}
+	ss.all = append(ss.all[max(0, len(ss.all)+1-maxSources):], s)
+	return s
+}
+
+// tryOtherAddress follows a failed dial. Either address may be the outdated one, so they take turns:
+// a learner's roster does not change while it has no feed, and its bucket may be down.
+func (s *source) tryOtherAddress() {
+	if s.Address == s.found {
+		s.Address = cmp.Or(s.listed, s.found)
+	} else {
+		s.Address = cmp.Or(s.found, s.listed)
 	}
 }
 
@@ -141,6 +153,7 @@ func (c *Core) Dialed(id uint64, feed Feed) {
 		s := c.sources.all[i]
 		s.dialing, s.shunnedUntil = false, 0 // If it seemed slow, this node may have been paused.
 		if feed == nil {
+			s.tryOtherAddress()
 			c.shun(s)
 			c.steer()
 		} else if c.sources.feed == nil || s == c.bestSource() {
@@ -150,6 +163,14 @@ func (c *Core) Dialed(id uint64, feed Feed) {
 	}
 	if feed != nil {
 		feed.Close()
+	}
+}
+
+// Receiving reports that a long message is under way on a feed. News waits behind it, so the feed
+// is judged afresh from now. Otherwise each feed would be left before a large entry had crossed it.
+func (c *Core) Receiving(feed Feed) {
+	if feed == c.sources.feed {
+		c.sources.opened, c.sources.heard = c.awake, c.awake
 	}
 }
 

@@ -24,17 +24,29 @@ func (n *Node) Attempt(change *Change, done voter.Done) {
 // NewChange uploads a file, and returns the change that adds it.
 func (c *Cluster) NewChange() *Change { return c.write(looseTable, 0, 0) }
 
-// write uploads rows that begin age ago, and are spread over a stretch of time.
+// NewLargeChange uploads many files, and returns the one change that adds them.
+func (c *Cluster) NewLargeChange(files int) *Change { return c.writeFiles(files, looseTable, 0, 0) }
+
 func (c *Cluster) write(table string, age, spread time.Duration) *Change {
-	rows := make([]row, 1+c.dice.IntN(3))
-	for i := range rows {
-		rows[i] = row{c.trueTime().Add(-age).UnixNano() + c.dice.Int64N(int64(spread)+1), c.dice.Uint64()}
+	return c.writeFiles(1, table, age, spread)
+}
+
+// writeFiles uploads rows that begin age ago, and are spread over a stretch of time.
+func (c *Cluster) writeFiles(count int, table string, age, spread time.Duration) *Change {
+	var change model.Change
+	var written []row
+	for range count {
+		rows := make([]row, 1+c.dice.IntN(3))
+		for i := range rows {
+			rows[i] = row{c.trueTime().Add(-age).UnixNano() + c.dice.Int64N(int64(spread)+1), c.dice.Uint64()}
+		}
+		id, output := c.newID(), encodeRows(rows)
+		file := output.File(id, executor{}.Key(table, "", id), table)
+		must(c.store.Create(context.Background(), file.Key, output.Body))
+		change.Add, written = append(change.Add, file), append(written, rows...)
 	}
-	id, output := c.newID(), encodeRows(rows)
-	file := output.File(id, executor{}.Key(table, "", id), table)
-	must(c.store.Create(context.Background(), file.Key, output.Body))
-	return c.commit(model.Change{Add: []model.File{file}}, func() {
-		for _, r := range rows {
+	return c.commit(change, func() {
+		for _, r := range written {
 			c.data.rows[table][r] = true
 		}
 	})

@@ -24,7 +24,7 @@ func (p *process) Dial(ctx context.Context, from peer.Identity, to roster.Member
 	}
 	err := p.answer(ctx, func(done func(error)) {
 		p.after(peer.HandshakeTimeout, func() { done(context.DeadlineExceeded) })
-		(&call{end, purpose, done}).ring()
+		(&call{end, to.Address, purpose, done}).ring()
 	})
 	if err != nil {
 		end.Close()
@@ -36,6 +36,7 @@ func (p *process) Dial(ctx context.Context, from peer.Identity, to roster.Member
 // call is a peer.Call on its way.
 type call struct {
 	caller  *conn
+	address string
 	purpose peer.Purpose
 	done    func(error)
 }
@@ -47,7 +48,7 @@ func (k *call) ring() {
 		case k.caller.closed || k.caller.p.dead:
 		case target.dark:
 			c.After(synRetry, k.ring)
-		case p == nil || p.member == nil:
+		case p == nil || p.member == nil || target.address != k.address:
 			k.reply(new(time.Duration), errRefused)
 		default:
 			p.handle(func() { p.spawn(func() { p.member.Serve(k) }) })

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
@@ -17,7 +18,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Node is a machine. Its name is also its address.
+// Node is a machine.
 type Node struct {
 	Name string
 	Role model.Role
@@ -39,10 +40,12 @@ type Node struct {
 	// Exit is why its last process ended by itself.
 	Exit error
 
-	c      *Cluster
-	index  int
-	logger *slog.Logger
-	disk   drive
+	c     *Cluster
+	index int
+	// address is its name until it moves.
+	address string
+	logger  *slog.Logger
+	disk    drive
 	// dark is set while the machine has no power, and so refuses no connection.
 	dark bool
 	// narrow is set while only small messages leave it.
@@ -66,21 +69,29 @@ func (c *Cluster) Add(role model.Role) *Node {
 		Name: fmt.Sprintf("%s-%d", role, len(c.Nodes)+1), Role: role, c: c, index: len(c.Nodes),
 		Sync: time.Millisecond, BucketLatency: 10 * time.Millisecond,
 	}
-	n.logger = slog.New(recorder{n})
+	n.address, n.logger = n.Name, slog.New(recorder{n})
 	n.replaceDirectory(Directory{})
 	c.Nodes = append(c.Nodes, n)
 	n.Start()
 	return n
 }
 
-// at returns the machine that has an address.
-func (c *Cluster) at(name string) *Node {
+// at returns the machine that has an address, or once had it.
+func (c *Cluster) at(address string) *Node {
+	name, _, _ := strings.Cut(address, "@")
 	for _, n := range c.Nodes {
 		if n.Name == name {
 			return n
 		}
 	}
 	panic("no node is named " + name)
+}
+
+// Move crashes the node and gives it a new address. Connections to the old one are refused.
+func (n *Node) Move() {
+	n.Crash()
+	n.c.note(n.Name, "new address")
+	n.address = fmt.Sprintf("%s@%d", n.Name, n.c.now)
 }
 
 // Select returns the nodes that match.
@@ -143,7 +154,7 @@ func (p *process) run() (err error) {
 	c, n := p.c, p.node
 	n.disk.behind = n.behindWitness()
 	cfg := node.Config{
-		Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.Name, Dir: dataDir, ExpectWriters: c.Writers,
+		Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.address, Dir: dataDir, ExpectWriters: c.Writers,
 		Build: roster.Build{Level: uint32(level.Newest)}, Settings: c.Settings, Replica: n.replica, Load: func() float64 { return n.Load }, Logger: n.logger,
 		Runtime: p, Disk: p.mount(), Network: p, Bucket: p.bucket(),
 		Tail: c.Tail, SnapshotInterval: snapshotInterval, SegmentBytes: segmentBytes, Observer: observer{p},

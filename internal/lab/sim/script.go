@@ -135,8 +135,11 @@ func (s *Script) reply(start func(voter.Done)) *Reply {
 }
 
 // Commit sends a new change through a node.
-func (s *Script) Commit(n *Node) *Reply {
-	return s.reply(func(done voter.Done) { n.Attempt(s.NewChange(), done) })
+func (s *Script) Commit(n *Node) *Reply { return s.Send(n, s.NewChange()) }
+
+// Send sends a change through a node.
+func (s *Script) Send(n *Node, change *Change) *Reply {
+	return s.reply(func(done voter.Done) { n.Attempt(change, done) })
 }
 
 // Confirm starts a linearizable read on a node.
