@@ -78,7 +78,7 @@ func fingerprints(files []file) (prints []string) {
 }
 
 // change makes one change, which always adds a file, so that its fate shows in listings.
-// It removes files from a recent listing, and so races with other changes.
+// Most remove files from a recent listing, and so race with other changes.
 func (l *Load) change(ctx context.Context) {
 	id, table := newID(), pick(l.Record.Catalogs)
 	add := []file{newFile(table), newFile(table)}[:1+rand.N(2)]
@@ -86,6 +86,9 @@ func (l *Load) change(ctx context.Context) {
 	l.mu.Lock()
 	live := l.listed[table].files
 	l.mu.Unlock()
+	if chance(0.2) {
+		live = nil // on a log that has lost the listed files, only a change that removes none can be saved
+	}
 	for _, i := range rand.Perm(len(live))[:min(len(live)/12, 8)] {
 		remove = append(remove, live[i])
 	}
