@@ -2,17 +2,18 @@
 
 `keelson chaos` had run 1,100 faults on real processes and found no broken promise. But it tries about one fault in a few seconds,
 cannot repeat a run, and cannot stop a node between two lines. The rules most likely to be wrong need three or four things to coincide.
-So `internal/lab/sim` runs the production decision code in one thread, and a seed decides everything else.
+So `internal/lab/sim` runs the production node in one thread, and a seed decides everything else.
 
 ## Choices
 
-**What is real.** `voter`, `follow`, `discovery`, `state`, `maintenance`, the snapshot and checkpoint formats, and the log's replay.
-`consensus` (loops, sockets, Pebble) is mirrored by hand, so a bug there is out of sight, and the mirror can drift. It was not tried
-under `testing/synctest`, which fakes time but does not fix the order of goroutines.
+**What is real.** All of `internal/node` and what is below it: joining, the identity file, the log and its recovery, snapshots, the loops,
+feeds, the probe and maintenance. The fakes are its four seams: `machine.Runtime`, `disk.FS`, `peer.Network` and `bucket.Store`. The checks
+see inside a node only through `node.Observer`. `testing/synctest` was not tried: it fakes time, but does not fix the order of goroutines.
 
-**Blocking code** runs as coroutines (`iter.Pull`). A task parks on a condition, and after each event the process tests its few
-conditions again. That needs no wake-up lists and works with real contexts. At first a dead process's calls returned errors so that its
-tasks would end; code that ran on with results it could never really get then panicked. Now a task ends by a panic where it waits.
+**Blocking code** runs as coroutines (`iter.Pull`). A signal, semaphore or timer wakes its own waiters. Contexts and the replica's channel are
+real and tell nobody, so they are polled, once each time that a process runs out of runnable tasks. That is 9% of the CPU. At first a dead
+process's calls returned errors so that its tasks would end; code that ran on with results it could never really get then panicked. Now a
+task ends by a panic where it waits.
 
 **One oracle, not a search.** The simulator sees every apply, so it keeps the one true log and its own state machine, and checks each
 answer as it is given. A read is linearizable if its index is at least what was saved when it began. No history is searched, and a run
@@ -23,7 +24,35 @@ a handover or a change of voters is on the wire. After the storm a minority stay
 Healing everything at once would have hidden the stall of seed 295 below.
 
 **Cost.** The first version took 0.37 CPU-seconds a seed and simulated 48 s, most of it waiting for rollups of windows in the future.
-It now takes 0.10 to 0.12 and simulates 10 s. The profile is flat.
+Without that wait, and with a hand copy of the node, it took 0.078 on today's machine (300 seeds). With the real node it takes 0.14
+(4,000 seeds), and simulates 10 s. The profile is flat.
+
+## The copy that it ran at first
+
+For its first 100,000 seeds the simulator ran only the Cores. The loops around them were mirrored by hand, and had drifted:
+
+| The copy | The node | What running the node showed |
+|---|---|---|
+| Writers had no connections, so no dial, keepalive or timeout | Two connections each way, closed after 2 s of silence | Writers that woke from a common pause timed out their own connections, and took that for the leader's death. Silence is now counted in rounds |
+| Each term started its maintenance at once | It waited for the last term's to return | One stuck executor call idled every later term. The copy was right, and the node now does the same |
+| No probe; a compactor started from any checkpoint | Maintenance waited for the probe, and a compactor for a confirmed read | A leader whose probe had not passed was out of sight |
+| A disk was a list of records, written whole or not at all, and a start took no time | Files, renames and syncs | Two scripts relied on an instant start. With `Sync` at 400 ms on every writer, 3 of 8 seeds of `TroubleThatAllShareMovesNothing` hold an election, where none of 8 did |
+| A dial and a snapshot were one call, and a message had no size | Streams | A reader left each feed before a large entry had crossed a narrow link |
+| A feed answered from the Core's status | From a status up to a tick old | A reader that left a cut-off follower went to the leader in 19 of 30 seeds of its script, and in 6 with the copy. It now remembers who leads |
+| No check of the claim, no remembered writers, 2 s to hand over | Both, and 3 s | Nothing |
+
+One check had to move. Messages to two peers leave on two connections in any order, so an acknowledgement seemed to follow a later vote
+(7 of 300 seeds). Votes are now checked as the Core sends them.
+
+**Why 100,000 seeds missed what a review found.** The last two reasons are judgements from reading, not experiments.
+
+- *The code was not run:* Pebble's recovery, the probe, and the wait between terms.
+- *The fault could not be said.* No bit flipped, no executor hung, no address changed, and no link had a bandwidth.
+- *The fault was excused.* An old copy that the witnesses would have passed was wiped by the simulator, and no more than a minority of the
+  disks was ever old.
+- *The check asked too little.* One committed change counted as service, so a leader that answered nobody or landed nothing passed.
+- *The window was never open.* Batches had their production size, 512 KiB, so Raft's unstable log and the entries waiting to be applied were
+  almost always empty when a snapshot or a change of voters came.
 
 ## What it found
 
@@ -138,6 +167,6 @@ These do not apply, or every test would show them:
 
 ## What it does not cover
 
-Torn or damaged files, full disks, TLS, a restore, two live processes on one directory, monotonic clocks that run at different rates, and
+Damaged files, full disks, the log of level 1, the frames and the HTTP upgrade, TLS, a restore, two live processes on one directory, monotonic clocks that run at different rates, and
 large catalogs. Code takes no time, so it says nothing of speed. Faults stay within the promises: at most a minority of lost disks, one wrong
 clock, and no old copy that only the witnesses could clear.

@@ -54,8 +54,12 @@ type member struct {
 }
 
 func newCluster(t *testing.T, writers int) *cluster {
+	return newClusterIn(t, bucket.NewMemory(time.Now), writers)
+}
+
+func newClusterIn(t *testing.T, store bucket.Store, writers int) *cluster {
 	t.Parallel()
-	c := &cluster{T: t, bucket: &flakyBucket{Store: bucket.NewMemory(time.Now)}, dir: t.TempDir(), writers: writers, nodes: map[string]*member{}}
+	c := &cluster{T: t, bucket: &flakyBucket{Store: store}, dir: t.TempDir(), writers: writers, nodes: map[string]*member{}}
 	t.Cleanup(func() {
 		for name := range c.nodes {
 			c.stop(name)

@@ -44,7 +44,15 @@ const rowBytes = 16
 func (r row) tag(string) string { return [...]string{"a", "b"}[r.Value%2] }
 
 // executor is the model.Executor of that database.
-type executor struct{}
+type executor struct{ node *Node }
+
+func (e executor) read(ctx context.Context, objects model.Objects, files []model.File) ([]row, error) {
+	if n := e.node; n.ExecutorHangs {
+		n.c.note(n.Name, "an executor call hangs")
+		n.c.wait(new(waiters), func() bool { return false })
+	}
+	return readRows(ctx, objects, files)
+}
 
 func (executor) Owns(model.File) bool { return true }
 
@@ -58,13 +66,13 @@ func (executor) Pick(_ time.Time, candidates []model.File) []model.File {
 	return candidates[len(candidates)-fewest:]
 }
 
-func (executor) Rewrite(ctx context.Context, objects model.Objects, inputs []model.File) (model.Output, error) {
-	rows, err := readRows(ctx, objects, inputs)
+func (e executor) Rewrite(ctx context.Context, objects model.Objects, inputs []model.File) (model.Output, error) {
+	rows, err := e.read(ctx, objects, inputs)
 	return encodeRows(rows), err
 }
 
-func (executor) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
-	rows, err := readRows(ctx, objects, task.Inputs)
+func (e executor) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
+	rows, err := e.read(ctx, objects, task.Inputs)
 	return encodeRows(sums(slices.DeleteFunc(rows, func(r row) bool { return !task.Span.Holds(r.Time) }))), err
 }
 

@@ -35,6 +35,8 @@ type Node struct {
 	BucketLatency time.Duration
 	BucketTrouble float64
 	BucketDown    bool
+	// With ExecutorHangs, each call that reads files never returns, whatever becomes of its context.
+	ExecutorHangs bool
 	// Served counts the snapshots that it has sent.
 	Served int
 	// Exit is why its last process ended by itself.
@@ -168,7 +170,7 @@ func (p *process) run() (err error) {
 		return err
 	}
 	return p.member.Run(ctx, node.Database{
-		Executor: executor{}, Objects: p.bucket(), Fenced: func() { c.note(n.Name, "a fenced write is refused") },
+		Executor: executor{n}, Objects: p.bucket(), Fenced: func() { c.note(n.Name, "a fenced write is refused") },
 	})
 }
 

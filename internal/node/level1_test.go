@@ -1,0 +1,53 @@
+package node_test
+
+import (
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
+	"github.com/tidewell-grid/keelson/internal/storage/log"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A claim that names no level gives each writer a log of level 1, as in a cluster that has been upgraded.
+func TestALogOfLevelOneIsUpgradedWithItsCluster(t *testing.T) {
+	store := bucket.NewMemory(time.Now)
+	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "old", Epoch: 1}, ExpectWriters: 3}
+	if err := discovery.Replace(t.Context(), store, claim, ""); err != nil {
+		t.Fatal(err)
+	}
+	c := newClusterIn(t, store, 3)
+	names := slices.Collect(maps.Keys(c.nodes))
+	for _, name := range names {
+		c.await(name+" has marked its directory", func() bool {
+			c.save(name)
+			identity, err := os.ReadFile(filepath.Join(c.dir, name, "identity.json"))
+			return err == nil && strings.Contains(string(identity), `"version":2`)
+		})
+	}
+	for _, name := range names {
+		c.stop(name)
+		upgraded, _, err := log.Dir{FS: disk.OS{}, Path: filepath.Join(c.dir, name, "log"), Logger: slog.Default()}.Open()
+		c.must(err)
+		if c.must(upgraded.Close()); upgraded.Level() != level.Two {
+			t.Errorf("the log of %s is at level %d", name, upgraded.Level())
+		}
+	}
+	for _, name := range names {
+		c.start(name, model.Writer)
+	}
+	c.awaitReady()
+	c.checkSaved()
+	if aside, _ := filepath.Glob(filepath.Join(c.dir, "*", "set-aside")); len(aside) > 0 {
+		t.Errorf("sound directories were set aside: %v", aside)
+	}
+}
