@@ -73,6 +73,4 @@ in slices of 512 KiB.
 
 ## The log store
 
-We chose Pebble over bbolt by reasoning, and timed only Pebble. bbolt syncs twice for each commit, which is 5 ms more on
-the realistic disk, and it cannot tell a torn last write from damage. One Pebble key holds one whole write, so the cost is
-for each batch and not for each entry, and the key's number is the count of writes that the witness in the bucket needs.
+See [log-store.md](log-store.md).
