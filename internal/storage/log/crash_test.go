@@ -1,6 +1,7 @@
 package log
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -181,4 +182,41 @@ func TestAfterOneFailureEveryCallFails(t *testing.T) {
 			must(t, s.Close())
 		}
 	})
+}
+
+// A crash can leave the last segment empty, and the only hard state in the one before it.
+func TestTrimKeepsTheNewestRecordBeforeAnEmptySegment(t *testing.T) {
+	files, newest := disk.NewMemory(), write(1, 1, 3, 4000)
+	s := create(t, on(files), 2, newest)
+	var crashed *disk.Memory
+	files.Before = func(op disk.Op, _ string) error {
+		if op == disk.OpSync {
+			crashed = files.AfterPowerCut(disk.KeepNothing{})
+		}
+		return nil
+	}
+	must(t, s.Append(write(1, 4, 4, 10)))
+	s, _ = open(t, on(crashed))
+	must(t, errors.Join(s.Trim(3), s.Close()))
+	if got, err := read(on(crashed)); err != nil || !holds(got, sum(newest), 0) {
+		t.Fatalf("got %s, %v", describe(got), err)
+	}
+}
+
+// The second batch is as long as the first, and gets as far as the sector that the first one lost.
+func TestTwoTornBatchesDoNotAddUpToOne(t *testing.T) {
+	const file, start = "log/0000000000000001.segment", 4096
+	files := disk.NewMemory()
+	must(t, on(files).Create(2))
+	for _, lost := range []int{0, 1} {
+		s, _ := open(t, on(files))
+		old := append(filesOf(t, files)[file], make([]byte, 2*disk.SectorSize)...)
+		must(t, errors.Join(s.Append(write(uint64(lost+1), 1, 1, 700)), s.Close()))
+		kept := start + (1-lost)*disk.SectorSize
+		copy(old[kept:], filesOf(t, files)[file][kept:][:disk.SectorSize])
+		must(t, disk.WriteFile(files, file, bytes.NewReader(old)))
+	}
+	if got, err := read(on(files)); err != nil || len(got.Entries) > 0 {
+		t.Fatalf("got %s, %v", describe(got), err)
+	}
 }

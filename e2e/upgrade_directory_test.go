@@ -1,0 +1,57 @@
+package e2e_test
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/level"
+)
+
+// The writer is alone and is always killed, so each saved file can only have come from its log.
+func TestTheLogCrossesBuildsUntilItIsUpgraded(t *testing.T) {
+	released, current := builds(t)
+	c := start(t, local.Config{Binary: released, BucketBinary: current, Writers: 1})
+	writer, saved := c.leader(), 0
+	saveAndRestartOn := func(binary string) {
+		_, err := c.client(writer).Commit(c.ctx(), adding(foreignFile("t", time.Now())))
+		c.check(err)
+		saved++
+		writer.Kill()
+		writer.Binary = binary
+		c.check(errors.Join(writer.Start(), writer.WaitReady(c.ctx())))
+		if files := c.files("t"); len(files) != saved {
+			t.Fatalf("%d of %d saved files are listed", len(files), saved)
+		}
+	}
+	for _, binary := range []string{current, released, current} {
+		saveAndRestartOn(binary)
+	}
+
+	c.keelson("upgrade", "finish", "--yes")
+	c.awaitLevel(level.Newest)
+	c.eventually("the log is upgraded", func(context.Context) error {
+		_, err := os.Stat(filepath.Join(writer.Data, "log", "first"))
+		return err
+	})
+	saveAndRestartOn(current)
+
+	writer.Kill()
+	writer.Binary = released
+	c.check(writer.Start())
+	if writer.WaitReady(c.ctx()) == nil || !strings.Contains(writer.LogTail(), "has format 2, and this build reads only format 1") {
+		t.Fatalf("the released build did not refuse the directory:\n%s", writer.LogTail())
+	}
+	writer.Binary = current
+	c.check(errors.Join(writer.Start(), writer.WaitReady(c.ctx())))
+	saveAndRestartOn(current)
+	if _, err := os.Stat(filepath.Join(writer.Data, "set-aside")); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("something was set aside: %v", err)
+	}
+}
