@@ -210,7 +210,7 @@ func TestTwoTornBatchesDoNotAddUpToOne(t *testing.T) {
 	must(t, on(files).Create(2))
 	for _, lost := range []int{0, 1} {
 		s, _ := open(t, on(files))
-		old := append(filesOf(t, files)[file], make([]byte, 2*disk.SectorSize)...)
+		old := slices.Concat(filesOf(t, files)[file], make([]byte, 2*disk.SectorSize))
 		must(t, errors.Join(s.Append(write(uint64(lost+1), 1, 1, 700)), s.Close()))
 		kept := start + (1-lost)*disk.SectorSize
 		copy(old[kept:], filesOf(t, files)[file][kept:][:disk.SectorSize])
