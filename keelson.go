@@ -120,6 +120,10 @@ func (n *Node) Policy(table string) model.Policy {
 	return policy
 }
 
+// Level returns the cluster's level, or zero until the node has its state. A database can hold a
+// change of its own formats back by it, so that an upgrade can still be rolled back.
+func (n *Node) Level() int { return int(n.replica.Roster().Level) }
+
 // Overloaded reports that consensus is close to starving. A database should then turn ingest away.
 func (n *Node) Overloaded() bool { return n.consensus.Overloaded() }
 

@@ -24,6 +24,7 @@ type catalog interface {
 	Scan(context.Context, model.Selection, model.Freshness) (iter.Seq[model.File], model.Read, error)
 	Policy(table string) model.Policy
 	Overloaded() bool
+	Level() int
 }
 
 // uploader adds data files to the bucket.

@@ -46,7 +46,7 @@ func (e *executor) Rollup(ctx context.Context, objects model.Objects, task model
 			return model.Output{}, err
 		}
 		frame := rollup.Finish()
-		return parquetfile.Encode(parquetfile.SchemaOf(frame), frame)
+		return parquetfile.Encode(e.fit(parquetfile.SchemaOf(frame)), frame)
 	})
 }
 
@@ -57,7 +57,7 @@ func (e *executor) Rewrite(ctx context.Context, objects model.Objects, inputs []
 		if err != nil {
 			return model.Output{}, err
 		}
-		writer, err := parquetfile.NewWriter(schema)
+		writer, err := parquetfile.NewWriter(e.fit(schema))
 		if err != nil {
 			return model.Output{}, err
 		}
@@ -67,6 +67,14 @@ func (e *executor) Rewrite(ctx context.Context, objects model.Objects, inputs []
 		}
 		return writer.Finish()
 	})
+}
+
+// fit packs a file that is too wide, once every node can read that. Until then its job fails and stays due.
+func (e *executor) fit(schema parquetfile.Schema) parquetfile.Schema {
+	if e.catalog.Level() < 2 {
+		return schema
+	}
+	return schema.Fit()
 }
 
 // openAll returns the schema of a rewrite, and an opener that does not fetch the files again.

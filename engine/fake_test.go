@@ -25,6 +25,7 @@ type fakeNode struct {
 	policy     model.Policy
 	expired    sync.Map // tables that keep nothing
 	overloaded bool
+	level      int
 	// onCommit and onUpload stand between the engine and the real effect, if they are set.
 	onCommit func(change model.Change, apply func()) error
 	onUpload func(apply func()) error
@@ -50,6 +51,8 @@ func (n *fakeNode) Policy(table string) model.Policy {
 }
 
 func (n *fakeNode) Overloaded() bool { return n.overloaded }
+
+func (n *fakeNode) Level() int { return n.level }
 
 func (n *fakeNode) Commit(_ context.Context, change model.Change) (model.Position, error) {
 	if err := change.Validate(); err != nil {

@@ -21,8 +21,8 @@ func TestQueryFailsWholeOnAFileThatItCannotRead(t *testing.T) {
 		"gone from the bucket": func(n *fakeNode, file *model.File) { delete(n.objects, file.Key) },
 		"did not write":        func(_ *fakeNode, file *model.File) { file.Meta = nil },
 		"unexpected EOF":       func(n *fakeNode, file *model.File) { n.objects[file.Key] = n.objects[file.Key][:9] },
-		"format version is 2": func(n *fakeNode, file *model.File) {
-			n.objects[file.Key] = bytes.Replace(n.objects[file.Key], []byte(`"version":1`), []byte(`"version":2`), 1)
+		"format version is 3": func(n *fakeNode, file *model.File) {
+			n.objects[file.Key] = bytes.Replace(n.objects[file.Key], []byte(`"version":1`), []byte(`"version":3`), 1)
 		},
 		"checksum": func(n *fakeNode, file *model.File) {
 			n.objects[file.Key] = bytes.Replace(n.objects[file.Key], []byte("marker"), []byte("market"), 1)

@@ -43,7 +43,7 @@ type tagColumn struct {
 // Decode appends the chosen points of a row group to the frame. After an error the frame is useless.
 func (d *Decoder) Decode(ctx context.Context, r *Reader, group int, filter Filter, frame *points.Frame) (err error) {
 	wanted := func(c column) bool { return c.kind() == 0 || filter.Field == "" || c.Name == filter.Field }
-	if !slices.ContainsFunc(r.columns, func(c column) bool { return c.kind() != 0 && wanted(c) }) {
+	if !slices.ContainsFunc(r.columns, func(c column) bool { return c.holdsCells() && wanted(c) }) {
 		return nil
 	}
 	g := r.groups[group]
@@ -54,10 +54,10 @@ func (d *Decoder) Decode(ctx context.Context, r *Reader, group int, filter Filte
 	defer recoverDamage(&err)
 	d.rows, d.tags = resize(d.rows, g.rows), d.tags[:0]
 	for i := range d.rows {
-		d.rows[i].Version = filter.Version
+		d.rows[i] = points.Row{Version: filter.Version}
 	}
 	for i, c := range r.columns {
-		if c.kind() == 0 {
+		if !c.holdsCells() {
 			if err := d.read(g.chunks[i], extents[i], d.intoRows(c)); err != nil {
 				return fmt.Errorf("column %q: %w", c.Name, err)
 			}
@@ -65,8 +65,8 @@ func (d *Decoder) Decode(ctx context.Context, r *Reader, group int, filter Filte
 	}
 	d.placeRows(filter.Keep, frame)
 	for i, c := range r.columns {
-		if c.kind() != 0 && wanted(c) {
-			if err := d.read(g.chunks[i], extents[i], d.intoField(frame.Field(c.Name), c.kind())); err != nil {
+		if c.holdsCells() && wanted(c) {
+			if err := d.read(g.chunks[i], extents[i], d.intoCells(c, filter.Field, frame)); err != nil {
 				return fmt.Errorf("column %q: %w", c.Name, err)
 			}
 		}
@@ -105,9 +105,12 @@ func (d *Decoder) intoRows(c column) sink {
 	}
 	return func(firstRow int, values []parquet.Value) {
 		for i, value := range values {
-			if row := &d.rows[firstRow+i]; c.Role == timeRole {
+			switch row := &d.rows[firstRow+i]; c.Role {
+			case timeRole:
 				row.Time = value.Int64()
-			} else {
+			case seriesRole:
+				row.Series = points.Series(value.ByteArray())
+			default:
 				row.Version = value.Uint64()
 			}
 		}
@@ -144,9 +147,25 @@ func (d *Decoder) placeRows(keep func(points.Row) bool, frame *points.Frame) {
 			}
 			series = points.Series(key)
 		}
-		row.Series, d.places[i] = series, dropped
+		if len(d.tags) > 0 {
+			row.Series = series
+		}
+		d.places[i] = dropped
 		if keep(row) {
 			d.places[i] = frame.AddRow(row)
+		}
+	}
+}
+
+func (d *Decoder) intoCells(c column, only string, frame *points.Frame) sink {
+	if c != cellsColumn {
+		return d.intoField(frame.Field(c.Name), c.kind())
+	}
+	return func(firstRow int, values []parquet.Value) {
+		for i, row := range d.places[firstRow:][:len(values)] {
+			if row != dropped {
+				unpackCells(values[i].ByteArray(), only, frame, row)
+			}
 		}
 	}
 }

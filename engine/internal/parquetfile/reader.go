@@ -105,8 +105,8 @@ func columnsOf(file *parquet.File) ([]column, error) {
 	if err := json.Unmarshal([]byte(footer), &l); err != nil {
 		return nil, fmt.Errorf("reading the footer's %q key: %w", footerKey, err)
 	}
-	if l.Version != FormatVersion {
-		return nil, fmt.Errorf("the format version is %d, and this build reads only %d", l.Version, FormatVersion)
+	if l.Version != FormatVersion && l.Version != packedVersion {
+		return nil, fmt.Errorf("the format version is %d, and this build reads only %d and %d", l.Version, FormatVersion, packedVersion)
 	}
 	if len(l.Columns) != len(file.Root().Columns()) || len(l.Columns) == 0 || l.Columns[0].Role != timeRole {
 		return nil, fmt.Errorf("the footer's %q key does not match the schema", footerKey)

@@ -16,7 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
-// FormatVersion is the only layout that this package reads and writes.
+// FormatVersion is the layout of every file that is not packed.
 const FormatVersion = 1
 
 // Meta marks these files in the catalog. It leaves out the version on purpose: a file of an unknown
@@ -73,12 +73,15 @@ func (c column) kind() points.Kind {
 	return points.Kind(max(0, slices.IndexFunc(fieldRoles[:], func(r fieldRole) bool { return r.name == c.Role })))
 }
 
+// holdsCells tells the columns of fields from those that make up a points.Row.
+func (c column) holdsCells() bool { return c.kind() != 0 || c == cellsColumn }
+
 // rank puts the time first, then the tags, the fields and the version.
 func (c column) rank() int {
 	switch c.Role {
 	case timeRole:
 		return 0
-	case tagRole:
+	case tagRole, seriesRole:
 		return 1
 	case versionRole:
 		return 3
@@ -92,6 +95,8 @@ func (c column) node() parquet.Node {
 		return parquet.Encoded(parquet.Timestamp(parquet.Nanosecond), &parquet.DeltaBinaryPacked)
 	case versionRole:
 		return parquet.Encoded(parquet.Int(64), &parquet.DeltaBinaryPacked)
+	case seriesRole, cellsRole:
+		return parquet.Leaf(parquet.ByteArrayType)
 	case tagRole:
 		return parquet.Optional(parquet.Encoded(parquet.String(), &parquet.RLEDictionary))
 	}

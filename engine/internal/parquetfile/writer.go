@@ -37,7 +37,7 @@ func NewWriter(schema Schema) (*Writer, error) {
 		return nil, fmt.Errorf("a file may have at most %d columns, not %d", maxColumns, len(schema))
 	}
 	w := &Writer{columns: schema.sorted(), output: model.Output{Meta: []byte(Meta), Span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}}
-	footer, err := json.Marshal(layout{FormatVersion, w.columns})
+	footer, err := json.Marshal(layout{schema.version(), w.columns})
 	if err != nil {
 		return nil, err
 	}
@@ -75,9 +75,12 @@ func (w *Writer) Write(frame *points.Frame) error {
 	w.values = slices.Grow(w.values[:0], len(rows))[:len(rows)]
 	for i, c := range w.columns {
 		clear(w.values) // to nulls
-		if kind := c.kind(); kind != 0 {
+		switch kind := c.kind(); {
+		case kind != 0:
 			fillFromCells(w.values, frame.Fields[c.Name], kind, positions)
-		} else {
+		case c == cellsColumn:
+			packCells(w.values, frame, positions)
+		default:
 			fillFromRows(w.values, rows, c)
 		}
 		for values := range slices.Chunk(w.values, valuesPerWrite) {
@@ -105,6 +108,8 @@ func fillFromRows(values []parquet.Value, rows []points.Row, c column) {
 			values[i] = parquet.Int64Value(row.Time)
 		case c.Role == versionRole:
 			values[i] = integerValue(row.Version)
+		case c.Role == seriesRole:
+			values[i] = textValue(string(row.Series))
 		case i > 0 && row.Series == rows[i-1].Series:
 			values[i] = values[i-1]
 		default:
