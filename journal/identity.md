@@ -34,8 +34,60 @@ node at once.
 cross-origin check stops that. It does not stop a page that points its own name at 127.0.0.1, which is then of the same
 origin; only the `Host` header gives it away. Both are tested in Chromium, and removing the `Host` check fails the test.
 
+## Why tokens use no library
+
+A token is `keelson1.CLAIMS.SIGNATURE`, with an ASN.1 signature over the first two parts. It is not a JWS: its first part is no JSON header, and
+ES256 wants the signature as two fixed-width numbers. So a JWT library cannot check a released token, and those last a year. Issuing JWTs beside them
+fails too. `keelson issue` runs with no cluster, so it cannot know the level, and a released node would turn the new token away. Either way the
+present 72 lines would stay, with a second format on top. All their cryptography is the standard library's. A token that the first release made is now a test.
+
+## A learner's word
+
+The first release let any node pass on any change, and the leader trusted it on who had asked. The holder of a reader's key could run a reader
+that also trusted an authority of their own, and so delete rows, set policies, remove a writer and move the lead. These options were argued, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Learners take no changes | Breaks every program that follows "any node will do". |
+| The token travels in the feed, beside the command | The writer would have to derive the right from log bytes, and the checks of an ingest commit would run on the learner. |
+| The client signs each request with its key | Only our own clients would, and those can as well go to a writer. |
+| Answer a certificate with a 307 | gRPC follows none. `curl --fail` without `-L` exits 0 on one, so a script would take its delete for done. |
+| **Relay the call with its token; refuse a certificate and name the writers** | |
+
+The feed's rule is then short: reads, and a compactor's own claims. The refusal's reason is `unreachable` and not `denied`, because the
+released Go client then tries its next URL.
+
+A learner with a certificate's change does not look at the level. It tries the feed, and the writer decides. A check on the learner would
+race with the raise, and fail the requests in between.
+
+**Ids.** A learner chose its own id, and one message under another's id evicted that member. Readers share a certificate, so it cannot tell them apart.
+The id is now the hash of the boot number, which a process tells only to writers.
+
+## The ingest right
+
+Each of these was sent with an ingest token to a cluster of the first release.
+
+| Sent | Result then | Now |
+|---|---|---|
+| A file marked as the engine's: no object, garbage, or a size of 2^64-1 | The table's queries failed, and its rollup for good | Refused |
+| A foreign file among the engine's, or in a rollup's target | The table's queries failed | Refused |
+| A foreign file in the rollup shard | The same, and the revision of a rollup stayed pending | Refused |
+| 30 writes of 900 fresh fields, or tags | The rollup failed for good, at 108,001 and 27,005 columns | Rolled up into a packed file |
+| A point in the table `_keelson` | The sweep took `data/` for another cluster's prefix | Swept |
+| The key of a live file | Refused: an id is used once | The same |
+| Keys with odd or 700-byte segments; times near the ends of time; sums that overflow; fields named like a rollup's columns | No harm | The same |
+
+Looking in the bucket for every file would also stop a foreign file with no object. It would put a request to the bucket in every commit of
+every other engine, and stop those commits whenever the bucket is down. So only files that this node will have to read are looked at.
+
+Too many names cannot be refused at the door, since no writer knows what the others have put in a window. Sparse summaries cost an ordinary rollup nothing:
+106 to 113 ns a point before, and 105 to 113 after, in three alternating runs of `BenchmarkRollup` on 3 shared cores.
+
 ## What stays weak
 
-Any node takes a change and passes it on, and the leader trusts the node's word on who asked. So whoever holds a reader's
-key can send a delete over a peer link, although they can never vote or lead. Closing that needs the caller's proof to travel
-with the change, which a token can and a TLS client certificate cannot, or readers that take no changes.
+- A compactor's work is to replace files, and nobody checks its output. Its credential can therefore lose rows, of any table.
+- Names are not proved. One compactor can take another's name and end its claims.
+- A reader's key can open feeds until the roster's 5,000 places are full. The writers' places are kept back.
+- A node that is shown a token can use it.
+- An ingest right can put a foreign file in a table before its first point, or one with no object in another engine's table. It can also fill
+  a window with more summaries than one rollup holds.

@@ -1,0 +1,83 @@
+package e2e_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/rights"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// members reads the roster, ids and all, from a backup.
+func (c cluster) members() roster.Roster {
+	c.t.Helper()
+	var backup bytes.Buffer
+	c.check(c.client(c.leader()).Backup(c.ctx(), &backup, false))
+	restored, err := snapshot.Read(&backup)
+	c.check(err)
+	return restored.View().Roster()
+}
+
+func TestAReaderCannotSpeakForAnotherMember(t *testing.T) {
+	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
+	credentials, err := identity.Load(c.Credentials(string(model.Reader)))
+	c.check(err)
+	var members roster.Roster
+	c.eventually("the reader is a member", func(context.Context) error {
+		if members = c.members(); len(members.Members) != 2 {
+			return fmt.Errorf("the members are %v", members.Members)
+		}
+		return nil
+	})
+	// leave says under an id that it is leaving, and reports whether the writer listened.
+	const boot = 7
+	leave := func(id uint64) bool {
+		from := peer.Identity{
+			Member: roster.Member{ID: id, Name: "stranger", Role: model.Reader, Address: "127.0.0.1:1"},
+			Boot:   boot, Cluster: fmt.Sprintf("%s/%d", members.Cluster, members.Epoch),
+		}
+		conn, err := peer.TCP{Credentials: credentials}.Dial(c.ctx(), from, members.Writers()[0], peer.Purpose{Kind: peer.Feed})
+		c.check(err)
+		defer conn.Close()
+		c.check(errors.Join(conn.Send(&peerpb.Ask{Leaving: true}), conn.Flush()))
+		_, err = conn.Receive()
+		return err == nil
+	}
+	if !leave(rights.LearnerID(boot)) {
+		t.Error("a reader was not heard under its own id")
+	}
+	for _, m := range members.Members {
+		if leave(m.ID) {
+			t.Errorf("a reader was heard under the id of %s", m.Name)
+		}
+	}
+	if now := c.members(); !slices.Equal(now.Members, members.Members) {
+		t.Errorf("the members went from %v to %v", members.Members, now.Members)
+	}
+}
+
+func TestACompactorsCredentialMergesFiles(t *testing.T) {
+	c := start(t, local.Config{Writers: 1, Compactors: 1, TLS: true})
+	for _, line := range []string{"wind power=1 1", "wind power=1 2"} {
+		c.check(c.postLines(c.ctx(), c.leader(), line))
+	}
+	cl := c.client()
+	c.eventually("the files are merged", func(ctx context.Context) error {
+		files, err := list(ctx, cl, "wind")
+		if err == nil && len(files) != 1 {
+			err = fmt.Errorf("%d are live", len(files))
+		}
+		return err
+	})
+	c.awaitCount("wind", "power", 2)
+}
