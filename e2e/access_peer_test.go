@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -28,10 +29,35 @@ func (c cluster) members() roster.Roster {
 	return restored.View().Roster()
 }
 
+const strangersBoot = 7
+
+// dialAs opens a connection to the first writer, with a role's credential and any id.
+func (c cluster) dialAs(role model.Role, id uint64, members roster.Roster, purpose peer.Purpose) peer.Conn {
+	c.t.Helper()
+	credentials, err := identity.Load(c.Credentials(string(role)))
+	c.check(err)
+	from := peer.Identity{
+		Member: roster.Member{ID: id, Name: "stranger", Role: role, Address: "127.0.0.1:1"},
+		Boot:   strangersBoot, Cluster: fmt.Sprintf("%s/%d", members.Cluster, members.Epoch),
+	}
+	conn, err := peer.TCP{Credentials: credentials}.Dial(c.ctx(), from, members.Writers()[0], purpose)
+	c.check(err)
+	c.t.Cleanup(conn.Close)
+	return conn
+}
+
+func TestReadersCannotKeepAWriterFromItsSnapshot(t *testing.T) {
+	c := start(t, local.Config{Writers: 1, TLS: true})
+	members := c.members()
+	for range 16 { // Each waits for an index that never comes.
+		c.dialAs(model.Reader, 1, members, peer.Purpose{Kind: peer.Snapshot, MinIndex: math.MaxUint64})
+	}
+	_, err := snapshot.Read(c.dialAs(model.Writer, 1, members, peer.Purpose{Kind: peer.Snapshot}))
+	c.check(err)
+}
+
 func TestAReaderCannotSpeakForAnotherMember(t *testing.T) {
 	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
-	credentials, err := identity.Load(c.Credentials(string(model.Reader)))
-	c.check(err)
 	var members roster.Roster
 	c.eventually("the reader is a member", func(context.Context) error {
 		if members = c.members(); len(members.Members) != 2 {
@@ -40,20 +66,13 @@ func TestAReaderCannotSpeakForAnotherMember(t *testing.T) {
 		return nil
 	})
 	// leave says under an id that it is leaving, and reports whether the writer listened.
-	const boot = 7
 	leave := func(id uint64) bool {
-		from := peer.Identity{
-			Member: roster.Member{ID: id, Name: "stranger", Role: model.Reader, Address: "127.0.0.1:1"},
-			Boot:   boot, Cluster: fmt.Sprintf("%s/%d", members.Cluster, members.Epoch),
-		}
-		conn, err := peer.TCP{Credentials: credentials}.Dial(c.ctx(), from, members.Writers()[0], peer.Purpose{Kind: peer.Feed})
-		c.check(err)
-		defer conn.Close()
+		conn := c.dialAs(model.Reader, id, members, peer.Purpose{Kind: peer.Feed})
 		c.check(errors.Join(conn.Send(&peerpb.Ask{Leaving: true}), conn.Flush()))
-		_, err = conn.Receive()
+		_, err := conn.Receive()
 		return err == nil
 	}
-	if !leave(rights.LearnerID(boot)) {
+	if !leave(rights.LearnerID(strangersBoot)) {
 		t.Error("a reader was not heard under its own id")
 	}
 	for _, m := range members.Members {

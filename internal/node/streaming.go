@@ -22,17 +22,20 @@ const (
 )
 
 func (w *writer) serveSnapshot(call peer.Call) {
-	defer w.snapshotStreams.Add(-1)
-	if w.snapshotStreams.Add(1) > maxSnapshotStreams {
-		call.Decline("busy with other snapshots")
-		return
-	}
-	conn, _, err := w.accept(call, model.Writer, model.Reader, model.Compactor)
+	conn, from, err := w.accept(call, model.Writer, model.Reader, model.Compactor)
 	if err != nil {
 		return
 	}
-	runtime := w.cfg.Runtime
+	// Writers are counted apart, or readers that never finish could keep one from catching up.
+	runtime, streams := w.cfg.Runtime, &w.snapshotsToLearners
+	if from.Role == model.Writer {
+		streams = &w.snapshotsToWriters
+	}
 	conn.converse(w.ctx, func(ctx context.Context) {
+		defer streams.Add(-1)
+		if streams.Add(1) > maxSnapshotStreams {
+			return // The receiver tries again.
+		}
 		waiting, cancel := runtime.WithTimeout(ctx, snapshotPatience)
 		defer cancel()
 		if w.applied() == 0 || w.node.waitApplied(waiting, call.Purpose().MinIndex) != nil {

@@ -34,7 +34,7 @@ type writer struct {
 	progress   atomic.Pointer[voter.Testimony]
 	overloaded atomic.Bool
 
-	snapshotStreams atomic.Int32
+	snapshotsToWriters, snapshotsToLearners atomic.Int32
 }
 
 // runWriter takes part in Raft until ctx ends or something fails.
