@@ -77,7 +77,7 @@ func (n *Node) createIdentity() (identity, error) {
 // is there already is from an attempt that crashed, and has never been written to.
 func (n *Node) bind(id identity, claim discovery.Claim) (identity, error) {
 	if id.Cluster = claim.Cluster; id.Role == model.Writer {
-		id.Version = min(level.FromStored(claim.Level), level.Newest)
+		id.Version = claim.Level
 		if err := n.dir.moveAside(n.cfg.Runtime.Wall(), logDir); err != nil {
 			return id, err
 		}
@@ -95,7 +95,7 @@ func (n *Node) join(ctx context.Context, id identity) (discovery.Claim, error) {
 	}
 	claim, err := discovery.Stake(ctx, n.cfg.Bucket, discovery.Claim{
 		Cluster: discovery.Cluster{ID: n.randomText(), Epoch: 1}, Founder: id.ID, ExpectWriters: n.cfg.ExpectWriters,
-		Level: level.Newest.Stored(),
+		Level: level.Newest,
 	})
 	if err != nil {
 		return claim, err
@@ -118,6 +118,7 @@ func (n *Node) join(ctx context.Context, id identity) (discovery.Claim, error) {
 // genesisOf returns the first state of an epoch: an empty one, or the one that a restore left.
 func (n *Node) genesisOf(ctx context.Context, claim discovery.Claim, founder roster.Member) (*state.State, error) {
 	members := roster.Found(claim.ID, claim.Epoch, founder, claim.ExpectWriters)
+	members.Level = claim.Level // An older build may have made the claim, and others of it may have joined.
 	if claim.Seed == "" {
 		return state.New(members), nil
 	}

@@ -76,6 +76,7 @@ func (n *Node) runWriter(ctx context.Context, id identity, fresh bool) (err erro
 	})
 	w.start(w.paceFeeds)
 	w.start(func(ctx context.Context) error { return w.keepSnapshots(ctx, id) })
+	w.start(func(ctx context.Context) error { return w.raiseClaim(ctx, id.Cluster) })
 	w.start(w.closeIdleLinks)
 	return w.wait()
 }

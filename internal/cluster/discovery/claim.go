@@ -9,13 +9,14 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
 const (
-	// version is the format of the claim and the witnesses.
+	// version is the format of every object but the claim, whose version is the cluster's level.
 	version = 1
-	// ClaimKey is written once by the founder, and again only by a restore.
+	// ClaimKey is written by the founder, and again by a restore and when the level rises.
 	ClaimKey = "_keelson/cluster"
 )
 
@@ -38,22 +39,23 @@ type Claim struct {
 	// the first writer that comes.
 	Founder       uint64 `json:"founder,string"`
 	ExpectWriters int    `json:"expectWriters"`
-	// Level is what the cluster was founded at, as level.Stored gives it. It may have risen since.
-	Level uint32 `json:"level,omitempty"`
+	// Level is one that the cluster has reached. It is stored as the object's version, so a build that
+	// does not support it is refused as it starts.
+	Level level.Level `json:"-"`
 	// Seed is the key of the state that a restored epoch begins with.
 	Seed string `json:"seed,omitempty"`
 }
 
 // ReadClaim returns the claim, or bucket.ErrNotFound.
 func ReadClaim(ctx context.Context, store bucket.Store) (Claim, error) {
-	claim, _, err := read[Claim](ctx, store, ClaimKey)
+	claim, _, err := ReadClaimToReplace(ctx, store)
 	return claim, err
 }
 
 // Stake claims the bucket unless it is claimed already, and returns the claim that stands. It is
 // safe to repeat after any error.
 func Stake(ctx context.Context, store bucket.Store, claim Claim) (Claim, error) {
-	if _, err := write(ctx, store, ClaimKey, claim, ""); !errors.Is(err, bucket.ErrPrecondition) {
+	if err := Replace(ctx, store, claim, ""); !errors.Is(err, bucket.ErrPrecondition) {
 		return claim, err
 	}
 	standing, etag, err := ReadClaimToReplace(ctx, store)
@@ -66,13 +68,26 @@ func Stake(ctx context.Context, store bucket.Store, claim Claim) (Claim, error) 
 
 // ReadClaimToReplace is ReadClaim with the ETag that Replace needs.
 func ReadClaimToReplace(ctx context.Context, store bucket.Store) (Claim, string, error) {
-	return read[Claim](ctx, store, ClaimKey)
+	stored, etag, err := readUpTo[Claim](ctx, store, ClaimKey, int(level.Newest))
+	stored.Value.Level = level.Level(stored.Version)
+	return stored.Value, etag, err
 }
 
 // Replace writes the claim if the stored one has the ETag, or with none if it is absent.
 func Replace(ctx context.Context, store bucket.Store, claim Claim, etag string) error {
-	_, err := write(ctx, store, ClaimKey, claim, etag)
+	_, err := versioned[Claim]{int(max(claim.Level, level.One)), claim}.write(ctx, store, ClaimKey, etag)
 	return err
+}
+
+// RaiseClaim records that a cluster has reached a level. It leaves the claim of another cluster or
+// epoch alone, since a restore may have gone back to a lower level. It is safe to repeat.
+func RaiseClaim(ctx context.Context, store bucket.Store, cluster Cluster, to level.Level) error {
+	claim, etag, err := ReadClaimToReplace(ctx, store)
+	if err != nil || claim.Cluster != cluster || claim.Level >= to {
+		return err
+	}
+	claim.Level = to
+	return Replace(ctx, store, claim, etag)
 }
 
 // versioned is the stored form of an object.
@@ -81,23 +96,32 @@ type versioned[T any] struct {
 	Value   T   `json:"value"`
 }
 
-func read[T any](ctx context.Context, store bucket.Store, key string) (value T, etag string, err error) {
+// readUpTo reads an object of any version from 1 to newest. With ErrVersion it still returns the ETag.
+func readUpTo[T any](ctx context.Context, store bucket.Store, key string, newest int) (stored versioned[T], etag string, err error) {
 	body, etag, err := store.Get(ctx, key)
 	if err != nil {
-		return value, "", fmt.Errorf("read %s: %w", key, err)
+		return stored, "", fmt.Errorf("read %s: %w", key, err)
 	}
-	var stored versioned[T]
-	if err := json.Unmarshal(body, &stored); err != nil || stored.Version != version {
-		return value, "", fmt.Errorf("%s has an %w: this build reads version %d", key, ErrVersion, version)
+	if err := json.Unmarshal(body, &stored); err != nil || stored.Version < 1 || stored.Version > newest {
+		return versioned[T]{}, etag, fmt.Errorf("%s has an %w: this build reads up to version %d", key, ErrVersion, newest)
 	}
-	return stored.Value, etag, nil
+	return stored, etag, nil
 }
 
-// write replaces the object that has the ETag, or with none creates it.
-func write[T any](ctx context.Context, store bucket.Store, key string, value T, etag string) (string, error) {
-	body, err := json.Marshal(versioned[T]{version, value})
+func (v versioned[T]) write(ctx context.Context, store bucket.Store, key, etag string) (string, error) {
+	body, err := json.Marshal(v)
 	if err != nil {
 		return "", err
 	}
 	return bucket.Replace(ctx, store, key, body, etag)
+}
+
+func read[T any](ctx context.Context, store bucket.Store, key string) (value T, etag string, err error) {
+	stored, etag, err := readUpTo[T](ctx, store, key, version)
+	return stored.Value, etag, err
+}
+
+// write replaces the object that has the ETag, or with none creates it.
+func write[T any](ctx context.Context, store bucket.Store, key string, value T, etag string) (string, error) {
+	return versioned[T]{version, value}.write(ctx, store, key, etag)
 }

@@ -35,13 +35,13 @@ func anchors(page string) (names []string) {
 func TestTheTableOfFormatsIsCurrent(t *testing.T) {
 	page := read(t, "docs/architecture.md")
 	for what, file := range map[string]string{
-		"Snapshots, checkpoints and backups":         "internal/storage/snapshot/manifest.go",
-		"Commands":                                   "internal/state/level1.go",
-		"`_keelson/cluster` and `_keelson/writers/`": "internal/cluster/discovery/claim.go",
-		"`_keelson/head`":                            "internal/maintenance/head.go",
-		"The engine's Parquet files":                 "engine/internal/parquetfile/schema.go",
-		"Between nodes, `keelson-peer`":              "internal/cluster/peer/handshake.go",
-		"The data of `keelson bucket`":               "internal/lab/s3server/disk/disk.go",
+		"Snapshots, checkpoints and backups": "internal/storage/snapshot/manifest.go",
+		"Commands":                           "internal/state/level1.go",
+		"`_keelson/writers/`":                "internal/cluster/discovery/claim.go",
+		"`_keelson/head`":                    "internal/maintenance/head.go",
+		"The engine's Parquet files":         "engine/internal/parquetfile/schema.go",
+		"Between nodes, `keelson-peer`":      "internal/cluster/peer/handshake.go",
+		"The data of `keelson bucket`":       "internal/lab/s3server/disk/disk.go",
 	} {
 		declared := regexp.MustCompile(`(?i)(?:version|format|protocol) += \D*(\d+)`).FindStringSubmatch(read(t, file))
 		if declared == nil || !strings.Contains(page, "| "+what+" | "+declared[1]+" ") {

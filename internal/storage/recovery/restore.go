@@ -50,6 +50,7 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	claim := discovery.Claim{
 		Cluster:       discovery.Cluster{ID: r.Cluster, Epoch: epoch.Number},
 		ExpectWriters: cmp.Or(expectWriters, r.source.View().Roster().ExpectWriters),
+		Level:         r.source.Level(),
 		Seed:          checkpoint.SeedKey(model.NewID()),
 	}
 	if err := r.upload(ctx, claim.Seed); err != nil {
