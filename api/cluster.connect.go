@@ -54,7 +54,7 @@ type ClusterServiceClient interface {
 	TransferLeadership(context.Context, *connect.Request[TransferLeadershipRequest]) (*connect.Response[TransferLeadershipResponse], error)
 	// RemoveMember removes a member for good.
 	RemoveMember(context.Context, *connect.Request[RemoveMemberRequest]) (*connect.Response[RemoveMemberResponse], error)
-	// FinishUpgrade raises the cluster, for good, to the newest level of the answering node. It is
+	// FinishUpgrade raises the cluster, for good, to the newest level of the answering writer. It is
 	// refused while a voter is down, or a live member does not support that level. It may be repeated.
 	FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error)
 }
@@ -133,7 +133,7 @@ type ClusterServiceHandler interface {
 	TransferLeadership(context.Context, *connect.Request[TransferLeadershipRequest]) (*connect.Response[TransferLeadershipResponse], error)
 	// RemoveMember removes a member for good.
 	RemoveMember(context.Context, *connect.Request[RemoveMemberRequest]) (*connect.Response[RemoveMemberResponse], error)
-	// FinishUpgrade raises the cluster, for good, to the newest level of the answering node. It is
+	// FinishUpgrade raises the cluster, for good, to the newest level of the answering writer. It is
 	// refused while a voter is down, or a live member does not support that level. It may be repeated.
 	FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error)
 }

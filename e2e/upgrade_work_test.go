@@ -22,8 +22,8 @@ import (
 
 const (
 	workPause = 100 * time.Millisecond
-	// roundsPerWindow gives each minute enough files for a compaction.
-	roundsPerWindow = 12
+	// roundsPerHour gives an hour of data enough files for a compaction, and then leaves it quiet.
+	roundsPerHour = 12
 	// roundsPerOrder spaces the rounds that add a table with a delete and a retention.
 	roundsPerOrder = 10
 )
@@ -49,7 +49,7 @@ type work struct {
 func (c cluster) startWork(patient bool) *work {
 	c.t.Helper()
 	ctx, stop := context.WithCancel(c.t.Context())
-	w := &work{cluster: c, patient: patient, stop: stop, began: hoursAgo(3), tables: map[string][]point{}}
+	w := &work{cluster: c, patient: patient, stop: stop, began: hoursAgo(1000), tables: map[string][]point{}}
 	for i, nodes := 0, c.Nodes(); i < len(nodes); i++ {
 		w.clients = append(w.clients, c.client(slices.Concat(nodes[i:], nodes[:i])...))
 	}
@@ -95,7 +95,7 @@ func (w *work) round(n int) error {
 	ctx, cancel := context.WithTimeout(context.Background(), localtest.Patience)
 	defer cancel()
 	cl := w.clients[n%len(w.clients)]
-	fresh := readings(w.began.Add(time.Duration(n/roundsPerWindow)*time.Minute+time.Duration(n%roundsPerWindow)*time.Second), 1)
+	fresh := readings(w.began.Add(time.Duration(n/roundsPerHour)*time.Hour+time.Duration(n%roundsPerHour)*time.Second), 1)
 	if err := w.ingest(ctx, n, "wind", fresh); err != nil {
 		return err
 	}
@@ -193,6 +193,13 @@ func (w *work) checkDone() {
 	w.t.Helper()
 	w.awaitRounds()
 	w.end()
+	w.eventually("the compactor has merged files", func(ctx context.Context) error {
+		files, err := list(ctx, w.clients[0], "wind")
+		if err == nil && int64(len(files)) >= w.rounds.Load() {
+			err = fmt.Errorf("%d writes are in %d files", w.rounds.Load(), len(files))
+		}
+		return err
+	})
 	slices.SortFunc(w.added, model.ID.Compare)
 	for _, n := range w.Running() {
 		cl := w.client(n)

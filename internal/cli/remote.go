@@ -92,11 +92,11 @@ func (s *session) showf(answer proto.Message, format string, args ...any) error 
 	return s.show(answer, func() { fmt.Fprintf(s.Out, format+"\n", args...) })
 }
 
-// only returns a session with one node.
-func (s *session) only(url string) (*session, error) {
-	one := *s.remote
-	one.URL = []string{url}
-	return one.ProvideSession(s.Console)
+// only returns a session with just these nodes.
+func (s *session) only(urls ...string) (*session, error) {
+	other := *s.remote
+	other.URL = urls
+	return other.ProvideSession(s.Console)
 }
 
 func (s *session) status(ctx context.Context) (*api.GetStatusResponse, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -112,16 +113,34 @@ func (c *upgradeFinish) Run(ctx context.Context, s *session) error {
 			return unchanged(err)
 		}
 	}
-	finished, err := call(ctx, s, s.Cluster.FinishUpgrade, &api.FinishUpgradeRequest{})
+	finished, err := s.finishUpgrade(ctx, upgrade.Members)
 	switch {
 	case connect.CodeOf(err) == connect.CodeUnimplemented:
 		return unchanged(fmt.Errorf("the cluster cannot leave level 1: on the first release: %s", strings.Join(olderThan(uint32(level.Two), upgrade), ", ")))
+	case api.RefusalIn(err) != nil:
+		return unchanged(err)
 	case err != nil:
-		return err
+		return fmt.Errorf("the outcome is unknown, and the command is safe to run again: %w", err)
 	case finished.Level == upgrade.Level:
 		return s.showf(finished, "The cluster is already at level %d.", finished.Level)
 	}
 	return s.showf(finished, "The cluster is at level %d, from index %d.", finished.Level, finished.Index)
+}
+
+// finishUpgrade needs a writer, so it tries the voters after the given nodes, which may be readers.
+func (s *session) finishUpgrade(ctx context.Context, members []*api.Member) (*api.FinishUpgradeResponse, error) {
+	urls := slices.Clone(s.URL)
+	for _, m := range members {
+		if m.Voter {
+			urls = append(urls, m.Address)
+		}
+	}
+	wider, err := s.only(urls...)
+	if err != nil {
+		return nil, err
+	}
+	defer wider.Close()
+	return call(ctx, wider, wider.Cluster.FinishUpgrade, &api.FinishUpgradeRequest{})
 }
 
 // olderThan names the members that are known not to support a level, if they vote or are live.

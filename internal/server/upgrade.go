@@ -50,14 +50,14 @@ func (s *Server) FinishUpgrade(ctx context.Context, _ *connect.Request[api.Finis
 func (s *Server) awaitSupport(ctx context.Context) error {
 	for deadline := time.Now().Add(newsPatience); ; {
 		status := s.status()
-		s.leader.complete(status)
 		support, late := supportIn(status), time.Now().After(deadline)
-		informed := status.FailureTolerance != nil && len(status.Members) > 0
 		switch {
-		case informed && support.obstacles() == "" && (late || len(support.unheard) == 0):
+		case status.Role != string(model.Writer): // This reason makes a client try its next node.
+			return model.Refuse(model.Unreachable, "%s is a %s, and only a writer can finish an upgrade", status.Name, status.Role)
+		case status.Level == 0:
+			return model.Refuse(model.NoMajority, "%s does not know the members yet", status.Name)
+		case support.obstacles() == "" && (late || len(support.unheard) == 0):
 			return nil
-		case late && !informed:
-			return model.Refuse(model.NoMajority, "%s has no news of the members' builds", status.Name)
 		case late:
 			return model.Refuse(model.Precondition, "the cluster cannot rise to level %d: %s", level.Newest, support.obstacles())
 		case !machine.Sleep(ctx, newsInterval):

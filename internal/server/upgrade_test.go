@@ -1,6 +1,7 @@
 package server
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -40,9 +41,7 @@ func TestWhatKeepsTheLevelFromRising(t *testing.T) {
 		{map[uint64]roster.Report{2: released, 3: down, 4: released}, "on an older build: writer-2; down, and voting: writer-3; build not yet known: reader-1", false},
 	} {
 		members, reports := rolled()
-		for id, report := range c.news {
-			reports[id] = report
-		}
+		maps.Copy(reports, c.news)
 		status := &api.GetStatusResponse{Leader: founder.Name, Level: 1, NewestLevel: 2, Members: membersOf(members, reports)}
 		if got := supportIn(status).obstacles(); got != c.want {
 			t.Errorf("got %q, want %q", got, c.want)

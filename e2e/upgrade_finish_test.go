@@ -1,0 +1,184 @@
+package e2e_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// switchTo restarts nodes on a build, one by one.
+func (c cluster) switchTo(binary string, nodes ...*local.Node) {
+	c.t.Helper()
+	for _, n := range nodes {
+		n.Binary = binary
+		c.check(n.Restart())
+		c.check(n.WaitReady(c.ctx()))
+	}
+}
+
+// awaitCheckpoint waits until the bucket's newest checkpoint is of a level.
+func (c cluster) awaitCheckpoint(want level.Level) {
+	c.t.Helper()
+	store := c.objects()
+	c.eventually("there is a checkpoint of the level", func(ctx context.Context) error {
+		manifest, err := checkpoint.Newest(ctx, store, checkpoint.AnyEpoch)
+		if err == nil && manifest.Level() != want {
+			err = fmt.Errorf("the newest is of level %d", manifest.Level())
+		}
+		return err
+	})
+}
+
+// checkSupport fails the test unless `keelson upgrade`, asking one node, shows these newest levels.
+func (c cluster) checkSupport(asked *local.Node, want map[string]uint32) {
+	c.t.Helper()
+	c.eventually("the members' builds are shown", func(context.Context) error {
+		var shown api.Upgrade
+		c.check(protojson.Unmarshal([]byte(c.keelson("upgrade", "--json", "--url", asked.URL())), &shown))
+		got := map[string]uint32{}
+		for _, m := range shown.Members {
+			got[m.Name] = m.Report.GetBuild().GetNewestLevel()
+		}
+		if fmt.Sprint(got) != fmt.Sprint(want) || shown.Level != 1 {
+			return fmt.Errorf("level %d, and %v", shown.Level, got)
+		}
+		return nil
+	})
+}
+
+func TestANewClusterIsAtTheNewestLevel(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	c.try("upgrade").expect(t, 0, fmt.Sprint("is at level ", level.Newest), "writer-1")
+	c.try("upgrade", "finish").expect(t, 0, "already")
+	c.awaitCheckpoint(level.Newest)
+}
+
+func TestTheFinishNamesWhoIsInItsWay(t *testing.T) {
+	t.Parallel()
+	released, current := builds(t)
+	c := start(t, local.Config{Binary: released, BucketBinary: current, Writers: 3, Readers: 2})
+	writers, readers := c.Nodes(model.Writer), c.Nodes(model.Reader)
+	refused := func(names ...string) {
+		t.Helper()
+		said := c.try("upgrade", "finish", "--yes").expect(t, 1, append(names, "nothing was changed")...).err
+		if named := strings.Count(said, "writer-") + strings.Count(said, "reader-"); named != len(names) {
+			t.Errorf("only %q are in the way: %s", names, said)
+		}
+		c.awaitLevel(level.One)
+	}
+	shown := map[string]uint32{"writer-1": 1, "writer-2": 1, "writer-3": 1, "reader-1": 1, "reader-2": 1}
+	c.checkSupport(writers[0], shown)
+	refused("writer-1", "writer-2", "writer-3", "reader-1", "reader-2")
+
+	c.switchTo(current, writers[0], writers[1], readers[0])
+	shown["writer-1"], shown["writer-2"], shown["reader-1"] = 2, 2, 2
+	for _, n := range c.Nodes() {
+		c.checkSupport(n, shown)
+	}
+	refused("writer-3", "reader-2")
+
+	c.switchTo(current, writers[2])
+	refused("reader-2")
+	c.eventually("status names the reader", func(context.Context) error { return c.try("status").is(3, "upgrade finish", "reader-2") })
+
+	c.switchTo(current, readers[1])
+	c.check(writers[2].Stop())
+	c.eventually("the writer is down", func(context.Context) error { return c.try("status").is(3, "writer_down") })
+	refused("writer-3")
+
+	c.switchTo(current, writers[2])
+	c.keelson("upgrade", "finish", "--yes", "--url", readers[0].URL())
+	c.awaitLevel(level.Newest)
+}
+
+func TestAfterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	released, current := builds(t)
+	c := start(t, local.Config{Binary: released, BucketBinary: current, Writers: 3, Readers: 2})
+	writer, reader, forgotten := c.Node("writer-1"), c.Node("reader-1"), c.Node("reader-2")
+	points := readings(hoursAgo(1), 20)
+	c.write("wind", points)
+	c.switchTo(current, append(c.Nodes(model.Writer), reader)...)
+
+	// A reader that is not live holds nothing up. It must stop when it wakes, and not serve on.
+	forgotten.Freeze()
+	c.eventually("the upgrade is finished", func(context.Context) error { return c.try("upgrade", "finish", "--yes").is(0) })
+	forgotten.Thaw()
+	c.eventually("the forgotten reader has stopped", func(context.Context) error {
+		if said := forgotten.LogTail(); forgotten.Running() || !strings.Contains(said, "this build reads") {
+			return fmt.Errorf("its log ends:\n%s", said)
+		}
+		return nil
+	})
+	c.awaitCheckpoint(level.Newest)
+
+	fresh, err := c.NewNode(model.Reader)
+	c.check(err)
+	for _, n := range []*local.Node{writer, reader, fresh} {
+		c.check(n.Stop())
+		n.Binary = released
+		run(t, c.Environ(), n.Argv()...).expect(t, 1, "format", "this build reads")
+		c.switchTo(current, n)
+		if aside, _ := filepath.Glob(filepath.Join(n.Data, "set-aside", "*", "snapshot")); len(aside) > 0 {
+			t.Errorf("%s was set aside", aside)
+		}
+		c.check(holdsExactly(c.ctx(), c.client(n), "wind", time.Second, points))
+	}
+	c.checkSameState()
+}
+
+// A backup of level 1 is the way back after the finish, whichever build wrote it or restores it.
+func TestARestoreKeepsTheLevelOfItsSource(t *testing.T) {
+	t.Parallel()
+	released, current := builds(t)
+	c := start(t, local.Config{Binary: released, BucketBinary: current, Writers: 1})
+	writer, points := c.leader(), readings(hoursAgo(1), 20)
+	c.write("wind", points)
+	backup := func() string {
+		path := filepath.Join(t.TempDir(), "backup")
+		c.keelson("backup", path)
+		return path
+	}
+	restoreWith := func(binary string, args ...string) outcome {
+		c.check(writer.Wipe())
+		argv := []string{binary, "restore", "--bucket", c.Store.Location(), "--s3-endpoint", c.Store.URL, "--yes"}
+		return run(t, c.Environ(), append(argv, args...)...)
+	}
+	resumeWith := func(binary string, at level.Level) {
+		t.Helper()
+		c.switchTo(binary, writer)
+		c.awaitLevel(at)
+		c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, points))
+		c.awaitCheckpoint(at)
+	}
+
+	ofRelease := backup()
+	restoreWith(current, "--from", ofRelease).expect(t, 0)
+	resumeWith(current, level.One)
+
+	unfinished := backup()
+	restoreWith(released, "--from", unfinished).expect(t, 0)
+	resumeWith(current, level.One)
+
+	c.keelson("upgrade", "finish", "--yes")
+	c.awaitCheckpoint(level.Newest)
+	finished := backup()
+	restoreWith(released, "--from", finished).expect(t, 1, "nothing was changed", "this build reads")
+	restoreWith(current).expect(t, 0)
+	resumeWith(current, level.Newest)
+
+	restoreWith(current, "--from", unfinished).expect(t, 0)
+	resumeWith(released, level.One)
+}
