@@ -73,7 +73,7 @@ func (u *unsynced) note(n notification) {
 func (u *unsynced) lose(dir string) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	survivors := func(length int64) int64 { return max(0, rand.Int64N(2*max(length, 1))-length) }
+	survivors := func(length int64) int64 { return min(length, max(0, rand.Int64N(2*max(length, 1))-length)) }
 	return eachFile(dir, func(path string, info fs.FileInfo) error {
 		p := u.files[inode(info)]
 		if p == nil {
