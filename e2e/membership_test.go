@@ -104,7 +104,7 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 		var senders sync.WaitGroup
 		for _, other := range c.Nodes() {
 			if other != n {
-				senders.Go(func() { c.commitWithNoRetry(restarting, other) })
+				senders.Go(func() { c.commitWithNoRetry(restarting, other, "") })
 			}
 		}
 		err := errors.Join(n.Restart(), n.WaitReady(c.ctx()))
@@ -116,11 +116,14 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 }
 
 // commitWithNoRetry sends changes to one node until ctx ends. No client is there to hide a failure.
-func (c cluster) commitWithNoRetry(ctx context.Context, n *local.Node) {
+func (c cluster) commitWithNoRetry(ctx context.Context, n *local.Node, token string) {
 	catalog := api.NewCatalogServiceClient(c.HTTP, n.URL())
 	for ctx.Err() == nil {
-		change := &api.CommitRequest{Id: model.NewID().String(), Add: api.FilesOf([]model.File{foreignFile("plain", time.Now())})}
-		if _, err := catalog.Commit(c.t.Context(), connect.NewRequest(change)); err != nil {
+		change := connect.NewRequest(&api.CommitRequest{Id: model.NewID().String(), Add: api.FilesOf([]model.File{foreignFile("plain", time.Now())})})
+		if token != "" {
+			change.Header().Set("Authorization", "Bearer "+token)
+		}
+		if _, err := catalog.Commit(c.t.Context(), change); err != nil {
 			c.t.Errorf("a change through %s failed: %v", n.Name, err)
 			return
 		}

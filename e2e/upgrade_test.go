@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -38,7 +40,7 @@ func (w *work) roll(binary string, nodes ...*local.Node) {
 		var senders sync.WaitGroup
 		for _, other := range w.Running() {
 			if other != n {
-				senders.Go(func() { w.commitWithNoRetry(restarting, other) })
+				senders.Go(func() { w.commitWithNoRetry(restarting, other, w.token) })
 			}
 		}
 		n.Binary = binary
@@ -128,6 +130,8 @@ func TestRunbookUpgradeAndRollBack(t *testing.T) {
 	c.try("upgrade", "finish").expect(t, 0, "already")
 	c.eventually("status is calm", func(context.Context) error { return c.try("status").is(0) })
 
+	// From level 2, a reader passes on only a change that comes with a token.
+	w.token = strings.TrimSpace(c.keelson("issue", "token", "sender", "--right", "ingest", "--authority", c.Credentials(identity.AuthorityDir)))
 	w.roll(current, c.Nodes()...)
 	w.checkDone()
 }

@@ -34,6 +34,8 @@ type work struct {
 	cluster
 	// patient is set if faults are under way. A call may then fail and be repeated, but never be wrong.
 	patient bool
+	// token, if set, is what the senders of a roll show in place of a certificate.
+	token   string
 	clients []*client.Client
 	stop    context.CancelFunc
 	running sync.WaitGroup
