@@ -12,21 +12,28 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/log"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A claim that names no level gives each writer a log of level 1, as in a cluster that has been upgraded.
 func TestALogOfLevelOneIsUpgradedWithItsCluster(t *testing.T) {
 	store := bucket.NewMemory(time.Now)
-	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "old", Epoch: 1}, ExpectWriters: 3}
+	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "old", Epoch: 1}, ExpectWriters: 3, Level: level.One}
 	if err := discovery.Replace(t.Context(), store, claim, ""); err != nil {
 		t.Fatal(err)
 	}
 	c := newClusterIn(t, store, 3)
 	names := slices.Collect(maps.Keys(c.nodes))
+	c.save(c.leader())
+	_, err := c.nodes[c.leader()].Propose(t.Context(), state.EncodeRaise(level.Two))
+	c.must(err)
+	c.await("the claim is raised", func() bool {
+		claim, err := discovery.ReadClaim(t.Context(), store)
+		return err == nil && claim.Level == level.Two
+	})
 	for _, name := range names {
 		c.await(name+" has marked its directory", func() bool {
 			c.save(name)
