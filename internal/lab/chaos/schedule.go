@@ -74,7 +74,7 @@ func (s *Stage) Random(length time.Duration) {
 	for i := range visitors {
 		run(len(lanes)+2+i, new(sync.Mutex), 0, 4*time.Second, func(r *rand.Rand) { s.Visit(between(r, 0, 2*time.Second)) })
 	}
-	run(1, &sc.cluster, 5*time.Second, 15*time.Second, sc.episode)
+	run(1, &sc.cluster, 5*time.Second, 25*time.Second, sc.episode)
 	running.Wait()
 }
 
