@@ -14,7 +14,16 @@ each `pwrite` replaced, and puts them back after the kill. It cannot undo a rena
 front listens only while the node does. Opening it eagerly failed three tests with "address in use"; the likely cause is a
 child, forked at that moment, that still held the socket with which the port had been probed.
 
+## The one excuse for a majority
+
+A bare majority that cannot use the bucket has nowhere to leave evidence against an old disk, and may refuse changes. The checker could
+have worked that out from overlapping faults, but a slow recovery would then have widened the excuse unseen. So one episode declares it,
+from just before the bucket fails until just after it returns, and only with an odd number of writers. Meanwhile each change must be
+saved, or refused within 2 s. The random lanes never get there: a fault of one writer's bucket uses up one of the writers that can be spared.
+
 ## Making answers checkable
+
+This was the first checker. [The promise check](promise-check.md) tells how it was merged with that of `verify`.
 
 - Every change adds a file with a new id, and removes only files that were listed. The listings then tell whether a change in
   doubt was applied, so the checker knows the exact catalog at every index.

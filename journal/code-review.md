@@ -34,7 +34,7 @@ from build to build, and all 200 then differed.
   What they share is in `peerpb/op.go`.
 - **`sim` mirrors the loops of `consensus`,** so a change to how a Core is driven must be made in both. Nothing checks that.
 - **`voter.Core` is one type spread over twenty files,** and any of them can reach any field.
-- The engine, `verify` and the example keep their own small helpers, because they may not import the internal ones.
+- The engine, `internal/lab/promise` and the example keep their own small helpers, because they may not import the internal ones.
   `bench` still has its own sleep too.
 - `chaos` and `e2e` each spell out how to open a local cluster's bucket. A method in `local` was tried, and brought the AWS SDK
   into the etcd benchmark's module.

@@ -4,6 +4,60 @@
 with it. `verify/` was written from the design, the README, `docs/` and the public `.proto` files, with Go's standard library
 alone, before any of the product's source had been read. Drafts of those pages were used too, and hinted at findings 1 and 3.
 
+## One load and one checker
+
+At first `chaos` had a load, a record and 15 checks of its own, and `verify` had 32 checks and a rig of its own. So the stricter
+checks never saw a partition or a failing disk, and the stricter faults never met them. Both now use `internal/lab/promise`.
+
+| Option | |
+|---|---|
+| Keep the module `verify`, and import it from `chaos` | Needs a `replace` directive, which `go install ...@version` refuses. |
+| Build on the checker of `chaos` | It used the product's types and client, which is what independence rules out. |
+| **Build on that of `verify`, inside the main module** | Chosen. A lint test lets it import nothing else in the module. It may use libraries. |
+| Use it in the benchmark and the simulator too | Not done. The benchmark keeps sums, so that checking does not weigh on it, and the simulator checks inside the nodes. |
+
+| Lines, without tests | Before | After |
+|---|---|---|
+| Records and checks | 2,502 | 1,845 |
+| Loads | 1,626 | 1,138 |
+| All of `chaos`, `verify` and `promise` | 6,068 | 4,701 |
+
+The 32 checks of `verify`, listed below, all stay. The 15 of `chaos` are now the headings of its report, and this is what each added:
+
+| Check of `chaos` | Added |
+|---|---|
+| A saved change is never lost | Every node's last listing; changes that were only seen; retries of deletes and policies |
+| A refused change is never applied | A 503 that says "nothing was written" is held to it |
+| Queries hold each saved point once | Queries of all series; stray and repeated rows; resent writes; retention that changes |
+| Only writers vote and lead | Roles as they were started, not as they are reported; the nodes that runs name |
+| Each window lands once | Nothing |
+| No maintenance is skipped | New: *no retention or delete is left undone*. Every file that left the catalog must go, not a sample |
+| An old term has no effect | New, from the bucket's log: *every write is conditional*, *the bucket refuses an old term*, *all work passes the gate*. Swaps of the head |
+| No live object is missing | Deletes in the bucket's log, against later listings |
+| A writer leads within 10 s | Faults as intervals that overlap; `--slack` |
+| No majority means explicit refusal | New: *spared nodes save or refuse, and serve*, which needs no probes |
+| Leader reads are linearizable | New: *porcupine finds an order*, as a second opinion on the indexes |
+| An answer matches its index; a watch has no gap | Nothing |
+| An answer is as fresh as labeled | Listings of the engine's tables |
+| Nodes recover by themselves | Nodes that end by themselves |
+
+The 38 checks have 96 planted bugs. The old rig's faults that `chaos` lacked moved there: a frozen bucket, everything down at once,
+a lost disk with no bucket, refusals during that trap, and readers that start in an outage or end by SIGTERM.
+
+Two checks had to learn of faults that they had never met. A node is not held to "ready throughout" if its process restarted between
+two probes, and a read is not taken for the leader's while a second process answers to the leader's name.
+
+`verify` used to wait out the retention at the end, which takes 20 s. The load now waits for what is due, shortens the retention, and
+waits again. The shortest fault test takes 8 s in all.
+
+A wrong guess: that a cluster on a shortened log would be seen to save. Every change removed listed files, which that log lacked, so
+all met a conflict and the test passed on a build with the fault. One change in five now removes nothing.
+
+On two clusters that shared four cores, `keelson chaos --duration 200s` with seed 1 and 5 writers, and seed 2 and 3 writers, broke no
+promise. The worst gaps in saves were 2.5 s and 2.6 s.
+
+The rest of this page is about the first `verify`.
+
 ## How it decides
 
 - **No search for a linearization.** Every answer carries a log index, so the product names the order itself.
@@ -99,7 +153,7 @@ On one shared 32-core machine, at load averages of up to 270, with readers comin
 
 The runs under real power loss, partitions and wrong clocks are in [separate-machines.md](separate-machines.md).
 
-The 19 kinds of fault are drawn in rounds; the first run had 18. They are in `verify/rig/faults.go`. The sharpest saves changes
+The 19 kinds of fault are drawn in rounds; the first run had 18. The sharpest saves changes
 on a bare majority, wipes or rolls back one of its disks, and runs that writer with those that lack the changes.
 
 ## Findings
