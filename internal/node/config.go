@@ -48,6 +48,7 @@ type Config struct {
 
 	// The simulator sets these low, so that a short run meets them. Zero means the default.
 	Tail             voter.Tail
+	Batches          voter.Batches
 	SnapshotInterval time.Duration
 	SegmentBytes     int
 	// Observer may be nil.
@@ -84,6 +85,9 @@ func (unobserved) Ended(error)            {}
 
 func (c Config) withDefaults() Config {
 	c.SnapshotInterval = cmp.Or(c.SnapshotInterval, defaultSnapshotInterval)
+	if c.Load == nil {
+		c.Load = func() float64 { return 0 }
+	}
 	if c.Observer == nil {
 		c.Observer = unobserved{}
 	}

@@ -48,6 +48,7 @@ func (w *writer) serveRoute(call peer.Call) {
 			w.tell(func(c *voter.Core) { c.Receive(sender, m) })
 		}
 	}
+	conn.receiving = func() { w.tell(func(c *voter.Core) { c.Receiving(sender) }) }
 	// A route that has gone silent is closed, or TCP would deliver what it holds a partition later.
 	conn.converse(w.ctx, conn.receiveAll(receive), conn.keepAlive, conn.untilSilent(routeTimeout))
 	// Each route says so, because the other may still deliver a dead leader's last words.

@@ -50,9 +50,6 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 			id, err = n.bind(id, claim)
 			return id, fresh, err
 		}
-		if errors.Is(err, discovery.ErrBehind) {
-			return id, false, fmt.Errorf("%w: %w", voter.ErrStartOver, err)
-		}
 		if errors.Is(err, discovery.ErrVersion) {
 			return id, false, err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -66,8 +67,8 @@ func (n *Node) Resign(ctx context.Context) error {
 	errLeading := errors.New("still leading")
 	w := n.writer.Load()
 	for w != nil {
-		_, err := w.call(ctx, func(c *voter.Core, done voter.Done) {
-			if c.Resign(); c.Resigned() {
+		_, err := w.call(ctx, func(c *voter.Core, done requests.Done) {
+			if c.Resign() {
 				done(model.Position{}, nil)
 			} else {
 				done(model.Position{}, errLeading)
@@ -83,10 +84,10 @@ func (n *Node) Resign(ctx context.Context) error {
 // Submit passes any request to the Core, and waits for its answer.
 func (n *Node) Submit(ctx context.Context, op *peerpb.Op) (model.Position, error) {
 	if w := n.writer.Load(); w != nil {
-		return w.call(ctx, func(c *voter.Core, done voter.Done) { c.Submit(op, done) })
+		return w.call(ctx, func(c *voter.Core, done requests.Done) { c.Submit(op, done) })
 	}
 	if r := n.reader.Load(); r != nil {
-		return n.await(ctx, r.ctx, func(done voter.Done) bool {
+		return n.await(ctx, r.ctx, func(done requests.Done) bool {
 			return r.with(func(c *learner.Core) { c.Submit(op, done) })
 		})
 	}
@@ -95,7 +96,7 @@ func (n *Node) Submit(ctx context.Context, op *peerpb.Op) (model.Position, error
 
 // await makes a request of a Core that lives as long as running, and waits for the answer. start
 // reports false if the Core never saw it.
-func (n *Node) await(ctx, running context.Context, start func(done voter.Done) bool) (model.Position, error) {
+func (n *Node) await(ctx, running context.Context, start func(done requests.Done) bool) (model.Position, error) {
 	var answer struct {
 		at    model.Position
 		err   error

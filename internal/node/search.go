@@ -43,7 +43,7 @@ func (n *Node) searchOnce(ctx context.Context, cluster discovery.Cluster, introd
 	if reached, err := checkClaim(ctx, n.cfg.Bucket, cluster); err != nil || !reached {
 		return err
 	}
-	witnesses, err := discovery.Witnesses(ctx, n.cfg.Bucket, cluster)
+	witnesses, err := discovery.Witnesses(ctx, n.cfg.Runtime, n.cfg.Bucket, cluster)
 	if err != nil {
 		n.cfg.Logger.Warn("could not look for writers in the bucket", "error", err)
 	}

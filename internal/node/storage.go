@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync/atomic"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -27,8 +24,6 @@ const (
 type storage struct {
 	log      *log.Store
 	observer Observer
-	// hardState is the newest that is durable.
-	hardState atomic.Pointer[raftpb.HardState]
 	// Raft's flow control bounds the queue.
 	queue *machine.Queue[voter.Write]
 
@@ -56,7 +51,6 @@ func (n *Node) openStorage() (*storage, voter.Stored, error) {
 	if err == nil || errors.Is(err, snapshot.ErrNone) {
 		s.log, contents, err = n.logDir().Open()
 	}
-	s.hardState.Store(contents.HardState)
 	if errors.Is(err, snapshot.ErrDamaged) || errors.Is(err, log.ErrDamaged) {
 		err = fmt.Errorf("%w: %w", voter.ErrStartOver, err)
 	}
@@ -77,7 +71,6 @@ func (s *storage) writeAll(ctx context.Context, written func(n int)) error {
 			return fmt.Errorf("write the log: %w", err)
 		}
 		for _, w := range writes {
-			s.hardState.Store(w.HardState)
 			s.observer.Stored(w.Entries)
 		}
 		written(len(writes))
@@ -88,7 +81,7 @@ func (s *storage) writeAll(ctx context.Context, written func(n int)) error {
 func (s *storage) persist(writes []voter.Write) error {
 	records := make([]log.Record, len(writes))
 	for i, w := range writes {
-		records[i] = log.Record{HardState: w.HardState, Restored: w.Snapshot != nil, Entries: w.Entries}
+		records[i] = log.Record{HardState: w.HardState, Restored: w.Reset, Entries: w.Entries}
 		if w.Snapshot != nil {
 			if _, err := s.save(w.Snapshot); err != nil {
 				return err

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -38,12 +39,14 @@ func (t *term) Term() uint64 { return t.number }
 // Propose appends a command in this term or not at all. It is never sent twice.
 func (t *term) Propose(ctx context.Context, command []byte) (model.Position, error) {
 	t.writer.cfg.Observer.Proposing(command)
-	return t.writer.call(ctx, func(c *voter.Core, done voter.Done) { c.SubmitInTerm(t.number, command, done) })
+	return t.writer.call(ctx, func(c *voter.Core, done requests.Done) { c.SubmitInTerm(t.number, command, done) })
 }
 
-// ReportGate counts an attempt to swap the head toward this writer's health.
+// ReportGate tells the Core whether the gate fails.
 func (t *term) ReportGate(err error) {
-	if t.ctx.Err() == nil {
-		t.writer.tell(func(c *voter.Core) { c.Gated(err) })
+	var reason string
+	if err != nil {
+		reason = err.Error()
 	}
+	t.writer.tell(func(c *voter.Core) { c.Behind(t.number, reason) })
 }

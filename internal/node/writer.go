@@ -5,10 +5,14 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -22,16 +26,21 @@ type writer struct {
 	cfg  Config
 	self peer.Identity
 
-	inbox     *machine.Queue[func(*voter.Core)]
-	raftLog   *voter.Log
-	feeds     feeds
-	witnesses witnesses
+	inbox   *machine.Queue[func(*voter.Core)]
+	raftLog *voter.Log
+	feeds   feeds
+	cluster discovery.Cluster
+	// records is the bucket, for the witness and the ledger.
+	records bucket.Store
+	// Each is raised when the doubts change: one for keepWitness, and one for the trials of maintenance.
+	doubted, behind machine.Signal
 	// Only the loop uses these.
 	links map[linkKey]*link
 	term  *term
 
 	// The loop publishes these for other tasks.
-	progress   atomic.Pointer[voter.Testimony]
+	progress   atomic.Pointer[discovery.Progress]
+	doubts     atomic.Pointer[voter.Doubts]
 	overloaded atomic.Bool
 
 	snapshotsToWriters, snapshotsToLearners atomic.Int32
@@ -49,11 +58,12 @@ func (n *Node) runWriter(ctx context.Context, id identity, fresh bool) (err erro
 	w := &writer{
 		storage: storage, tasks: newTasks(ctx, n.cfg.Runtime), node: n, cfg: n.cfg, self: n.newBoot(id),
 		inbox: machine.NewQueue[func(*voter.Core)](n.cfg.Runtime, inboxCapacity), links: map[linkKey]*link{},
+		cluster: id.Cluster, records: newPatientStore(n.cfg), doubted: n.cfg.Runtime.NewSignal(), behind: n.cfg.Runtime.NewSignal(),
 	}
 	defer w.end()
 	stored.Fresh = fresh
 	core, err := voter.New(voter.Config{
-		Self: w.self.Member, Boot: w.self.Boot, Build: n.cfg.Build, Settings: n.cfg.Settings, Tail: n.cfg.Tail,
+		Self: w.self.Member, Boot: w.self.Boot, Build: n.cfg.Build, Settings: n.cfg.Settings, Tail: n.cfg.Tail, Batches: n.cfg.Batches,
 		Replica: n.cfg.Replica, World: w, Logger: n.cfg.Logger,
 	}, stored, n.cfg.Runtime.Now())
 	if err != nil {
@@ -66,7 +76,9 @@ func (n *Node) runWriter(ctx context.Context, id identity, fresh bool) (err erro
 	n.writer.Store(w)
 	defer n.writer.Store(nil)
 
-	w.startWitnesses(id.Cluster)
+	w.start(w.readRecords)
+	w.start(w.keepWitness)
+	w.start(w.dismissWitnesses)
 	w.start(func(ctx context.Context) error { return w.loop(ctx, core) })
 	w.start(func(ctx context.Context) error {
 		return storage.writeAll(ctx, func(n int) { w.tell(func(c *voter.Core) { c.Written(n) }) })
@@ -87,8 +99,8 @@ func (w *writer) tell(event func(*voter.Core)) bool {
 }
 
 // call passes a request to the Core and waits for its answer.
-func (w *writer) call(ctx context.Context, request func(*voter.Core, voter.Done)) (model.Position, error) {
-	return w.node.await(ctx, w.ctx, func(done voter.Done) bool {
+func (w *writer) call(ctx context.Context, request func(*voter.Core, requests.Done)) (model.Position, error) {
+	return w.node.await(ctx, w.ctx, func(done requests.Done) bool {
 		return w.tell(func(c *voter.Core) { request(c, done) })
 	})
 }
@@ -105,7 +117,7 @@ func (w *writer) loop(ctx context.Context, core *voter.Core) error {
 		ticked := !now.Before(nextTick)
 		if ticked {
 			// A tick that was missed is not made up.
-			nextTick = now.Add(voter.TickInterval - now.Sub(nextTick)%voter.TickInterval)
+			nextTick = now.Add(timers.Tick - now.Sub(nextTick)%timers.Tick)
 			w.tick(core)
 		}
 		err := core.Flush()
@@ -126,18 +138,21 @@ func (w *writer) loop(ctx context.Context, core *voter.Core) error {
 }
 
 func (w *writer) tick(core *voter.Core) {
-	if w.cfg.Load != nil {
-		core.Loaded(w.cfg.Load())
-	}
 	if w.node.resigning.Load() {
 		core.Resign()
 	}
-	core.Tick(w.cfg.Runtime.Now(), w.cfg.Runtime.Wall())
+	core.Tick(w.cfg.Runtime.Now(), w.cfg.Runtime.Wall(), w.cfg.Load())
 }
 
 func (w *writer) publish(core *voter.Core) {
 	w.node.status.Store(new(core.Status()))
-	w.progress.Store(new(core.Progress()))
+	term, applied := core.Progress()
+	w.progress.Store(&discovery.Progress{Term: term, Commit: applied})
+	if doubts, before := core.Doubts(), w.doubts.Load(); before == nil || doubts != *before {
+		w.doubts.Store(&doubts)
+		w.doubted.Raise()
+		w.behind.Raise()
+	}
 	w.overloaded.Store(core.Overloaded())
 }
 

@@ -51,6 +51,17 @@ func (s *State) once(id model.ID, data []byte, apply func() error) Outcome {
 	return outcome
 }
 
+// Answered returns the answer to a change of files that has been applied already, under the same id
+// and with the same body. It is what a second copy in the log would get.
+func (s *State) Answered(data []byte) (Outcome, bool) {
+	id, _, isChange := cutChange(data)
+	if !isChange || s.clock.expired(id) {
+		return Outcome{}, false
+	}
+	first, body, found := s.ids.answer(id)
+	return first, found && body == xxhash.Sum64(data)
+}
+
 // checkOpen refuses a request that has come too early.
 func (s *State) checkOpen(id model.ID) error {
 	if !started(s.roster, s.clock) {

@@ -125,3 +125,12 @@ func read[T any](ctx context.Context, store bucket.Store, key string) (value T, 
 func write[T any](ctx context.Context, store bucket.Store, key string, value T, etag string) (string, error) {
 	return versioned[T]{version, value}.write(ctx, store, key, etag)
 }
+
+// readOwn reads an object that the cluster can do without. One that is absent, or that Keelson did
+// not write, is the zero value, and the next write replaces it.
+func readOwn[T any](ctx context.Context, store bucket.Store, key string) (value T, etag string, err error) {
+	if value, etag, err = read[T](ctx, store, key); errors.Is(err, bucket.ErrNotFound) || errors.Is(err, ErrVersion) {
+		err = nil
+	}
+	return value, etag, err
+}

@@ -1,29 +1,58 @@
 package discovery_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
 )
 
-func TestADiskBehindItsWitnessPassesNeitherCheck(t *testing.T) {
-	const witnessed = 10
-	for writes, want := range map[uint64]error{witnessed - 1: discovery.ErrBehind, witnessed: nil} {
-		store, own := bucket.NewMemory(time.Now), discovery.Witness{Writer: 1, Boot: 1}
-		if err := discovery.NewKeeper(store, own).Raise(t.Context(), discovery.Progress{Writes: witnessed}); err != nil {
+var ours = discovery.Cluster{ID: "ours", Epoch: 1}
+
+func expectSaved(t *testing.T, store bucket.Store, want model.Position) {
+	t.Helper()
+	if records, err := discovery.ReadRecords(t.Context(), machine.System(), store, ours); err != nil || records.Saved() != want {
+		t.Fatalf("the bucket names %v, with error %v; want %v", records.Saved(), err, want)
+	}
+}
+
+func raise(t *testing.T, store bucket.Store, w discovery.Witness, to model.Position) {
+	t.Helper()
+	if err := discovery.NewKeeper(store, w).Raise(t.Context(), discovery.Progress{Commit: to}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAnOldDiskDoesNotLowerItsWitness(t *testing.T) {
+	store, reached := bucket.NewMemory(time.Now), model.Position{Index: 10, Term: 2}
+	raise(t, store, discovery.Witness{Cluster: ours, Writer: 1, Boot: 1}, reached)
+	raise(t, store, discovery.Witness{Cluster: ours, Writer: 1, Boot: 2}, model.Position{Index: 5, Term: 2})
+	raise(t, store, discovery.Witness{Cluster: discovery.Cluster{ID: "ours"}, Writer: 2}, model.Position{Index: 99, Term: 9})
+	expectSaved(t, store, reached)
+}
+
+func TestObjectsThatKeelsonDidNotWriteBreakNothing(t *testing.T) {
+	store, reached := bucket.NewMemory(time.Now), model.Position{Index: 10, Term: 2}
+	for _, key := range []string{"writers/", "writers/.DS_Store", "writers/0000000000000001", "writers/0000000000000002", "ledger/ours/1"} {
+		if _, err := store.Create(t.Context(), "_keelson/"+key, []byte("not ours")); err != nil {
 			t.Fatal(err)
 		}
+	}
+	expectSaved(t, store, model.Position{})
+	raise(t, store, discovery.Witness{Cluster: ours, Writer: 1}, reached)
+	expectSaved(t, store, reached)
+}
 
-		own.Boot, own.Writes = 2, writes
-		if _, err := discovery.Testify(t.Context(), store, own); !errors.Is(err, want) {
-			t.Errorf("Testify with %d writes: got %v, want %v", writes, err, want)
-		}
-		// What the new process has written since it started does not make up for what was lost.
-		if err := discovery.NewKeeper(store, own).Raise(t.Context(), discovery.Progress{Writes: 2 * witnessed}); !errors.Is(err, want) {
-			t.Errorf("Raise with %d writes: got %v, want %v", writes, err, want)
+func TestOfTwoWritesOfTheLedgerOneWinsAndTheOtherLearnsOfIt(t *testing.T) {
+	store := bucket.NewMemory(time.Now)
+	for _, owner := range []uint64{1, 2} {
+		stands, err := discovery.WriteLedger(t.Context(), store, ours, trust.Stored{Ledger: trust.Ledger{Term: 3, Owner: owner}})
+		if err != nil || stands.Owner != 1 || stands.ETag == "" {
+			t.Fatalf("process %d is told %+v, %v", owner, stands, err)
 		}
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -62,7 +64,9 @@ type Core struct {
 
 	sources  sources
 	loading  loading
-	requests requests
+	requests requests.Queue
+	// sent numbers the requests that are passed to a writer.
+	sent uint64
 	// asks are the unanswered ones, oldest first.
 	asks []ask
 	seq  uint64
@@ -81,7 +85,7 @@ type Core struct {
 
 // New returns a learner that knows no writer yet. now is monotonic.
 func New(cfg Config, now time.Time) *Core {
-	return &Core{Config: cfg, now: now, requests: requests{sent: map[uint64]*request{}}}
+	return &Core{Config: cfg, now: now, requests: requests.Queue{Node: cfg.Self.Name, MaxCount: MaxRequests, MaxBytes: maxRequestBytes}}
 }
 
 // Tick advances time. After an error the Core must be dropped.
@@ -92,7 +96,7 @@ func (c *Core) Tick(now time.Time) error {
 	c.steer()
 	c.load()
 	c.ask()
-	c.expireRequests()
+	c.requests.Expire(c.awake-timers.NoLeader, requests.ErrNoMajority)
 	return c.stopped
 }
 

@@ -190,7 +190,7 @@ func (c *Core) replaceFeed(s *source, feed Feed) {
 	}
 	ss.current, ss.feed, ss.opened, ss.heard = s, feed, c.awake, c.awake
 	c.asks = nil
-	c.recallRequests()
+	c.requests.Recall()
 	c.subscribe()
 	c.ask()
 	c.sendRequests()

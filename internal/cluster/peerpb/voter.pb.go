@@ -253,56 +253,55 @@ func (x *Build) GetLevel() uint32 {
 }
 
 // Pulse is what a writer tells each other writer, many times a second. One from a stranger is a
-// request to join; one that names the receiver's boot vouches for the receiver's disk.
+// request to join; one that names the receiver's boot is an answer to that process.
 type Pulse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's durable term.
 	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// The leader that the sender follows, itself included; zero for none.
-	Leader  uint64    `protobuf:"fixed64,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	Last    *Position `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
-	Applied uint64    `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	Leader uint64 `protobuf:"fixed64,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	// The last term that the sender has stopped leading.
+	Abandoned   uint64    `protobuf:"varint,27,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Last        *Position `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	Applied     uint64    `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	AppliedTerm uint64    `protobuf:"varint,26,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	// Nanoseconds.
 	Staleness int64 `protobuf:"varint,5,opt,name=staleness,proto3" json:"staleness,omitempty"`
 	// Unix nanoseconds.
-	Wall   int64   `protobuf:"varint,6,opt,name=wall,proto3" json:"wall,omitempty"`
-	Health *Health `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
-	// Nanoseconds since the last bucket probe that succeeded began.
-	ProbedAgo int64 `protobuf:"varint,8,opt,name=probed_ago,json=probedAgo,proto3" json:"probed_ago,omitempty"`
-	// The sender would take the lead at once if it were handed over.
-	Eligible bool `protobuf:"varint,9,opt,name=eligible,proto3" json:"eligible,omitempty"`
-	Leaving  bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Wall  int64  `protobuf:"varint,6,opt,name=wall,proto3" json:"wall,omitempty"`
+	Build *Build `protobuf:"bytes,28,opt,name=build,proto3" json:"build,omitempty"`
 	// The sender's configuration, and the index that set it.
 	Voters       []uint64 `protobuf:"fixed64,11,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	OldVoters    []uint64 `protobuf:"fixed64,12,rep,packed,name=old_voters,json=oldVoters,proto3" json:"old_voters,omitempty"`
 	Reconfigured uint64   `protobuf:"varint,13,opt,name=reconfigured,proto3" json:"reconfigured,omitempty"`
-	// The sender is cleared, and holds all that it can have promised before it restarted.
-	Trusted bool `protobuf:"varint,14,opt,name=trusted,proto3" json:"trusted,omitempty"`
-	// An uncleared sender asks leaderless peers to adopt this term.
-	Fence uint64 `protobuf:"varint,15,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The sender may know of newer voters, which it has yet to apply.
+	VotersPending bool `protobuf:"varint,34,opt,name=voters_pending,json=votersPending,proto3" json:"voters_pending,omitempty"`
+	// The sender holds all that was saved before it restarted.
+	Trusted bool    `protobuf:"varint,14,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	Health  *Health `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
+	// The sender would take the lead at once if it were handed over.
+	Eligible bool `protobuf:"varint,9,opt,name=eligible,proto3" json:"eligible,omitempty"`
+	Leaving  bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The sender hears no majority whose disks work.
+	Outnumbered bool `protobuf:"varint,22,opt,name=outnumbered,proto3" json:"outnumbered,omitempty"`
+	// A write to the sender's disk is under way; it has been for so long that the disk counts as dead.
+	Writing bool `protobuf:"varint,29,opt,name=writing,proto3" json:"writing,omitempty"`
+	Stalled bool `protobuf:"varint,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// From a leader: its calls to the bucket, or its maintenance, fail. The followers try their own.
+	BucketInDoubt bool `protobuf:"varint,30,opt,name=bucket_in_doubt,json=bucketInDoubt,proto3" json:"bucket_in_doubt,omitempty"`
+	Behind        bool `protobuf:"varint,31,opt,name=behind,proto3" json:"behind,omitempty"`
+	// From a follower: it has passed a trial of that maintenance.
+	Maintains bool `protobuf:"varint,32,opt,name=maintains,proto3" json:"maintains,omitempty"`
 	// The receiver's process, as the sender knows it.
 	YourBoot uint64 `protobuf:"fixed64,16,opt,name=your_boot,json=yourBoot,proto3" json:"your_boot,omitempty"`
 	// From a leader: the last entry that the receiver has acknowledged.
 	YourMatch *Position `protobuf:"bytes,17,opt,name=your_match,json=yourMatch,proto3" json:"your_match,omitempty"`
+	// The bytes of a long message from the receiver are arriving.
+	Receiving bool      `protobuf:"varint,33,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	Objection Objection `protobuf:"varint,18,opt,name=objection,proto3,enum=keelson.peer.v1.Objection" json:"objection,omitempty"`
-	// From a leader: who should stand if it fails, best first.
-	Successors []uint64 `protobuf:"fixed64,19,rep,packed,name=successors,proto3" json:"successors,omitempty"`
-	// The sender's disk has stopped, so it can acknowledge nothing.
-	Stalled bool `protobuf:"varint,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// Nanoseconds since a bucket probe last failed.
-	FailedAgo int64 `protobuf:"varint,21,opt,name=failed_ago,json=failedAgo,proto3" json:"failed_ago,omitempty"`
-	// The sender could win no election, whatever its log.
-	Sidelined bool `protobuf:"varint,22,opt,name=sidelined,proto3" json:"sidelined,omitempty"`
 	// When it was sent, by the sender's own clock, and the same of the last pulse from the receiver.
-	Sent int64 `protobuf:"varint,23,opt,name=sent,proto3" json:"sent,omitempty"`
-	Echo int64 `protobuf:"varint,24,opt,name=echo,proto3" json:"echo,omitempty"`
-	// The sender's term, durable or not. A candidate asks for votes before its term is on its disk.
-	PendingTerm uint64 `protobuf:"varint,25,opt,name=pending_term,json=pendingTerm,proto3" json:"pending_term,omitempty"`
-	// The term of the entry at applied.
-	AppliedTerm uint64 `protobuf:"varint,26,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	// The last term that the sender has stopped leading.
-	Abandoned     uint64 `protobuf:"varint,27,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
-	Build         *Build `protobuf:"bytes,28,opt,name=build,proto3" json:"build,omitempty"`
+	Sent          int64 `protobuf:"varint,23,opt,name=sent,proto3" json:"sent,omitempty"`
+	Echo          int64 `protobuf:"varint,24,opt,name=echo,proto3" json:"echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +350,13 @@ func (x *Pulse) GetLeader() uint64 {
 	return 0
 }
 
+func (x *Pulse) GetAbandoned() uint64 {
+	if x != nil {
+		return x.Abandoned
+	}
+	return 0
+}
+
 func (x *Pulse) GetLast() *Position {
 	if x != nil {
 		return x.Last
@@ -361,6 +367,13 @@ func (x *Pulse) GetLast() *Position {
 func (x *Pulse) GetApplied() uint64 {
 	if x != nil {
 		return x.Applied
+	}
+	return 0
+}
+
+func (x *Pulse) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
 	}
 	return 0
 }
@@ -379,32 +392,11 @@ func (x *Pulse) GetWall() int64 {
 	return 0
 }
 
-func (x *Pulse) GetHealth() *Health {
+func (x *Pulse) GetBuild() *Build {
 	if x != nil {
-		return x.Health
+		return x.Build
 	}
 	return nil
-}
-
-func (x *Pulse) GetProbedAgo() int64 {
-	if x != nil {
-		return x.ProbedAgo
-	}
-	return 0
-}
-
-func (x *Pulse) GetEligible() bool {
-	if x != nil {
-		return x.Eligible
-	}
-	return false
-}
-
-func (x *Pulse) GetLeaving() bool {
-	if x != nil {
-		return x.Leaving
-	}
-	return false
 }
 
 func (x *Pulse) GetVoters() []uint64 {
@@ -428,6 +420,13 @@ func (x *Pulse) GetReconfigured() uint64 {
 	return 0
 }
 
+func (x *Pulse) GetVotersPending() bool {
+	if x != nil {
+		return x.VotersPending
+	}
+	return false
+}
+
 func (x *Pulse) GetTrusted() bool {
 	if x != nil {
 		return x.Trusted
@@ -435,11 +434,67 @@ func (x *Pulse) GetTrusted() bool {
 	return false
 }
 
-func (x *Pulse) GetFence() uint64 {
+func (x *Pulse) GetHealth() *Health {
 	if x != nil {
-		return x.Fence
+		return x.Health
 	}
-	return 0
+	return nil
+}
+
+func (x *Pulse) GetEligible() bool {
+	if x != nil {
+		return x.Eligible
+	}
+	return false
+}
+
+func (x *Pulse) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
+func (x *Pulse) GetOutnumbered() bool {
+	if x != nil {
+		return x.Outnumbered
+	}
+	return false
+}
+
+func (x *Pulse) GetWriting() bool {
+	if x != nil {
+		return x.Writing
+	}
+	return false
+}
+
+func (x *Pulse) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
+func (x *Pulse) GetBucketInDoubt() bool {
+	if x != nil {
+		return x.BucketInDoubt
+	}
+	return false
+}
+
+func (x *Pulse) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
+func (x *Pulse) GetMaintains() bool {
+	if x != nil {
+		return x.Maintains
+	}
+	return false
 }
 
 func (x *Pulse) GetYourBoot() uint64 {
@@ -456,39 +511,18 @@ func (x *Pulse) GetYourMatch() *Position {
 	return nil
 }
 
+func (x *Pulse) GetReceiving() bool {
+	if x != nil {
+		return x.Receiving
+	}
+	return false
+}
+
 func (x *Pulse) GetObjection() Objection {
 	if x != nil {
 		return x.Objection
 	}
 	return Objection_OBJECTION_NONE
-}
-
-func (x *Pulse) GetSuccessors() []uint64 {
-	if x != nil {
-		return x.Successors
-	}
-	return nil
-}
-
-func (x *Pulse) GetStalled() bool {
-	if x != nil {
-		return x.Stalled
-	}
-	return false
-}
-
-func (x *Pulse) GetFailedAgo() int64 {
-	if x != nil {
-		return x.FailedAgo
-	}
-	return 0
-}
-
-func (x *Pulse) GetSidelined() bool {
-	if x != nil {
-		return x.Sidelined
-	}
-	return false
 }
 
 func (x *Pulse) GetSent() int64 {
@@ -503,34 +537,6 @@ func (x *Pulse) GetEcho() int64 {
 		return x.Echo
 	}
 	return 0
-}
-
-func (x *Pulse) GetPendingTerm() uint64 {
-	if x != nil {
-		return x.PendingTerm
-	}
-	return 0
-}
-
-func (x *Pulse) GetAppliedTerm() uint64 {
-	if x != nil {
-		return x.AppliedTerm
-	}
-	return 0
-}
-
-func (x *Pulse) GetAbandoned() uint64 {
-	if x != nil {
-		return x.Abandoned
-	}
-	return 0
-}
-
-func (x *Pulse) GetBuild() *Build {
-	if x != nil {
-		return x.Build
-	}
-	return nil
 }
 
 // Op is one request for the leader. One of command, transfer, remove and read is set.
@@ -910,43 +916,40 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\x81\a\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\xc9\a\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12-\n" +
+	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
+	"\tabandoned\x18\x1b \x01(\x04R\tabandoned\x12-\n" +
 	"\x04last\x18\x03 \x01(\v2\x19.keelson.peer.v1.PositionR\x04last\x12\x18\n" +
-	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x1c\n" +
+	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12!\n" +
+	"\fapplied_term\x18\x1a \x01(\x04R\vappliedTerm\x12\x1c\n" +
 	"\tstaleness\x18\x05 \x01(\x03R\tstaleness\x12\x12\n" +
-	"\x04wall\x18\x06 \x01(\x03R\x04wall\x12/\n" +
-	"\x06health\x18\a \x01(\v2\x17.keelson.peer.v1.HealthR\x06health\x12\x1d\n" +
-	"\n" +
-	"probed_ago\x18\b \x01(\x03R\tprobedAgo\x12\x1a\n" +
-	"\beligible\x18\t \x01(\bR\beligible\x12\x18\n" +
-	"\aleaving\x18\n" +
-	" \x01(\bR\aleaving\x12\x16\n" +
+	"\x04wall\x18\x06 \x01(\x03R\x04wall\x12,\n" +
+	"\x05build\x18\x1c \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\x12\x16\n" +
 	"\x06voters\x18\v \x03(\x06R\x06voters\x12\x1d\n" +
 	"\n" +
 	"old_voters\x18\f \x03(\x06R\toldVoters\x12\"\n" +
-	"\freconfigured\x18\r \x01(\x04R\freconfigured\x12\x18\n" +
-	"\atrusted\x18\x0e \x01(\bR\atrusted\x12\x14\n" +
-	"\x05fence\x18\x0f \x01(\x04R\x05fence\x12\x1b\n" +
+	"\freconfigured\x18\r \x01(\x04R\freconfigured\x12%\n" +
+	"\x0evoters_pending\x18\" \x01(\bR\rvotersPending\x12\x18\n" +
+	"\atrusted\x18\x0e \x01(\bR\atrusted\x12/\n" +
+	"\x06health\x18\a \x01(\v2\x17.keelson.peer.v1.HealthR\x06health\x12\x1a\n" +
+	"\beligible\x18\t \x01(\bR\beligible\x12\x18\n" +
+	"\aleaving\x18\n" +
+	" \x01(\bR\aleaving\x12 \n" +
+	"\voutnumbered\x18\x16 \x01(\bR\voutnumbered\x12\x18\n" +
+	"\awriting\x18\x1d \x01(\bR\awriting\x12\x18\n" +
+	"\astalled\x18\x14 \x01(\bR\astalled\x12&\n" +
+	"\x0fbucket_in_doubt\x18\x1e \x01(\bR\rbucketInDoubt\x12\x16\n" +
+	"\x06behind\x18\x1f \x01(\bR\x06behind\x12\x1c\n" +
+	"\tmaintains\x18  \x01(\bR\tmaintains\x12\x1b\n" +
 	"\tyour_boot\x18\x10 \x01(\x06R\byourBoot\x128\n" +
 	"\n" +
-	"your_match\x18\x11 \x01(\v2\x19.keelson.peer.v1.PositionR\tyourMatch\x128\n" +
-	"\tobjection\x18\x12 \x01(\x0e2\x1a.keelson.peer.v1.ObjectionR\tobjection\x12\x1e\n" +
-	"\n" +
-	"successors\x18\x13 \x03(\x06R\n" +
-	"successors\x12\x18\n" +
-	"\astalled\x18\x14 \x01(\bR\astalled\x12\x1d\n" +
-	"\n" +
-	"failed_ago\x18\x15 \x01(\x03R\tfailedAgo\x12\x1c\n" +
-	"\tsidelined\x18\x16 \x01(\bR\tsidelined\x12\x12\n" +
+	"your_match\x18\x11 \x01(\v2\x19.keelson.peer.v1.PositionR\tyourMatch\x12\x1c\n" +
+	"\treceiving\x18! \x01(\bR\treceiving\x128\n" +
+	"\tobjection\x18\x12 \x01(\x0e2\x1a.keelson.peer.v1.ObjectionR\tobjection\x12\x12\n" +
 	"\x04sent\x18\x17 \x01(\x03R\x04sent\x12\x12\n" +
-	"\x04echo\x18\x18 \x01(\x03R\x04echo\x12!\n" +
-	"\fpending_term\x18\x19 \x01(\x04R\vpendingTerm\x12!\n" +
-	"\fapplied_term\x18\x1a \x01(\x04R\vappliedTerm\x12\x1c\n" +
-	"\tabandoned\x18\x1b \x01(\x04R\tabandoned\x12,\n" +
-	"\x05build\x18\x1c \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\"\x93\x01\n" +
+	"\x04echo\x18\x18 \x01(\x03R\x04echoJ\x04\b\b\x10\tJ\x04\b\x0f\x10\x10J\x04\b\x13\x10\x14J\x04\b\x15\x10\x16J\x04\b\x19\x10\x1a\"\x93\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x125\n" +
@@ -1006,10 +1009,10 @@ var file_keelson_peer_v1_voter_proto_goTypes = []any{
 }
 var file_keelson_peer_v1_voter_proto_depIdxs = []int32{
 	1, // 0: keelson.peer.v1.Pulse.last:type_name -> keelson.peer.v1.Position
-	2, // 1: keelson.peer.v1.Pulse.health:type_name -> keelson.peer.v1.Health
-	1, // 2: keelson.peer.v1.Pulse.your_match:type_name -> keelson.peer.v1.Position
-	0, // 3: keelson.peer.v1.Pulse.objection:type_name -> keelson.peer.v1.Objection
-	3, // 4: keelson.peer.v1.Pulse.build:type_name -> keelson.peer.v1.Build
+	3, // 1: keelson.peer.v1.Pulse.build:type_name -> keelson.peer.v1.Build
+	2, // 2: keelson.peer.v1.Pulse.health:type_name -> keelson.peer.v1.Health
+	1, // 3: keelson.peer.v1.Pulse.your_match:type_name -> keelson.peer.v1.Position
+	0, // 4: keelson.peer.v1.Pulse.objection:type_name -> keelson.peer.v1.Objection
 	6, // 5: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
 	5, // 6: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
 	8, // 7: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer

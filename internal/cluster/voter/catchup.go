@@ -5,10 +5,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
 )
-
-const refetchAfter = 200 * time.Millisecond
 
 // catchUp fetches the whole state when the leader's log no longer reaches this node.
 type catchUp struct {
@@ -22,7 +21,7 @@ type catchUp struct {
 	fetched *state.State
 }
 
-func (c *Core) receiveSnapshot(leader *contact, m *raftpb.Message) {
+func (c *Core) receiveSnapshot(leader *peer, m *raftpb.Message) {
 	index := m.GetSnapshot().GetMetadata().GetIndex()
 	if m.GetTerm() < c.term() {
 		return
@@ -38,9 +37,9 @@ func (c *Core) receiveSnapshot(leader *contact, m *raftpb.Message) {
 	}
 	// Followers come first, to spare the leader. Each failure moves on to the next source. Two that
 	// are both behind must not wait for each other.
-	var sources []*contact
-	for _, p := range c.contacts.all {
-		if p != leader && c.live(p.ID) && p.pulse.GetLeader() == leader.ID && p.pulse.GetEligible() && c.caughtUp(p) {
+	var sources []*peer
+	for _, p := range c.peers.all {
+		if p != leader && p.live() && p.pulse.GetLeader() == leader.ID && p.pulse.GetEligible() && c.caughtUp(p) {
 			sources = append(sources, p)
 		}
 	}
@@ -51,16 +50,22 @@ func (c *Core) receiveSnapshot(leader *contact, m *raftpb.Message) {
 	c.World.Fetch(source.Member, index)
 }
 
-// Fetched answers World.Fetch. Any committed state will do, so it is given to Raft as the leader's.
+// Fetched answers World.Fetch. The state is given to Raft as the leader's snapshot, which spares the
+// leader the sending. That is sound because it is committed, and of no later term than the leader's,
+// so the leader's log holds all of it.
 func (c *Core) Fetched(s *state.State, err error) {
 	u := &c.catchUp
 	if err != nil {
 		c.Logger.Warn("fetching a snapshot failed", "error", err)
-		u.busy, u.attempts, u.retryAt = false, u.attempts+1, c.awake+refetchAfter
+		u.busy, u.attempts, u.retryAt = false, u.attempts+1, c.awake+2*timers.Retry
 		return
 	}
 	view := s.View()
 	if view.Position().Term <= u.hint.GetTerm() {
+		// Raft takes the snapshot's voters at once. An older change of voters that was applied after that
+		// would undo them, so what Raft has handed over goes first. It hands over no more meanwhile.
+		c.drain()
+		c.applyNext()
 		u.fetched = s
 		c.step(&raftpb.Message{
 			Type: raftpb.MsgSnap.Enum(), From: u.hint.From, To: u.hint.To, Term: u.hint.Term,

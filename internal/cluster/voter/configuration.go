@@ -1,11 +1,13 @@
 package voter
 
 import (
-	"go.etcd.io/raft/v3"
+	"maps"
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -29,41 +31,77 @@ func StateEntry(e *raftpb.Entry) state.Entry {
 
 // rosterEntry returns the log entry that takes the roster from before to after.
 func rosterEntry(cmd *logpb.RosterCommand, before, after roster.Roster) *raftpb.Entry {
-	data := state.EncodeRoster(cmd)
 	if !roster.Reconfigures(cmd) {
-		return &raftpb.Entry{Data: data}
+		return rosterCommand(cmd)
 	}
 	cc := confChange(before, after)
-	cc.Context = data
+	cc.Context = state.EncodeRoster(cmd)
 	data, err := proto.Marshal(cc)
 	must(err)
 	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data}
 }
 
-func enrolment(enrol *logpb.Enrol) *raftpb.Entry {
-	return &raftpb.Entry{Data: state.EncodeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: enrol}})}
+func rosterCommand(cmd *logpb.RosterCommand) *raftpb.Entry {
+	return &raftpb.Entry{Data: state.EncodeRoster(cmd)}
 }
 
-// reconfigure brings Raft into line with the roster after a configuration entry.
-func (c *Core) reconfigure(before roster.Roster) {
-	if before.Reconfigured != c.roster.Reconfigured {
-		c.raft.ApplyConfChange(confChange(before, c.roster))
+// changes follows the changes of voters in the log.
+//
+// A change of voters takes effect when it is applied, and the commit index is written only with the
+// next entry. So writers that restart may disagree on the voters. If the longest log were the one that
+// had not heard, it could wait for ever for a majority of voters that are gone. Two rules prevent that:
+//
+//   - A leader appends no command behind a change until it has applied the change. So a log that holds
+//     a later command also holds that commit index.
+//   - A change is reported as done only once such a command is saved.
+type changes struct {
+	// last is the index of the last change that was appended. It may since have been overwritten.
+	last uint64
+	// command is the index of the last command that was applied, changes aside.
+	command uint64
+	// seated is the index at which this node first found itself a settled voter, or zero.
+	seated uint64
+}
+
+func (ch *changes) appended(entries []*raftpb.Entry) {
+	for _, e := range entries {
+		if e.GetType() != raftpb.EntryNormal {
+			ch.last = e.GetIndex()
+		}
 	}
 }
 
-// learnConfiguration takes a peer's word that a change of voters in this log has committed. Without a
-// leader to say so, the longest log could be held to a configuration whose majority is gone for good.
-// The library hears of a commit only from a leader, so the peer plays one for a single message.
-func (c *Core) learnConfiguration(from *contact, pulse *peerpb.Pulse) {
-	status := c.raft.BasicStatus()
-	if !c.takesPartWith(from) || status.Lead != raft.None || pulse.GetReconfigured() <= status.GetCommit() {
-		return
+func (ch *changes) applied(e state.Entry) {
+	if len(e.Data) > 0 && !e.Reconfigures {
+		ch.command = e.Index
 	}
-	if term, err := c.log.Term(pulse.GetApplied()); err == nil && term == pulse.GetAppliedTerm() {
-		c.Logger.Info("a peer knows of newer voters", "peer", from.Name)
-		c.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(from.ID), Term: status.Term, Commit: new(pulse.GetApplied())})
-		_ = c.raft.ForgetLeader() // It cannot fail.
+}
+
+// lasts reports whether the change that was applied at index would outlast a loss of power.
+func (ch *changes) lasts(index uint64) bool { return ch.command > index }
+
+// adoptVoters follows a change of the roster's writers.
+func (c *Core) adoptVoters() {
+	writers := c.roster.Writers()
+	c.quorums = trust.Quorums{Configuration: trust.Configuration{Voters: c.roster.Voters(), Index: c.roster.Reconfigured}, Alone: len(writers) == 1}
+	if self, _ := c.roster.Member(c.Self.ID); self.Seat == roster.Voter && c.changes.seated == 0 {
+		c.changes.seated = max(1, c.roster.Reconfigured)
 	}
+	for _, m := range writers {
+		c.Introduce(m)
+	}
+}
+
+// CheckVoters returns an error unless Raft's configuration is the roster's. They differ only while a
+// snapshot is on its way to the disk.
+func (c *Core) CheckVoters() error {
+	if slices.ContainsFunc(c.disk.pending, func(w pendingWrite) bool { return w.restored != nil }) {
+		return nil
+	}
+	has, want := c.raft.Status().Config, confState(c.roster)
+	return want.Equivalent(&raftpb.ConfState{
+		Voters: has.Voters[0].Slice(), VotersOutgoing: has.Voters[1].Slice(), Learners: slices.Collect(maps.Keys(has.Learners)), AutoLeave: &has.AutoLeave,
+	})
 }
 
 // confChange returns the difference between two rosters that are one command apart. A joint

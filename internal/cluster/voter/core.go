@@ -1,13 +1,13 @@
-// Package voter makes every decision that a writer takes about consensus: what to append, whom to
-// vote for, when to stand, when to hand over, whom to admit, and whether its own disk can be
-// trusted. It does no I/O, reads no clock and starts no goroutine, so the simulator runs it as is.
+// Package voter is a writer's part in consensus. It drives the Raft library, and leaves the decisions
+// to small types of their own: who should lead to package lead, what counts as saved to package trust,
+// and what a client is told to package requests. It does no I/O, reads no clock and starts no
+// goroutine, so the simulator runs it as it is.
 //
 // One goroutine owns a Core. It passes in what happened (Tick, Receive, Submit, Written and the
 // like) and then calls Flush, which acts through the World.
 //
-// To read it, start with core.go and ready.go, which drive the Raft library. A change goes through
-// requests.go and forward.go. The lead moves by election.go and handover.go, as health.go advises.
-// The roster follows membership.go and learners.go, and a restart must pass clearing.go.
+// To read it, start with core.go, ready.go and messages.go, which are the driver. Each other file
+// connects the driver to one of those types.
 package voter
 
 import (
@@ -20,20 +20,19 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// TickInterval is how often Tick must be called.
-	TickInterval = 10 * time.Millisecond
-	// maxStride is the most that one tick adds to the awake clock. Missed ticks are never made up,
-	// so a node that wakes from a pause blames no peer for its own absence.
-	maxStride = 4 * TickInterval
-)
+// maxStride is the most that one tick adds to the awake clock. Missed ticks are never made up.
+const maxStride = 4 * timers.Tick
 
 // ErrStartOver is wrapped by a reason to stop that a new, empty directory would cure.
 var ErrStartOver = errors.New("this directory cannot be trusted")
@@ -46,8 +45,9 @@ type World interface {
 	Write(w Write)
 	// Fetch gets a peer's state at minIndex or later, and is answered by Fetched.
 	Fetch(from roster.Member, minIndex uint64)
-	// Testify reads every witness in the bucket, and is answered by Testified if it can.
-	Testify()
+	// WriteLedger makes one attempt to replace the ledger that has next's ETag, and is answered by
+	// LedgerWritten.
+	WriteLedger(next trust.Stored)
 }
 
 // Config describes one run of one node.
@@ -57,12 +57,24 @@ type Config struct {
 	Boot     uint64
 	Build    roster.Build
 	Settings state.Settings
-	// Tail is how much of the applied log stays at hand; the zero value means DefaultTail.
+	// Tail and Batches have defaults for their zero values.
 	Tail    Tail
+	Batches Batches
 	Replica *replica.Replica
 	World   World
 	Logger  *slog.Logger
 }
+
+// Batches bounds the pieces in which the log moves. Each holds at least one entry.
+type Batches struct {
+	// MessageBytes bounds a message, and InFlight the appends that one peer has yet to acknowledge.
+	MessageBytes uint64
+	InFlight     int
+	// ApplyBytes is applied in a few milliseconds, so that a long backlog starves no heartbeat.
+	ApplyBytes uint64
+}
+
+var defaultBatches = Batches{MessageBytes: 512 << 10, InFlight: 512, ApplyBytes: 512 << 10}
 
 // Stored is what a node found in its directory.
 type Stored struct {
@@ -75,7 +87,7 @@ type Stored struct {
 	Entries []*raftpb.Entry
 }
 
-// Core is one node's part in consensus.
+// Core is one writer's part in consensus.
 type Core struct {
 	Config
 	raft *raft.RawNode
@@ -85,39 +97,47 @@ type Core struct {
 	// awake is the time that this process has spent running. Every timeout counts it.
 	awake time.Duration
 
-	// What Raft last reported, and the roster as of applied.
-	hard    *raftpb.HardState
-	lead    uint64
-	last    model.Position
-	applied model.Position
-	roster  roster.Roster
-	voters  roster.Voters
-	// seated is the index at which this node first found itself a settled voter, or zero.
-	seated uint64
-	// abandoned is the last term that this process has stopped leading.
-	abandoned uint64
+	// What Raft last reported.
+	hard *raftpb.HardState
+	lead uint64
+	last model.Position
 	// acknowledged is the highest index that this process has told the leader of a term that it holds.
 	acknowledged model.Position
+	disk         disk
 	// unapplied holds committed entries for the next Flush.
 	unapplied []*raftpb.Message
+	catchUp   catchUp
 
-	contacts   contacts
-	learners   learners
-	disk       disk
-	requests   requests
-	reads      reads
-	health     health
-	clearing   clearing
-	objections objections
-	election   election
-	jitter     jitter
-	catchUp    catchUp
-	// tenure is nil unless this node leads.
-	tenure  *tenure
-	leaving bool
-	// benchedUntil keeps a writer whose entries did not get through from leading again at once.
-	benchedUntil time.Duration
-	stopped      error
+	// The roster and its quorums are as of applied.
+	applied model.Position
+	roster  roster.Roster
+	quorums trust.Quorums
+	changes changes
+
+	peers peers
+	fleet fleet
+
+	evidence trust.Evidence
+	restart  trust.Restart
+	history  history
+
+	meter    lead.Meter
+	election lead.Election
+	// cause goes into the record of terms if this node is the next to win.
+	cause cause
+	// leading is nil unless this node leads, and abandoned is the last term that it has stopped leading.
+	leading   *leading
+	abandoned uint64
+	// maintains is the term in which this node has passed a trial of its leader's maintenance, or zero.
+	maintains uint64
+	leaving   bool
+
+	requests requests.Queue
+	// forwarded numbers the requests that are passed to a leader.
+	forwarded uint64
+	reads     requests.Reads
+
+	stopped error
 }
 
 // New starts a Core as a follower. now is monotonic.
@@ -125,67 +145,72 @@ func New(cfg Config, stored Stored, now time.Time) (*Core, error) {
 	if cfg.Self.Role != model.Writer {
 		return nil, errors.New("only a writer takes part in Raft")
 	}
-	c := &Core{Config: cfg, now: now, wall: now}
-	c.contacts.byID = map[uint64]*contact{}
-	c.learners.byID = map[uint64]*learner{}
-	c.requests.forwarded = map[uint64]*request{}
-	c.clearing = clearing{restarted: !stored.Fresh, cleared: stored.Fresh}
-	c.election.reason = reasonStart
+	cfg.Tail, cfg.Batches = cmp.Or(cfg.Tail, DefaultTail), cmp.Or(cfg.Batches, defaultBatches)
+	c := &Core{
+		Config: cfg, now: now, wall: now, cause: cause{reason: reasonStart},
+		evidence: trust.Evidence{Boot: cfg.Boot},
+		requests: requests.Queue{Node: cfg.Self.Name, MaxCount: maxRequests, MaxBytes: maxRequestBytes},
+	}
+	c.peers, c.fleet = newPeers(&c.awake), newFleet(&c.awake)
+	if stored.Fresh {
+		c.restart = trust.Fresh()
+	}
 	if stored.State != nil {
 		c.restore(stored.State)
 	}
-	var err error
-	if c.log, err = openLog(c, stored); err != nil {
+	if err := c.openLog(stored); err != nil {
 		return nil, err
 	}
-	c.hard, _, _ = c.log.InitialState()
-	c.disk.term, c.disk.commit, c.last = c.hard.GetTerm(), c.hard.GetCommit(), c.log.last()
+	var err error
 	c.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        cfg.Self.ID,
 		Storage:                   c.log,
 		Applied:                   c.applied.Index,
-		HeartbeatTick:             int(heartbeatInterval / TickInterval),
-		ElectionTick:              int(quorumCheckInterval / TickInterval),
+		HeartbeatTick:             int(timers.Heartbeat / timers.Tick),
+		ElectionTick:              int(timers.QuorumCheck / timers.Tick),
 		PreVote:                   true,
 		CheckQuorum:               true,
 		StepDownOnRemoval:         true,
 		DisableProposalForwarding: true,
 		AsyncStorageWrites:        true,
 		ReadOnlyOption:            raft.ReadOnlySafe,
-		MaxSizePerMsg:             512 << 10,
-		MaxCommittedSizePerReady:  512 << 10,
-		MaxInflightMsgs:           512,
+		MaxSizePerMsg:             cfg.Batches.MessageBytes,
+		MaxCommittedSizePerReady:  cfg.Batches.ApplyBytes,
+		MaxInflightMsgs:           cfg.Batches.InFlight,
 		MaxInflightBytes:          16 << 20,
 		MaxUncommittedEntriesSize: 64 << 20,
-		Logger:                    raftLogger(cfg.Logger),
+		// The library's text stays at debug level; the Core logs what matters itself.
+		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug)},
 	})
 	return c, err
 }
 
-// raftLogger keeps the library's text at debug level; the Core logs what matters itself.
-func raftLogger(logger *slog.Logger) raft.Logger {
-	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
-}
-
-// Tick advances time. now is monotonic; wall is what the machine's clock says.
-func (c *Core) Tick(now, wall time.Time) {
+// Tick advances time, and must be called every timers.Tick. now is monotonic, wall is what the
+// machine's clock says, and load is the embedding database's, where 1 is all that it can take.
+func (c *Core) Tick(now, wall time.Time, load float64) {
 	elapsed := now.Sub(c.now)
 	c.now, c.wall = now, wall
 	c.awake += min(elapsed, maxStride)
 
-	c.health.tick(c.awake, elapsed, c.diskStall())
-	if c.stopped != nil {
+	sample := lead.Sample{Now: c.awake, Elapsed: elapsed, DiskWait: c.disk.wait(c.awake), Load: load}
+	if c.leading != nil {
+		sample.LedgerWait = c.evidence.Wait(c.awake)
+	}
+	if c.meter.Tick(sample); c.stopped != nil {
 		return
 	}
-	c.tickClearing()
-	if c.clearing.cleared {
-		c.tickElection()
+	c.reviewRestart()
+	c.reviewHistory()
+	// A follower's Raft is never ticked, since lead.Election takes the place of its timer.
+	if c.leading != nil {
+		c.raft.Tick()
+		c.reviewResults()
+	} else {
+		c.reviewLeader()
 	}
-	c.tickPulses()
-	c.tickAttendance()
+	c.reportFleet()
 	c.expireRequests()
-	c.expireReads()
-	c.trimLog()
+	c.log.trim(c.awake, c.applied.Index, c.needed)
 }
 
 // Sender is the authenticated origin of a message.
@@ -196,21 +221,21 @@ type Sender struct {
 
 // Receive takes one message from a peer.
 func (c *Core) Receive(from Sender, message proto.Message) {
-	peer := c.honour(from)
-	if peer == nil || c.stopped != nil {
+	p := c.admit(from)
+	if p == nil || c.stopped != nil {
 		return
 	}
 	switch m := message.(type) {
 	case *raftpb.Message:
-		c.receiveRaft(peer, m)
+		c.receiveRaft(p, m)
 	case *peerpb.Pulse:
-		c.receivePulse(peer, m)
+		c.receivePulse(p, m)
 	case *peerpb.Forward:
-		c.receiveForward(peer, m)
+		c.receiveForward(p, m)
 	case *peerpb.Answers:
 		c.receiveAnswers(m)
 	case *peerpb.Attendance:
-		c.receiveAttendance(m)
+		c.fleet.receive(m)
 	}
 }
 
@@ -221,7 +246,8 @@ func (c *Core) Flush() error {
 	if c.drain(); c.stopped != nil {
 		return c.stopped
 	}
-	if c.tenure != nil {
+	c.sendPulses()
+	if c.leading != nil {
 		c.govern()
 	} else {
 		c.stand()
@@ -229,34 +255,19 @@ func (c *Core) Flush() error {
 	c.routeRequests()
 	c.startRead()
 	c.drain()
+	c.seekEvidence()
 	c.sendAnswers()
 	return c.stopped
 }
 
 // stop ends the Core's part in consensus at once.
-func (c *Core) stop(reason error) {
-	c.stopped = cmp.Or(c.stopped, reason)
-}
-
-// Log returns the durable log, which other goroutines may read.
-func (c *Core) Log() *Log { return c.log }
+func (c *Core) stop(reason error) { c.stopped = cmp.Or(c.stopped, reason) }
 
 func (c *Core) term() uint64 { return c.hard.GetTerm() }
 
-// restore replaces the state with a snapshot.
-func (c *Core) restore(s *state.State) {
-	c.Replica.Restore(s)
-	c.applied = c.Replica.Position()
-	c.adoptRoster()
-}
-
-func (c *Core) adoptRoster() {
-	c.roster = c.Replica.Roster()
-	c.voters = c.roster.Voters()
-	if self, _ := c.roster.Member(c.Self.ID); self.Seat == roster.Voter && c.seated == 0 {
-		c.seated = c.applied.Index
-	}
-	for _, m := range c.roster.Writers() {
-		c.Introduce(m)
+// must panics on an error that only a broken invariant can cause.
+func must(err error) {
+	if err != nil {
+		panic(err)
 	}
 }

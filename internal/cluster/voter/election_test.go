@@ -1,7 +1,9 @@
 package voter_test
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-func TestTheNamedSuccessorTakesOverInOneTerm(t *testing.T) {
+func TestTheFirstInRankTakesOverInOneTerm(t *testing.T) {
 	for _, fault := range []struct {
 		reason string
 		strike func(*sim.Node)
@@ -25,19 +27,13 @@ func TestTheNamedSuccessorTakesOverInOneTerm(t *testing.T) {
 		for seed := range uint64(5) {
 			t.Run(fmt.Sprint(fault.reason, seed), func(t *testing.T) {
 				s, leader, followers := start(t, sim.Config{Writers: 5, Seed: seed})
-				var named uint64
-				s.Intercept = func(from, _ *sim.Node, m proto.Message) bool {
-					if pulse, ok := m.(*peerpb.Pulse); ok && from == leader {
-						named = pulse.GetSuccessors()[0]
-					}
-					return false
-				}
+				first := slices.MinFunc(followers, func(a, b *sim.Node) int { return cmp.Compare(a.ID(), b.ID()) })
 				s.Run(100 * ms)
 				term := s.Reign().Term
 
 				fault.strike(leader)
 				s.Commit(followers[3]).Succeeds(fault.gap)
-				equal(t, "the new leader", s.Leader().ID(), named)
+				equal(t, "the new leader", s.Leader().Name, first.Name)
 				equal(t, "its term", s.Reign().Term, term+1)
 				equal(t, "its reason", s.Reign().Reason, fault.reason)
 			})
@@ -51,7 +47,7 @@ func TestTheNextSuccessorStandsWhenTheFirstIsLostToo(t *testing.T) {
 			s, leader, followers := start(t, writers(5))
 			followers[lost].PowerOff()
 			leader.Crash()
-			s.Commit(followers[(lost+1)%4]).Succeeds(50 * ms)
+			s.Commit(followers[(lost+1)%4]).Succeeds(50*ms + bare)
 		})
 	}
 }
@@ -172,7 +168,7 @@ func TestSlowDisksAreNotTakenForABadLink(t *testing.T) {
 		n.Sync = 1200 * ms
 	}
 	s.Run(time.Minute)
-	equal(t, "leaders that gave up", s.Reached["giving up the lead, since no entry gets through"], 0)
+	equal(t, "leaders that blamed their links", s.Reached["handing over: sick: links"], 0)
 }
 
 func TestALeaderThatWakesFromAPauseDecidesNothing(t *testing.T) {
@@ -218,7 +214,7 @@ func TestPatienceFitsTheJitterSeen(t *testing.T) {
 	}
 	s.Run(20 * time.Minute)
 	leader.PowerOff()
-	s.Commit(followers[0]).Succeeds(130 * ms)
+	s.Commit(followers[0]).Succeeds(130*ms + bare)
 }
 
 func TestARealFaultTeachesNoPatience(t *testing.T) {
@@ -230,7 +226,7 @@ func TestARealFaultTeachesNoPatience(t *testing.T) {
 
 	leader, followers := s.Writers()
 	leader.PowerOff()
-	s.Commit(followers[0]).Succeeds(130 * ms)
+	s.Commit(followers[0]).Succeeds(130*ms + bare)
 }
 
 func TestASickWriterLeavesTheElectionToAHealthyOne(t *testing.T) {
@@ -256,15 +252,15 @@ func TestASickWriterWithTheOnlyFullLogStillStands(t *testing.T) {
 	equal(t, "the new leader", s.AwaitSuccessor(leader, 3*time.Second).Leader, followers[0].Name)
 }
 
-// Each of two writers ranks itself first, since only the other knows of a peer that comes before it.
+// Each of two writers ranks itself first, since each hears that the other is strained.
 func TestWritersThatDisagreeOnTheirRanksStillElect(t *testing.T) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, leader, followers := start(t, sim.Config{Writers: 3, Seed: seed})
 			s.Latency = 12 * ms
-			s.Intercept = func(from, to *sim.Node, m proto.Message) bool {
-				if pulse, ok := m.(*peerpb.Pulse); ok && from == leader {
-					pulse.Successors = []uint64{to.ID()}
+			s.Intercept = func(_, _ *sim.Node, m proto.Message) bool {
+				if pulse, ok := m.(*peerpb.Pulse); ok {
+					pulse.Health = &peerpb.Health{Load: 0.9}
 				}
 				return false
 			}

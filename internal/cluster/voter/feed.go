@@ -6,12 +6,11 @@ import (
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-const maxFeedBatch = 256 << 10
 
 // ErrGap says that the log does not continue a learner's state.
 var ErrGap = errors.New("the log does not continue this state")
@@ -22,12 +21,11 @@ func (l *Log) Following(after model.Position, applied uint64) (*peerpb.Entries, 
 	if after.Index >= applied {
 		return nil, nil
 	}
-	// The replica may run ahead of this log for a moment, when a snapshot replaces it.
 	term, err := l.Term(after.Index)
 	if last := l.last().Index; err != nil || term != after.Term || applied > last {
 		return nil, ErrGap
 	}
-	entries, err := l.Entries(after.Index+1, applied+1, maxFeedBatch)
+	entries, err := l.Entries(after.Index+1, applied+1, l.feedBytes)
 	if err != nil {
 		return nil, ErrGap
 	}
@@ -40,7 +38,7 @@ func (l *Log) Following(after model.Position, applied uint64) (*peerpb.Entries, 
 		}
 		batch.Data = append(batch.Data, entry.Data)
 	}
-	if !l.core.Replica.View().BlankVoids(batch.First, batch.Data) {
+	if !l.replica.View().BlankVoids(batch.First, batch.Data) {
 		return nil, ErrGap
 	}
 	return batch, nil
@@ -60,7 +58,7 @@ func News(ask *peerpb.Ask, label model.Read, status roster.Status) *peerpb.News 
 
 // SubmitFor takes a learner's request. Its role bounds what it may ask: whatever a client may, and
 // for a compactor its claims, but nothing that only a leader proposes.
-func (c *Core) SubmitFor(role model.Role, op *peerpb.Op, done Done) {
+func (c *Core) SubmitFor(role model.Role, op *peerpb.Op, done requests.Done) {
 	if command := op.GetCommand(); len(command) > 0 && !state.MayPropose(role, command) {
 		done(model.Position{}, model.Refuse(model.Denied, "a %s may not propose this command", role))
 		return

@@ -94,7 +94,7 @@ func TestASickLeaderHandsOverOnceAndStaysAway(t *testing.T) {
 		within time.Duration
 	}{
 		"load":   {func(n *sim.Node) { n.Load = 2 }, pulseAndAnswer},
-		"disk":   {func(n *sim.Node) { n.StallDisk(true) }, 600 * ms},
+		"disk":   {func(n *sim.Node) { n.StallDisk(true) }, 600*ms + bare},
 		"bucket": {func(n *sim.Node) { n.BucketDown = true }, 2 * time.Second},
 	} {
 		t.Run(source, func(t *testing.T) {

@@ -1,125 +1,55 @@
 package voter
 
-import (
-	"math"
-	"time"
+import "github.com/tidewell-grid/keelson/internal/cluster/trust"
 
-	"github.com/tidewell-grid/keelson/internal/state/roster"
-)
-
-// The levels at which each strain reaches 1.
-const (
-	sickLostTime     = 0.3 // the share of recent time in which the process could not run
-	sickDiskStall    = 300 * time.Millisecond
-	sickDiskWait     = 80 * time.Millisecond // the recent mean age of the oldest write
-	sickBucketOutage = 1200 * time.Millisecond
-)
-
-// The strains at which ingest is shed. For the CPU that is well before the writer is sick.
-const (
-	shedCPU  = 0.6
-	shedDisk = 2
-)
-
-const (
-	// recent is the time constant of the means.
-	recent = 2 * time.Second
-	// A strain is held at its peak and halves this often: sick fast, healthy slowly.
-	recoveryHalfLife = 3 * time.Second
-	maxStrain        = 4
-	// gateMemory is how long a failed gate counts if no other follows.
-	gateMemory = 3 * time.Second
-)
-
-// health measures the things that a leader needs.
-type health struct {
-	// current decides whether a leader should go; held, whether a writer should be its successor.
-	current, held roster.Health
-	// well is when it was last not sick.
-	well time.Duration
-
-	lostTime, diskWait float64
-	probe, gate        outage
-	// probed is when the last probe that succeeded began, and probeFailed when the last failure ended.
-	probed, probeFailed time.Duration
-}
-
-// outage is a run of failures with no success between them.
-type outage struct {
-	failing     bool
-	first, last time.Duration
-}
-
-func (o *outage) record(began, now time.Duration, failed bool) {
-	if !o.failing {
-		o.first = began
-	}
-	o.failing, o.last = failed, now
-}
-
-func (o *outage) lasted(until time.Duration) time.Duration {
-	if !o.failing {
-		return 0
-	}
-	return until - o.first
-}
-
-// Probed reports a conditional write to the bucket that has just ended.
-func (c *Core) Probed(took time.Duration, err error) {
-	c.health.probe.record(c.awake-took, c.awake, err != nil)
-	if err == nil {
-		c.health.probed = c.awake - took
-	} else {
-		c.health.probeFailed = c.awake
-	}
-}
-
-// Gated reports an attempt of this leader's maintenance to swap the head.
-func (c *Core) Gated(err error) { c.health.gate.record(c.awake, c.awake, err != nil) }
-
-// Loaded reports the load of the embedding database, where 1 is all that it can take.
-func (c *Core) Loaded(load float64) {
-	c.health.current.Load = 0
-	if load > 0 { // false for NaN
-		c.health.current.Load = min(load, maxStrain)
-	}
-}
-
-func (h *health) tick(awake, elapsed, diskStall time.Duration) {
-	if elapsed <= 0 {
-		return
-	}
-	weight := 1 - math.Exp(-ratio(elapsed, recent))
-	h.lostTime += weight * (ratio(max(0, elapsed-2*TickInterval), elapsed) - h.lostTime)
-	h.diskWait += weight * (ratio(diskStall, sickDiskWait) - h.diskWait)
-	if awake-h.gate.last > gateMemory {
-		h.gate = outage{}
-	}
-
-	h.current.CPU = h.lostTime / sickLostTime
-	// A stall has no cap, so in time any writer with a working disk is clearly better.
-	h.current.Disk = max(ratio(diskStall, sickDiskStall), min(h.diskWait, maxStrain))
-	h.current.Bucket = min(ratio(max(h.probe.lasted(awake), h.gate.lasted(h.gate.last)), sickBucketOutage), maxStrain)
-	if !h.current.Sick() {
-		h.well = awake
-	}
-
-	decay := math.Exp2(-ratio(min(elapsed, maxStride), recoveryHalfLife))
-	hold := func(held, current float64) float64 { return max(held*decay, min(current, maxStrain)) }
-	h.held = roster.Health{
-		CPU: hold(h.held.CPU, h.current.CPU), Disk: hold(h.held.Disk, h.current.Disk),
-		Bucket: hold(h.held.Bucket, h.current.Bucket), Load: hold(h.held.Load, h.current.Load),
-	}
-}
-
-func ratio(a, b time.Duration) float64 { return float64(a) / float64(b) }
-
-func healthOf(p *contact) roster.Health { return p.pulse.GetHealth().Model() }
-
-// clearlyBetter leaves a margin, so that the lead does not move between two writers that are alike.
-func clearlyBetter(theirs, mine roster.Health) bool { return 2*theirs.Strain() <= mine.Strain() }
+// shedCPU is the strain at which ingest is shed, well before the writer is sick. Ingest does not use
+// the disk, so a slow one sheds nothing until the changes pile up.
+const shedCPU = 0.6
 
 // Overloaded reports whether ingest should be shed to keep consensus running.
 func (c *Core) Overloaded() bool {
-	return c.health.current.CPU >= shedCPU || c.health.current.Disk >= shedDisk || c.requests.held > maxRequests/2
+	return c.meter.Present.CPU >= shedCPU || c.requests.Len() > maxRequests/2
+}
+
+// CallingBucket reports the start of one of the calls by which a writer knows how the bucket treats it.
+func (c *Core) CallingBucket() { c.meter.Calling(c.awake) }
+
+// CalledBucket reports its end, with the ledger if that is what it read.
+func (c *Core) CalledBucket(ledger trust.Stored, err error) {
+	c.meter.Called(err)
+	c.evidence.Saw(ledger)
+}
+
+// Behind says why maintenance that is due in a term of this node fails, or with no reason that none does.
+func (c *Core) Behind(term uint64, reason string) {
+	if t := c.leading; t != nil && t.term == term && t.behind != (reason != "") {
+		if t.behind = !t.behind; t.behind {
+			c.Logger.Warn("maintenance is behind", "because", reason)
+		}
+		c.peers.pulseSoon()
+	}
+}
+
+// Doubts is what this node's leader fails at, and this node should try for itself.
+type Doubts struct {
+	Bucket bool
+	// Maintenance is the leader's term if that is behind, and otherwise zero.
+	Maintenance uint64
+}
+
+// Doubts returns what the leader last said.
+func (c *Core) Doubts() (d Doubts) {
+	if p := c.leader(); p != nil {
+		if d.Bucket = p.pulse.GetBucketInDoubt(); p.pulse.GetBehind() {
+			d.Maintenance = c.term()
+		}
+	}
+	return d
+}
+
+// Tried takes the result of a trial of the maintenance of a term.
+func (c *Core) Tried(term uint64, passed bool) {
+	if c.maintains = 0; passed {
+		c.maintains = term
+	}
 }

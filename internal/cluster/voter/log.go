@@ -1,15 +1,15 @@
 package voter
 
 import (
-	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -37,28 +37,37 @@ type logMark struct {
 // Log is the durable part of the Raft log, held in memory.
 type Log struct {
 	*raft.MemoryStorage
-	core *Core
+	replica *replica.Replica
+	tail    Tail
+	// feedBytes bounds a batch for a learner.
+	feedBytes uint64
+	// opened is the configuration as of the snapshot, from which Raft replays.
+	opened *raftpb.ConfState
 	// bytes is the payload held. Overwritten entries count until the next trim.
 	bytes uint64
 	// marks are a second apart. The first is the newest that is no longer recent.
 	marks []logMark
 }
 
+// Log returns the durable log, which other goroutines may read.
+func (c *Core) Log() *Log { return c.log }
+
 // openLog joins the stored entries to the snapshot. The two are written apart, so a crash may leave
 // the snapshot ahead of the entries, or at odds with an uncommitted tail, which is then dropped.
-func openLog(c *Core, stored Stored) (*Log, error) {
-	l := &Log{MemoryStorage: raft.NewMemoryStorage(), core: c}
+func (c *Core) openLog(stored Stored) error {
+	l := &Log{MemoryStorage: raft.NewMemoryStorage(), replica: c.Replica, tail: c.Tail, feedBytes: c.Batches.MessageBytes / 2, opened: confState(c.roster)}
+	dropped := false
 	base, entries := c.applied, stored.Entries
 	if len(entries) > 0 {
 		first := entries[0].GetIndex()
 		switch {
 		case first > base.Index+1:
-			return nil, fmt.Errorf("%w: its log starts at %d but its snapshot ends at %d", ErrStartOver, first, base.Index)
+			return fmt.Errorf("%w: its log starts at %d but its snapshot ends at %d", ErrStartOver, first, base.Index)
 		case first == base.Index+1:
 		case base.Index-first < uint64(len(entries)) && entries[base.Index-first].GetTerm() == base.Term:
 			base, entries = positionOf(entries[0]), entries[1:]
 		default:
-			entries = nil
+			entries, dropped = nil, true
 		}
 	}
 	if base.Index > 0 {
@@ -72,20 +81,27 @@ func openLog(c *Core, stored Stored) (*Log, error) {
 	}
 	commit := max(stored.HardState.GetCommit(), c.applied.Index)
 	if commit > l.last().Index {
-		return nil, fmt.Errorf("%w: its log ends at %d, before the commit at %d", ErrStartOver, l.last().Index, commit)
+		return fmt.Errorf("%w: its log ends at %d, before the commit at %d", ErrStartOver, l.last().Index, commit)
 	}
-	return l, l.SetHardState(&raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit})
+	c.log, c.last, c.disk.term, c.hard = l, l.last(), term, &raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit}
+	c.changes.appended(entries)
+	if dropped {
+		// The disk must drop them too. Otherwise later entries would be appended to that tail, and the
+		// next start would take all of it for the saved log.
+		c.write(pendingWrite{Write: Write{HardState: c.hard, Reset: true}})
+	}
+	return l.SetHardState(c.hard)
 }
 
-// InitialState gives Raft the configuration as of the snapshot, from which it replays.
+// InitialState implements raft.Storage.
 func (l *Log) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	hard, _, err := l.MemoryStorage.InitialState()
-	return hard, confState(l.core.roster), err
+	return hard, l.opened, err
 }
 
 // Snapshot describes the applied state and carries none of it: the receiver fetches that itself.
 func (l *Log) Snapshot() (*raftpb.Snapshot, error) {
-	return snapshotAt(l.core.applied, l.core.roster), nil
+	return snapshotAt(l.replica.Position(), l.replica.Roster()), nil
 }
 
 func snapshotAt(at model.Position, r roster.Roster) *raftpb.Snapshot {
@@ -120,18 +136,19 @@ func (l *Log) lacks(p model.Position) bool {
 	return p.Index > l.last().Index || err == nil && p.Term != 0 && term != p.Term
 }
 
-// trimLog drops the oldest eighth of the applied log once it outgrows its bound.
-func (c *Core) trimLog() {
-	l, tail := c.log, cmp.Or(c.Tail, DefaultTail)
-	aged := l.mark(logMark{c.awake, c.applied.Index}, tail.Recent)
+// trim drops the oldest eighth of the applied log once it outgrows its bound. needed tells whether a
+// live peer or learner lacks the entry at an index.
+func (l *Log) trim(now time.Duration, applied uint64, needed func(index uint64) bool) {
+	tail := l.tail
+	aged := l.mark(logMark{now, applied}, tail.Recent)
 	first := l.First()
-	held := c.applied.Index + 1 - first
+	held := applied + 1 - first
 	within := func(factor uint64) bool { return held <= factor*tail.Entries && l.bytes <= factor*tail.Bytes }
 	if held < 2 || within(1) {
 		return
 	}
 	through := first + held/8
-	if within(tailStretch) && (through > aged || c.laggardNeeds(through) || c.learnerNeeds(through)) {
+	if within(tailStretch) && (through > aged || needed(through)) {
 		return
 	}
 	dropped, err := l.Entries(first, through+1, math.MaxUint64)
@@ -154,14 +171,11 @@ func (l *Log) mark(now logMark, recent time.Duration) uint64 {
 	return l.marks[0].index
 }
 
-// laggardNeeds reports whether this node leads a live peer that lacks the entry at index.
-func (c *Core) laggardNeeds(index uint64) (needed bool) {
-	if c.tenure != nil {
-		c.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-			needed = needed || pr.Match < index && c.live(id)
-		})
-	}
-	return needed
+func (c *Core) needed(index uint64) bool {
+	return c.fleet.lacks(index) || c.leading != nil && slices.ContainsFunc(c.peers.all, func(p *peer) bool {
+		_, member := c.roster.Member(p.ID)
+		return member && p.live() && c.evidence.Acknowledged(p.ID) < index
+	})
 }
 
 func payload(entries []*raftpb.Entry) (bytes uint64) {
@@ -173,23 +187,4 @@ func payload(entries []*raftpb.Entry) (bytes uint64) {
 
 func positionOf(e *raftpb.Entry) model.Position {
 	return model.Position{Index: e.GetIndex(), Term: e.GetTerm()}
-}
-
-// newer reports whether a log that ends at a is more up to date than one that ends at b.
-func newer(a, b model.Position) bool {
-	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
-}
-
-func newest(a, b model.Position) model.Position {
-	if newer(b, a) {
-		return b
-	}
-	return a
-}
-
-// must panics on an error that only a broken invariant can cause.
-func must(err error) {
-	if err != nil {
-		panic(err)
-	}
 }

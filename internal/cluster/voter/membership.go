@@ -4,23 +4,22 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// caughtUpWithin is the staleness below which a new writer is given its vote.
-const caughtUpWithin = 500 * time.Millisecond
-
 // reconcile moves the roster one step toward the writers that are really there. It keeps no list of
 // work, so a change that Raft drops, or that an election loses, is simply found again.
 func (c *Core) reconcile() {
-	t := c.tenure
+	t := c.leading
 	if c.awake < t.nextReconcile || !c.rosterIdle() {
 		return
 	}
-	t.nextReconcile = c.awake + TickInterval
-	if c.voters.Joint() {
+	t.nextReconcile = c.awake + timers.Tick
+	if c.quorums.Joint() {
 		_ = c.changeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Settle{Settle: &logpb.Settle{}}})
 		return
 	}
@@ -28,7 +27,7 @@ func (c *Core) reconcile() {
 		_ = c.changeRoster(move(c.Self))
 		return
 	}
-	for _, p := range c.contacts.all {
+	for _, p := range c.peers.all {
 		if cmd := c.nextStepFor(p); cmd != nil && c.changeRoster(cmd) == nil {
 			return
 		}
@@ -38,20 +37,20 @@ func (c *Core) reconcile() {
 // rosterIdle reports whether a change to the roster may start. None does during a handover, because
 // a target with an unapplied configuration change refuses to campaign.
 func (c *Core) rosterIdle() bool {
-	return c.applied.Index >= c.tenure.rosterIndex && c.tenure.handover == nil
+	return c.applied.Index >= c.leading.rosterIndex && c.leading.handover == nil
 }
 
-func (c *Core) nextStepFor(p *contact) *logpb.RosterCommand {
+func (c *Core) nextStepFor(p *peer) *logpb.RosterCommand {
 	m, member := c.roster.Member(p.ID)
 	switch {
 	case !member:
-		if c.present(p) && p.pulse != nil && !p.pulse.GetLeaving() && !c.nameTaken(p) {
+		if p.present() && p.pulse != nil && !p.pulse.GetLeaving() && !c.nameTaken(p) {
 			p.Seat = roster.Learner
 			return &logpb.RosterCommand{Change: &logpb.RosterCommand_Admit{Admit: p.Proto()}}
 		}
-	case !m.Votes() && !c.present(p) && c.nameTaken(p): // It has come back under a new id.
+	case !m.Votes() && !p.present() && c.nameTaken(p): // It has come back under a new id.
 		return dismiss(m.ID)
-	case !c.live(p.ID):
+	case !p.live():
 	case m.Address != p.Address:
 		return move(p.Member)
 	case !m.Votes() && c.caughtUp(p):
@@ -67,14 +66,14 @@ func (c *Core) nextStepFor(p *contact) *logpb.RosterCommand {
 }
 
 // nameTaken reports whether a peer with no vote has the name of another writer that is alive.
-func (c *Core) nameTaken(p *contact) bool {
-	return !c.voters.Has(p.ID) && slices.ContainsFunc(c.roster.Members, func(m roster.Member) bool {
+func (c *Core) nameTaken(p *peer) bool {
+	return !c.quorums.Has(p.ID) && slices.ContainsFunc(c.roster.Members, func(m roster.Member) bool {
 		return m.Name == p.Name && m.ID != p.ID && c.live(m.ID)
 	})
 }
 
-func (c *Core) caughtUp(p *contact) bool {
-	return p.pulse.GetApplied() >= c.roster.Reconfigured && time.Duration(p.pulse.GetStaleness()) < caughtUpWithin
+func (c *Core) caughtUp(p *peer) bool {
+	return p.pulse.GetApplied() >= c.roster.Reconfigured && time.Duration(p.pulse.GetStaleness()) < timers.Presence
 }
 
 // vet returns the roster after cmd, unless cmd would be vetoed or would leave no live majority.
@@ -92,21 +91,24 @@ func (c *Core) changeRoster(cmd *logpb.RosterCommand) error {
 		return err
 	}
 	if c.propose(rosterEntry(cmd, c.roster, after)) {
-		c.tenure.rosterIndex = c.last.Index
+		c.leading.rosterIndex = c.last.Index
 		c.Logger.Info("changing the roster", "change", cmd)
 	}
 	return nil
 }
 
 // serveRemove takes one step toward an operator's removal, and reports whether it has been answered.
-func (c *Core) serveRemove(r *request) bool {
-	m, member := c.roster.Member(r.op.GetRemove())
+func (c *Core) serveRemove(r *requests.Request) bool {
+	m, member := c.roster.Member(r.Op.GetRemove())
 	var err error
 	switch {
-	case !c.rosterIdle() || c.voters.Joint():
+	case !c.rosterIdle() || c.quorums.Joint():
 		return false
 	case !member:
-		r.answer(c.applied, nil)
+		if !c.changes.lasts(c.roster.Reconfigured) {
+			return false
+		}
+		r.Conclude(c.applied, nil)
 		return true
 	case m.ID == c.Self.ID:
 		// A leader that is removed steps down with no successor, so the next leader removes it.
@@ -117,16 +119,16 @@ func (c *Core) serveRemove(r *request) bool {
 		err = c.changeRoster(swap(0, m.ID))
 	case m.Role == model.Writer:
 		err = c.changeRoster(dismiss(m.ID))
-	case c.attending(c.learners.byID[m.ID]):
+	case c.fleet.attending(c.fleet.byID[m.ID]):
 		err = model.Refuse(model.Precondition, "%s is running and would join again; stop it instead", m.Name)
 	default:
-		c.learner(m.ID).leaving = true
+		c.fleet.learner(m.ID).removed = true
 	}
 	if err != nil {
-		r.fail(err)
+		r.Fail(err)
 		return true
 	}
-	r.inDoubt = true
+	r.InDoubt = true
 	return false
 }
 

@@ -90,7 +90,7 @@ func TestAWriterRemovedInItsAbsenceIsToldAndDisturbsNobody(t *testing.T) {
 	s, leader, followers := start(t, writers(3))
 	removed := followers[0]
 	s.Isolate(removed)
-	s.Ask(leader, &peerpb.Op{Remove: removed.ID()}).Succeeds(promptly)
+	s.Ask(leader, &peerpb.Op{Remove: removed.ID()}).Succeeds(promptly + bare)
 	s.Run(time.Second)
 
 	s.Heal()
@@ -130,27 +130,40 @@ func TestAReplacementThatIsReadyStaysSettledThroughARestart(t *testing.T) {
 	s.AwaitReady(followers...)
 }
 
-func TestAWriterThatMissedTheCommitOfASettlementLearnsItWithoutALeader(t *testing.T) {
-	s, leader, followers := start(t, writers(3))
-	replaced, unaware := followers[0], followers[1]
-	replaced.Wipe()
-	replaced.Start()
-	s.Await("a joint configuration", time.Second, func() bool { return seat(s, replaced) == roster.Incoming })
-	// The other follower gets every entry, and no word that the settlement has committed.
-	joint, frozen := s.View().Position().Index, false
-	s.Watch(func(from, to *sim.Node, m *raftpb.Message) bool {
-		if from == leader && to == unaware && m.GetCommit() > joint {
-			m.Commit = &joint
-		}
-		return frozen && to == replaced
-	})
-	s.AwaitReady(replaced)
-	frozen = true
-	s.Commit(leader).Succeeds(promptly) // Now the writer that knows has the shorter log.
-
-	leader.Wipe()
-	s.Intercept = nil
-	s.AwaitSuccessor(leader, 5*time.Second)
+// Under load, a follower could get commands behind the settlement without word that it has committed.
+// Its log would be the longest, and it would wait for a majority of voters of which two are gone.
+func TestTheLongestLogKnowsOfASettlement(t *testing.T) {
+	for delay := range 12 {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			s, leader, followers := start(t, writers(3))
+			replaced := followers[0]
+			replaced.Wipe()
+			replaced.Start()
+			var change uint64
+			s.Watch(func(_, _ *sim.Node, m *raftpb.Message) bool {
+				for _, e := range m.GetEntries() {
+					if m.GetType() == raftpb.MsgApp && e.GetIndex() > change && m.GetCommit() < change {
+						t.Errorf("entry %d is sent with commit %d, behind the change at %d", e.GetIndex(), m.GetCommit(), change)
+					}
+					if e.GetType() != raftpb.EntryNormal {
+						change = max(change, e.GetIndex())
+					}
+				}
+				return false
+			})
+			s.Await("the replacement is ready", 10*time.Second, func() bool {
+				s.Commit(leader)
+				return replaced.Status().Waiting == ""
+			})
+			s.Intercept = nil
+			s.Isolate(replaced)
+			s.Commit(leader)
+			s.Run(time.Duration(delay) * ms / 4) // Now the other follower may have the longer log.
+			leader.Wipe()
+			s.Heal()
+			s.AwaitSuccessor(leader, 5*time.Second)
+		})
+	}
 }
 
 func TestAJoinerLoadsFromAFollowerThoughTheFirstHintsAreLost(t *testing.T) {

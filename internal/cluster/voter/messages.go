@@ -1,11 +1,22 @@
 package voter
 
 import (
+	"bytes"
+	"encoding/binary"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/model"
 )
+
+// Raft is given three messages that no peer sent as they are. Each is argued where it is made: in
+// enterTerm, in withinAcknowledged and in Fetched.
+
+// longMessage is the size from which an append is not sent twice at once.
+const longMessage = 64 << 10
 
 // mayReceive is the allow-list of Raft messages. The library would also take a proposal from an old
 // term, an order to hand over, or a message with no term as its own.
@@ -21,7 +32,7 @@ func mayReceive(m *raftpb.Message) bool {
 	return false
 }
 
-func (c *Core) receiveRaft(from *contact, m *raftpb.Message) {
+func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 	if m.GetFrom() != from.ID || m.GetTo() != c.Self.ID || !mayReceive(m) || !c.takesPartWith(from) {
 		return
 	}
@@ -29,35 +40,75 @@ func (c *Core) receiveRaft(from *contact, m *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		// A heartbeat never names more than this node has acknowledged.
 		if m.GetTerm() >= c.term() && m.GetCommit() > c.last.Index {
-			c.stopForLostEntry(from, m.GetCommit())
+			c.lostEntry(from, m.GetTerm(), m.GetCommit())
 			return
 		}
 		c.heardLeader(m)
-		m = c.withinAcknowledged(m)
+		c.step(c.withinAcknowledged(m))
 	case raftpb.MsgApp:
 		c.heardLeader(m)
+		c.step(m)
 	case raftpb.MsgSnap:
 		c.receiveSnapshot(from, m)
-		return
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if !c.considerVote(from, m) {
-			return
+		c.receiveCandidacy(m)
+	case raftpb.MsgVoteResp:
+		// This process may be a restored copy of the one that asked, with a shorter log. The vote was
+		// for the longer one. The first release does not say whom it answers.
+		if len(m.GetContext()) == 0 || bytes.Equal(m.GetContext(), bootBytes(c.Boot)) {
+			c.step(m)
 		}
 	case raftpb.MsgTimeoutNow:
-		if !c.acceptHandover(m) {
-			return
-		}
+		c.receiveHandover(m)
 	case raftpb.MsgReadIndex:
-		if c.tenure == nil || !c.mayConfirmReads() {
+		if c.mayConfirmReads() {
+			c.step(m)
+		}
+	default:
+		c.step(m)
+	}
+}
+
+func bootBytes(boot uint64) []byte { return binary.BigEndian.AppendUint64(nil, boot) }
+
+// step passes a message to Raft. Every answer that could make a majority waits for its evidence first.
+func (c *Core) step(m *raftpb.Message) {
+	var awaited bool
+	switch kind := m.GetType(); {
+	case m.GetReject():
+	case kind == raftpb.MsgAppResp:
+		awaited = c.leading != nil && m.GetTerm() == c.leading.term
+	case kind == raftpb.MsgVoteResp, kind == raftpb.MsgPreVoteResp:
+		status := c.raft.BasicStatus()
+		if kind == raftpb.MsgVoteResp {
+			awaited = status.RaftState == raft.StateCandidate && m.GetTerm() == status.GetTerm()
+		} else {
+			awaited = status.RaftState == raft.StatePreCandidate && m.GetTerm() == status.GetTerm()+1
+		}
+		if !awaited {
 			return
 		}
 	}
-	c.step(m)
+	if awaited {
+		c.evidence.Hold(m)
+	} else {
+		_ = c.raft.Step(m) // It refuses only a response from a node that has left.
+	}
+}
+
+// enterTerm makes this node a follower of nobody in term, if that is higher than its own. The library
+// has no call for that. Any message of that term would do the same, and a term alone promises
+// nothing but to refuse older leaders, which is always safe.
+func (c *Core) enterTerm(term uint64) {
+	if term > c.raft.BasicStatus().GetTerm() {
+		c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	}
 }
 
 // withinAcknowledged lets a heartbeat commit only what this process has acknowledged to that leader.
 // The library commits on the leader's word that the logs match. An old copy of a disk can hold other
-// entries there, which the real disk had overwritten, and the leader cannot always name their term.
+// entries there, which the real disk had overwritten. A lower commit index is always safe: the leader
+// could have sent it earlier.
 func (c *Core) withinAcknowledged(m *raftpb.Message) *raftpb.Message {
 	var limit uint64
 	if c.acknowledged.Term == m.GetTerm() {
@@ -69,33 +120,33 @@ func (c *Core) withinAcknowledged(m *raftpb.Message) *raftpb.Message {
 	return &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Context: m.GetContext(), Commit: &limit}
 }
 
-// step passes a message to Raft, which refuses only a response from a node that has left.
-func (c *Core) step(m *raftpb.Message) { _ = c.raft.Step(m) }
-
-// adoptTerm makes this node a follower of nobody in term, if that is higher than its own.
-func (c *Core) adoptTerm(term uint64) {
-	if term > c.raft.BasicStatus().GetTerm() {
-		c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
-	}
-}
-
 func (c *Core) sendRaft(m *raftpb.Message) {
+	to := c.peers.byID[m.GetTo()]
+	if to == nil {
+		return
+	}
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
 		if !m.GetReject() {
-			c.acknowledged = newest(c.acknowledged, model.Position{Index: m.GetIndex(), Term: m.GetTerm()})
+			c.acknowledged = trust.Newest(c.acknowledged, model.Position{Index: m.GetIndex(), Term: m.GetTerm()})
+		}
+	case raftpb.MsgApp:
+		// Until a peer has answered, Raft repeats its first append at every heartbeat. On a narrow link
+		// the copies of a long one would queue for minutes.
+		if payload(m.GetEntries()) >= longMessage {
+			after := model.Position{Index: m.GetIndex(), Term: m.GetTerm()}
+			if after == to.longAfter && (c.awake < to.longSent+timers.Presence || to.pulse.GetReceiving()) {
+				return
+			}
+			to.longAfter, to.longSent = after, c.awake
 		}
 	case raftpb.MsgTimeoutNow:
-		m.Context, m.Index = c.handoverNote(), new(c.last.Index)
+		m.Context, m.Index = c.leading.handoverNote(), new(c.last.Index)
 	case raftpb.MsgSnap:
 		// The message is only a hint. Raft repeats it each heartbeat until the peer has caught up,
 		// so losing it, or the peer, leaves nothing to clean up.
-		c.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
-		if to := c.contacts.byID[m.GetTo()]; to != nil {
-			to.loadingUntil = c.awake + liveWindow
-		}
+		c.raft.ReportSnapshot(to.ID, raft.SnapshotFailure)
+		to.loadingUntil = c.awake + timers.Presence
 	}
-	if to := c.contacts.byID[m.GetTo()]; to != nil {
-		c.World.Send(to.Member, m)
-	}
+	c.World.Send(to.Member, m)
 }

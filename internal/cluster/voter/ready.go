@@ -7,17 +7,17 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-const stalledAfter = 2 * time.Second
 
 // Write is one atomic record. It always carries the whole hard state, because the commit index is
 // safety state: a log that holds two configuration changes must also show that the first committed.
 type Write struct {
 	HardState *raftpb.HardState
-	// Snapshot, if set, replaces the log, and must be durable before the record is.
+	// Reset drops all earlier entries. Snapshot, if set, must be durable before the record is.
+	Reset    bool
 	Snapshot *state.View
 	// Entries replace any at the same or a later index.
 	Entries []*raftpb.Entry
@@ -27,21 +27,40 @@ type Write struct {
 // heartbeat, and so that a leader whose disk has stalled can still hand over.
 type disk struct {
 	pending []pendingWrite
-	// term and commit are the durable ones.
-	term, commit uint64
+	// since is when the disk last finished a write, or was given one while it was idle.
+	since time.Duration
+	// term is the durable one.
+	term uint64
 }
 
 type pendingWrite struct {
 	Write
-	since    time.Duration
 	restored *state.State
 	// responses are promises, such as votes and acknowledgements, that wait for this write.
 	responses []*raftpb.Message
 }
 
+func (d *disk) writing() bool { return len(d.pending) > 0 }
+
+// wait returns how long the disk has been at its present write.
+func (d *disk) wait(now time.Duration) time.Duration {
+	if !d.writing() {
+		return 0
+	}
+	return now - d.since
+}
+
+func (d *disk) dead(now time.Duration) bool { return d.wait(now) > timers.DeadDisk }
+
 // drain handles everything that Raft has produced.
 func (c *Core) drain() {
-	for c.stopped == nil && c.raft.HasReady() {
+	for c.stopped == nil {
+		for _, m := range c.evidence.Release(c.situation()) {
+			_ = c.raft.Step(m) // It refuses only a response from a node that has left.
+		}
+		if !c.raft.HasReady() {
+			return
+		}
 		rd := c.raft.Ready()
 		c.observe(rd)
 		for _, m := range rd.Messages {
@@ -65,45 +84,52 @@ func (c *Core) observe(rd raft.Ready) {
 	term, lead := c.term(), c.lead
 	if rd.HardState != nil {
 		if rd.GetVote() != raft.None && (rd.GetVote() != c.hard.GetVote() || rd.GetTerm() != term) {
-			c.voted()
+			c.voted(rd.GetTerm())
 		}
 		c.hard = rd.HardState
 	}
 	if rd.SoftState != nil {
-		c.lead = rd.Lead
+		if c.lead = rd.Lead; rd.RaftState == raft.StateFollower {
+			c.evidence.Reset()
+		}
 	}
 	if n := len(rd.Entries); n > 0 {
 		c.last = positionOf(rd.Entries[n-1])
+		c.changes.appended(rd.Entries)
 	} else if meta := rd.Snapshot.GetMetadata(); meta.GetIndex() != 0 {
 		c.last = model.Position{Index: meta.GetIndex(), Term: meta.GetTerm()}
 	}
 	if term == c.term() && lead == c.lead {
 		return
 	}
-	if c.tenure != nil {
-		c.endTenure()
+	if c.leading != nil || term != c.term() {
+		c.requests.Recall()
 	}
-	if term != c.term() {
-		c.recallForwarded()
+	if c.leading != nil {
+		c.endTerm()
 	}
 	if c.lead == c.Self.ID {
-		c.beginTenure()
+		c.beginTerm()
 	}
-	c.reads.restart()
-	c.contacts.pulseSoon()
+	c.reads.Restart()
+	c.peers.pulseSoon()
 }
 
 // store starts a write. A change of the commit index alone rides on the next one.
 func (c *Core) store(m *raftpb.Message, mustSync bool) {
-	w := pendingWrite{Write: Write{HardState: c.hard, Entries: m.GetEntries()}, since: c.awake, responses: m.GetResponses()}
+	w := pendingWrite{Write: Write{HardState: c.hard, Entries: m.GetEntries()}, responses: m.GetResponses()}
 	if !raft.IsEmptySnap(m.GetSnapshot()) {
 		w.restored = c.catchUp.fetched
-		w.Snapshot = w.restored.View()
+		w.Reset, w.Snapshot = true, w.restored.View()
+	}
+	for _, response := range w.responses {
+		if to := c.peers.byID[response.GetTo()]; to != nil && response.GetType() == raftpb.MsgVoteResp {
+			response.Context = bootBytes(to.boot)
+		}
 	}
 	switch n := len(c.disk.pending); {
-	case mustSync || w.restored != nil:
-		c.disk.pending = append(c.disk.pending, w)
-		c.World.Write(w.Write)
+	case mustSync || w.Reset:
+		c.write(w)
 	case n > 0:
 		c.disk.pending[n-1].responses = append(c.disk.pending[n-1].responses, w.responses...)
 	default:
@@ -111,34 +137,33 @@ func (c *Core) store(m *raftpb.Message, mustSync bool) {
 	}
 }
 
+func (c *Core) write(w pendingWrite) {
+	if !c.disk.writing() {
+		c.disk.since = c.awake
+	}
+	c.disk.pending = append(c.disk.pending, w)
+	c.World.Write(w.Write)
+}
+
 // Written reports that the oldest n writes in flight are durable.
 func (c *Core) Written(n int) {
+	c.meter.Wrote(c.disk.wait(c.awake))
 	done := c.disk.pending[:n]
-	c.disk.pending = c.disk.pending[n:]
+	c.disk.pending, c.disk.since = c.disk.pending[n:], c.awake
 	for _, w := range done {
 		if w.restored != nil {
-			c.applyNext()
+			// The log goes first. A feed that saw the new state beside the old log would send that
+			// log's uncommitted tail as applied.
+			c.log.reset(w.Snapshot.Position())
 			c.restore(w.restored)
-			c.log.reset(c.applied)
 			c.catchUp.busy = false
 		}
 		c.log.append(w.Entries)
-		c.disk.term, c.disk.commit = w.HardState.GetTerm(), w.HardState.GetCommit()
+		c.disk.term = w.HardState.GetTerm()
 		c.deliver(w.responses)
 	}
 	clear(done)
 }
-
-// diskStall returns the age of the oldest write in flight.
-func (c *Core) diskStall() time.Duration {
-	if len(c.disk.pending) == 0 {
-		return 0
-	}
-	return c.awake - c.disk.pending[0].since
-}
-
-// stalled reports a disk that is not merely slow. Its writer no longer counts toward a majority.
-func (c *Core) stalled() bool { return c.diskStall() > stalledAfter }
 
 func (c *Core) deliver(responses []*raftpb.Message) {
 	for _, m := range responses {
@@ -150,8 +175,7 @@ func (c *Core) deliver(responses []*raftpb.Message) {
 	}
 }
 
-// applyNext applies the committed entries that Raft has handed over. Raft hands over no more than a
-// few milliseconds of them until they are applied, so a long backlog starves no heartbeat.
+// applyNext applies the committed entries that Raft has handed over. It hands over one batch at a time.
 func (c *Core) applyNext() {
 	for _, m := range c.unapplied {
 		if c.apply(m.GetEntries()); c.stopped != nil {
@@ -169,23 +193,32 @@ func (c *Core) Busy() bool { return len(c.unapplied) > 0 }
 func (c *Core) apply(entries []*raftpb.Entry) {
 	batch := make([]state.Entry, 0, len(entries))
 	for i, e := range entries {
-		batch = append(batch, StateEntry(e))
-		reconfigures := batch[len(batch)-1].Reconfigures
-		if !reconfigures && i < len(entries)-1 {
+		entry := StateEntry(e)
+		c.changes.applied(entry)
+		if batch = append(batch, entry); !entry.Reconfigures && i < len(entries)-1 {
 			continue
 		}
-		before := c.roster
-		outcomes := c.Replica.Apply(batch)
+		before, outcomes := c.roster, c.Replica.Apply(batch)
 		if i := slices.IndexFunc(outcomes, func(o state.Outcome) bool { return o.Halt != nil }); i >= 0 {
 			c.stop(outcomes[i].Halt)
 			return
 		}
-		c.answerApplied(batch, outcomes)
-		c.applied, batch = positionOf(e), batch[:0]
-		if reconfigures {
-			c.adoptRoster()
-			c.reconfigure(before)
+		if c.leading != nil {
+			for i, outcome := range outcomes {
+				c.requests.Conclude(batch[i].Index, outcome.Position, outcome.Err())
+			}
+		}
+		c.applied, c.roster, batch = positionOf(e), c.Replica.Roster(), batch[:0]
+		if before.Reconfigured != c.roster.Reconfigured {
+			c.adoptVoters()
+			c.raft.ApplyConfChange(confChange(before, c.roster))
 		}
 	}
-	c.roster = c.Replica.Roster()
+}
+
+// restore replaces the state with a snapshot.
+func (c *Core) restore(s *state.State) {
+	c.Replica.Restore(s)
+	c.applied, c.roster = c.Replica.Position(), c.Replica.Roster()
+	c.adoptVoters()
 }

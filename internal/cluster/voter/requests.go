@@ -1,13 +1,18 @@
 package voter
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -15,223 +20,214 @@ import (
 const (
 	maxRequests     = 1 << 16
 	maxRequestBytes = 256 << 20
-	maxBatchBytes   = 1 << 20
-	// answerPatience is how long a request waits for a leader that has a majority.
-	answerPatience = 5 * time.Second
-	expiryInterval = 5 * TickInterval
 )
 
 var (
 	errTermEnded = model.Refuse(model.Fenced, "the term has ended")
 	errNoAnswer  = errors.New("the leader did not answer in time")
+	errNoLedger  = model.Refuse(model.NoMajority, "only a bare majority of the writers is up, and the bucket, which must then record each change, cannot be written")
 )
 
-// Done receives the answer to a request. A *model.Refusal means that it was certainly not applied;
-// any other error leaves that open.
-type Done func(model.Position, error)
-
-// request is a change on its way into the log. It is in exactly one of three places: the queue, the
-// forwarded map, or the tenure's placed list. When a term ends the last two go back to the queue,
-// which is safe because every command that may be sent again is idempotent.
-type request struct {
-	op   *peerpb.Op
-	done Done
-	// term, if set, is the only term in which it may be appended.
-	term uint64
-	// relayed is set if it came from a peer, which sends it again itself when the term ends.
-	relayed bool
-	// inDoubt is set once an attempt may have been applied.
-	inDoubt bool
-	since   time.Duration
-	// index is its place in the log, once it is placed.
-	index uint64
-	// handoverTerm is the last term in which it started a handover. It gets one in each.
-	handoverTerm uint64
-	owner        *requests
-}
-
-type requests struct {
-	queue     []*request
-	forwarded map[uint64]*request
-	seq       uint64
-	// held and bytes count the requests that are not yet answered.
-	held, bytes int
-	nextExpiry  time.Duration
-}
-
-// answer passes on the verdict of the state machine or the leader, which covers earlier attempts.
-func (r *request) answer(at model.Position, err error) {
-	r.release()
-	r.done(at, err)
-}
-
-// conclude passes on a result. An error with no position says nothing of an earlier attempt.
-func (r *request) conclude(at model.Position, err error) {
-	if at.Index == 0 && err != nil {
-		r.fail(err)
-	} else {
-		r.answer(at, err)
-	}
-}
-
-// fail gives up. It is no refusal if an earlier attempt may have been applied.
-func (r *request) fail(err error) {
-	if r.inDoubt {
-		err = peerpb.InDoubt(err)
-	}
-	r.answer(model.Position{}, err)
-}
-
-func (r *request) release() {
-	r.owner.held--
-	r.owner.bytes -= len(r.op.GetCommand())
-}
-
 // Submit takes a request for whichever node leads. The Core owns op from now on.
-func (c *Core) Submit(op *peerpb.Op, done Done) {
+func (c *Core) Submit(op *peerpb.Op, done requests.Done) {
 	switch {
-	case !c.clearing.cleared: // Refusing at once sends the client to a writer that can serve it.
+	case !c.restart.Cleared(): // Refusing at once sends the client to a writer that can serve it.
 		done(model.Position{}, model.Refuse(model.NoMajority, "%s has restarted and is not yet cleared to take part", c.Self.Name))
-	case op.GetRead():
-		c.read(done)
+	case !op.GetRead():
+		c.enqueue(&requests.Request{Op: op, Done: done})
+	case c.reads.Len() >= maxRequests:
+		done(model.Position{}, model.Refuse(model.Overloaded, "%s has too many reads waiting", c.Self.Name))
 	default:
-		c.enqueue(&request{op: op, done: done})
+		c.reads.Add(c.awake, done)
 	}
 }
 
 // SubmitInTerm takes a command that this node may append as the leader of term, and nobody else.
-func (c *Core) SubmitInTerm(term uint64, command []byte, done Done) {
-	c.enqueue(&request{op: &peerpb.Op{Command: command}, term: term, done: done})
+func (c *Core) SubmitInTerm(term uint64, command []byte, done requests.Done) {
+	c.enqueue(&requests.Request{Op: &peerpb.Op{Command: command}, Done: done, Term: term})
 }
 
-func (c *Core) enqueue(r *request) {
-	rs := &c.requests
-	r.owner, r.since = rs, c.awake
-	rs.held++
-	rs.bytes += len(r.op.GetCommand())
-	if rs.held > maxRequests || rs.bytes > maxRequestBytes {
-		r.fail(model.Refuse(model.Overloaded, "%s has too many changes waiting", c.Self.Name))
+func (c *Core) enqueue(r *requests.Request) {
+	if err := state.CheckProposal(c.roster.Level, r.Op.GetCommand()); err != nil {
+		r.Done(model.Position{}, err)
 		return
 	}
-	if err := state.CheckProposal(c.roster.Level, r.op.GetCommand()); err != nil {
-		r.fail(err)
-		return
+	// A retry need not pass through the log again. Otherwise a client that is less patient than one
+	// commit would never learn that its change was saved, however often it asked.
+	if c.applied.Index > 0 {
+		if first, answered := c.Replica.Answered(r.Op.GetCommand()); answered {
+			r.Done(first.Position, first.Err())
+			return
+		}
 	}
-	rs.queue = append(rs.queue, r)
+	r.Since = c.awake
+	c.requests.Add(r)
 }
 
-// requeue takes back requests whose term has ended with no answer.
-func (c *Core) requeue(unanswered []*request) {
-	for _, r := range unanswered {
-		r.inDoubt = true
+// refusal says why an entry that was appended now would be unlikely to commit, or nil. To hold a
+// change back, where it can still be refused, is better than to leave it in doubt.
+func (c *Core) refusal() error {
+	switch {
+	case c.leader() != nil:
+		return nil
+	case c.evidence.Failing() && !c.quorums.Strong(c.live):
+		return errNoLedger
+	case c.leading != nil && !c.formed():
+		return model.Refuse(model.NoMajority, "%s", c.notFormed())
+	case c.leading == nil || !c.leading.opened || !c.quorums.Quorum(c.live):
+		return requests.ErrNoMajority
 	}
-	c.requests.queue = append(unanswered, c.requests.queue...)
+	return nil
 }
 
-// routeRequests moves the queue into the log or on to the leader.
+// routeRequests moves the waiting requests into the log or on to the leader.
 func (c *Core) routeRequests() {
-	rs := &c.requests
-	if len(rs.queue) == 0 {
+	if len(c.requests.Waiting()) == 0 {
 		return
 	}
-	rs.queue = slices.DeleteFunc(rs.queue, c.dropIfTermEnded)
+	c.requests.Serve(c.dropIfTermEnded)
 	if leader := c.leader(); leader != nil {
 		c.forward(leader)
-	} else if c.tenure != nil && c.accepting() {
-		rs.queue = slices.DeleteFunc(rs.queue, c.serveOperator)
+	} else if c.refusal() == nil {
+		c.requests.Serve(func(r *requests.Request) bool {
+			return r.Op.GetTransfer() != nil && c.serveTransfer(r) || r.Op.GetRemove() != 0 && c.serveRemove(r)
+		})
 		c.place()
 	}
 }
 
-func (c *Core) dropIfTermEnded(r *request) bool {
+func (c *Core) dropIfTermEnded(r *requests.Request) bool {
 	switch {
-	case r.term == 0 || r.term == c.term() && c.tenure != nil:
+	case r.Term == 0 || r.Term == c.term() && c.leading != nil:
 		return false
-	case !r.relayed:
-		r.fail(errTermEnded)
-	case r.term >= c.term():
+	case !r.Relayed:
+		r.Fail(errTermEnded)
+	case r.Term >= c.term():
 		return false // A leader that lost its majority refuses this when it expires.
 	default:
-		r.release()
+		r.Drop()
 	}
 	return true
 }
 
-func (c *Core) serveOperator(r *request) (answered bool) {
-	if transfer := r.op.GetTransfer(); transfer != nil {
-		transfer.Pin(c.term())
-		return c.serveTransfer(r)
-	}
-	return r.op.GetRemove() != 0 && c.serveRemove(r)
-}
-
-// place appends the queued commands as one batch; the library would send each to every peer alone.
+// place appends the waiting commands as one batch, and files each under its index.
 func (c *Core) place() {
-	placeable := func(r *request) bool {
-		return r.op.GetTransfer() == nil && r.op.GetRemove() == 0 && (r.term == 0 || r.term == c.term())
+	placeable := func(r *requests.Request) bool {
+		return r.Op.GetTransfer() == nil && r.Op.GetRemove() == 0 && (r.Term == 0 || r.Term == c.term())
 	}
-	if h := c.tenure.handover; h != nil && h.started {
-		return
-	}
-	entries := make([]*raftpb.Entry, 0, len(c.requests.queue))
-	for _, r := range c.requests.queue {
+	entries, index := make([]*raftpb.Entry, 0, len(c.requests.Waiting())), c.last.Index
+	for _, r := range c.requests.Waiting() {
 		if placeable(r) {
-			entries = append(entries, &raftpb.Entry{Data: r.op.GetCommand()})
+			entries = append(entries, &raftpb.Entry{Data: r.Op.GetCommand()})
 		}
 	}
-	index := c.last.Index
 	if len(entries) == 0 || !c.propose(entries...) {
 		return
 	}
-	c.requests.queue = slices.DeleteFunc(c.requests.queue, func(r *request) bool {
-		if !placeable(r) {
-			return false
+	c.requests.Serve(func(r *requests.Request) bool {
+		if placeable(r) {
+			index++
+			c.requests.Sent(index, r)
 		}
-		index++
-		r.index, c.tenure.placed = index, append(c.tenure.placed, r)
-		return true
+		return placeable(r)
 	})
 }
 
-// answerApplied answers the placed requests among entries that were just applied.
-func (c *Core) answerApplied(entries []state.Entry, outcomes []state.Outcome) {
-	t := c.tenure
-	for t != nil && len(t.placed) > 0 && t.placed[0].index <= entries[len(entries)-1].Index {
-		r := t.placed[0]
-		t.placed[0], t.placed = nil, t.placed[1:]
-		outcome := outcomes[r.index-entries[0].Index]
-		r.conclude(outcome.Position, outcome.Err())
+// forward sends the waiting requests to the leader. Raft's own forwarding is off: it gives no answer,
+// and a delayed proposal could land under a later leader.
+func (c *Core) forward(leader *peer) {
+	batch, size := &peerpb.Forward{Term: c.term()}, uint64(0)
+	c.requests.Serve(func(r *requests.Request) bool {
+		if r.Term != 0 {
+			return false
+		}
+		if size >= c.Batches.MessageBytes {
+			c.World.Send(leader.Member, batch)
+			batch, size = &peerpb.Forward{Term: c.term()}, 0
+		}
+		c.forwarded++
+		c.requests.Sent(c.forwarded, r)
+		batch.Ops, size = append(batch.Ops, r.Op.Attempt(c.forwarded, c.term())), size+uint64(len(r.Op.GetCommand()))
+		return true
+	})
+	if len(batch.GetOps()) > 0 {
+		c.World.Send(leader.Member, batch)
+	}
+}
+
+func (c *Core) receiveForward(from *peer, m *peerpb.Forward) {
+	if m.GetTerm() == 0 {
+		return
+	}
+	boot := from.boot
+	for _, op := range m.GetOps() {
+		c.enqueue(&requests.Request{Op: op, Term: m.GetTerm(), Relayed: true, Done: func(at model.Position, err error) {
+			if from.boot == boot {
+				from.answers = append(from.answers, peerpb.NewAnswer(op.GetSeq(), at, err))
+			}
+		}})
+	}
+}
+
+func (c *Core) sendAnswers() {
+	for _, p := range c.peers.all {
+		if len(p.answers) > 0 {
+			c.World.Send(p.Member, &peerpb.Answers{Boot: p.boot, Answers: p.answers})
+			p.answers = nil
+		}
+	}
+}
+
+func (c *Core) receiveAnswers(m *peerpb.Answers) {
+	if m.GetBoot() != c.Boot || c.leading != nil { // A leader's keys are indexes.
+		return
+	}
+	for _, a := range m.GetAnswers() {
+		at, err := a.Result()
+		c.requests.Conclude(a.GetSeq(), at, err)
 	}
 }
 
 func (c *Core) expireRequests() {
-	rs := &c.requests
-	if c.awake < rs.nextExpiry {
+	c.reads.Expire(c.awake)
+	if c.requests.Len() == 0 {
 		return
 	}
-	rs.nextExpiry = c.awake + expiryInterval
-	patience, cause := peerpb.GapPatience, peerpb.ErrNoMajority
-	if c.leader() != nil || c.tenure != nil && c.accepting() {
-		patience, cause = answerPatience, errNoAnswer
-	} else if c.tenure != nil && !c.formed() {
-		cause = model.Refuse(model.NoMajority, "%s", c.notFormed())
-	}
-	expire := func(sent bool) func(*request) bool {
-		return func(r *request) bool {
-			if c.awake-r.since < patience {
-				return false
-			}
-			r.inDoubt = r.inDoubt || sent
-			r.fail(cause)
-			return true
+	patience, cause := timers.NoLeader, c.refusal()
+	if cause == nil {
+		patience, cause = timers.Answer, errNoAnswer
+		// A client that was told too soon would send its long change again, and again.
+		if slices.ContainsFunc(c.peers.all, func(p *peer) bool { return p.arriving() || p.present() && p.pulse.GetReceiving() }) {
+			patience = timers.LongAnswer
 		}
 	}
-	rs.queue = slices.DeleteFunc(rs.queue, expire(false))
-	if c.tenure != nil {
-		c.tenure.placed = slices.DeleteFunc(c.tenure.placed, expire(true))
+	c.requests.Expire(c.awake-patience, cause)
+	c.requests.ExpireSent(c.awake-patience, cause)
+}
+
+// mayConfirmReads guards against the library's shortcut for a sole voter, which answers with the
+// commit index before that is known to be current.
+func (c *Core) mayConfirmReads() bool {
+	return c.leading != nil && (len(c.quorums.New) > 1 || c.appliedOwnEntry())
+}
+
+func (c *Core) startRead() {
+	if c.leader() == nil && !c.mayConfirmReads() {
+		return
 	}
-	for _, seq := range rs.forwardedBefore(c.awake - patience) {
-		expire(true)(rs.forwarded[seq])
-		delete(rs.forwarded, seq)
+	if seq := c.reads.Begin(c.awake, c.now); seq != 0 {
+		// The boot makes the context unique across restarts, so no old answer can serve a new read.
+		c.raft.ReadIndex(binary.BigEndian.AppendUint64(bootBytes(c.Boot), seq))
 	}
+}
+
+func (c *Core) finishRead(confirmed raft.ReadState) {
+	if seq, ours := bytes.CutPrefix(confirmed.RequestCtx, bootBytes(c.Boot)); ours && len(seq) == 8 {
+		c.reads.Confirmed(binary.BigEndian.Uint64(seq), confirmed.Index, c.Replica.Confirm)
+	}
+}
+
+func (c *Core) staleness() time.Duration {
+	_, read := c.Replica.Read(c.now)
+	return read.Staleness
 }

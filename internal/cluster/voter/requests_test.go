@@ -41,7 +41,7 @@ func TestAChangeWhoseAnswerIsLostIsAppliedOnce(t *testing.T) {
 	change, term := s.Commit(followers[0]), leader.Status().Term
 	s.Run(promptly)
 	leader.Crash()
-	equal(t, "the term in the answer", change.Succeeds(2*promptly).Term, term)
+	equal(t, "the term in the answer", change.Succeeds(2*promptly+bare).Term, term)
 }
 
 func TestOneSlowClockInABareMajorityRefusesNoChange(t *testing.T) {
@@ -167,4 +167,15 @@ func TestHeartbeatsFromADeposedLeaderMakeNobodyFresh(t *testing.T) {
 	equal(t, "whom it follows", loyal.Status().Leader, leader.Name)
 	_, label := loyal.Read()
 	atMost(t, "the length of the cut, against its label", 600*ms, label.Staleness)
+}
+
+func TestARetryOfASavedChangeIsAnsweredWithoutTheLog(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	change := s.NewChange()
+	saved := s.Send(leader, change).Succeeds(promptly)
+	s.Run(promptly)
+	s.Drop(raftpb.MsgApp, nil, nil)
+	for _, n := range append(followers, leader) {
+		equal(t, "the answer of "+n.Name, s.Send(n, change).Succeeds(2*ms), saved)
+	}
 }

@@ -20,6 +20,8 @@ const (
 	ms = time.Millisecond
 	// promptly is a few round trips, with no timeout among them.
 	promptly = 30 * ms
+	// bare is what a bare majority adds to an election or a removal: three writes of the ledger.
+	bare = 3 * 15 * ms
 	// pulseAndAnswer is the time in which a writer hears how a peer has fared since some moment.
 	pulseAndAnswer = 100*ms + promptly
 )

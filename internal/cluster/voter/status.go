@@ -11,10 +11,10 @@ import (
 // Status returns this node's view of the cluster.
 func (c *Core) Status() roster.Status {
 	s := roster.Status{
-		Self: c.Self, Term: c.term(), Leading: c.tenure != nil, Waiting: c.waiting(),
-		Tolerance: c.voters.Spare(c.live), Fleet: c.learners.reports,
+		Self: c.Self, Term: c.term(), Leading: c.leading != nil, Waiting: c.waiting(),
+		Tolerance: c.quorums.Spare(c.live), Fleet: c.fleet.reports,
 		Near: map[uint64]roster.Report{c.Self.ID: {
-			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.health.held, Build: c.Build,
+			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.meter.Peak(), Build: c.Build,
 		}},
 	}
 	if self, ok := c.roster.Member(c.Self.ID); ok {
@@ -25,11 +25,11 @@ func (c *Core) Status() roster.Status {
 	} else if leader := c.leader(); leader != nil {
 		s.Leader = leader.Name
 	}
-	for _, p := range c.contacts.all {
+	for _, p := range c.peers.all {
 		if p.pulse != nil {
 			s.Near[p.ID] = roster.Report{
-				Live: c.live(p.ID), Silence: c.awake - p.heard, Applied: p.pulse.GetApplied(),
-				Staleness: time.Duration(p.pulse.GetStaleness()), Health: healthOf(p), Build: p.pulse.GetBuild().Model(),
+				Live: p.live(), Silence: c.awake - p.heard, Applied: p.pulse.GetApplied(), Staleness: time.Duration(p.pulse.GetStaleness()),
+				Health: p.pulse.GetHealth().Model(), Build: p.pulse.GetBuild().Model(),
 			}
 		}
 	}
@@ -39,22 +39,25 @@ func (c *Core) Status() roster.Status {
 func (c *Core) waiting() string {
 	self, member := c.roster.Member(c.Self.ID)
 	switch {
-	case !c.clearing.cleared:
+	case !c.restart.Cleared():
 		return "too few writers have answered, and the bucket has not yet vouched for this disk"
+	case !c.restart.Trusted() && c.leader() == nil:
+		return fmt.Sprintf("this disk lacks entry %d, which may have been saved; waiting for a writer that holds it to lead. "+
+			"If none does, the disks have been rolled back, and the cluster must be restored", c.restart.Floor().Index)
 	case !member:
 		return "waiting for a leader to admit this node"
-	case self.Seat != roster.Voter, c.disk.commit < c.seated: // Until then a restart would be joint again.
-		return "catching up before it votes"
 	case !c.formed():
 		return c.notFormed()
 	case c.staleness() == model.UnknownStaleness:
 		return "catching up with the leader"
+	case self.Seat != roster.Voter, !c.changes.lasts(c.changes.seated):
+		return "catching up before it votes"
 	}
 	return ""
 }
 
 // Progress returns the durable term and the newest applied entry, for this writer's witness.
-func (c *Core) Progress() Testimony { return Testimony{Term: c.disk.term, Commit: c.applied} }
+func (c *Core) Progress() (term uint64, applied model.Position) { return c.disk.term, c.applied }
 
 // Leader returns the term and the id of its leader, or zero. Status changes when they do.
 func (c *Core) Leader() (term, id uint64) { return c.term(), c.lead }
@@ -63,5 +66,5 @@ func (c *Core) Leader() (term, id uint64) { return c.term(), c.lead }
 func (c *Core) formed() bool { return c.applied.Index > 0 && c.Replica.View().Started() }
 
 func (c *Core) notFormed() string {
-	return fmt.Sprintf("the cluster is waiting for %d writers; %d vote so far", c.roster.ExpectWriters, len(c.voters.New))
+	return fmt.Sprintf("the cluster is waiting for %d writers; %d vote so far", c.roster.ExpectWriters, len(c.quorums.New))
 }

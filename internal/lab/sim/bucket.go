@@ -106,7 +106,7 @@ func (b bucketClient) List(ctx context.Context, prefix, after string) (page []bu
 func (b bucketClient) Create(ctx context.Context, key string, body []byte) (etag string, err error) {
 	err = b.do(ctx, func(m *bucket.Memory) (err error) {
 		etag, err = m.Create(context.Background(), key, body)
-		b.notePut(key, body, err)
+		b.p.c.checkPut(b.p.node, key, body, err)
 		return err
 	})
 	return unlessFailed(etag, err), err
@@ -115,17 +115,10 @@ func (b bucketClient) Create(ctx context.Context, key string, body []byte) (etag
 func (b bucketClient) Swap(ctx context.Context, key string, body []byte, old string) (etag string, err error) {
 	err = b.do(ctx, func(m *bucket.Memory) (err error) {
 		etag, err = m.Swap(context.Background(), key, body, old)
-		b.notePut(key, body, err)
+		b.p.c.checkPut(b.p.node, key, body, err)
 		return err
 	})
 	return unlessFailed(etag, err), err
-}
-
-func (b bucketClient) notePut(key string, body []byte, err error) {
-	b.p.c.checkPut(b.p.node, key, body, err)
-	if err == nil {
-		b.p.noteWitness(key)
-	}
 }
 
 func (b bucketClient) Delete(ctx context.Context, keys []string) error {

@@ -6,14 +6,14 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // Attempt sends a change to the node once, and checks the answer against the history.
-func (n *Node) Attempt(change *Change, done voter.Done) {
+func (n *Node) Attempt(change *Change, done requests.Done) {
 	change.attempts++
 	n.Submit(&peerpb.Op{Command: change.Command}, func(at model.Position, err error) {
 		n.c.checkAnswer(change, at, err)

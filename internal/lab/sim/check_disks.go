@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -45,7 +46,11 @@ func (v *votes) binds(b ballot) bool {
 	return v.leaders[b.term] == b.id || found && !stood.by.over()
 }
 
+// notePromises sees a disk rolled back. Its writer may then cast its forgotten votes again, and what
+// is checked is that this elects no second leader, and no log that lacks a saved entry.
 func (c *Cluster) notePromises(id uint64) {
+	maps.DeleteFunc(c.votes.cast, func(b ballot, _ uint64) bool { return b.id == id })
+	delete(c.votes.latest, id)
 	for _, entry := range slices.Backward(c.history.entries) {
 		if at := entry.view.Position(); slices.Contains(c.history.holders[at], id) {
 			c.votes.forgotten[id] = at
@@ -94,7 +99,7 @@ func (c *Cluster) checkVote(voter, term, candidate uint64) {
 // noteRecovery counts on a disk again once its node is ready, as an operator would.
 func (c *Cluster) noteRecovery(w *writer, pulse *peerpb.Pulse) {
 	n, id := w.node, w.core.Self.ID
-	if n.removing || !w.witnessed || !pulse.GetTrusted() || time.Duration(pulse.GetStaleness()) == model.UnknownStaleness ||
+	if n.removing || !pulse.GetTrusted() || time.Duration(pulse.GetStaleness()) == model.UnknownStaleness ||
 		!slices.Contains(c.history.voters.New, id) || w.core.Status().Waiting != "" {
 		return
 	}

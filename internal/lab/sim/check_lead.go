@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -23,7 +23,7 @@ type question struct {
 }
 
 // expectAnswer wraps done. The answer takes a moment to reach the client.
-func (c *Cluster) expectAnswer(p *process, done voter.Done) voter.Done {
+func (c *Cluster) expectAnswer(p *process, done requests.Done) requests.Done {
 	q := &question{to: p}
 	c.waiting = append(c.waiting, q)
 	return func(at model.Position, err error) {

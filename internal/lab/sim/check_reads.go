@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -17,7 +17,7 @@ const (
 )
 
 // ReadIndex starts a linearizable read, which must see all that is saved by now.
-func (n *Node) ReadIndex(done voter.Done) {
+func (n *Node) ReadIndex(done requests.Done) {
 	c, floor := n.c, n.c.history.last()
 	n.Submit(&peerpb.Op{Read: true}, func(at model.Position, err error) {
 		if err == nil && at.Index < floor {

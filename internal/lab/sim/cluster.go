@@ -29,6 +29,7 @@ type Config struct {
 	Writers, Readers, Compactors int
 	Settings                     state.Settings
 	Tail                         voter.Tail
+	Batches                      voter.Batches
 	// Trace, if set, gets a line for each fault, log record, commit and write to the bucket. With
 	// TraceMessages it gets each message too.
 	Trace         io.Writer

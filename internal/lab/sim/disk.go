@@ -26,8 +26,6 @@ type drive struct {
 	// lacking holds while the cluster cannot count on this disk: it is new, wiped or rolled back, and
 	// its node does not yet vote with all that it needs. rolledBack holds in the last case.
 	lacking, rolledBack bool
-	// behind holds if the running process found the disk behind its witness.
-	behind bool
 }
 
 // mount gives the process the disk, with the time that its calls take.

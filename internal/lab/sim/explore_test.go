@@ -20,11 +20,11 @@ const defaultSeeds = 300
 
 // rarePaths must each be reached by some seed, or the seeds have stopped testing it.
 var rarePaths = []string{
-	"cleared to take part: all peers", "cleared to take part: peers", "cleared to take part: witnesses",
-	"a disk is behind its witness", "a rolled-back disk catches up under its old id", "the power fails during a sync", "start over",
+	"cleared to take part: peers", "cleared to take part: the bucket", "cleared to take part: peers alone",
+	"the ledger is in a later term", "a rolled-back disk catches up under its old id", "the power fails during a sync", "start over",
 	"leading: crash", "leading: silence", "leading: transfer", "leading: shutdown", "leading: removal",
 	"leading: sick: bucket", "leading: sick: cpu", "leading: sick: disk", "leading: sick: load",
-	"the handover timed out", "giving up the lead, since no entry gets through", "removal done",
+	"the handover timed out", "handing over: sick: links", "removal done",
 	"a writer loads a snapshot", "a reader loads a snapshot", "a learner loads a checkpoint",
 	"the log no longer continues this node's catalog",
 	"change in doubt", "change expired", "change refused: no_majority", "change refused: conflict", "read refused: no_majority",

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -154,12 +154,11 @@ const (
 // run is the node's program.
 func (p *process) run() (err error) {
 	c, n := p.c, p.node
-	n.disk.behind = n.behindWitness()
 	cfg := node.Config{
 		Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.address, Dir: dataDir, ExpectWriters: c.Writers,
 		Build: roster.Build{Level: uint32(level.Newest)}, Settings: c.Settings, Replica: n.replica, Load: func() float64 { return n.Load }, Logger: n.logger,
 		Runtime: p, Disk: p.mount(), Network: p, Bucket: p.bucket(),
-		Tail: c.Tail, SnapshotInterval: snapshotInterval, SegmentBytes: segmentBytes, Observer: observer{p},
+		Tail: c.Tail, Batches: c.Batches, SnapshotInterval: snapshotInterval, SegmentBytes: segmentBytes, Observer: observer{p},
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop = stop
@@ -254,7 +253,7 @@ func (n *Node) Status() roster.Status {
 func (n *Node) Read() (*state.View, model.Read) { return n.replica.Read(n.process.Now()) }
 
 // Submit passes a request to the node. There is no answer if its process ends first.
-func (n *Node) Submit(op *peerpb.Op, done voter.Done) {
+func (n *Node) Submit(op *peerpb.Op, done requests.Done) {
 	p := n.process
 	if p == nil {
 		n.c.After(0, func() { done(model.Position{}, model.Refuse(model.Unreachable, "%s is down", n.Name)) })

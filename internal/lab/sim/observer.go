@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/model"
@@ -23,10 +22,14 @@ type writer struct {
 	checked uint64
 	// leading is the term that it leads, or zero.
 	leading uint64
-	// witnessed is set once the disk has passed its witness.
-	witnessed bool
 	// sides are the connections on which messages come that no peer has just sent.
 	sides map[voter.Sender]*conn
+}
+
+// term returns its durable term.
+func (w *writer) term() uint64 {
+	term, _ := w.core.Progress()
+	return term
 }
 
 // over reports whether the run has ended.
@@ -64,8 +67,11 @@ func (o observer) Flushed(core *voter.Core) {
 	if o.dead {
 		return
 	}
-	if applied := core.Progress().Commit; applied.Index > w.checked {
+	if _, applied := core.Progress(); applied.Index > w.checked {
 		c.checkApplied(w, applied)
+	}
+	if err := core.CheckVoters(); err != nil {
+		c.violate(Saved, "Raft's voters on %s are not the roster's: %v", o.node.Name, err)
 	}
 	if term, leader := core.Leader(); leader != 0 {
 		c.checkLeader(term, leader)
@@ -100,9 +106,6 @@ func (o observer) Ended(err error) {
 	o.c.tracef(n.Name, "ends its run: %v", err)
 	if n.writer, n.learner = nil, nil; !errors.Is(err, voter.ErrStartOver) {
 		return
-	}
-	if errors.Is(err, discovery.ErrBehind) {
-		o.c.note(n.Name, "a disk is behind its witness")
 	}
 	if !n.disk.lacking {
 		o.c.violate(Disks, "%s set a sound disk aside: %v", n.Name, err)

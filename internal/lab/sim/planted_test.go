@@ -29,7 +29,7 @@ const essentialPlants = 6
 
 var plants = []plant{
 	{"acknowledging before fsync", Saved, []edit{
-		{"cluster/voter/ready.go", "		c.World.Write(w.Write)\n", "c.World.Write(w.Write)\n" +
+		{"cluster/voter/ready.go", "	c.World.Write(w.Write)\n", "c.World.Write(w.Write)\n" +
 			"for _, r := range w.responses { if r.GetTo() != c.Self.ID && r.GetType() == raftpb.MsgAppResp { c.sendRaft(r) } }\n"},
 	}},
 	{"skipping the seal", Once, []edit{
@@ -46,20 +46,20 @@ var plants = []plant{
 		{"cluster/learner/news.go", ".Add(-bound)", ""},
 	}},
 	{"a rolled-back disk allowed to vote", Disks, []edit{
-		{"cluster/voter/core.go", "cleared: stored.Fresh", "cleared: true"},
+		{"cluster/voter/core.go", "if stored.Fresh {", "if true {"},
 	}},
 
 	{"voting below the floor", Disks, []edit{
-		{"cluster/voter/clearing.go", "= true, term, floor", "= true, term, model.Position{}"},
+		{"cluster/trust/restart.go", "r.floor = r.floorOf(s, self, answers)", "_ = r.floorOf"},
 	}},
 	{"a refusal after an attempt in doubt", Saved, []edit{
-		{"cluster/voter/requests.go", "err = peerpb.InDoubt(err)", "_ = err"},
+		{"cluster/requests/queue.go", "r.InDoubt && at.Index == 0", "false && at.Index == 0"},
 	}},
 	{"forgetting the answer to a change", Saved, []edit{
 		{"state/ids.go", "s.ids.remember(id, body, outcome)", "_ = body"},
 	}},
 	{"a read that joins an earlier round", Reads, []edit{
-		{"cluster/voter/reads.go", "r.waiting[0].after < seq", "r.waiting[0].after <= seq"},
+		{"cluster/requests/reads.go", "r.waiting[0].after < seq", "r.waiting[0].after <= seq"},
 	}},
 	{"a leader that trusts its lease", Reads, []edit{
 		{"cluster/voter/core.go", "raft.ReadOnlySafe", "raft.ReadOnlyLeaseBased"},
@@ -74,10 +74,10 @@ var plants = []plant{
 		{"state/jobs/rollup.go", "changed.Index > result.InputIndex", "false"},
 	}},
 	{"destructive time by the leader's clock alone", Once, []edit{
-		{"cluster/voter/tenure.go", "state.EncodeClock(c.majorityClock(),", "state.EncodeClock(c.wall,"},
+		{"cluster/voter/leading.go", "state.EncodeClock(c.majorityClock(),", "state.EncodeClock(c.wall,"},
 	}},
 	{"a follower that never gives up on its leader", Lead, []edit{
-		{"cluster/voter/election.go", "c.leaderSilence() >= c.patience()", "false"},
+		{"cluster/voter/election.go", "c.election.Gone(c.awake, allStarved)", "allStarved == nil"},
 	}},
 	{"a learner that ignores a gap", Liveness, []edit{
 		{"cluster/learner/core.go", "c.loading.held = false", ""},

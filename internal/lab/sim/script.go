@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -63,7 +63,7 @@ func (s *Script) HoldTerm(d time.Duration) {
 	s.t.Helper()
 	term := s.View().Position().Term
 	s.Hold("there is no election", d, func() bool {
-		return !slices.ContainsFunc(s.Nodes, func(n *Node) bool { return n.writer != nil && n.writer.core.Progress().Term > term })
+		return !slices.ContainsFunc(s.Nodes, func(n *Node) bool { return n.writer != nil && n.writer.term() > term })
 	})
 }
 
@@ -128,7 +128,7 @@ type Reply struct {
 	s *Script
 }
 
-func (s *Script) reply(start func(voter.Done)) *Reply {
+func (s *Script) reply(start func(requests.Done)) *Reply {
 	r, began := &Reply{s: s}, s.now
 	start(func(at model.Position, err error) { r.Done, r.At, r.Err, r.Took = true, at, err, s.now-began })
 	return r
@@ -139,7 +139,7 @@ func (s *Script) Commit(n *Node) *Reply { return s.Send(n, s.NewChange()) }
 
 // Send sends a change through a node.
 func (s *Script) Send(n *Node, change *Change) *Reply {
-	return s.reply(func(done voter.Done) { n.Attempt(change, done) })
+	return s.reply(func(done requests.Done) { n.Attempt(change, done) })
 }
 
 // Confirm starts a linearizable read on a node.
@@ -147,7 +147,7 @@ func (s *Script) Confirm(n *Node) *Reply { return s.reply(n.ReadIndex) }
 
 // Ask sends any request through a node.
 func (s *Script) Ask(n *Node, op *peerpb.Op) *Reply {
-	return s.reply(func(done voter.Done) { n.Submit(op, done) })
+	return s.reply(func(done requests.Done) { n.Submit(op, done) })
 }
 
 // Transfer returns the request that moves the lead to the named writer, or with no name to the best.

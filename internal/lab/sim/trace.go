@@ -47,11 +47,8 @@ func (r recorder) Handle(_ context.Context, record slog.Record) error {
 	}
 	c.Reached[what]++
 	c.tracef(r.node.Name, "%s%s", what, details.String())
-	switch what {
-	case node.AnsweredTwice:
+	if what == node.AnsweredTwice {
 		c.violate(Lead, "%s answered one request twice", r.node.Name)
-	case "cleared to take part: witnesses":
-		r.node.checkWitnessed()
 	}
 	return nil
 }

@@ -84,6 +84,13 @@ func (r *Replica) Apply(entries []state.Entry) []state.Outcome {
 	return outcomes
 }
 
+// Answered is the state's Answered. It waits for Apply.
+func (r *Replica) Answered(data []byte) (state.Outcome, bool) {
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	return r.state.Answered(data)
+}
+
 func (r *Replica) publish(view *state.View) {
 	r.view = view
 	r.freshness.advance(view.Position().Index)

@@ -148,13 +148,5 @@ func (s *Store) Level() level.Level {
 	return level.Two
 }
 
-// Writes counts the records ever made durable in a log of level 1. At level 2 it is zero.
-func (s *Store) Writes() uint64 {
-	if old := s.old.Load(); old != nil {
-		return old.Writes()
-	}
-	return 0
-}
-
 // Close releases the store. No other call may be under way.
 func (s *Store) Close() error { return s.form().Close() }

@@ -103,7 +103,7 @@ func readTraces(ctx context.Context, store bucket.Store) (t traces, err error) {
 		return t, err
 	}
 	t.reached = model.Position{Index: t.head.Index, Term: t.head.Term}
-	witnesses, err := discovery.Witnesses(ctx, store, t.claim.Cluster)
+	witnesses, err := discovery.Witnesses(ctx, machine.System(), store, t.claim.Cluster)
 	for _, w := range witnesses {
 		t.writers = append(t.writers, w.Writer)
 		t.reached = model.Position{Index: max(t.reached.Index, w.Commit.Index), Term: max(t.reached.Term, w.Term)}

@@ -195,9 +195,6 @@ func (l *Log) Append(records ...record.Record) error {
 	return l.count.set(number)
 }
 
-// Writes counts the records ever made durable.
-func (l *Log) Writes() uint64 { return l.last.Load() }
-
 // Trim drops the oldest records that hold no entry after index. The newest always stays, for its
 // hard state and its number.
 func (l *Log) Trim(index uint64) error {

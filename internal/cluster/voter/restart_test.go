@@ -78,46 +78,43 @@ func TestALostDiskHelpsNoLaggingWriterToWin(t *testing.T) {
 	}
 }
 
-// The candidate is the only other writer to know of the term in which the vote was cast.
-func TestALostVoteIsNotCastAgain(t *testing.T) {
-	for name, hide := range map[string]func(*sim.Script, *sim.Node){
-		"the candidate is cut off":    (*sim.Script).Isolate,
-		"its term is not yet on disk": func(*sim.Script, *sim.Node) {},
-	} {
+// Two candidates of one term each get a majority, since one voter forgets its first vote.
+func TestALostVoteElectsNoSecondLeader(t *testing.T) {
+	for name, bucketDown := range map[string]bool{"with the bucket": false, "without": true} {
 		t.Run(name, func(t *testing.T) {
-			s, leader, followers := start(t, writers(5))
-			n, backup := followers[3], followers[3].Backup()
-			var candidate *sim.Node
-			var request *raftpb.Message
+			s, a, followers := start(t, writers(3))
+			b, forgetful := followers[0], followers[1]
+			term, backup := a.Status().Term, forgetful.Backup()
+			votes := map[*sim.Node]int{}
 			s.Watch(func(from, to *sim.Node, m *raftpb.Message) bool {
-				if m.GetType() == raftpb.MsgVote && request == nil {
-					candidate, request = from, m
-					candidate.StallDisk(true)
+				if from == forgetful && m.GetType() == raftpb.MsgVoteResp && !m.GetReject() && m.GetTerm() == term+1 {
+					votes[to]++
 				}
-				if request == nil {
-					return from == n && m.GetType() == raftpb.MsgPreVote
-				}
-				return from == n || from == candidate && to != n || m.GetType() == raftpb.MsgPreVote
+				// Neither learns of the other's term, and no entry spoils the forgetful one's second vote.
+				return from != forgetful && to != forgetful || m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgPreVote
 			})
-			votes := count(s, raftpb.MsgVoteResp, n)
-			for _, follower := range followers {
-				s.Reset(leader, follower)
+			call := func(n *sim.Node, from *sim.Node) {
+				sender := from.Sender()
+				n.Deliver(sender, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &sender.ID, To: new(n.ID()), Term: &term, Index: new(uint64(1 << 40))})
 			}
-			s.Await("it votes", 100*ms, func() bool { return *votes == 1 })
+			for _, n := range s.Nodes {
+				n.BucketDown = bucketDown
+			}
+			call(b, a)
+			s.Await("it votes for one", promptly, func() bool { return votes[b] > 0 })
+			s.Run(bare)
+			equal(t, "that one leads", b.Status().Leading, !bucketDown)
 
-			hide(s, candidate)
-			n.BucketDown = true
-			n.RollBack(backup)
-			n.Start()
-			s.Await("it is cleared", time.Second, func() bool { return n.Status().Term > 0 && !strings.Contains(n.Status().Waiting, "vouched") })
-			s.Run(promptly)
-
-			rival := leader.Sender()
-			n.Deliver(rival, &raftpb.Message{
-				Type: raftpb.MsgVote.Enum(), From: &rival.ID, To: new(n.ID()), Term: request.Term, LogTerm: request.LogTerm, Index: new(uint64(1000)),
-			})
-			s.Hold("it casts no second vote", promptly, func() bool { return *votes == 1 })
-			atMost(t, "the term of its lost vote, against its own", int(request.GetTerm()), int(n.Status().Term))
+			forgetful.RollBack(backup)
+			forgetful.Start()
+			s.Await("it is cleared", 2*time.Second, func() bool { return forgetful.Status().Term > term })
+			// The simulator stops at a second leader of one term.
+			s.Run(3 * time.Second)
+			s.Intercept = nil
+			for _, n := range s.Nodes {
+				n.BucketDown = false
+			}
+			s.AwaitReady(s.Nodes...)
 		})
 	}
 }
@@ -182,7 +179,7 @@ func TestTheLongerLogOfAWriterThatCannotWinBarsNoElection(t *testing.T) {
 	for _, n := range followers {
 		n.Start()
 	}
-	s.Await("both are cleared", time.Second, func() bool { return s.Reached["cleared to take part: all peers"] == 2 })
+	s.Await("both are cleared", time.Second, func() bool { return s.Reached["cleared to take part: the bucket"] == 2 })
 	for _, n := range followers {
 		s.Cut(n, leader) // They still hear of its log.
 	}

@@ -1,0 +1,113 @@
+package lead
+
+import (
+	"math"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+)
+
+// jitterHalfLife is how fast a follower forgets a leader's pauses.
+const jitterHalfLife = 5 * time.Minute
+
+// Election decides when a follower gives up on its leader, and when it stands.
+//
+// It replaces Raft's random timeout, which would be the service gap. A follower gives up as soon as
+// the leader's connection closes or has been silent for too long, and the candidates then stand in
+// the order of their rank, the first at once. Pre-vote makes that harmless: unless a majority has
+// lost the leader too, nothing changes.
+type Election struct {
+	// heard is when the leader last spoke.
+	heard time.Duration
+	// jitter is the longest recent silence of a leader that proved to be alive, as of jitterAt.
+	jitter, jitterAt time.Duration
+	// gaveUp is when this writer last gave up a term of its own, or zero.
+	gaveUp time.Duration
+
+	// vacancy is nil while there is a leader.
+	vacancy *vacancy
+}
+
+type vacancy struct {
+	// The candidate of rank r stands at opens + r*turn.
+	opens, turn time.Duration
+	// ballot is the time that the last vote was given.
+	ballot time.Duration
+	// again is when this writer asks again, and allies counts the leaderless peers when it last asked.
+	again  time.Duration
+	allies int
+}
+
+// Heard reports a word from the leader, and returns the silence that it ends.
+func (e *Election) Heard(now time.Duration) (silence time.Duration) {
+	silence, e.heard, e.vacancy = now-e.heard, now, nil
+	return silence
+}
+
+// Survived reports a silence after which the leader proved to be alive, so that the next one like it
+// costs no election. One far beyond the patience was a real fault, and teaches nothing.
+func (e *Election) Survived(now, silence time.Duration) {
+	if silence > e.recentJitter(now) && silence < 3*e.Patience(now)/2 {
+		e.jitter, e.jitterAt = silence, now
+	}
+}
+
+// Patience is how long a leader may be silent.
+func (e *Election) Patience(now time.Duration) time.Duration {
+	return min(max(timers.MinSilence, 2*e.recentJitter(now)), timers.MaxSilence)
+}
+
+func (e *Election) recentJitter(now time.Duration) time.Duration {
+	return time.Duration(float64(e.jitter) * math.Exp2(-ratio(now-e.jitterAt, jitterHalfLife)))
+}
+
+// Gone reports whether the leader has been silent for too long. Where every candidate is starved of
+// CPU, the leader is probably no worse, and gets all the time that there is.
+func (e *Election) Gone(now time.Duration, allStarved func() bool) bool {
+	silence := now - e.heard
+	return silence >= timers.MaxSilence || silence >= timers.MinSilence && silence >= e.Patience(now) && !allStarved()
+}
+
+// Voted gives a vote, for this writer or another, time to be counted. Writers that disagree on their
+// ranks could split every vote in step, so from the second vote on each also waits a random time.
+func (e *Election) Voted(now time.Duration, random uint64) {
+	v := e.vacant(now)
+	v.ballot = min(max(timers.MinBallot, 2*v.ballot), timers.MaxBallot)
+	v.opens, v.turn = now+v.ballot, v.ballot/2
+	if v.ballot > timers.MinBallot {
+		v.opens += time.Duration(random % uint64(v.turn))
+	}
+}
+
+// GaveUp reports that this writer has stepped down for lack of results. Its log is likely the
+// longest, so it would win again if it did not wait. It still stands in the end, since it may hold
+// the only log that can win.
+func (e *Election) GaveUp(now time.Duration) { e.gaveUp = now }
+
+// Resting reports whether this writer gave up only just now.
+func (e *Election) Resting(now time.Duration) bool {
+	return e.gaveUp != 0 && now-e.gaveUp < timers.Disgrace
+}
+
+// Stand reports whether a writer with no leader should now ask for votes. allies counts the peers
+// that have no leader either. A peer that still had one ignored the last request, so each new ally
+// is asked at once.
+func (e *Election) Stand(now time.Duration, rank, allies int) bool {
+	v := e.vacant(now)
+	turn := v.opens + time.Duration(rank)*v.turn
+	if e.Resting(now) {
+		turn += timers.Rest
+	}
+	if now < turn || now < v.again && allies <= v.allies {
+		return false
+	}
+	v.again, v.allies = now+2*timers.Turn, allies
+	return true
+}
+
+func (e *Election) vacant(now time.Duration) *vacancy {
+	if e.vacancy == nil {
+		e.vacancy = &vacancy{opens: now, turn: timers.Turn}
+	}
+	return e.vacancy
+}

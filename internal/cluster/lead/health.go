@@ -1,0 +1,118 @@
+// Package lead decides who should lead. It knows nothing of Raft, does no I/O and reads no clock.
+//
+// A term ends for one of three reasons:
+//
+//   - Gone: the followers no longer hear the leader (Election).
+//   - No results: the leader fails at something, and another writer is seen to do better (Judge).
+//   - Asked: by an operator, or because the process is stopping.
+//
+// Whatever the reason, one ranking names the successor (Rank).
+package lead
+
+import (
+	"math"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+)
+
+const (
+	// A strain reaches 1 when this share of recent time was lost to pauses, or when the disk has on
+	// average been at its present write for this share of timers.SlowDisk.
+	sickLostTime = 0.3
+	sickDiskWait = 0.2
+	// recent is the time constant of those means.
+	recent = 2 * time.Second
+
+	// A strain is remembered at its peak, up to maxPeak, and halves in halfLife. So a writer that has
+	// merely been lucky for a moment does not look healthy.
+	maxPeak  = 4
+	halfLife = 3 * time.Second
+	// failedCall is the peak that one failed call to the bucket leaves.
+	failedCall = 0.9
+)
+
+// Meter measures a writer's strains.
+type Meter struct {
+	// Present is how the writer fares now. It judges itself by this, and others by their Peak.
+	Present roster.Health
+	peak    roster.Health
+
+	lostTime, diskWait float64
+	// lastWrite is the strain of the disk's last write.
+	lastWrite float64
+	// calling is set from the start of a call to the bucket until one succeeds, and called is when.
+	calling, failed bool
+	called          time.Duration
+}
+
+// Sample is what a writer sees at one tick.
+type Sample struct {
+	// Elapsed is the time since the last tick, pauses included.
+	Now, Elapsed time.Duration
+	// DiskWait is how long the disk has been at its present write. LedgerWait is how long entries
+	// that a majority holds have waited for their evidence.
+	DiskWait, LedgerWait time.Duration
+	// Load is the embedding database's, where 1 is all that it can take.
+	Load float64
+}
+
+// Tick takes a sample. The waits have no cap, so in time any writer that works is clearly better.
+func (m *Meter) Tick(s Sample) {
+	if s.Elapsed <= 0 {
+		return
+	}
+	weight, disk := 1-math.Exp(-ratio(s.Elapsed, recent)), ratio(s.DiskWait, timers.SlowDisk)
+	m.lostTime += weight * (ratio(max(0, s.Elapsed-2*timers.Tick), s.Elapsed) - m.lostTime)
+	m.diskWait += weight * (min(disk/sickDiskWait, maxPeak) - m.diskWait)
+	m.Present = roster.Health{
+		CPU: m.lostTime / sickLostTime, Disk: max(disk, m.diskWait),
+		Bucket: ratio(max(m.bucketWait(s.Now), s.LedgerWait), timers.SlowBucket),
+	}
+	if s.Load > 0 { // false for NaN
+		m.Present.Load = min(s.Load, maxPeak)
+	}
+	decay := math.Exp2(-ratio(timers.Tick, halfLife))
+	m.peak = combine(m.peak, m.Present, func(peak, present float64) float64 { return max(peak*decay, min(present, maxPeak)) })
+}
+
+// Peak returns each strain as the other writers should see it. An idle disk is taken to be as slow as it last was.
+func (m *Meter) Peak() roster.Health {
+	peak := combine(m.peak, m.Present, math.Max)
+	peak.Disk = max(peak.Disk, m.lastWrite)
+	return peak
+}
+
+// Wrote reports how long a write to the disk took.
+func (m *Meter) Wrote(took time.Duration) { m.lastWrite = min(ratio(took, timers.SlowDisk), maxPeak) }
+
+// Calling reports the start of a call to the bucket.
+func (m *Meter) Calling(now time.Duration) {
+	if !m.calling {
+		m.calling, m.called = true, now
+	}
+}
+
+// Called reports its end.
+func (m *Meter) Called(err error) {
+	if m.calling, m.failed = err != nil, err != nil; m.failed {
+		m.peak.Bucket = max(m.peak.Bucket, failedCall)
+	}
+}
+
+// BucketInDoubt reports whether the other writers should find out how the bucket treats them.
+func (m *Meter) BucketInDoubt() bool { return m.failed || m.Present.Bucket >= 1.0/bucketMargin }
+
+func (m *Meter) bucketWait(now time.Duration) time.Duration {
+	if !m.calling {
+		return 0
+	}
+	return now - m.called
+}
+
+func combine(a, b roster.Health, f func(a, b float64) float64) roster.Health {
+	return roster.Health{CPU: f(a.CPU, b.CPU), Disk: f(a.Disk, b.Disk), Bucket: f(a.Bucket, b.Bucket), Load: f(a.Load, b.Load)}
+}
+
+func ratio(a, b time.Duration) float64 { return float64(a) / float64(b) }

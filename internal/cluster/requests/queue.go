@@ -1,0 +1,142 @@
+// Package requests keeps the requests that a node has taken and not yet answered. Its one rule is
+// that an answer never claims too much: a refusal means that no attempt was applied. It does no I/O
+// and reads no clock.
+package requests
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// ErrNoMajority refuses a request that reached no leader.
+var ErrNoMajority = model.Refuse(model.NoMajority, "no leader with a majority of the writers can be reached")
+
+// Done receives the answer to a request. A *model.Refusal means that it was certainly not applied;
+// any other error leaves that open.
+type Done func(model.Position, error)
+
+// Request is a change or an order on its way to the leader.
+type Request struct {
+	Op   *peerpb.Op
+	Done Done
+	// Since is when it was taken.
+	Since time.Duration
+	// Term, if set, is the only term in which it may be appended.
+	Term uint64
+	// Relayed is set if it came from a peer, which sends it again itself when the term ends.
+	Relayed bool
+	// InDoubt is set once an attempt may have been applied.
+	InDoubt bool
+	// HandedOver is the last term in which it started a handover. It gets one in each.
+	HandedOver uint64
+
+	queue *Queue
+}
+
+// Conclude answers the request. A result with a position is the log's verdict, which covers every
+// attempt. An error without one says nothing of an earlier attempt, so after one it is no refusal.
+func (r *Request) Conclude(at model.Position, err error) {
+	if r.InDoubt && at.Index == 0 && err != nil {
+		err = fmt.Errorf("the outcome is unknown: %s", err.Error())
+	}
+	r.Drop()
+	r.Done(at, err)
+}
+
+// Fail gives up on the request.
+func (r *Request) Fail(err error) { r.Conclude(model.Position{}, err) }
+
+// Drop forgets the request without an answer.
+func (r *Request) Drop() {
+	r.queue.count--
+	r.queue.bytes -= len(r.Op.GetCommand())
+}
+
+// Queue holds each request either as waiting, where it can still be refused, or as sent under a key.
+// Sending one again is safe, because every command that may be sent again has an id.
+type Queue struct {
+	// Node names its owner in a refusal.
+	Node               string
+	MaxCount, MaxBytes int
+
+	waiting      []*Request
+	sent         map[uint64]*Request
+	count, bytes int
+}
+
+// Len counts the requests that are not yet answered.
+func (q *Queue) Len() int { return q.count }
+
+// Waiting returns the requests that have yet to be sent, in order.
+func (q *Queue) Waiting() []*Request { return q.waiting }
+
+// Add takes a request, or refuses it if the queue is full.
+func (q *Queue) Add(r *Request) {
+	r.queue, q.count, q.bytes = q, q.count+1, q.bytes+len(r.Op.GetCommand())
+	if q.count > q.MaxCount || q.bytes > q.MaxBytes {
+		r.Fail(model.Refuse(model.Overloaded, "%s has too many requests waiting", q.Node))
+		return
+	}
+	q.waiting = append(q.waiting, r)
+}
+
+// Serve offers each waiting request in turn. take reports whether it has concluded, dropped or sent it.
+func (q *Queue) Serve(take func(*Request) bool) { q.waiting = slices.DeleteFunc(q.waiting, take) }
+
+// Sent files a request under the key that its answer will name. Keys must rise.
+func (q *Queue) Sent(key uint64, r *Request) {
+	if q.sent == nil {
+		q.sent = map[uint64]*Request{}
+	}
+	q.sent[key] = r
+}
+
+// Conclude answers the request that was sent under a key, if it is still there.
+func (q *Queue) Conclude(key uint64, at model.Position, err error) {
+	if r := q.sent[key]; r != nil {
+		delete(q.sent, key)
+		r.Conclude(at, err)
+	}
+}
+
+// Recall makes the sent requests wait again, ahead of the others, since no answer will come.
+func (q *Queue) Recall() {
+	q.waiting = append(q.takeSent(func(*Request) bool { return true }), q.waiting...)
+}
+
+// Expire fails the waiting requests that were taken by the given time.
+func (q *Queue) Expire(by time.Duration, cause error) {
+	q.Serve(func(r *Request) bool {
+		if r.Since <= by {
+			r.Fail(cause)
+		}
+		return r.Since <= by
+	})
+}
+
+// ExpireSent does the same for the sent ones.
+func (q *Queue) ExpireSent(by time.Duration, cause error) {
+	for _, r := range q.takeSent(func(r *Request) bool { return r.Since <= by }) {
+		r.Fail(cause)
+	}
+}
+
+// takeSent removes the sent requests that match, and returns them in order and in doubt.
+func (q *Queue) takeSent(match func(*Request) bool) (taken []*Request) {
+	matched := map[uint64]*Request{}
+	maps.DeleteFunc(q.sent, func(key uint64, r *Request) bool {
+		if match(r) {
+			matched[key], r.InDoubt = r, !r.Op.GetRead()
+		}
+		return matched[key] != nil
+	})
+	for _, key := range slices.Sorted(maps.Keys(matched)) {
+		taken = append(taken, matched[key])
+	}
+	return taken
+}

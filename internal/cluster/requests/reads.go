@@ -1,0 +1,84 @@
+package requests
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// maxRounds bounds the rounds whose answers are still awaited.
+const maxRounds = 32
+
+// Reads batches linearizable reads into rounds, in each of which a majority confirms the commit
+// index. Rounds go on when nobody reads, since each also bounds the node's staleness.
+type Reads struct {
+	// waiting and rounds are in order of seq.
+	waiting []read
+	rounds  []round
+	seq     uint64
+	// began is when the newest round did, and inFlight is set while it may be answered.
+	began    time.Duration
+	inFlight bool
+}
+
+type read struct {
+	// after is the last round that began before the read arrived. That one may have been confirmed
+	// before a change which the read must see, so it cannot serve it.
+	after uint64
+	since time.Duration
+	done  Done
+}
+
+type round struct {
+	seq   uint64
+	asked time.Time
+}
+
+// Len counts the reads that wait.
+func (r *Reads) Len() int { return len(r.waiting) }
+
+// Add takes a read, whose answer is an index at or above every change that was saved before.
+func (r *Reads) Add(now time.Duration, done Done) {
+	r.waiting = append(r.waiting, read{after: r.seq, since: now, done: done})
+}
+
+// Restart makes the next round due at once, for a new leader.
+func (r *Reads) Restart() { r.inFlight, r.began = false, -timers.Pulse }
+
+// Begin starts a round if one is due, and returns its number, or zero. asked is the present time.
+func (r *Reads) Begin(now time.Duration, asked time.Time) uint64 {
+	if age := now - r.began; r.inFlight && age < timers.Retry || len(r.waiting) == 0 && age < timers.Pulse {
+		return 0
+	}
+	r.seq, r.began, r.inFlight = r.seq+1, now, true
+	r.rounds = append(r.rounds[max(0, len(r.rounds)+1-maxRounds):], round{r.seq, asked})
+	return r.seq
+}
+
+// Confirmed ends a round. It tells fresh when the round was asked, and then answers its reads.
+func (r *Reads) Confirmed(seq, index uint64, fresh func(index uint64, asked time.Time)) {
+	i := slices.IndexFunc(r.rounds, func(x round) bool { return x.seq == seq })
+	if i < 0 {
+		return
+	}
+	fresh(index, r.rounds[i].asked)
+	r.rounds, r.inFlight = r.rounds[i+1:], r.inFlight && seq != r.seq
+	for len(r.waiting) > 0 && r.waiting[0].after < seq {
+		r.pop().done(model.Position{Index: index}, nil)
+	}
+}
+
+// Expire refuses the reads that have waited too long for a majority.
+func (r *Reads) Expire(now time.Duration) {
+	for len(r.waiting) > 0 && now-r.waiting[0].since >= timers.NoLeader {
+		r.pop().done(model.Position{}, ErrNoMajority)
+	}
+}
+
+func (r *Reads) pop() read {
+	first := r.waiting[0]
+	r.waiting[0], r.waiting = read{}, r.waiting[1:]
+	return first
+}

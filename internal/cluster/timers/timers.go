@@ -1,0 +1,93 @@
+// Package timers holds every duration that decides how long a cluster goes without service. They
+// stand in one table because they add up: the test beside it holds their worst chains to the 10 s
+// that are promised.
+//
+// A writer counts them on a clock that stops while its process is paused, so that a node which
+// wakes blames no peer for its own absence.
+package timers
+
+import "time"
+
+const ms = time.Millisecond
+
+// How often things are done.
+const (
+	// Tick is how often a writer looks at its clock.
+	Tick = 10 * ms
+	// Heartbeat is how often a leader shows that it is there.
+	Heartbeat = 20 * ms
+	// Pulse is how often a writer reports to the others, and confirms its staleness.
+	Pulse = 50 * ms
+	// Clock is how often a leader puts the time into the log. So there is always something to save.
+	Clock = 250 * ms
+	// Retry is when a request that failed, or that Raft dropped without a word, is made again.
+	Retry = 100 * ms
+	// Witness is how often a writer writes its witness to the bucket.
+	Witness = time.Second
+	// BucketCall is the least that a call for a witness or the ledger is given before it is made again.
+	BucketCall = 600 * ms
+)
+
+// When a peer is gone.
+const (
+	// A follower waits between these for a silent leader, by the jitter that it has seen.
+	MinSilence = 100 * ms
+	MaxSilence = 1500 * ms
+	// Presence is how long a peer's last word counts.
+	Presence = 500 * ms
+	// QuorumCheck is how often a leader makes sure that a majority still answers.
+	QuorumCheck = 750 * ms
+	// DeadDisk is the age of a write at which its writer no longer counts toward a majority.
+	DeadDisk = 2 * time.Second
+)
+
+// Elections.
+const (
+	// Turn separates the candidates, so that they seldom split the vote.
+	Turn = 20 * ms
+	// A vote gets MinBallot to be counted, and twice as long each time that it elects nobody.
+	MinBallot = 60 * ms
+	MaxBallot = 1200 * ms
+	// Handover is the longest that changes wait for a successor that does not take over.
+	Handover = 500 * ms
+	// A leader that gave up stands Rest later than the others, for the time of Disgrace.
+	Rest     = 3 * time.Second
+	Disgrace = 10 * time.Second
+)
+
+// When a leader has no results. A disk write or a call to the bucket that takes as long as its Slow
+// value is a strain of 1. Each Confirm value is how long another writer must be seen to do better.
+const (
+	SlowDisk   = 220 * ms
+	SlowBucket = time.Second
+
+	Confirm            = 80 * ms
+	ConfirmBucket      = 300 * ms
+	ConfirmMaintenance = time.Second
+	ConfirmLinks       = 1500 * ms
+)
+
+// Trust in disks.
+const (
+	// Straggler is how long a leader waits for a strong quorum before it turns to the ledger too.
+	Straggler = 20 * ms
+	// LastAnswer is how long a restarted writer that has heard a majority waits for the others, and
+	// for a bucket that fails. SilentBucket is how long it waits for one that does not answer.
+	LastAnswer   = 300 * ms
+	SilentBucket = 4 * time.Second
+	// Caution is how long it then votes for no log but the newest.
+	Caution = 2 * time.Second
+	// Objection is how long a peer must object to a process before that stops. One that lags may
+	// object to a process that has rightly taken over, but not for this long.
+	Objection = 3 * time.Second
+)
+
+// How long a request waits.
+const (
+	// NoLeader is the wait for a leader that can save, after which it is refused.
+	NoLeader = 1500 * ms
+	// Answer is the wait for such a leader's answer, and LongAnswer the same while the bytes of a
+	// long message are moving.
+	Answer     = 5 * time.Second
+	LongAnswer = 30 * time.Second
+)

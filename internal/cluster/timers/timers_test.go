@@ -1,0 +1,47 @@
+package timers
+
+import (
+	"testing"
+	"time"
+)
+
+const promised = 10 * time.Second
+
+func TestTheWorstChainsStayInsideThePromise(t *testing.T) {
+	const (
+		// The last of seven candidates stands, after a vote that split. Each waits half a ballot longer.
+		election = 6*Turn + MinBallot + 6*MinBallot/2
+		// A leader fails, tries a handover, and steps down.
+		stuck = ConfirmLinks + Handover + Pulse
+		// A hung disk must be four times worse than successors whose peak is at its cap of four.
+		hung = 4*4*SlowDisk + Confirm + Handover
+	)
+	for name, chain := range map[string]time.Duration{
+		"three of seven lead in turn, and none gets an entry through":                 MaxSilence + 3*(stuck+election) + election,
+		"a leader's disk hangs among disks that were sick just now":                   MaxSilence + election + hung + election,
+		"the writer that stepped down is the only one that can win":                   stuck + Rest + MaxBallot + election,
+		"a stuck leader is followed by one whose disk hangs":                          stuck + election + hung + election,
+		"all restart, the bucket is silent, and the longest log cannot win":           Presence + SilentBucket + Caution + MaxBallot + election,
+		"a leader is cut off, and the vote splits until the ballot is at its longest": MaxSilence + QuorumCheck + 3*MaxBallot + election,
+	} {
+		if chain > promised {
+			t.Errorf("%s: %v", name, chain)
+		}
+	}
+}
+
+func TestEachWaitOutlastsWhatItWaitsFor(t *testing.T) {
+	for name, holds := range map[string]bool{
+		"a follower waits out a lost heartbeat":                      MinSilence > 2*Heartbeat+Tick,
+		"a shared fault shows in a pulse before it is judged":        Confirm > Pulse+Tick,
+		"a peer stays present over several lost pulses":              Presence > 4*Pulse,
+		"a stuck leader has tried to save something":                 ConfirmLinks > 2*Clock,
+		"three stuck leaders in a row are all still resting":         Disgrace > 3*(ConfirmLinks+Handover),
+		"a request waits out the election after the longest silence": Answer > MaxSilence+NoLeader,
+		"a change without a majority is refused within 2 s":          NoLeader+Presence <= 2*time.Second,
+	} {
+		if !holds {
+			t.Error(name)
+		}
+	}
+}

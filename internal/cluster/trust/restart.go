@@ -1,0 +1,177 @@
+package trust
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// failedReads is how many reads in a row show that the bucket is down, and not merely unlucky.
+const failedReads = 3
+
+// Answer is a peer's report, made after this process started.
+type Answer struct {
+	Term          uint64
+	Last, Applied model.Position
+	Voters        Configuration
+	// Trusted is the peer's own Restart.Trusted.
+	Trusted bool
+}
+
+// Records is what the bucket held at some time after this process started.
+type Records struct {
+	Ledger Ledger
+	// Witnessed is the newest entry that any writer has told its witness that it applied.
+	Witnessed model.Position
+}
+
+// Saved returns the newest entry that the bucket knows to be saved.
+func (r Records) Saved() model.Position { return Newest(r.Ledger.Saved, r.Witnessed) }
+
+// Restart decides when a writer that has restarted may take part again. Its disk may be an old copy,
+// so it first hears from a strong quorum, or from a majority and the bucket. It learns two things:
+//
+//   - The highest term in which anybody was elected, which it enters. Otherwise it could confirm reads
+//     for a leader that it has forgotten deposing.
+//   - A floor: no entry that was saved before the restart is newer. It votes for no log behind that.
+//
+// It may cast a forgotten vote a second time. That elects no second leader, by Evidence.
+//
+// One old disk is what is promised. More are survived where any witness shows them: peers that have
+// restarted too are doubted, and at first the floor is the newest log of all.
+type Restart struct {
+	cleared, trusted bool
+	// heard is when a majority had answered, or zero, and clearedAt is when the writer was cleared.
+	heard, clearedAt time.Duration
+	floor            model.Position
+
+	records  *Records
+	failures int
+}
+
+// Fresh returns the Restart of a writer whose id is new, and so has forgotten nothing.
+func Fresh() Restart { return Restart{cleared: true, trusted: true} }
+
+// Cleared reports whether the writer may take part in Raft.
+func (r *Restart) Cleared() bool { return r.cleared }
+
+// Trusted reports whether it is cleared, and its log has reached the floor.
+func (r *Restart) Trusted() bool { return r.trusted }
+
+// Floor returns the oldest log that it may vote for.
+func (r *Restart) Floor() model.Position { return r.floor }
+
+// Read takes the result of an attempt to read the bucket.
+func (r *Restart) Read(records Records, err error) {
+	if err != nil {
+		r.failures++
+	} else {
+		r.records = &records
+	}
+}
+
+// Review weighs the answers so far. s.Now counts from the start of the process. When it clears the
+// writer, it says by what, and returns the term to enter.
+func (r *Restart) Review(s Situation, self uint64, answers map[uint64]Answer) (by string, term uint64) {
+	// The voters on an old disk may be long gone. Whoever saw them go is in the quorum that is asked.
+	voters := s.Quorums.Configuration
+	consider := func(c Configuration) {
+		if len(c.New) > 0 && (c.Index > voters.Index || len(voters.New) == 0) {
+			voters = c
+		}
+	}
+	for _, a := range answers {
+		consider(a.Voters)
+	}
+	if r.records != nil {
+		consider(r.records.Ledger.Voters)
+	}
+	s.Quorums = Quorums{Configuration: voters} // Never Alone: a sole writer has no peer to vouch for it.
+
+	if !r.cleared {
+		if by = r.evidence(s, self, answers); by == "" {
+			return "", 0
+		}
+		r.cleared, r.clearedAt = true, s.Now
+		if r.records != nil {
+			term = r.records.Ledger.Term
+		}
+		for _, a := range answers {
+			term = max(term, a.Term)
+		}
+	}
+	r.floor = r.floorOf(s, self, answers)
+	if r.trusted = r.trusted || !Newer(r.floor, s.Last); r.trusted {
+		r.floor = model.Position{} // Raft's own rule now asks for more.
+	}
+	return by, term
+}
+
+// evidence names what clears the writer, or nothing.
+func (r *Restart) evidence(s Situation, self uint64, answers map[uint64]Answer) string {
+	voters := s.Quorums
+	answered := func(id uint64) bool { _, ok := answers[id]; return ok || id == self }
+	vouches := func(id uint64) bool { return answers[id].Trusted }
+	// Those that vouch meet every majority, even if all the others have forgotten.
+	if voters.Each(func(half []uint64) bool { return len(half)-count(half, vouches) < roster.Majority(len(half)) }) {
+		return "peers"
+	}
+	if !voters.Quorum(answered) {
+		return ""
+	}
+	r.heard = cmp.Or(r.heard, s.Now)
+	waited := s.Now - r.heard
+	switch everyone := voters.Each(func(half []uint64) bool { return count(half, answered) == len(half) }); {
+	case r.records != nil && (everyone || waited >= timers.LastAnswer):
+		return "the bucket"
+	// Writers that restart together could all be old, and only the bucket could tell. If that is down,
+	// a strong quorum goes on without it, since it is safe with one old disk.
+	case voters.Strong(answered) && (r.failures >= failedReads && waited >= timers.LastAnswer || waited >= timers.SilentBucket):
+		return "peers alone"
+	}
+	return ""
+}
+
+// floorOf is at first the newest log of all. That one may end in entries that were never saved, on a
+// writer that cannot win, and would then bar every election. So after a while only what can have
+// been saved counts. A majority that is connected always holds a log as new as that.
+func (r *Restart) floorOf(s Situation, self uint64, answers map[uint64]Answer) (floor model.Position) {
+	holders := roster.Majority
+	if r.records != nil {
+		floor, holders = r.records.Saved(), strongSize // What a mere majority saved is in the ledger.
+	}
+	for _, a := range answers {
+		if floor = Newest(floor, a.Applied); s.Now-r.clearedAt < timers.Caution {
+			floor = Newest(floor, a.Last)
+		}
+	}
+	for _, half := range [][]uint64{s.Quorums.New, s.Quorums.Old} {
+		var logs []model.Position
+		for _, id := range half {
+			if a, ok := answers[id]; ok && id != self {
+				logs = append(logs, a.Last)
+			}
+		}
+		slices.SortFunc(logs, func(a, b model.Position) int {
+			return cmp.Or(cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index))
+		})
+		// A saved entry is in at least this many of the logs, if all the other voters had it too.
+		if sure := holders(len(half)) - (len(half) - len(logs)); sure > 0 && sure <= len(logs) {
+			floor = Newest(floor, logs[sure-1])
+		}
+	}
+	return floor
+}
+
+func count(ids []uint64, in func(id uint64) bool) (n int) {
+	for _, id := range ids {
+		if in(id) {
+			n++
+		}
+	}
+	return n
+}

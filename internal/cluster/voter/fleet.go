@@ -1,0 +1,176 @@
+package voter
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	attendanceInterval = time.Second
+	// A learner counts as live until its report is this old, and is removed at expireAfter.
+	learnerLiveWindow = 3 * attendanceInterval
+	expireAfter       = 30 * time.Second
+)
+
+// fleet is what a writer knows of the readers and compactors. Each reports to the writer that
+// feeds it, and the writers tell each other, so that the leader hears a few messages a second
+// however large the fleet.
+type fleet struct {
+	now  *time.Duration
+	byID map[uint64]*learner
+	// changed is set when the roster has yet to follow a learner that this node feeds.
+	changed bool
+	// nextAttendance is when the full report is due.
+	nextAttendance time.Duration
+	// reports is replaced, never changed, since Status hands it out.
+	reports map[uint64]roster.Report
+}
+
+type learner struct {
+	// Member is known if this node feeds it or it is joining.
+	roster.Member
+	applied   uint64
+	staleness time.Duration
+	build     roster.Build
+	heard     time.Duration
+	// fed is set if its last word came straight from it.
+	fed bool
+	// leaving is its own word, and final. removed is an operator's, and lasts until it is heard again:
+	// one that was only frozen serves on, and so must be a member again.
+	leaving, removed bool
+}
+
+func newFleet(now *time.Duration) fleet { return fleet{now: now, byID: map[uint64]*learner{}} }
+
+// Attend takes the report of a learner that this node feeds.
+func (c *Core) Attend(m roster.Member, ask *peerpb.Ask) {
+	l := c.fleet.learner(m.ID)
+	l.Member, l.fed, l.heard, l.leaving, l.removed = m, true, c.awake, l.leaving || ask.GetLeaving(), false
+	l.applied, l.staleness, l.build = ask.GetApplied(), time.Duration(ask.GetStaleness()), ask.GetBuild().Model()
+	if _, member := c.roster.Member(m.ID); member == l.leaving {
+		c.fleet.changed = true
+	}
+}
+
+func (c *Core) reportFleet() {
+	if attendance := c.fleet.attendance(c.roster); attendance != nil {
+		for _, p := range c.peers.all {
+			if p.present() {
+				c.World.Send(p.Member, attendance)
+			}
+		}
+	}
+}
+
+func (f *fleet) learner(id uint64) *learner {
+	l := f.byID[id]
+	if l == nil {
+		l = &learner{heard: *f.now}
+		if len(f.byID) < 2*roster.MaxMembers {
+			f.byID[id] = l
+		}
+	}
+	return l
+}
+
+func (f *fleet) attending(l *learner) bool {
+	return l != nil && !l.leaving && !l.removed && *f.now-l.heard < learnerLiveWindow
+}
+
+// attendance returns what the other writers should now be told of the learners that this one feeds, or nil.
+func (f *fleet) attendance(members roster.Roster) *peerpb.Attendance {
+	now := *f.now
+	full := now >= f.nextAttendance
+	if !full && !f.changed {
+		return nil
+	}
+	if f.changed = false; full {
+		f.nextAttendance = now + attendanceInterval
+		maps.DeleteFunc(f.byID, func(_ uint64, l *learner) bool { return now-l.heard > 2*expireAfter })
+	}
+	attendance := &peerpb.Attendance{}
+	f.reports = make(map[uint64]roster.Report, len(f.byID))
+	for _, id := range slices.Sorted(maps.Keys(f.byID)) {
+		l := f.byID[id]
+		f.reports[id] = roster.Report{Live: f.attending(l), Silence: now - l.heard, Applied: l.applied, Staleness: l.staleness, Build: l.build}
+		switch _, member := members.Member(id); {
+		case !l.fed || now-l.heard > attendanceInterval:
+		case l.leaving:
+			attendance.Leaving = append(attendance.Leaving, id)
+		case !member:
+			attendance.Joining = append(attendance.Joining, l.Proto())
+		case full:
+			attendance.Reports = append(attendance.Reports, peerpb.NewReport(id, f.reports[id]))
+		}
+	}
+	if len(attendance.GetReports())+len(attendance.GetJoining())+len(attendance.GetLeaving()) == 0 {
+		return nil
+	}
+	return attendance
+}
+
+func (f *fleet) receive(m *peerpb.Attendance) {
+	for _, p := range m.GetReports() {
+		l, report := f.learner(p.GetId()), p.Model()
+		if heard := *f.now - report.Silence; heard >= l.heard {
+			l.fed, l.heard, l.applied, l.staleness, l.build = false, heard, report.Applied, report.Staleness, report.Build
+		}
+	}
+	for _, p := range m.GetJoining() {
+		l := f.learner(p.GetId())
+		l.Member, l.fed, l.heard, l.staleness, l.removed = roster.MemberFromProto(p), false, *f.now, model.UnknownStaleness, false
+	}
+	for _, id := range m.GetLeaving() {
+		f.learner(id).leaving = true
+	}
+}
+
+// enrolment returns the change that brings the roster into line with the fleet, or nil. led is how
+// long this node has led.
+func (f *fleet) enrolment(members roster.Roster, led time.Duration) *logpb.Enrol {
+	enrol, attending := &logpb.Enrol{}, map[string]bool{}
+	room := roster.MaxMembers - roster.MaxWriters - len(members.Members)
+	for _, id := range slices.Sorted(maps.Keys(f.byID)) {
+		l := f.byID[id]
+		if m, member := members.Member(id); member {
+			attending[m.Name] = attending[m.Name] || f.attending(l)
+		} else if len(enrol.GetAdd()) < room && f.attending(l) && l.Role != model.Writer && l.Validate() == nil {
+			enrol.Add = append(enrol.Add, l.Proto())
+		}
+	}
+	for _, m := range members.Members {
+		if m.Role != model.Writer && f.gone(f.byID[m.ID], led, attending[m.Name]) {
+			enrol.Remove = append(enrol.Remove, m.ID)
+		}
+	}
+	if len(enrol.GetAdd())+len(enrol.GetRemove()) == 0 {
+		return nil
+	}
+	return enrol
+}
+
+// gone reports whether a member has left, has expired, or is back under a new id. Silence counts
+// from the start of the term, so an outage expires nobody.
+func (f *fleet) gone(l *learner, led time.Duration, namesakeAttends bool) bool {
+	silence := led
+	if l != nil {
+		silence = min(silence, *f.now-l.heard)
+	}
+	return l != nil && (l.leaving || l.removed) || silence > expireAfter || namesakeAttends && silence > learnerLiveWindow
+}
+
+// lacks reports whether a learner that this node feeds lacks the entry at index.
+func (f *fleet) lacks(index uint64) bool {
+	for _, l := range f.byID {
+		if l.fed && f.attending(l) && l.applied < index {
+			return true
+		}
+	}
+	return false
+}

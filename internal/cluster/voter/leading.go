@@ -1,0 +1,134 @@
+package voter
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+)
+
+// leading is the state of a leader. It lasts one term.
+type leading struct {
+	term   uint64
+	began  time.Duration
+	record roster.Reign
+	// opened is set once the term's first clock reading is in the log. Changes wait behind it,
+	// because their ids are judged against that clock.
+	opened     bool
+	clockedAt  time.Duration
+	clockIndex uint64
+
+	// rosterIndex is the last entry that may change the writers; no other is proposed until it applies.
+	rosterIndex   uint64
+	nextReconcile time.Duration
+	// enrolIndex is the same for readers and compactors.
+	enrolIndex uint64
+	nextEnrol  time.Duration
+
+	judge lead.Judge
+	// commit is the commit index at the last review, and behind is set while maintenance fails.
+	commit uint64
+	behind bool
+
+	handover     *handover
+	nextHandover time.Duration
+}
+
+func (c *Core) beginTerm() {
+	c.leading = &leading{term: c.term(), began: c.awake, clockedAt: c.awake, rosterIndex: c.last.Index}
+	c.leading.record = roster.Reign{Leader: c.Self.Name, Reason: c.cause.reason, ForHealth: c.cause.forHealth, Since: c.wall}
+	c.changes.last = min(c.changes.last, c.last.Index)
+	c.evidence.Lead(c.term(), c.last.Index)
+	c.Logger.Info("leading", "term", c.term(), "reason", c.cause.reason)
+	c.election.Heard(c.awake)
+	c.cause = cause{reason: reasonStepDown}
+}
+
+func (c *Core) endTerm() {
+	c.Logger.Info("no longer leading", "term", c.term())
+	c.leading, c.abandoned = nil, c.leading.term
+}
+
+// govern does what only a leader does.
+func (c *Core) govern() {
+	if c.steerHandover(); c.quorums.Quorum(c.live) {
+		c.keepTime()
+		c.reconcile()
+		c.enrol()
+	}
+}
+
+// propose appends entries to the log in one message, which the library would not do by itself. It
+// reports whether they were taken: not during a handover, nor behind a change of voters (see changes).
+func (c *Core) propose(entries ...*raftpb.Entry) bool {
+	if c.applied.Index < c.changes.last || c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.Self.ID, Entries: entries}) != nil {
+		return false
+	}
+	if c.last.Index += uint64(len(entries)); entries[0].GetType() != raftpb.EntryNormal {
+		c.changes.last = c.last.Index
+	}
+	return true
+}
+
+// keepTime puts the majority's clock into the log, and at first the reason for the new term. It does
+// so at once after a change of voters, which lasts only when a command follows it.
+func (c *Core) keepTime() {
+	t := c.leading
+	due := c.awake >= t.clockedAt+timers.Clock || t.clockIndex < c.roster.Reconfigured
+	if t.opened && (!due || c.applied.Index < t.clockIndex) {
+		return
+	}
+	entries := []*raftpb.Entry{{Data: state.EncodeClock(c.majorityClock(), c.awake-t.clockedAt, c.Settings)}}
+	if !t.opened {
+		entries = append(entries, rosterCommand(&logpb.RosterCommand{Change: &logpb.RosterCommand_Reign{Reign: t.record.Proto()}}))
+	}
+	if c.propose(entries...) {
+		t.opened, t.clockedAt, t.clockIndex = true, c.awake, c.last.Index
+	}
+}
+
+// majorityClock returns the latest time that a majority of the voters' clocks has reached. A
+// majority must be live.
+func (c *Core) majorityClock() time.Time {
+	var readings []int64
+	for _, id := range c.quorums.New {
+		if id == c.Self.ID {
+			readings = append(readings, c.wall.UnixNano())
+		} else if p := c.peers.byID[id]; p.live() {
+			readings = append(readings, p.pulse.GetWall())
+		}
+	}
+	slices.SortFunc(readings, func(a, b int64) int { return cmp.Compare(b, a) })
+	return time.Unix(0, readings[roster.Majority(len(c.quorums.New))-1])
+}
+
+// enrol commits the learners that have come and gone. Raft's configuration does not change, so this
+// never delays a change of voters or spoils a handover.
+func (c *Core) enrol() {
+	t := c.leading
+	if c.awake < t.nextEnrol || c.applied.Index < t.enrolIndex || !c.appliedOwnEntry() {
+		return
+	}
+	t.nextEnrol = c.awake + timers.Pulse
+	if enrol := c.fleet.enrolment(c.roster, c.awake-t.began); enrol != nil &&
+		c.propose(rosterCommand(&logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: enrol}})) {
+		t.enrolIndex = c.last.Index
+	}
+}
+
+// LeadingTerm returns the term that this node leads, once it has applied an entry of that term; else zero.
+func (c *Core) LeadingTerm() uint64 {
+	if c.appliedOwnEntry() && c.formed() {
+		return c.term()
+	}
+	return 0
+}
+
+func (c *Core) appliedOwnEntry() bool { return c.leading != nil && c.applied.Term == c.term() }

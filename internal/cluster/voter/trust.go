@@ -1,0 +1,146 @@
+package voter
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func (c *Core) situation() trust.Situation {
+	return trust.Situation{Now: c.awake, Quorums: c.quorums, Last: c.last}
+}
+
+// seekEvidence turns to the ledger for a majority that is not a strong quorum.
+func (c *Core) seekEvidence() {
+	switch write, overtaken := c.evidence.Next(c.situation(), c.live); {
+	case write != nil:
+		c.World.WriteLedger(*write)
+	case overtaken != 0:
+		c.Logger.Info("the ledger is in a later term", "term", overtaken)
+		c.enterTerm(overtaken)
+		c.evidence.Reset()
+		c.drain()
+	}
+}
+
+// LedgerWritten answers World.WriteLedger with the ledger that stands, whether the write won or lost.
+func (c *Core) LedgerWritten(stands trust.Stored, err error) {
+	if err != nil && !c.evidence.Failing() {
+		c.Logger.Warn("cannot write the ledger, without which a bare majority saves nothing", "error", err)
+	}
+	c.evidence.Wrote(c.awake, stands, err)
+}
+
+// RecordsRead takes each attempt to read the ledger and the witnesses, up to the first that succeeds.
+func (c *Core) RecordsRead(records trust.Records, err error) {
+	if c.restart.Read(records, err); err == nil {
+		c.history.witnessed = records.Saved()
+	}
+}
+
+// reviewRestart waits until the log has been applied again, since that shows the voters.
+func (c *Core) reviewRestart() {
+	if c.restart.Trusted() || !c.restart.Cleared() && c.applied.Index < c.hard.GetCommit() {
+		return
+	}
+	answers := map[uint64]trust.Answer{}
+	for _, p := range c.peers.all {
+		if pulse := p.answer(c.Boot); pulse != nil && !pulse.GetVotersPending() {
+			answers[p.ID] = trust.Answer{
+				Term: pulse.GetTerm(), Last: pulse.GetLast().Model(), Applied: appliedBy(p), Trusted: pulse.GetTrusted(),
+				Voters: trust.Configuration{Voters: roster.Voters{New: pulse.GetVoters(), Old: pulse.GetOldVoters()}, Index: pulse.GetReconfigured()},
+			}
+		}
+	}
+	by, term := c.restart.Review(c.situation(), c.Self.ID, answers)
+	if by != "" {
+		c.Logger.Info("cleared to take part", "by", by, "term", term)
+		c.enterTerm(term)
+		for _, p := range c.peers.all {
+			c.checkAcknowledged(p)
+		}
+	}
+	if by != "" || c.restart.Trusted() {
+		c.peers.pulseSoon()
+	}
+}
+
+// takesPartWith reports whether Raft may hear from a peer. It must have answered first, so that its
+// history, and what it saw this node acknowledge, have been checked.
+func (c *Core) takesPartWith(p *peer) bool { return c.restart.Cleared() && p.answer(c.Boot) != nil }
+
+// checkAcknowledged finds a disk that is behind what its leader saw it acknowledge.
+func (c *Core) checkAcknowledged(from *peer) {
+	pulse := from.answer(c.Boot)
+	match := pulse.GetYourMatch().Model()
+	if c.restart.Cleared() && pulse.GetLeader() == from.ID && c.log.lacks(match) {
+		c.lostEntry(from, pulse.GetTerm(), match.Index)
+	}
+}
+
+// lostEntry deals with a disk that has proved old. Raft never sends a leader's entry twice to a voter
+// that has acknowledged it, so either the id or the term must change. A new id costs no election, but
+// takes a majority of the others. Without one, this disk is still needed.
+func (c *Core) lostEntry(leader *peer, term, index uint64) {
+	switch others := func(id uint64) bool { return id != c.Self.ID && c.live(id) }; {
+	case term < c.raft.BasicStatus().GetTerm():
+	case len(c.quorums.New) == 0 || c.quorums.Quorum(others):
+		c.stop(fmt.Errorf("%w: %s saw it acknowledge entry %d, which it lacks", ErrStartOver, leader.Name, index))
+	default:
+		c.Logger.Warn("this disk is old, and catches up in a new term", "leader", leader.Name, "lacks", index)
+		c.enterTerm(term + 1)
+	}
+}
+
+// history notices when saved changes have been lost after all, as when several disks were rolled back
+// while the bucket was down. The cluster then halts. It never goes on as if nothing had happened.
+type history struct {
+	// witnessed is the newest entry that the bucket called saved when this process started.
+	witnessed model.Position
+	// lost says how the loss showed, and nextHalt is when the cluster is told again.
+	lost     string
+	nextHalt time.Duration
+}
+
+// contradicts reports whether the applied log cannot be of one history with a saved entry.
+func (c *Core) contradicts(saved model.Position) bool {
+	if saved.Index > c.applied.Index {
+		return saved.Term < c.applied.Term
+	}
+	term, err := c.log.Term(saved.Index)
+	return saved.Index > 0 && (saved.Term > c.applied.Term || err == nil && term != saved.Term)
+}
+
+// compareHistory stops the writer that holds the older of two histories, and leaves its disk as it is.
+func (c *Core) compareHistory(p *peer) {
+	switch theirs := appliedBy(p); {
+	case !c.contradicts(theirs):
+	case theirs.Term > c.applied.Term:
+		c.stop(fmt.Errorf("%s has gone on without changes that were saved here, so several disks must have been rolled back; keep this directory, which holds them", p.Name))
+	default:
+		c.history.lost = fmt.Sprintf("%s holds saved entry %d of term %d, which this log lacks", p.Name, theirs.Index, theirs.Term)
+	}
+}
+
+func (c *Core) reviewHistory() {
+	h := &c.history
+	if c.contradicts(h.witnessed) {
+		h.lost = fmt.Sprintf("the bucket names saved entry %d of term %d, which this log lacks", h.witnessed.Index, h.witnessed.Term)
+	}
+	if h.lost == "" || c.awake < h.nextHalt || c.Replica.View().Jobs().Halt() != "" {
+		return
+	}
+	h.nextHalt = c.awake + timers.Presence
+	c.Logger.Error("halting the cluster", "because", h.lost)
+	halt := &logpb.JobsCommand_Halt{Term: c.term(), Reason: "it has been rolled back: " + h.lost}
+	command, err := state.EncodeJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_Halt_{Halt: halt}})
+	must(err)
+	c.Submit(&peerpb.Op{Command: command}, func(model.Position, error) {})
+}

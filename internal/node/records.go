@@ -1,0 +1,115 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+)
+
+// maxRecordPatience bounds a call for the ledger or a witness.
+const maxRecordPatience = 10 * time.Second
+
+// patientStore gives each read and write of a small object a timeout that fits the bucket.
+type patientStore struct {
+	bucket.Store
+	patience *machine.Patience
+}
+
+func newPatientStore(cfg Config) patientStore {
+	return patientStore{cfg.Bucket, &machine.Patience{Runtime: cfg.Runtime, Min: timers.BucketCall, Max: maxRecordPatience}}
+}
+
+func (s patientStore) Get(ctx context.Context, key string) (body []byte, etag string, err error) {
+	err = s.patience.Do(ctx, func(ctx context.Context) error {
+		body, etag, err = s.Store.Get(ctx, key)
+		return err
+	})
+	return body, etag, err
+}
+
+func (s patientStore) Create(ctx context.Context, key string, body []byte) (string, error) {
+	return s.Swap(ctx, key, body, "")
+}
+
+func (s patientStore) Swap(ctx context.Context, key string, body []byte, old string) (etag string, err error) {
+	err = s.patience.Do(ctx, func(ctx context.Context) error {
+		etag, err = bucket.Replace(ctx, s.Store, key, body, old)
+		return err
+	})
+	return etag, err
+}
+
+// WriteLedger implements voter.World.
+func (w *writer) WriteLedger(next trust.Stored) {
+	w.group.Go(func() {
+		stands, err := discovery.WriteLedger(w.ctx, w.records, w.cluster, next)
+		w.tell(func(c *voter.Core) { c.LedgerWritten(stands, err) })
+	})
+}
+
+// readRecords tells the Core, once, what the bucket knows to have been saved.
+func (w *writer) readRecords(ctx context.Context) error {
+	patience := machine.Patience{Runtime: w.cfg.Runtime, Min: timers.SilentBucket, Max: 3 * maxRecordPatience}
+	for pause := timers.Retry; ; pause = min(pause*5/4, timers.Presence) {
+		var records trust.Records
+		err := patience.Do(ctx, func(ctx context.Context) (err error) {
+			records, err = discovery.ReadRecords(ctx, w.cfg.Runtime, w.cfg.Bucket, w.cluster)
+			return err
+		})
+		if !w.tell(func(c *voter.Core) { c.RecordsRead(records, err) }) || err == nil || w.cfg.Runtime.Sleep(ctx, pause) != nil {
+			return nil
+		}
+	}
+}
+
+// keepWitness writes this writer's witness and reads the ledger, in turn, and tells the Core how the
+// bucket answers. While its own calls or its leader's fail, it only writes, and more often: the lead
+// must not move to a writer that has merely not tried.
+func (w *writer) keepWitness(ctx context.Context) error {
+	keeper := discovery.NewKeeper(w.records, discovery.Witness{
+		Cluster: w.cluster, Writer: w.self.ID, Name: w.self.Name, Address: w.self.Address, Boot: w.self.Boot,
+	})
+	var err error
+	for write := true; ctx.Err() == nil; write = !write || err != nil || w.doubts.Load().Bucket {
+		began := w.cfg.Runtime.Now()
+		w.tell((*voter.Core).CallingBucket)
+		var ledger trust.Stored
+		if write {
+			err = keeper.Raise(ctx, *w.progress.Load())
+		} else {
+			ledger, err = discovery.ReadLedger(ctx, w.records, w.cluster)
+		}
+		result := err
+		w.tell(func(c *voter.Core) { c.CalledBucket(ledger, result) })
+
+		due := func() time.Time {
+			if err != nil || w.doubts.Load().Bucket {
+				return began.Add(2 * timers.Retry)
+			}
+			return began.Add(timers.Witness / 2)
+		}
+		for w.cfg.Runtime.Now().Before(due()) && w.doubted.WaitUntil(ctx, due()) == nil {
+			continue
+		}
+	}
+	return nil
+}
+
+// dismissWitnesses has the leader delete the witnesses of writers that have left.
+func (w *writer) dismissWitnesses(ctx context.Context) error {
+	var newest uint64
+	for w.cfg.Runtime.Sleep(ctx, timers.Witness) == nil {
+		retired := w.cfg.Replica.Roster().Retired
+		if n := len(retired); n > 0 && retired[n-1].ID != newest && w.node.Status().Leading &&
+			discovery.Dismiss(ctx, w.cfg.Bucket, retired) == nil {
+			newest = retired[n-1].ID
+		}
+	}
+	return nil
+}
