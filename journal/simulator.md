@@ -111,9 +111,9 @@ as if it had been older than its witness. A review found that this also excused 
 
 ## Planted bugs
 
-`planted_test.go` patches the source through `go test -overlay` and demands a failure of the right check. All 17 there are caught, 13 of them
-within the first 20 seeds. The slowest are a leader that trusts its lease (seed 1,835) and a gate that ignores the head (1,670). The two about
-rolled-back votes took 196 and 538; faults that aim at forgotten acknowledgements and votes brought them to 136 and 58.
+`planted_test.go` patches the source through `go test -overlay` and demands a failure of the right check. With the real node all 17 are caught, 11 of them
+within the first 20 seeds. The slowest is a gate that ignores the head (seed 523). The two about rolled-back votes once took 196 and 538,
+before there were faults that aim at forgotten acknowledgements and votes; they now take 17 and 112.
 
 - Taking out the term check on landing should change nothing by itself, since a writer appends a leader's command only in its own term.
   So the simulator hands each new leader the old one's last landings, as a forwarded request would.
