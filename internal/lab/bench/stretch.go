@@ -49,6 +49,11 @@ func (l *load) observe(ctx context.Context, do func() error) (stretch, error) {
 	if err != nil {
 		return stretch{}, err
 	}
+	return l.observeUnder(ctx, leader, term, do)
+}
+
+// observeUnder is observe for a cluster that need not be whole.
+func (l *load) observeUnder(ctx context.Context, leader Node, term uint64, do func() error) (_ stretch, err error) {
 	s := stretch{deletes: &samples{}}
 	if l.canaries != nil {
 		l.canaries.landed.Store(s.deletes)
