@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
@@ -164,5 +165,20 @@ func TestLevel1HasTheBytesOfTheFirstRelease(t *testing.T) {
 	got, want := [2]uint64{log.Sum64(), xxhash.Sum64(stored.Bytes())}, [2]uint64{0x2c970b8c3fcd633a, 0xf83cb734bb0961c3}
 	if got != want {
 		t.Errorf("the log and the snapshot have the checksums %#x, want %#x", got, want)
+	}
+}
+
+// BenchmarkCheckProposal checks the largest landing, on the writer's one loop.
+func BenchmarkCheckProposal(b *testing.B) {
+	l, result := statetest.New(b), &logpb.JobResult{}
+	for range jobs.MaxFiles {
+		result.Dropped = append(result.Dropped, &logpb.JobResult_Input{Id: l.ID().Bytes(), MinTime: l.Now.UnixNano(), Length: 1})
+	}
+	data, err := state.EncodeJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: &logpb.JobEnd{Result: result}}})
+	for err == nil && b.Loop() {
+		err = state.CheckProposal(level.One, data)
+	}
+	if err != nil {
+		b.Fatal(err)
 	}
 }

@@ -14,7 +14,7 @@ const level1Format = 3
 // level1Schema holds the numbers of the fields and enum values that a command of the first release
 // can have. It never changes: whatever is added to the .proto files is of a later level.
 var level1Schema = map[protoreflect.Name][]int32{
-	"Command": {1, 2, 4, 6, 7, 8}, "Tick": upTo(4),
+	"Command": {1, 2, 4, 6, 7, 8}, "Tick": upTo(4), "Mark": upTo(3),
 
 	"RosterCommand": upTo(7), "Member": upTo(5), "Reign": upTo(5), "Swap": upTo(2), "Enrol": upTo(2),
 
