@@ -1,0 +1,67 @@
+# Levels
+
+The first release could not be upgraded. It halts on a command with another format number, so one newer node would have stopped
+the rest. It refuses a kind of command that it does not know and carries on, and ignores unknown fields, so a change under the old
+number would have split the replicas without a sound.
+
+## One number, raised by an operator
+
+One replicated integer covers commands, their results, snapshots, directories and the bucket. Until `keelson upgrade finish`, a new
+build is the old one as far as any stored byte or state hash can tell, so rolling back is a rolling restart.
+
+etcd raises its version by itself once every member is new. That ends the way back at the moment of the last restart, before anyone
+has watched the new build run, so it was not built. The price is that people put the finish off, and here level 1 keeps faults that
+level 2 closes. So `status` counts an unfinished upgrade as a problem, but only once every voter is new: a script that checks
+`status` between restarts of the writers is not stopped halfway.
+
+The first release cannot be changed, so each place where it must stop uses a check that it already has:
+
+| It meets | It sees | It does |
+|---|---|---|
+| The entry that raises the level | A command of format 4 | Exits |
+| A snapshot, checkpoint or backup | Format 5 | Refuses it |
+| `_keelson/cluster` | Version 2 | Exits as it starts |
+| A writer's directory | Version 2 | Exits, and leaves it whole |
+
+The claim's version is needed as well as the snapshot's. Without it, a reader of the first release did not exit in 90 s: it took
+the checkpoint's format for a passing failure, and tried again for ever. The level is the claim's version and not a field of it,
+because the first release rewrites the claim when it founds a restored epoch, and would drop the field.
+
+## A command's format comes from its content
+
+| Option | Why not |
+|---|---|
+| Write every command in the cluster's format | A retry across the finish has another body, and is refused as a second use of its id. Every encoder needs the level. |
+| Mark new fields with a protobuf option | The field that someone forgets to mark is the fault that this is meant to prevent. |
+
+So the first release's field and enum numbers are frozen in a table, and anything else is of level 2. The encoder picks the oldest
+format that holds the command, and a writer refuses to propose one that is above the cluster's level. That check is also what lets
+a replica halt on anything unknown in a newer format: without it, one malformed request would stop every writer. It costs 2.3 to
+2.6 ms for a landing of 4,096 files (`BenchmarkCheckProposal`, three runs), and a change to the catalog is passed on its first two bytes.
+
+The table was typed from the .proto files, and lacked one message. A checksum of the schema, taken from the released commit, found that.
+
+Nothing finds a changed *result* by itself. A refusal's text is part of a writer's state, so even rewording one needs a level. Two
+things guard it: a log and a snapshot whose checksums come from the released commit, and the hashes of old and new nodes side by side.
+
+## Who may hold the finish up
+
+A voter that is down does, since it may come back with any build. A learner does only while it is live: an autoscaled fleet always
+has dead members. One that was frozen exits when it wakes. A writer that has just started has heard from no learner, and would
+take an old one for dead, so it waits up to 4 s for news.
+
+A writer of the first release drops the build from the reports that it passes on, so a new reader behind one looks old. The command
+therefore asks such members itself. The first version let a reader propose the finish, and the feed refused it. That was right:
+a reader's credential must not be enough for a change that cannot be undone.
+
+## Tests
+
+They build the released commit from the history, and take 80 s on two cores. The random roll passed seeds 1 to 5, of 15 faults each.
+Each of these planted bugs failed a test:
+
+| Bug | Caught by |
+|---|---|
+| One word of a refusal changed at level 1 | The writers' remembered answers differ after the first restart |
+| Level 1 stored as 1, and not left out | A node of the other build never loads the catalog |
+| The finish ignores a voter that is down | The finish is not refused |
+| A restore founds its epoch at the newest level | The restored cluster is at level 2 |
