@@ -3,8 +3,11 @@
 package faults_test
 
 import (
+	"flag"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -13,7 +16,13 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
 )
 
-func TestMain(m *testing.M) { localtest.Main(m) }
+// The tests mostly wait. Two at a time, as on two cores, would come close to go test's time limit.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), 3))); err != nil { // -parallel still decides
+		panic(err)
+	}
+	localtest.Main(m)
+}
 
 // play runs a script against a cluster under load, and then checks every promise.
 func play(t *testing.T, writers int, script func(*chaos.Stage)) {
