@@ -1,0 +1,116 @@
+package faults_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/chaos"
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/load"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The lead is held by results: a leader that gives none must go, and a fault that all writers
+// share must move nothing.
+
+// siege outlasts the promised time and the slack, so that a fault's end cannot hide a stuck leader.
+const siege = record.LeadWithin + 5*time.Second
+
+// One follower's disk hangs, and the leader loses its links to two others. Three writers are healthy and connected.
+func TestALeaderThatCannotCommitGivesWay(t *testing.T) {
+	needDiskFaults(t)
+	playWith(t, chaos.Config{Writers: 5, DetachDisks: true}, func(s *chaos.Stage) {
+		leader, f := s.AwaitLeader(), followers(s)
+		defer s.Inflict(chaos.StalledDisk, f[0])()
+		s.Sleep(3 * time.Second)
+		defer s.Announce("two links cut", record.Kept, leader)()
+		defer s.Rig.Network.Cut(fault.Between(leader.Name, f[2].Name, f[3].Name)...)()
+		s.Sleep(siege)
+	})
+}
+
+func TestAHungLeaderAmongSlowDisksGivesWay(t *testing.T) {
+	needDiskFaults(t)
+	playOnHealthyDisks(t, func(s *chaos.Stage) {
+		defer slowEveryDisk(s, 100*time.Millisecond)()
+		s.Sleep(8 * time.Second)
+		defer s.Inflict(chaos.StalledDisk, s.AwaitLeader())()
+		s.Sleep(siege)
+	})
+}
+
+func TestABucketThatThrottlesEveryoneMovesNoLead(t *testing.T) {
+	playOnHealthyDisks(t, func(s *chaos.Stage) {
+		expectNoElection(s, func() { s.AllAlike(chaos.BucketFlaky, siege) })
+	})
+}
+
+func TestSlowDisksOnEveryWriterShedNoIngest(t *testing.T) {
+	needDiskFaults(t)
+	playOnHealthyDisks(t, func(s *chaos.Stage) {
+		defer slowEveryDisk(s, 350*time.Millisecond)()
+		s.Sleep(3 * time.Second)
+		since := time.Now()
+		s.Sleep(outage)
+		saved, failed := firstAttempts(s, record.Write, since)
+		s.Expect(saved > 0 && saved >= 9*failed, "%d writes of points were saved, and %d were not", saved, failed)
+	})
+}
+
+// The change takes 5 s to cross a link of 10 Mbit/s. The checks see to the small changes around it.
+func TestALargeChangeOnNarrowLinksIsAnswered(t *testing.T) {
+	playWith(t, chaos.Config{Writers: 5, DetachDisks: true}, func(s *chaos.Stage) {
+		writers := s.Core(model.Writer)
+		for i, n := range writers {
+			for _, other := range writers[:i] {
+				defer s.Rig.Network.Narrow(10e6/8, fault.Between(n.Name, other.Name)...)()
+			}
+		}
+		via, term, large := s.AwaitLeader(), s.Term(), load.LargeChange(20_000, 200, false)
+		s.Await("the large change is saved or refused", func(ctx context.Context) error {
+			if fail := s.Call(ctx, via, "CatalogService/Commit", large); fail != nil && !fail.Refused {
+				s.Sleep(time.Second)
+				via = chaos.Except(writers, via)[0]
+				return errors.New(fail.Message)
+			}
+			return nil
+		})
+		s.AwaitSaves()
+		s.Sleep(vigil)
+		s.Expect(s.Term() <= term+3, "the term went from %d to %d", term, s.Term())
+	})
+}
+
+func followers(s *chaos.Stage) []*local.Node {
+	return chaos.Except(s.Core(model.Writer), s.AwaitLeader())
+}
+
+func slowEveryDisk(s *chaos.Stage, delay time.Duration) (end func()) {
+	set := func(state fault.DiskState) {
+		for _, n := range s.Core(model.Writer) {
+			s.Rig.Disk(n.Name).Set(state)
+		}
+	}
+	set(fault.DiskState{Delay: delay})
+	return func() { set(fault.DiskState{}) }
+}
+
+// firstAttempts counts the requests of a kind that were sent after a time, but for expired points.
+func firstAttempts(s *chaos.Stage, kind record.Kind, since time.Time) (saved, failed int) {
+	r := s.Record()
+	for _, op := range r.Ops {
+		switch {
+		case op.Kind != kind || op.Again || op.Sent < r.At(since):
+		case op.OK():
+			saved++
+		case op.Fail.HTTP != http.StatusUnprocessableEntity:
+			failed++
+		}
+	}
+	return saved, failed
+}
