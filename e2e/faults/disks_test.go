@@ -12,7 +12,9 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/chaos"
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -36,10 +38,44 @@ func TestALostDiskIsReplacedUnattended(t *testing.T) {
 }
 
 func TestALostDiskNeverCompletesAMajority(t *testing.T) {
-	for _, loss := range []chaos.Loss{chaos.EmptyDisk, chaos.OldCopy} {
+	for _, loss := range chaos.Losses {
 		t.Run(string(loss), func(t *testing.T) {
-			play(t, 3, func(s *chaos.Stage) { s.Amnesia(loss, false, vigil+2*time.Second) })
+			play(t, 3, func(s *chaos.Stage) { s.Amnesia(loss, false, outage) })
 		})
+	}
+	t.Run("recent copy among five, with no bucket", func(t *testing.T) {
+		play(t, 5, func(s *chaos.Stage) { s.Amnesia(chaos.RecentCopy, true, outage) })
+	})
+}
+
+// Saved changes are lost beyond repair, so the record is not checked. The bucket, which can tell, is slow.
+func TestNothingIsSavedOnceEveryDiskIsRolledBack(t *testing.T) {
+	s := stage(t, chaos.Config{Writers: 3})
+	writers := s.Core(model.Writer)
+	for _, n := range writers {
+		n.Freeze() // so that the copies are of one moment; each thaws its writer
+	}
+	var restores []func()
+	for _, n := range writers {
+		restores = append(restores, s.BackUp(n))
+	}
+	s.AwaitSaves()
+	s.Sleep(vigil)
+	for _, n := range writers {
+		n.Freeze() // so that they die together, and no election leaves a trace
+	}
+	for _, restore := range restores {
+		restore()
+	}
+	s.Rig.Bucket.SetLatency(fault.Latency{Median: 400 * time.Millisecond})
+	returned := time.Now()
+	for _, n := range writers {
+		s.Expect(n.Start() == nil, "%s did not start", n.Name)
+	}
+	s.Sleep(record.LeadWithin)
+	saved, _ := firstAttempts(s, record.Commit, returned)
+	if s.Expect(saved == 0, "%d changes were saved on the shortened log", saved); s.Err() != nil {
+		t.Fatal(s.Err())
 	}
 }
 

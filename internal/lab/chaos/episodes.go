@@ -146,9 +146,15 @@ type Loss string
 
 // The losses.
 const (
-	EmptyDisk Loss = "empty disk"
-	OldCopy   Loss = "old copy" // from some seconds before the bare majority's last change
+	EmptyDisk  Loss = "empty disk"
+	OldCopy    Loss = "old copy"    // from some seconds before the bare majority's last change
+	RecentCopy Loss = "recent copy" // from just before it
+	// OutageCopy is from just before the bare majority lost the bucket, and may have refused all changes.
+	OutageCopy Loss = "copy from before a bucket outage"
 )
+
+// Losses holds them all.
+var Losses = []Loss{EmptyDisk, OldCopy, RecentCopy, OutageCopy}
 
 // Amnesia sets the trap for a lost disk. A bare majority saves changes, one of them forgets, and
 // the others go down. The one that forgot and those that never knew are now a majority, which
@@ -156,16 +162,24 @@ const (
 func (s *Stage) Amnesia(loss Loss, bucketDown bool, length time.Duration) {
 	writers := s.shuffledWriters()
 	forgetful, unaware, aware := writers[0], writers[1:(len(writers)+1)/2], writers[(len(writers)+1)/2:]
-	restore := s.BackUp(forgetful)
 	killed := s.Announce(Kill.Kind, record.Kept, unaware...)
 	kill(unaware...)
 	s.AwaitSaves()
-	s.Sleep(2 * time.Second)
+	restore, bucketReturns := s.BackUp(forgetful), func() {}
+	if loss == OutageCopy {
+		bucketReturns = s.withoutBucket(BucketThrottled, Except(writers, unaware...))
+	} else {
+		s.AwaitSaves()
+	}
+	if loss != RecentCopy {
+		s.Sleep(2 * time.Second)
+	}
 	killed()
 
 	defer s.AwaitReady(forgetful)
 	defer s.Announce(string(loss)+" in a bare majority", record.Doubtful, forgetful)()
-	kill(aware...)
+	kill(append(aware, forgetful)...)
+	bucketReturns()
 	if restore(); loss == EmptyDisk {
 		s.must(forgetful.Wipe())
 	}
@@ -175,7 +189,11 @@ func (s *Stage) Amnesia(loss Loss, bucketDown bool, length time.Duration) {
 		defer func() { s.must(s.StartBucket(s.ctx)) }()
 	}
 	s.revive(Except(writers, aware...)...)
-	s.stayDown(length, writers...)
+	if loss == OutageCopy {
+		s.Sleep(length) // they may go on if the copy lacks nothing
+	} else {
+		s.stayDown(length, writers...)
+	}
 }
 
 func kill(nodes ...*local.Node) {

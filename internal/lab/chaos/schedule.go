@@ -153,7 +153,8 @@ func (sc *schedule) episode(r *rand.Rand) {
 		},
 		func() { sc.BucketDown(r.IntN(2) == 0, anyLength(r)) },
 		func() { sc.BareMajority(stop, pick(r, []Fault{BucketThrottled, BucketCut, BucketDenied}), outage) },
-		func() { sc.Amnesia(pick(r, []Loss{EmptyDisk, OldCopy}), r.IntN(3) == 0, outage) },
+		func() { sc.Amnesia(pick(r, Losses), false, outage) },
+		func() { sc.Amnesia(pick(r, Losses), r.IntN(2) == 0, outage) },
 	}
 	if len(sc.round) == 0 {
 		sc.round = r.Perm(len(episodes))
