@@ -16,6 +16,9 @@ const (
 	bucketMargin = 4
 )
 
+// maxFailedCalls is a strain. A writer is bucketMargin times better 2.5 s after its last failed call.
+const maxFailedCalls = 2
+
 // Each recent handover for health doubles the time for which the next leader bears its load.
 const (
 	firstCoolDown  = 2 * time.Second
@@ -26,6 +29,8 @@ const (
 // Results is how a leader fares.
 type Results struct {
 	Health roster.Health
+	// LedgerWait is how long entries that a majority holds have waited for their evidence.
+	LedgerWait time.Duration
 	// Stuck is set if nothing has committed since the last review, and no majority is at work on it.
 	Stuck bool
 	// Behind is set while maintenance that is due fails on this writer.
@@ -52,7 +57,7 @@ type Failing struct {
 var failings = [...]Failing{
 	{Name: "links", confirm: timers.ConfirmLinks, better: func(r Results, c Candidate) bool { return r.Stuck && c.Connected }},
 	strain("disk", diskMargin, timers.Confirm, false, func(h roster.Health) float64 { return h.Disk }),
-	strain("bucket", bucketMargin, timers.ConfirmBucket, false, func(h roster.Health) float64 { return h.Bucket }),
+	bucketFailing(),
 	{Name: "maintenance", confirm: timers.ConfirmMaintenance, better: func(r Results, c Candidate) bool { return r.Behind && c.Maintains }},
 	strain("cpu", margin, timers.Confirm, true, func(h roster.Health) float64 { return h.CPU }),
 	strain("load", margin, timers.Confirm, true, func(h roster.Health) float64 { return h.Load }),
@@ -65,6 +70,20 @@ func strain(name string, margin float64, confirm time.Duration, busy bool, of fu
 		better: func(r Results, c Candidate) bool { return exceeds(r.Health, c.Health) },
 		worse:  func(r Results, c Candidate) bool { return exceeds(c.Health, r.Health) },
 	}
+}
+
+// bucketFailing lets a leader's failed calls count for no more than maxFailedCalls, so its successor
+// must have had none for a while. Under a bucket that throttles everyone, the longest run of failures
+// is otherwise sooner or later many times another writer's. Changes that wait for the ledger count in
+// full, since any successor that gets through at all is then better.
+func bucketFailing() Failing {
+	f := strain("bucket", bucketMargin, timers.ConfirmBucket, false, func(h roster.Health) float64 { return h.Bucket })
+	exceeds := f.better
+	f.better = func(r Results, c Candidate) bool {
+		r.Health.Bucket = max(min(r.Health.Bucket, maxFailedCalls), ratio(r.LedgerWait, timers.SlowBucket))
+		return exceeds(r, c)
+	}
+	return f
 }
 
 // Judge decides, during one term, whether its leader should give way.

@@ -37,21 +37,23 @@ func TestTheLeadMovesOnlyToAWriterThatDoesBetter(t *testing.T) {
 		want      string
 		after     time.Duration
 	}{
-		"all is well":                {Results{Health: health{Disk: 0.9}}, Candidate{Connected: true, Maintains: true}, "", 0},
-		"its disk hangs":             {Results{Health: health{Disk: 1}}, Candidate{}, "disk", timers.Confirm},
-		"all disks are slow":         {Results{Health: health{Disk: 3}}, Candidate{Health: health{Disk: 1}}, "", 0},
-		"it hangs among slow disks":  {Results{Health: health{Disk: 16}}, Candidate{Health: health{Disk: 4}}, "disk", timers.Confirm},
-		"its bucket fails":           {Results{Health: health{Bucket: 1}}, Candidate{}, "bucket", timers.ConfirmBucket},
-		"the other was only lucky":   {Results{Health: health{Bucket: 3}}, Candidate{Health: health{Bucket: failedCall}}, "", 0},
-		"its entries are stuck":      {Results{Stuck: true}, Candidate{Connected: true, Health: health{Load: 4}}, "links", timers.ConfirmLinks},
-		"nobody has a majority":      {Results{Stuck: true}, Candidate{}, "", 0},
-		"its maintenance fails":      {Results{Behind: true, CoolingDown: true}, Candidate{Maintains: true}, "maintenance", timers.ConfirmMaintenance},
-		"it would fail for anyone":   {Results{Behind: true}, Candidate{Connected: true}, "", 0},
-		"it is loaded":               {Results{Health: health{Load: 1}}, Candidate{Health: health{Load: 0.5}}, "load", timers.Confirm},
-		"the load followed the lead": {Results{Health: health{Load: 2}, CoolingDown: true}, Candidate{}, "", 0},
-		"the other's disk is worse":  {Results{Health: health{Load: 2}}, Candidate{Health: health{Disk: 1}}, "", 0},
-		"the other is merely loaded": {Results{Health: health{Disk: 1}}, Candidate{Health: health{Load: 2}}, "disk", timers.Confirm},
-		"all lack the bucket too":    {Results{Health: health{Disk: 1, Bucket: 60}}, Candidate{Health: health{Bucket: 60}}, "disk", timers.Confirm},
+		"all is well":                 {Results{Health: health{Disk: 0.9}}, Candidate{Connected: true, Maintains: true}, "", 0},
+		"its disk hangs":              {Results{Health: health{Disk: 1}}, Candidate{}, "disk", timers.Confirm},
+		"all disks are slow":          {Results{Health: health{Disk: 3}}, Candidate{Health: health{Disk: 1}}, "", 0},
+		"it hangs among slow disks":   {Results{Health: health{Disk: 16}}, Candidate{Health: health{Disk: 4}}, "disk", timers.Confirm},
+		"its bucket fails":            {Results{Health: health{Bucket: 1}}, Candidate{}, "bucket", timers.ConfirmBucket},
+		"the other was only lucky":    {Results{Health: health{Bucket: 3}}, Candidate{Health: health{Bucket: failedCall}}, "", 0},
+		"it was only unlucky":         {Results{Health: health{Bucket: 60}}, Candidate{Health: health{Bucket: failedCall}}, "", 0},
+		"changes wait for its bucket": {Results{Health: health{Bucket: 8}, LedgerWait: 8 * time.Second}, Candidate{Health: health{Bucket: 2}}, "bucket", timers.ConfirmBucket},
+		"its entries are stuck":       {Results{Stuck: true}, Candidate{Connected: true, Health: health{Load: 4}}, "links", timers.ConfirmLinks},
+		"nobody has a majority":       {Results{Stuck: true}, Candidate{}, "", 0},
+		"its maintenance fails":       {Results{Behind: true, CoolingDown: true}, Candidate{Maintains: true}, "maintenance", timers.ConfirmMaintenance},
+		"it would fail for anyone":    {Results{Behind: true}, Candidate{Connected: true}, "", 0},
+		"it is loaded":                {Results{Health: health{Load: 1}}, Candidate{Health: health{Load: 0.5}}, "load", timers.Confirm},
+		"the load followed the lead":  {Results{Health: health{Load: 2}, CoolingDown: true}, Candidate{}, "", 0},
+		"the other's disk is worse":   {Results{Health: health{Load: 2}}, Candidate{Health: health{Disk: 1}}, "", 0},
+		"the other is merely loaded":  {Results{Health: health{Disk: 1}}, Candidate{Health: health{Load: 2}}, "disk", timers.Confirm},
+		"all lack the bucket too":     {Results{Health: health{Disk: 1, Bucket: 60}}, Candidate{Health: health{Bucket: 60}}, "disk", timers.Confirm},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var judge Judge

@@ -44,7 +44,7 @@ func (c *Core) reviewResults() {
 	t := c.leading
 	own := lead.Results{
 		Health: c.meter.Present, Behind: t.behind, CoolingDown: c.awake-t.began < lead.CoolDown(c.roster.Reigns, c.wall),
-		Stuck: t.commit == c.hard.GetCommit() && !c.quorums.Quorum(c.atWork),
+		Stuck: t.commit == c.hard.GetCommit() && !c.quorums.Quorum(c.atWork), LedgerWait: c.evidence.Wait(c.awake),
 	}
 	t.commit = c.hard.GetCommit()
 	if to, why := t.judge.Review(c.awake, own, c.successors()); why != nil && t.handover == nil && c.awake >= t.nextHandover {
