@@ -62,6 +62,7 @@ func (w *writer) readRecords(ctx context.Context) error {
 			records, err = discovery.ReadRecords(ctx, w.cfg.Runtime, w.cfg.Bucket, w.cluster)
 			return err
 		})
+		w.recordsRead.Store(err == nil)
 		if !w.tell(func(c *voter.Core) { c.RecordsRead(records, err) }) || err == nil || w.cfg.Runtime.Sleep(ctx, pause) != nil {
 			return nil
 		}
@@ -81,7 +82,7 @@ func (w *writer) keepWitness(ctx context.Context) error {
 		w.tell((*voter.Core).CallingBucket)
 		var ledger trust.Stored
 		if write {
-			err = keeper.Raise(ctx, *w.progress.Load())
+			err = keeper.Raise(ctx, w.witnessable())
 		} else {
 			ledger, err = discovery.ReadLedger(ctx, w.records, w.cluster)
 		}
@@ -99,6 +100,15 @@ func (w *writer) keepWitness(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// witnessable is nothing until the records have been read. Writers that went on from old disks while
+// the bucket was down would otherwise overwrite the proof of that, before any of them had seen it.
+func (w *writer) witnessable() discovery.Progress {
+	if !w.recordsRead.Load() {
+		return discovery.Progress{}
+	}
+	return *w.progress.Load()
 }
 
 // dismissWitnesses has the leader delete the witnesses of writers that have left.

@@ -31,7 +31,8 @@ type writer struct {
 	feeds   feeds
 	cluster discovery.Cluster
 	// records is the bucket, for the witness and the ledger.
-	records bucket.Store
+	records     bucket.Store
+	recordsRead atomic.Bool
 	// Each is raised when the doubts change: one for keepWitness, and one for the trials of maintenance.
 	doubted, behind machine.Signal
 	// Only the loop uses these.

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
@@ -41,7 +42,7 @@ func (c *Core) LedgerWritten(stands trust.Stored, err error) {
 // RecordsRead takes each attempt to read the ledger and the witnesses, up to the first that succeeds.
 func (c *Core) RecordsRead(records trust.Records, err error) {
 	if c.restart.Read(records, err); err == nil {
-		c.history.witnessed = records.Saved()
+		c.history.witnessed = []model.Position{records.Witnessed, records.Ledger.Saved}
 	}
 }
 
@@ -102,8 +103,9 @@ func (c *Core) lostEntry(leader *peer, term, index uint64) {
 // history notices when saved changes have been lost after all, as when several disks were rolled back
 // while the bucket was down. The cluster then halts. It never goes on as if nothing had happened.
 type history struct {
-	// witnessed is the newest entry that the bucket called saved when this process started.
-	witnessed model.Position
+	// witnessed holds the entries that the witnesses and the ledger called saved when this process first
+	// read them. Either may already be of the new history, so the newer does not speak for both.
+	witnessed []model.Position
 	// lost says how the loss showed, and nextHalt is when the cluster is told again.
 	lost     string
 	nextHalt time.Duration
@@ -131,8 +133,8 @@ func (c *Core) compareHistory(p *peer) {
 
 func (c *Core) reviewHistory() {
 	h := &c.history
-	if c.contradicts(h.witnessed) {
-		h.lost = fmt.Sprintf("the bucket names saved entry %d of term %d, which this log lacks", h.witnessed.Index, h.witnessed.Term)
+	if i := slices.IndexFunc(h.witnessed, c.contradicts); i >= 0 {
+		h.lost = fmt.Sprintf("the bucket names saved entry %d of term %d, which this log lacks", h.witnessed[i].Index, h.witnessed[i].Term)
 	}
 	if h.lost == "" || c.awake < h.nextHalt || c.Replica.View().Jobs().Halt() != "" {
 		return
