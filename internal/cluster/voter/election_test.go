@@ -44,10 +44,12 @@ func TestTheFirstInRankTakesOverInOneTerm(t *testing.T) {
 func TestTheNextSuccessorStandsWhenTheFirstIsLostToo(t *testing.T) {
 	for lost := range 4 {
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {
-			s, leader, followers := start(t, writers(5))
-			followers[lost].PowerOff()
-			leader.Crash()
-			s.Commit(followers[(lost+1)%4]).Succeeds(50*ms + bare)
+			withEachBucket(t, writers(5), func(t *testing.T, s *sim.Script, ledger time.Duration) {
+				leader, followers := s.Writers()
+				followers[lost].PowerOff()
+				leader.Crash()
+				s.Commit(followers[(lost+1)%4]).Succeeds(50*ms + ledger)
+			})
 		})
 	}
 }
@@ -205,28 +207,32 @@ func TestFollowersThatWakeFromAPauseBlameNobody(t *testing.T) {
 }
 
 func TestPatienceFitsTheJitterSeen(t *testing.T) {
-	s, leader, followers := start(t, writers(3))
-	for _, stall := range []time.Duration{60 * ms, 100 * ms, 180 * ms, 300 * ms} { // The last three would cost an election each.
-		leader.Pause()
-		s.HoldTerm(stall)
-		leader.Resume()
-		s.HoldTerm(10 * time.Second)
-	}
-	s.Run(20 * time.Minute)
-	leader.PowerOff()
-	s.Commit(followers[0]).Succeeds(130*ms + bare)
+	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, ledger time.Duration) {
+		leader, followers := s.Writers()
+		for _, stall := range []time.Duration{60 * ms, 100 * ms, 180 * ms, 300 * ms} { // The last three would cost an election each.
+			leader.Pause()
+			s.HoldTerm(stall)
+			leader.Resume()
+			s.HoldTerm(10 * time.Second)
+		}
+		s.Run(20 * time.Minute)
+		leader.PowerOff()
+		s.Commit(followers[0]).Succeeds(130*ms + ledger)
+	})
 }
 
 func TestARealFaultTeachesNoPatience(t *testing.T) {
-	s, leader, _ := start(t, writers(3))
-	leader.Pause()
-	s.Run(2 * time.Second)
-	leader.Resume()
-	s.Run(20 * time.Second)
+	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, ledger time.Duration) {
+		leader, _ := s.Writers()
+		leader.Pause()
+		s.Run(2 * time.Second)
+		leader.Resume()
+		s.Run(20 * time.Second)
 
-	leader, followers := s.Writers()
-	leader.PowerOff()
-	s.Commit(followers[0]).Succeeds(130*ms + bare)
+		leader, followers := s.Writers()
+		leader.PowerOff()
+		s.Commit(followers[0]).Succeeds(130*ms + ledger)
+	})
 }
 
 func TestASickWriterLeavesTheElectionToAHealthyOne(t *testing.T) {

@@ -94,16 +94,22 @@ func TestASickLeaderHandsOverOnceAndStaysAway(t *testing.T) {
 		within time.Duration
 	}{
 		"load":   {func(n *sim.Node) { n.Load = 2 }, pulseAndAnswer},
-		"disk":   {func(n *sim.Node) { n.StallDisk(true) }, 600*ms + bare},
+		"disk":   {func(n *sim.Node) { n.StallDisk(true) }, 600 * ms},
 		"bucket": {func(n *sim.Node) { n.BucketDown = true }, 2 * time.Second},
 	} {
 		t.Run(source, func(t *testing.T) {
-			s, leader, followers := start(t, writers(3))
-			s.Run(3 * time.Second)
-			sickness.strike(leader)
-			equal(t, "the reason", s.AwaitSuccessor(leader, sickness.within).Reason, "sick: "+source)
-			s.HoldTerm(20 * time.Second)
-			s.Commit(followers[0]).Succeeds(promptly)
+			withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, ledger time.Duration) {
+				leader, followers := s.Writers()
+				within := sickness.within
+				if source == "disk" { // The other two are then a bare majority.
+					within += ledger
+				}
+				s.Run(3 * time.Second)
+				sickness.strike(leader)
+				equal(t, "the reason", s.AwaitSuccessor(leader, within).Reason, "sick: "+source)
+				s.HoldTerm(20 * time.Second)
+				s.Commit(followers[0]).Succeeds(promptly)
+			})
 		})
 	}
 }

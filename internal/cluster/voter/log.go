@@ -88,6 +88,7 @@ func (c *Core) openLog(stored Stored) error {
 	if dropped {
 		// The disk must drop them too. Otherwise later entries would be appended to that tail, and the
 		// next start would take all of it for the saved log.
+		c.Logger.Info("dropping a log that does not lead to the snapshot", "snapshot", base.Index)
 		c.write(pendingWrite{Write: Write{HardState: c.hard, Reset: true}})
 	}
 	return l.SetHardState(c.hard)

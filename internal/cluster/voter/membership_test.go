@@ -87,17 +87,19 @@ func TestARemovalThatLeavesNoLiveMajorityIsRefused(t *testing.T) {
 }
 
 func TestAWriterRemovedInItsAbsenceIsToldAndDisturbsNobody(t *testing.T) {
-	s, leader, followers := start(t, writers(3))
-	removed := followers[0]
-	s.Isolate(removed)
-	s.Ask(leader, &peerpb.Op{Remove: removed.ID()}).Succeeds(promptly + bare)
-	s.Run(time.Second)
+	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, ledger time.Duration) {
+		leader, followers := s.Writers()
+		removed := followers[0]
+		s.Isolate(removed)
+		s.Ask(leader, &peerpb.Op{Remove: removed.ID()}).Succeeds(promptly + ledger)
+		s.Run(time.Second)
 
-	s.Heal()
-	s.HoldTerm(time.Second)
-	if removed.Exit == nil || !strings.Contains(removed.Exit.Error(), "an operator removed this writer") {
-		t.Fatalf("it exited with %v", removed.Exit)
-	}
+		s.Heal()
+		s.HoldTerm(time.Second)
+		if removed.Exit == nil || !strings.Contains(removed.Exit.Error(), "an operator removed this writer") {
+			t.Fatalf("it exited with %v", removed.Exit)
+		}
+	})
 }
 
 func TestARestartReplaysTheChangesBehindItsSnapshot(t *testing.T) {

@@ -33,15 +33,17 @@ func TestADelayedForwardDoesNotLandInALaterTerm(t *testing.T) {
 }
 
 func TestAChangeWhoseAnswerIsLostIsAppliedOnce(t *testing.T) {
-	s, leader, followers := start(t, writers(3))
-	s.Intercept = func(from, _ *sim.Node, m proto.Message) bool {
-		_, answers := m.(*peerpb.Answers)
-		return answers && from == leader
-	}
-	change, term := s.Commit(followers[0]), leader.Status().Term
-	s.Run(promptly)
-	leader.Crash()
-	equal(t, "the term in the answer", change.Succeeds(2*promptly+bare).Term, term)
+	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, ledger time.Duration) {
+		leader, followers := s.Writers()
+		s.Intercept = func(from, _ *sim.Node, m proto.Message) bool {
+			_, answers := m.(*peerpb.Answers)
+			return answers && from == leader
+		}
+		change, term := s.Commit(followers[0]), leader.Status().Term
+		s.Run(promptly)
+		leader.Crash()
+		equal(t, "the term in the answer", change.Succeeds(2*promptly+ledger).Term, term)
+	})
 }
 
 func TestOneSlowClockInABareMajorityRefusesNoChange(t *testing.T) {

@@ -78,47 +78,6 @@ func TestALostDiskHelpsNoLaggingWriterToWin(t *testing.T) {
 	}
 }
 
-// Two candidates of one term each get a majority, since one voter forgets its first vote.
-func TestALostVoteElectsNoSecondLeader(t *testing.T) {
-	for name, bucketDown := range map[string]bool{"with the bucket": false, "without": true} {
-		t.Run(name, func(t *testing.T) {
-			s, a, followers := start(t, writers(3))
-			b, forgetful := followers[0], followers[1]
-			term, backup := a.Status().Term, forgetful.Backup()
-			votes := map[*sim.Node]int{}
-			s.Watch(func(from, to *sim.Node, m *raftpb.Message) bool {
-				if from == forgetful && m.GetType() == raftpb.MsgVoteResp && !m.GetReject() && m.GetTerm() == term+1 {
-					votes[to]++
-				}
-				// Neither learns of the other's term, and no entry spoils the forgetful one's second vote.
-				return from != forgetful && to != forgetful || m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgPreVote
-			})
-			call := func(n *sim.Node, from *sim.Node) {
-				sender := from.Sender()
-				n.Deliver(sender, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &sender.ID, To: new(n.ID()), Term: &term, Index: new(uint64(1 << 40))})
-			}
-			for _, n := range s.Nodes {
-				n.BucketDown = bucketDown
-			}
-			call(b, a)
-			s.Await("it votes for one", promptly, func() bool { return votes[b] > 0 })
-			s.Run(bare)
-			equal(t, "that one leads", b.Status().Leading, !bucketDown)
-
-			forgetful.RollBack(backup)
-			forgetful.Start()
-			s.Await("it is cleared", 2*time.Second, func() bool { return forgetful.Status().Term > term })
-			// The simulator stops at a second leader of one term.
-			s.Run(3 * time.Second)
-			s.Intercept = nil
-			for _, n := range s.Nodes {
-				n.BucketDown = false
-			}
-			s.AwaitReady(s.Nodes...)
-		})
-	}
-}
-
 func TestACopyFromBeforeTheDirectoryJoinedStartsOver(t *testing.T) {
 	s, _, _ := start(t, writers(3))
 	n := s.Nodes[0]

@@ -1,6 +1,8 @@
 package voter_test
 
 import (
+	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -20,8 +22,6 @@ const (
 	ms = time.Millisecond
 	// promptly is a few round trips, with no timeout among them.
 	promptly = 30 * ms
-	// bare is what a bare majority adds to an election or a removal: three writes of the ledger.
-	bare = 3 * 15 * ms
 	// pulseAndAnswer is the time in which a writer hears how a peer has fared since some moment.
 	pulseAndAnswer = 100*ms + promptly
 )
@@ -35,6 +35,22 @@ func start(t *testing.T, cfg sim.Config) (s *sim.Script, leader *sim.Node, follo
 	s = sim.Start(t, cfg)
 	leader, followers = s.Writers()
 	return s, leader, followers
+}
+
+// withEachBucket plays a scenario that ends in a bare majority. ledger is what that may add to an election
+// or a removal: three calls to the bucket. So with a bucket that takes no time, it may add nothing.
+func withEachBucket(t *testing.T, cfg sim.Config, play func(t *testing.T, s *sim.Script, ledger time.Duration)) {
+	t.Parallel()
+	for _, latency := range []time.Duration{0, 10 * ms} {
+		t.Run(fmt.Sprint("bucket at ", latency), func(t *testing.T) {
+			s, _, _ := start(t, cfg)
+			for _, n := range s.Nodes {
+				n.BucketLatency = latency
+			}
+			longestCall := latency * 3 / 2
+			play(t, s, 3*longestCall)
+		})
+	}
 }
 
 func writers(n int) sim.Config { return sim.Config{Writers: n} }
@@ -81,6 +97,37 @@ func count(s *sim.Script, kind raftpb.MessageType, sender *sim.Node) *int {
 		return false
 	})
 	return n
+}
+
+// sever cuts the links between one node and some others, both ways.
+func sever(s *sim.Script, a *sim.Node, others ...*sim.Node) {
+	for _, b := range others {
+		s.Cut(a, b)
+		s.Cut(b, a)
+	}
+}
+
+// outage sends a change through the given nodes every so often, and returns how long it takes until a
+// client is told that one has been saved.
+func outage(s *sim.Script, every, limit time.Duration, through ...*sim.Node) time.Duration {
+	began, replies := s.Now(), []*sim.Reply{}
+	for i := 0; s.Now()-began < limit && s.Err() == nil; i++ {
+		replies = append(replies, s.Commit(through[i%len(through)]))
+		s.Run(every)
+		if slices.ContainsFunc(replies, func(r *sim.Reply) bool { return r.Done && r.Err == nil }) {
+			break
+		}
+		replies = slices.DeleteFunc(replies, func(r *sim.Reply) bool { return r.Done })
+	}
+	return s.Now() - began
+}
+
+// call gives a follower its leader's call to campaign, which skips the pre-vote.
+func call(n, leader *sim.Node) {
+	from := leader.Sender()
+	n.Deliver(from, &raftpb.Message{
+		Type: raftpb.MsgTimeoutNow.Enum(), From: &from.ID, To: new(n.ID()), Term: new(n.Status().Term), Index: new(uint64(math.MaxUint64)),
+	})
 }
 
 func equal[T comparable](t *testing.T, what string, got, want T) {

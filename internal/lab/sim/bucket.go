@@ -33,8 +33,9 @@ type mishap struct {
 }
 
 var (
-	mishaps = []mishap{
-		{name: "503", dropped: true, answer: bucket.ErrThrottled},
+	throttled = mishap{name: "503", dropped: true, answer: bucket.ErrThrottled}
+	mishaps   = []mishap{
+		throttled,
 		{name: "503 after the effect", answer: bucket.ErrThrottled},
 		{name: "409", dropped: true, answer: bucket.ErrConflict},
 		{name: "lost request", dropped: true, silent: true},
@@ -53,6 +54,8 @@ func (b bucketClient) do(ctx context.Context, apply func(*bucket.Memory) error) 
 		var m mishap
 		if n.BucketDown {
 			m = unreachable
+		} else if c.chance(n.BucketThrottle) {
+			m = throttled
 		} else if c.chance(n.BucketTrouble) {
 			m = pick(c, mishaps...)
 			c.note(n.Name, "bucket: "+m.name)

@@ -62,6 +62,7 @@ type Cluster struct {
 	votes     votes
 	waiting   []*question
 	violation *Violation
+	unchecked bool
 }
 
 // New returns a cluster whose nodes are about to start.
@@ -189,7 +190,7 @@ func (c *Cluster) Err() error {
 }
 
 func (c *Cluster) violate(promise, format string, args ...any) {
-	if c.violation == nil {
+	if c.violation == nil && (!c.unchecked || promise == Panic) {
 		c.violation = &Violation{c.Seed, c.now, promise, fmt.Sprintf(format, args...)}
 	}
 }

@@ -31,14 +31,16 @@ type Node struct {
 	// Sync is how long its disk takes over a write.
 	Sync time.Duration
 	// BucketLatency is a round trip to the bucket, and BucketTrouble the share of requests that go
-	// wrong. With BucketDown none gets through.
-	BucketLatency time.Duration
-	BucketTrouble float64
-	BucketDown    bool
+	// wrong. BucketThrottle is the share that gets a 503, and with BucketDown none gets through.
+	BucketLatency                 time.Duration
+	BucketTrouble, BucketThrottle float64
+	BucketDown                    bool
 	// With ExecutorHangs, each call that reads files never returns, whatever becomes of its context.
 	ExecutorHangs bool
 	// Served counts the snapshots that it has sent.
 	Served int
+	// With Lags, a writer's loop is held up after every Flush, and not only now and then.
+	Lags bool
 	// Exit is why its last process ended by itself.
 	Exit error
 

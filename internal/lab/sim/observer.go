@@ -81,7 +81,7 @@ func (o observer) Flushed(core *voter.Core) {
 			c.replayLandings(o.node)
 		}
 	}
-	if c.chance(lagChance) {
+	if c.chance(lagChance) || o.node.Lags {
 		o.busy(c.around(c.Latency))
 	}
 }

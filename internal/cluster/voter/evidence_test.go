@@ -1,0 +1,309 @@
+package voter_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// These tests are about the rules of package trust: an old disk costs no saved change, and what that
+// rule costs in turn.
+
+func setBucket(up bool, nodes ...*sim.Node) {
+	for _, n := range nodes {
+		n.BucketDown = !up
+	}
+}
+
+func holdLeaderless(s *sim.Script, d time.Duration) {
+	s.Hold("nobody leads", d, func() bool {
+		return !slices.ContainsFunc(s.Nodes, func(n *sim.Node) bool { return n.Status().Leading })
+	})
+}
+
+// One disk of three is replaced by a copy that is 20 ms old, and the leader is down.
+func TestARecentCopyInABareMajorityLosesNoSavedChange(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	n, lagging := f[0], f[1]
+	s.Isolate(lagging)
+	s.Run(time.Second)
+	backup := n.Backup()
+	saved := s.Commit(leader).Succeeds(promptly)
+	leader.PowerOff()
+	n.RollBack(backup)
+	n.Start()
+	s.Heal()
+	holdLeaderless(s, 5*time.Second)
+	equal(t, "it names the entry", strings.Contains(n.Status().Waiting, fmt.Sprint("lacks entry ", saved.Index)), true)
+
+	leader.Start()
+	s.AwaitReady(s.Nodes...)
+}
+
+// The copies are 10 s old, and the bucket is up and can tell, in 400 ms.
+func TestWritersRolledBackTogetherAcceptNoChange(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	var backups []sim.Directory
+	for _, n := range s.Nodes {
+		backups = append(backups, n.Backup())
+	}
+	s.Commit(leader).Succeeds(promptly)
+	s.Run(10 * time.Second)
+	for i, n := range s.Nodes {
+		n.RollBack(backups[i])
+		n.BucketLatency = 400 * ms
+	}
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	holdLeaderless(s, 15*time.Second)
+	s.Commit(leader).IsRefused(model.NoMajority)
+	equal(t, "it says why", strings.Contains(leader.Status().Waiting, "rolled back"), true)
+}
+
+func TestABareMajorityWithNoBucketRefusesAndRecovers(t *testing.T) {
+	for name, mend := range map[string]func(s *sim.Script, down *sim.Node){
+		"the bucket returns": func(s *sim.Script, _ *sim.Node) { setBucket(true, s.Nodes...) },
+		"a writer returns":   func(_ *sim.Script, down *sim.Node) { down.Start() },
+	} {
+		for _, size := range []int{3, 5} {
+			t.Run(fmt.Sprint(name, " to ", size), func(t *testing.T) {
+				s, leader, followers := start(t, writers(size))
+				down, up := followers[:size/2], append(followers[size/2:], leader)
+				setBucket(false, s.Nodes...)
+				for _, n := range down {
+					s.Commit(leader).Succeeds(promptly) // A strong quorum needs no bucket.
+					n.PowerOff()
+				}
+				s.Run(time.Second)
+				for _, n := range up {
+					reply := s.Commit(n)
+					reply.IsRefused(model.NoMajority)
+					equal(t, "it names the bucket", strings.Contains(reply.Err.Error(), "bucket"), true)
+				}
+
+				mend(s, down[0])
+				atMost(t, "time with no change saved", outage(s, 100*ms, time.Minute, up...), 1500*ms)
+			})
+		}
+	}
+}
+
+func TestABareMajorityElectsByItselfAfterAPowerCut(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for first := range size {
+			t.Run(fmt.Sprint(size, "/", first), func(t *testing.T) {
+				s, leader, _ := start(t, sim.Config{Writers: size, Seed: uint64(first)})
+				for range 10 { // The power fails with changes on their way, so the logs differ.
+					s.Commit(leader)
+					s.Run(ms / 2)
+				}
+				for _, n := range s.Nodes {
+					n.PowerOff()
+				}
+				back := slices.Repeat(s.Nodes, 2)[first:][:size/2+1]
+				for _, n := range back {
+					n.Start()
+				}
+				atMost(t, "time with no change saved", outage(s, 100*ms, time.Minute, back...), time.Second)
+			})
+		}
+	}
+}
+
+func TestAnOldDiskThatTheMajorityNeedsKeepsItsIDAndCatchesUp(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	n, id, backup := followers[0], followers[0].ID(), followers[0].Backup()
+	s.Commit(leader).Succeeds(promptly)
+	followers[1].PowerOff()
+	s.Run(time.Second)
+	saved := s.Commit(leader).Succeeds(promptly)
+
+	n.RollBack(backup)
+	n.Start()
+	atMost(t, "time with no change saved", outage(s, 100*ms, time.Minute, leader, n), time.Second)
+	s.AwaitReady(n)
+	equal(t, "it was found out", s.Reached["this disk is old, and catches up in a new term"] > 0, true)
+	equal(t, "its id", n.ID(), id)
+	equal(t, "it has the change", applied(n) >= saved.Index, true)
+}
+
+// Two candidates each get a majority in one term, since the third writer forgets its first vote.
+func TestALostVoteElectsNoSecondLeader(t *testing.T) {
+	for name, leaders := range map[string]int{"with the bucket": 1, "without": 0} {
+		t.Run(name, func(t *testing.T) {
+			s, forgetful, candidates := start(t, writers(3))
+			first, second := candidates[0], candidates[1]
+			term, backup := forgetful.Status().Term+1, forgetful.Backup()
+			var request *raftpb.Message
+			granted, led := map[*sim.Node]bool{}, map[*sim.Node]bool{}
+			s.Watch(func(from, to *sim.Node, m *raftpb.Message) bool {
+				switch kind := m.GetType(); {
+				case m.GetTerm() != term:
+				case kind == raftpb.MsgVote && to == forgetful:
+					if from == second {
+						request = m
+					}
+					return from == second
+				case kind == raftpb.MsgVoteResp && !m.GetReject():
+					granted[to] = true
+					return false
+				case kind == raftpb.MsgApp:
+					led[from] = true
+				}
+				return true
+			})
+			// Both ballots stay open, and neither log grows, while the voter restarts.
+			forgetful.Sync, forgetful.BucketLatency = ms/100, ms/100
+			first.BucketLatency, second.BucketLatency = 50*ms, ms
+			setBucket(leaders > 0, candidates...)
+			call(first, forgetful)
+			call(second, forgetful)
+			s.Await("it votes for one", promptly, func() bool { return granted[first] })
+			s.Run(2 * ms)
+			forgetful.RollBack(backup)
+			forgetful.Start()
+			s.Await("it is cleared", promptly, func() bool { return forgetful.Status().Term == term })
+			forgetful.Deliver(second.Sender(), request)
+			s.Await("it votes for the other", promptly, func() bool { return granted[second] })
+
+			s.Run(time.Second)
+			equal(t, "leaders of that term", len(led), leaders)
+			s.Intercept = nil
+			s.AwaitReady(s.Nodes...)
+		})
+	}
+}
+
+// A writer stands with an entry, and comes back from a copy without it. The entry commits. The copy
+// stands for the same term, and gets the vote that was cast for the longer log.
+func TestAVoteCountsOnlyForTheProcessThatAsked(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	w, voter := followers[0], followers[1]
+	term, asker, backup := leader.Status().Term+1, w.Sender(), w.Backup()
+	var pulse *peerpb.Pulse
+	held := map[raftpb.MessageType]*raftpb.Message{} // the latest of each kind between w and the voter
+	s.Intercept = func(from, to *sim.Node, message proto.Message) bool {
+		if p, ok := message.(*peerpb.Pulse); ok && from == w && to == voter && w.Sender() == asker {
+			pulse = p
+		}
+		m, _ := message.(*raftpb.Message)
+		if m.GetTerm() == term && !m.GetReject() && (from == w && to == voter || from == voter && to == w) {
+			held[m.GetType()] = m
+		}
+		return m.GetTerm() == term && (m.GetType() != raftpb.MsgPreVote || from != w) || m.GetReject() && from == voter && to == w
+	}
+
+	// 1. Only w gets the entry, which so waits for its evidence. w stands, and its request is delayed.
+	leader.BucketDown = true
+	s.Cut(leader, voter)
+	change := s.Commit(leader)
+	s.Run(timers.Clock + promptly) // The log grows no more behind a reading of the clock.
+	call(w, leader)
+	s.Await("w asks for the vote", promptly, func() bool { return held[raftpb.MsgVote] != nil && pulse != nil })
+	request := held[raftpb.MsgVote]
+	s.Watch(func(_, _ *sim.Node, m *raftpb.Message) bool {
+		return m.GetType() == raftpb.MsgApp && len(m.GetEntries()) > 0 && m.GetIndex() >= request.GetIndex()
+	})
+
+	// 2. Its copy hears only the voter, whose pre-vote is delayed too. Then the entry commits.
+	sever(s, leader, w)
+	w.RollBack(backup)
+	w.Start()
+	s.Await("the copy is granted a pre-vote", time.Second, func() bool { return held[raftpb.MsgPreVoteResp] != nil })
+	s.Heal()
+	sever(s, leader, w)
+	change.Succeeds(time.Second)
+
+	// 3. The voter stops hearing the others, and the dead process's words arrive.
+	leader.PowerOff()
+	s.Cut(w, voter)
+	s.Run(time.Second)
+	voter.Deliver(asker, pulse)
+	voter.Deliver(asker, request)
+	s.Await("the vote is granted", promptly, func() bool { return held[raftpb.MsgVoteResp] != nil })
+
+	// 4. The copy is heard again, and gets both answers.
+	s.Drop(raftpb.MsgPreVote, voter, nil)
+	s.Heal()
+	s.Await("the copy stands for that term", 3*time.Second, func() bool {
+		w.Deliver(voter.Sender(), held[raftpb.MsgPreVoteResp])
+		return w.Status().Term == term
+	})
+	w.Deliver(voter.Sender(), held[raftpb.MsgVoteResp])
+	holdLeaderless(s, 200*ms)
+
+	s.Intercept = nil
+	s.AwaitSuccessor(leader, promised)
+}
+
+// The copy believes that it is the whole cluster, and no peer is there to say otherwise.
+func TestACopyOfASoleFoundersDiskCannotGoOnAlone(t *testing.T) {
+	for name, bucketUp := range map[string]bool{"with the bucket": true, "without": false} {
+		t.Run(name, func(t *testing.T) {
+			s, founder, _ := start(t, writers(1))
+			backup, joiners := founder.Backup(), []*sim.Node{s.Add(model.Writer), s.Add(model.Writer)}
+			s.AwaitReady(joiners...)
+			s.Commit(founder).Succeeds(promptly)
+
+			s.Isolate(founder)
+			founder.RollBack(backup)
+			setBucket(bucketUp, founder)
+			founder.Start()
+			s.Hold("it does not lead", 15*time.Second, func() bool { return !founder.Status().Leading })
+			s.Commit(founder).IsRefused(model.NoMajority)
+
+			setBucket(true, founder)
+			s.Heal()
+			s.AwaitReady(s.Nodes...)
+		})
+	}
+}
+
+// A strong quorum of old disks, with no bucket to ask, goes on. Whatever then shows the loss halts it.
+func TestALossBeyondThePromiseHaltsTheCluster(t *testing.T) {
+	for _, shownBy := range []string{"the bucket", "a writer"} {
+		t.Run(shownBy, func(t *testing.T) {
+			s, sound, old := start(t, writers(5))
+			var backups []sim.Directory
+			for _, n := range old {
+				backups = append(backups, n.Backup())
+			}
+			s.Commit(sound).Succeeds(promptly)
+			s.Run(2 * time.Second)
+
+			s.ExceedPromises()
+			sound.PowerOff()
+			setBucket(false, s.Nodes...)
+			for i, n := range old {
+				n.RollBack(backups[i])
+				n.Start()
+			}
+			s.AwaitReady(old...)
+			halted := func() bool {
+				view, _ := old[0].Read()
+				return strings.Contains(view.Jobs().Halt(), "rolled back")
+			}
+			equal(t, "halted with nothing to show the loss", halted(), false)
+
+			if shownBy == "the bucket" {
+				setBucket(true, old...)
+			} else {
+				sound.Start()
+				s.Await("the writer that holds the changes stops", 2*time.Second, func() bool { return sound.Exit != nil })
+				equal(t, "it says to keep them", strings.Contains(sound.Exit.Error(), "keep this directory"), true)
+			}
+			s.Await("the cluster halts", 2*time.Second, halted)
+		})
+	}
+}
