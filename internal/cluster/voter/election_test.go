@@ -44,7 +44,7 @@ func TestTheFirstInRankTakesOverInOneTerm(t *testing.T) {
 func TestTheNextSuccessorStandsWhenTheFirstIsLostToo(t *testing.T) {
 	for lost := range 4 {
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {
-			withEachBucket(t, writers(5), func(t *testing.T, s *sim.Script, ledger time.Duration) {
+			withEachBucket(t, writers(5), func(_ *testing.T, s *sim.Script, ledger time.Duration) {
 				leader, followers := s.Writers()
 				followers[lost].PowerOff()
 				leader.Crash()
@@ -207,7 +207,7 @@ func TestFollowersThatWakeFromAPauseBlameNobody(t *testing.T) {
 }
 
 func TestPatienceFitsTheJitterSeen(t *testing.T) {
-	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, ledger time.Duration) {
+	withEachBucket(t, writers(3), func(_ *testing.T, s *sim.Script, ledger time.Duration) {
 		leader, followers := s.Writers()
 		for _, stall := range []time.Duration{60 * ms, 100 * ms, 180 * ms, 300 * ms} { // The last three would cost an election each.
 			leader.Pause()
@@ -222,7 +222,7 @@ func TestPatienceFitsTheJitterSeen(t *testing.T) {
 }
 
 func TestARealFaultTeachesNoPatience(t *testing.T) {
-	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, ledger time.Duration) {
+	withEachBucket(t, writers(3), func(_ *testing.T, s *sim.Script, ledger time.Duration) {
 		leader, _ := s.Writers()
 		leader.Pause()
 		s.Run(2 * time.Second)

@@ -79,7 +79,7 @@ func TestABareMajorityWithNoBucketRefusesAndRecovers(t *testing.T) {
 		for _, size := range []int{3, 5} {
 			t.Run(fmt.Sprint(name, " to ", size), func(t *testing.T) {
 				s, leader, followers := start(t, writers(size))
-				down, up := followers[:size/2], append(followers[size/2:], leader)
+				down, up := followers[:size/2], append([]*sim.Node{leader}, followers[size/2:]...)
 				setBucket(false, s.Nodes...)
 				for _, n := range down {
 					s.Commit(leader).Succeeds(promptly) // A strong quorum needs no bucket.

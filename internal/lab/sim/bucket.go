@@ -52,11 +52,12 @@ func (b bucketClient) do(ctx context.Context, apply func(*bucket.Memory) error) 
 	p.step()
 	return p.answer(ctx, func(done func(error)) {
 		var m mishap
-		if n.BucketDown {
+		switch {
+		case n.BucketDown:
 			m = unreachable
-		} else if c.chance(n.BucketThrottle) {
+		case c.chance(n.BucketThrottle):
 			m = throttled
-		} else if c.chance(n.BucketTrouble) {
+		case c.chance(n.BucketTrouble):
 			m = pick(c, mishaps...)
 			c.note(n.Name, "bucket: "+m.name)
 		}
