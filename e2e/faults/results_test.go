@@ -2,15 +2,14 @@ package faults_test
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/chaos"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
-	"github.com/tidewell-grid/keelson/internal/lab/promise/load"
 	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -71,12 +70,12 @@ func TestALargeChangeOnNarrowLinksIsAnswered(t *testing.T) {
 				defer s.Rig.Network.Narrow(10e6/8, fault.Between(n.Name, other.Name)...)()
 			}
 		}
-		via, term, large := s.AwaitLeader(), s.Term(), load.LargeChange(20_000, 200, false)
+		via, term, large := s.AwaitLeader(), s.Term(), chaos.LargeChange(20_000, 200)
 		s.Await("the large change is saved or refused", func(ctx context.Context) error {
-			if fail := s.Call(ctx, via, "CatalogService/Commit", large); fail != nil && !fail.Refused {
+			if err := s.Commit(ctx, via, large); err != nil && api.RefusalIn(err) == nil {
 				s.Sleep(time.Second)
 				via = chaos.Except(writers, via)[0]
-				return errors.New(fail.Message)
+				return err
 			}
 			return nil
 		})

@@ -3,7 +3,6 @@ package chaos
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"syscall"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
-	"github.com/tidewell-grid/keelson/internal/lab/promise/load"
 	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -227,21 +225,6 @@ func (s *Stage) AllAlike(f Fault, length time.Duration) {
 		defer f.begin(s, n)()
 	}
 	s.Sleep(length)
-}
-
-// bloat writes more to the log than a writer keeps. Each change also removes a file that is not
-// live, so it is refused and the catalog stays small.
-func (s *Stage) bloat(n *local.Node) {
-	const changes, files = 280, 1000 // a little over a megabyte each
-	for range changes {
-		request := load.LargeChange(files, model.MaxMetaBytes, true)
-		s.Await("a large change is refused by the state", func(ctx context.Context) error {
-			if fail := s.Call(ctx, n, "CatalogService/Commit", request); fail == nil || fail.Reason != "conflict" {
-				return fmt.Errorf("it met no conflict: %+v", fail)
-			}
-			return nil
-		})
-	}
 }
 
 // BucketDown freezes or kills the bucket's server.

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	crand "crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -44,23 +43,6 @@ func newFile(table string) file {
 		ID: id, Key: table + "/" + id + ".bin", Table: table, Shard: pick([]string{"", "a", "b"}),
 		MinTime: start, MaxTime: start.Add(rand.N(2 * time.Hour)), Rows: 1 + rand.Int64N(1<<20), Bytes: 1 + rand.Int64N(1<<34), Meta: []byte(id[20:]),
 	}
-}
-
-// LargeChange returns a Commit of many files to a table that is not checked. If it is to conflict,
-// it also removes a file that is not live.
-func LargeChange(files, metaBytes int, conflict bool) (request any) {
-	const table = "large"
-	var add, remove []file
-	for range files {
-		f := newFile(table)
-		f.Meta = make([]byte, metaBytes)
-		_, _ = crand.Read(f.Meta) // it never fails
-		add = append(add, f)
-	}
-	if conflict {
-		remove = append(remove, newFile(table))
-	}
-	return message{"id": newID(), "add": add, "remove": remove}
 }
 
 // fingerprint differs if any field that a client gave differs.
