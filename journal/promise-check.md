@@ -54,7 +54,8 @@ A wrong guess: that a cluster on a shortened log would be seen to save. Every ch
 all met a conflict and the test passed on a build with the fault. One change in five now removes nothing.
 
 On two clusters that shared four cores, `keelson chaos --duration 200s` with seed 1 and 5 writers, and seed 2 and 3 writers, broke no
-promise. The worst gaps in saves were 2.5 s and 2.6 s.
+promise. The worst gaps in saves were 2.5 s and 2.6 s. Seeds 3 and 4 ran likewise under the rule that trusts no single disk, and
+broke none, with 1.4 s and 1.9 s.
 
 The rest of this page is about the first `verify`.
 
