@@ -88,9 +88,9 @@ func TestTransferMovesTheLeadOnlyToAWriter(t *testing.T) {
 	c.await("the transfer is made", func() bool { _, err := reader.Transfer(t.Context(), target); return err == nil })
 	c.save("r1")
 	c.checkSaved()
-	reigns := reader.replica.Roster().Reigns
-	if last := reigns[len(reigns)-1]; last.Leader != target || last.Reason != "transfer" {
-		t.Fatalf("the last reign is %+v, want %s by transfer", last, target)
+	terms := reader.replica.Roster().Terms
+	if last := terms[len(terms)-1]; last.Leader != target || last.Reason != "transfer" {
+		t.Fatalf("the last term is %+v, want %s by transfer", last, target)
 	}
 }
 

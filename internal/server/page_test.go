@@ -40,7 +40,7 @@ func (r *rig) render(url string) string {
 
 func TestThePageShowsALargeFleetAndKeepsTextAsText(t *testing.T) {
 	members, reports := fleet(7, 400)
-	members.Reigns[0].Reason = "<script>alert(1)</script>"
+	members.Terms[0].Reason = "<script>alert(1)</script>"
 	reports[3] = roster.Report{Silence: time.Minute}
 	reports[5] = roster.Report{Live: true, Health: roster.Health{Disk: 2}}
 	reports[7+123] = roster.Report{Live: true, Staleness: 4 * time.Second}

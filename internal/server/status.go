@@ -34,7 +34,7 @@ func (s *Server) status() *api.GetStatusResponse {
 		r := view.Roster()
 		status.Cluster, status.Epoch, status.Files = r.Cluster, r.Epoch, uint64(view.Catalog().Len())
 		status.Level = uint32(r.Level)
-		status.Members, status.Terms = membersOf(r, news.Reports()), termsOf(r.Reigns)
+		status.Members, status.Terms = membersOf(r, news.Reports()), termsOf(r.Terms)
 		status.Policies, status.Work = policiesOf(view, "", now), jobsOf(view, "", now)
 		status.Runs = runsOf(view, &api.ListRunsRequest{Latest: statusRuns})
 	}
@@ -87,9 +87,9 @@ func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 	return report
 }
 
-func termsOf(reigns []roster.Reign) []*api.Term {
-	terms := make([]*api.Term, len(reigns))
-	for i, r := range reigns {
+func termsOf(recorded []roster.Term) []*api.Term {
+	terms := make([]*api.Term, len(recorded))
+	for i, r := range recorded {
 		terms[i] = &api.Term{Term: r.Term, Leader: r.Leader, Reason: r.Reason, Since: timestamppb.New(r.Since)}
 	}
 	return terms

@@ -26,7 +26,7 @@ const alertsDir = "../../deploy/prometheus/"
 // fleet returns a roster of voters and readers, and news that all of them are live.
 func fleet(writers, readers int) (roster.Roster, map[uint64]roster.Report) {
 	r, reports := roster.Found("test", 1, founder, 1), map[uint64]roster.Report{}
-	r.Members, r.Reigns = nil, []roster.Reign{{Term: 1, Leader: founder.Name, Reason: "start", Since: time.Now()}}
+	r.Members, r.Terms = nil, []roster.Term{{Term: 1, Leader: founder.Name, Reason: "start", Since: time.Now()}}
 	for i := range writers + readers {
 		m := roster.Member{ID: uint64(i + 1), Name: fmt.Sprint("writer-", i+1), Role: model.Writer, Address: "127.0.0.1:1", Seat: roster.Voter}
 		if i >= writers {

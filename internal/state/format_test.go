@@ -155,7 +155,7 @@ func TestLevel1HasTheBytesOfTheFirstRelease(t *testing.T) {
 	for range 50 {
 		l.Apply(l.Encode(model.Change{Add: l.Traffic(1)}))
 	}
-	l.Apply(state.EncodeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Reign{Reign: &logpb.Reign{Leader: "writer-1", Since: 1}}}))
+	l.Apply(state.EncodeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Term{Term: &logpb.Term{Leader: "writer-1", Since: 1}}}))
 	l.Apply(state.EncodeMark(l.ID()))
 
 	var stored bytes.Buffer

@@ -16,7 +16,7 @@ const level1Format = 3
 var level1Schema = map[protoreflect.Name][]int32{
 	"Command": {1, 2, 4, 6, 7, 8}, "Tick": upTo(4), "Mark": upTo(3),
 
-	"RosterCommand": upTo(7), "Member": upTo(5), "Reign": upTo(5), "Swap": upTo(2), "Enrol": upTo(2),
+	"RosterCommand": upTo(7), "Member": upTo(5), "Term": upTo(5), "Swap": upTo(2), "Enrol": upTo(2),
 
 	"JobsCommand": upTo(5), "Halt": upTo(2), "JobKind": append(upTo(7), 0),
 	"Order": append(upTo(12), 14), "Policy": upTo(8), "RowDelete": upTo(11), "Tag": upTo(2),

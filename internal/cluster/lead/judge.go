@@ -117,7 +117,7 @@ func (j *Judge) Review(now time.Duration, own Results, successors []Candidate) (
 }
 
 // CoolDown reads the replicated record of terms, so it survives the handovers that it limits.
-func CoolDown(terms []roster.Reign, wall time.Time) (wait time.Duration) {
+func CoolDown(terms []roster.Term, wall time.Time) (wait time.Duration) {
 	for _, term := range terms {
 		if term.ForHealth && wall.Sub(term.Since) < coolDownMemory {
 			wait = min(max(firstCoolDown, 2*wait), maxCoolDown)

@@ -81,12 +81,12 @@ func TestAMomentOfResultsStartsTheWaitAgain(t *testing.T) {
 
 func TestTheCoolDownDoublesAndIsForgotten(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	terms := []roster.Reign{{ForHealth: true, Since: now.Add(-time.Hour)}, {Since: now}}
+	terms := []roster.Term{{ForHealth: true, Since: now.Add(-time.Hour)}, {Since: now}}
 	for _, want := range []time.Duration{0, 2, 4, 8, 16, 32, 64, 120, 120} {
 		if got := CoolDown(terms, now); got != want*time.Second {
 			t.Fatalf("after %d terms: got %v, want %d s", len(terms), got, want)
 		}
-		terms = append(terms, roster.Reign{ForHealth: true, Since: now})
+		terms = append(terms, roster.Term{ForHealth: true, Since: now})
 	}
 }
 

@@ -73,10 +73,10 @@ func (c *Core) Status() roster.Status {
 	if current {
 		s.Leader, s.Tolerance = c.news.GetLeader(), int(c.news.GetTolerance())
 	}
-	if reigns := c.Replica.Roster().Reigns; current && read.Term > c.news.GetTerm() {
+	if terms := c.Replica.Roster().Terms; current && read.Term > c.news.GetTerm() {
 		s.Leader = "" // The log has outrun the news, whose leader is of an earlier term.
-		if n := len(reigns); n > 0 && reigns[n-1].Term == read.Term {
-			s.Leader = reigns[n-1].Leader
+		if n := len(terms); n > 0 && terms[n-1].Term == read.Term {
+			s.Leader = terms[n-1].Leader
 		}
 	}
 	for id, report := range c.reports {

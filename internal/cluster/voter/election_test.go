@@ -29,13 +29,13 @@ func TestTheFirstInRankTakesOverInOneTerm(t *testing.T) {
 				s, leader, followers := start(t, sim.Config{Writers: 5, Seed: seed})
 				first := slices.MinFunc(followers, func(a, b *sim.Node) int { return cmp.Compare(a.ID(), b.ID()) })
 				s.Run(100 * ms)
-				term := s.Reign().Term
+				term := s.LastTerm().Term
 
 				fault.strike(leader)
 				s.Commit(followers[3]).Succeeds(fault.gap)
 				equal(t, "the new leader", s.Leader().Name, first.Name)
-				equal(t, "its term", s.Reign().Term, term+1)
-				equal(t, "its reason", s.Reign().Reason, fault.reason)
+				equal(t, "its term", s.LastTerm().Term, term+1)
+				equal(t, "its reason", s.LastTerm().Reason, fault.reason)
 			})
 		}
 	}

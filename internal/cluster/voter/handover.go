@@ -43,7 +43,7 @@ func (c *Core) successors() (ranked []lead.Candidate) {
 func (c *Core) reviewResults() {
 	t := c.leading
 	own := lead.Results{
-		Health: c.meter.Present, Behind: t.behind, CoolingDown: c.awake-t.began < lead.CoolDown(c.roster.Reigns, c.wall),
+		Health: c.meter.Present, Behind: t.behind, CoolingDown: c.awake-t.began < lead.CoolDown(c.roster.Terms, c.wall),
 		Stuck: t.commit == c.hard.GetCommit() && !c.quorums.Quorum(c.atWork), LedgerWait: c.evidence.Wait(c.awake),
 	}
 	t.commit = c.hard.GetCommit()
@@ -98,7 +98,7 @@ func (t *leading) handoverNote() []byte {
 	if t == nil || t.handover == nil {
 		return nil
 	}
-	note, err := proto.Marshal(&logpb.Reign{Reason: t.handover.reason, ForHealth: t.handover.forHealth})
+	note, err := proto.Marshal(&logpb.Term{Reason: t.handover.reason, ForHealth: t.handover.forHealth})
 	must(err)
 	return note
 }
@@ -106,7 +106,7 @@ func (t *leading) handoverNote() []byte {
 // receiveHandover takes a leader's call to campaign. That campaign skips the pre-vote, so one that
 // comes late, when the leader has gone on past the call's index, must not start.
 func (c *Core) receiveHandover(m *raftpb.Message) {
-	var note logpb.Reign
+	var note logpb.Term
 	if c.eligible() && m.GetTerm() == c.term() && m.GetIndex() >= c.last.Index && proto.Unmarshal(m.GetContext(), &note) == nil {
 		c.cause = cause{note.GetReason(), note.GetForHealth()}
 		c.step(m)

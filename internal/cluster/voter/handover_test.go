@@ -30,8 +30,8 @@ func TestChangesWaitOutATransfer(t *testing.T) {
 	moved := s.Ask(followers[0], sim.Transfer(followers[1].Name))
 	commitThroughout(s, s.Nodes, 40*ms, promptly)
 	moved.Succeeds(promptly)
-	equal(t, "the leader", s.Reign().Leader, followers[1].Name)
-	equal(t, "its reason", s.Reign().Reason, "transfer")
+	equal(t, "the leader", s.LastTerm().Leader, followers[1].Name)
+	equal(t, "its reason", s.LastTerm().Reason, "transfer")
 }
 
 func TestALeaderHandsOverBeforeItStops(t *testing.T) {
@@ -39,7 +39,7 @@ func TestALeaderHandsOverBeforeItStops(t *testing.T) {
 	leader.Terminate()
 	commitThroughout(s, followers, 40*ms, promptly)
 	equal(t, "it is up", leader.Up(), false)
-	equal(t, "the reason", s.Reign().Reason, "shutdown")
+	equal(t, "the reason", s.LastTerm().Reason, "shutdown")
 }
 
 func TestALostCallToCampaignCostsOneTimeoutAndALateOneNothing(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 type leading struct {
 	term   uint64
 	began  time.Duration
-	record roster.Reign
+	record roster.Term
 	// opened is set once the term's first clock reading is in the log. Changes wait behind it,
 	// because their ids are judged against that clock.
 	opened     bool
@@ -43,7 +43,7 @@ type leading struct {
 
 func (c *Core) beginTerm() {
 	c.leading = &leading{term: c.term(), began: c.awake, clockedAt: c.awake, rosterIndex: c.last.Index}
-	c.leading.record = roster.Reign{Leader: c.Self.Name, Reason: c.cause.reason, ForHealth: c.cause.forHealth, Since: c.wall}
+	c.leading.record = roster.Term{Leader: c.Self.Name, Reason: c.cause.reason, ForHealth: c.cause.forHealth, Since: c.wall}
 	c.changes.last = min(c.changes.last, c.last.Index)
 	c.evidence.Lead(c.term(), c.last.Index)
 	c.Logger.Info("leading", "term", c.term(), "reason", c.cause.reason)
@@ -87,7 +87,7 @@ func (c *Core) keepTime() {
 	}
 	entries := []*raftpb.Entry{{Data: state.EncodeClock(c.majorityClock(), c.awake-t.clockedAt, c.Settings)}}
 	if !t.opened {
-		entries = append(entries, rosterCommand(&logpb.RosterCommand{Change: &logpb.RosterCommand_Reign{Reign: t.record.Proto()}}))
+		entries = append(entries, rosterCommand(&logpb.RosterCommand{Change: &logpb.RosterCommand_Term{Term: t.record.Proto()}}))
 	}
 	if c.propose(entries...) {
 		t.opened, t.clockedAt, t.clockIndex = true, c.awake, c.last.Index

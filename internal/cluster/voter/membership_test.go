@@ -73,7 +73,7 @@ func TestALeaderHandsOverBeforeItIsRemoved(t *testing.T) {
 	removal := s.Ask(followers[0], &peerpb.Op{Remove: leader.ID()})
 	commitThroughout(s, followers, 50*ms, promptly)
 	removal.Succeeds(50 * ms)
-	equal(t, "the reason", s.Reign().Reason, "removal")
+	equal(t, "the reason", s.LastTerm().Reason, "removal")
 	equal(t, "its seat", seat(s, leader), absent)
 }
 

@@ -75,17 +75,17 @@ func (s *Script) AwaitReady(nodes ...*Node) {
 	}
 }
 
-// AwaitSuccessor waits until another writer leads, and returns its reign.
-func (s *Script) AwaitSuccessor(old *Node, limit time.Duration) roster.Reign {
+// AwaitSuccessor waits until another writer leads, and returns its term.
+func (s *Script) AwaitSuccessor(old *Node, limit time.Duration) roster.Term {
 	s.t.Helper()
-	s.Await("another writer leads", limit, func() bool { return s.Leader() != nil && s.Leader() != old && s.Reign().Leader == s.Leader().Name })
-	return s.Reign()
+	s.Await("another writer leads", limit, func() bool { return s.Leader() != nil && s.Leader() != old && s.LastTerm().Leader == s.Leader().Name })
+	return s.LastTerm()
 }
 
-// Reign returns the newest in the record.
-func (s *Script) Reign() roster.Reign {
-	reigns := s.View().Roster().Reigns
-	return reigns[len(reigns)-1]
+// LastTerm returns the newest in the record.
+func (s *Script) LastTerm() roster.Term {
+	terms := s.View().Roster().Terms
+	return terms[len(terms)-1]
 }
 
 // Writers returns the leader, and then the other writers.

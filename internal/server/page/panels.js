@@ -109,14 +109,14 @@ function writers(s) {
 /** @type {Panel} */
 function terms(s) {
   const names = (s.members ?? []).map((m) => m.name);
-  const reigns = (s.terms ?? []).map((t, i, all) => ({ ...t, length: between(t.since, all[i + 1]?.since ?? s.time) }));
-  const segments = reigns.slice(-8).map((t) => {
+  const terms = (s.terms ?? []).map((t, i, all) => ({ ...t, length: between(t.since, all[i + 1]?.since ?? s.time) }));
+  const segments = terms.slice(-8).map((t) => {
     const segment = titled(element("span", "", t.leader), `term ${t.term}: ${t.leader}, ${duration(t.length)}`);
     segment.style.flexGrow = String(Math.log2(2 + t.length)); // so that a second still shows beside a month
     segment.style.setProperty("--hue", String(220 + 67 * names.indexOf(t.leader)));
     return segment;
   });
-  const rows = reigns.slice(-4).reverse().map((t) => [t.term, text(t.leader), text(t.reason), quiet(instant(t.since)), duration(t.length)]);
+  const rows = terms.slice(-4).reverse().map((t) => [t.term, text(t.leader), text(t.reason), quiet(instant(t.since)), duration(t.length)]);
   return [element("div", "timeline", ...segments), table(["Term", "Leader", "Reason", "Since (UTC)", "Held"], rows, "No term yet.")];
 }
 

@@ -98,8 +98,8 @@ func (x *Member) GetSeat() uint32 {
 	return 0
 }
 
-// Reign records that a writer took the lead.
-type Reign struct {
+// Term records that a writer took the lead.
+type Term struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Term   uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Leader string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -112,20 +112,20 @@ type Reign struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Reign) Reset() {
-	*x = Reign{}
+func (x *Term) Reset() {
+	*x = Term{}
 	mi := &file_keelson_log_v1_roster_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Reign) String() string {
+func (x *Term) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Reign) ProtoMessage() {}
+func (*Term) ProtoMessage() {}
 
-func (x *Reign) ProtoReflect() protoreflect.Message {
+func (x *Term) ProtoReflect() protoreflect.Message {
 	mi := &file_keelson_log_v1_roster_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -137,40 +137,40 @@ func (x *Reign) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Reign.ProtoReflect.Descriptor instead.
-func (*Reign) Descriptor() ([]byte, []int) {
+// Deprecated: Use Term.ProtoReflect.Descriptor instead.
+func (*Term) Descriptor() ([]byte, []int) {
 	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Reign) GetTerm() uint64 {
+func (x *Term) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Reign) GetLeader() string {
+func (x *Term) GetLeader() string {
 	if x != nil {
 		return x.Leader
 	}
 	return ""
 }
 
-func (x *Reign) GetReason() string {
+func (x *Term) GetReason() string {
 	if x != nil {
 		return x.Reason
 	}
 	return ""
 }
 
-func (x *Reign) GetSince() int64 {
+func (x *Term) GetSince() int64 {
 	if x != nil {
 		return x.Since
 	}
 	return 0
 }
 
-func (x *Reign) GetForHealth() bool {
+func (x *Term) GetForHealth() bool {
 	if x != nil {
 		return x.ForHealth
 	}
@@ -239,7 +239,7 @@ type Roster struct {
 	Formed        bool                   `protobuf:"varint,4,opt,name=formed,proto3" json:"formed,omitempty"`
 	Reconfigured  uint64                 `protobuf:"varint,5,opt,name=reconfigured,proto3" json:"reconfigured,omitempty"`
 	Members       []*Member              `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
-	Reigns        []*Reign               `protobuf:"bytes,7,rep,name=reigns,proto3" json:"reigns,omitempty"`
+	Terms         []*Term                `protobuf:"bytes,7,rep,name=terms,proto3" json:"terms,omitempty"`
 	Retired       []*Retired             `protobuf:"bytes,8,rep,name=retired,proto3" json:"retired,omitempty"`
 	// Zero at level 1.
 	Level         uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
@@ -320,9 +320,9 @@ func (x *Roster) GetMembers() []*Member {
 	return nil
 }
 
-func (x *Roster) GetReigns() []*Reign {
+func (x *Roster) GetTerms() []*Term {
 	if x != nil {
-		return x.Reigns
+		return x.Terms
 	}
 	return nil
 }
@@ -500,7 +500,7 @@ type RosterCommand struct {
 	//	*RosterCommand_Swap
 	//	*RosterCommand_Settle
 	//	*RosterCommand_Move
-	//	*RosterCommand_Reign
+	//	*RosterCommand_Term
 	//	*RosterCommand_Enrol
 	Change        isRosterCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
@@ -589,10 +589,10 @@ func (x *RosterCommand) GetMove() *Member {
 	return nil
 }
 
-func (x *RosterCommand) GetReign() *Reign {
+func (x *RosterCommand) GetTerm() *Term {
 	if x != nil {
-		if x, ok := x.Change.(*RosterCommand_Reign); ok {
-			return x.Reign
+		if x, ok := x.Change.(*RosterCommand_Term); ok {
+			return x.Term
 		}
 	}
 	return nil
@@ -634,8 +634,8 @@ type RosterCommand_Move struct {
 	Move *Member `protobuf:"bytes,5,opt,name=move,proto3,oneof"`
 }
 
-type RosterCommand_Reign struct {
-	Reign *Reign `protobuf:"bytes,6,opt,name=reign,proto3,oneof"`
+type RosterCommand_Term struct {
+	Term *Term `protobuf:"bytes,6,opt,name=term,proto3,oneof"`
 }
 
 type RosterCommand_Enrol struct {
@@ -652,7 +652,7 @@ func (*RosterCommand_Settle) isRosterCommand_Change() {}
 
 func (*RosterCommand_Move) isRosterCommand_Change() {}
 
-func (*RosterCommand_Reign) isRosterCommand_Change() {}
+func (*RosterCommand_Term) isRosterCommand_Change() {}
 
 func (*RosterCommand_Enrol) isRosterCommand_Change() {}
 
@@ -666,8 +666,8 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04seat\x18\x05 \x01(\rR\x04seat\"\x80\x01\n" +
-	"\x05Reign\x12\x12\n" +
+	"\x04seat\x18\x05 \x01(\rR\x04seat\"\x7f\n" +
+	"\x04Term\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x14\n" +
@@ -676,15 +676,15 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"for_health\x18\x05 \x01(\bR\tforHealth\"5\n" +
 	"\aRetired\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
-	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xdd\x02\n" +
+	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xda\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eexpect_writers\x18\x03 \x01(\rR\rexpectWriters\x12\x16\n" +
 	"\x06formed\x18\x04 \x01(\bR\x06formed\x12\"\n" +
 	"\freconfigured\x18\x05 \x01(\x04R\freconfigured\x120\n" +
-	"\amembers\x18\x06 \x03(\v2\x16.keelson.log.v1.MemberR\amembers\x12-\n" +
-	"\x06reigns\x18\a \x03(\v2\x15.keelson.log.v1.ReignR\x06reigns\x121\n" +
+	"\amembers\x18\x06 \x03(\v2\x16.keelson.log.v1.MemberR\amembers\x12*\n" +
+	"\x05terms\x18\a \x03(\v2\x14.keelson.log.v1.TermR\x05terms\x121\n" +
 	"\aretired\x18\b \x03(\v2\x17.keelson.log.v1.RetiredR\aretired\x12\x14\n" +
 	"\x05level\x18\t \x01(\rR\x05level\x12\x16\n" +
 	"\x06raised\x18\n" +
@@ -695,14 +695,14 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x06Settle\"I\n" +
 	"\x05Enrol\x12(\n" +
 	"\x03add\x18\x01 \x03(\v2\x16.keelson.log.v1.MemberR\x03add\x12\x16\n" +
-	"\x06remove\x18\x02 \x03(\x06R\x06remove\"\xcf\x02\n" +
+	"\x06remove\x18\x02 \x03(\x06R\x06remove\"\xcc\x02\n" +
 	"\rRosterCommand\x12.\n" +
 	"\x05admit\x18\x01 \x01(\v2\x16.keelson.log.v1.MemberH\x00R\x05admit\x12\x1a\n" +
 	"\adismiss\x18\x02 \x01(\x06H\x00R\adismiss\x12*\n" +
 	"\x04swap\x18\x03 \x01(\v2\x14.keelson.log.v1.SwapH\x00R\x04swap\x120\n" +
 	"\x06settle\x18\x04 \x01(\v2\x16.keelson.log.v1.SettleH\x00R\x06settle\x12,\n" +
-	"\x04move\x18\x05 \x01(\v2\x16.keelson.log.v1.MemberH\x00R\x04move\x12-\n" +
-	"\x05reign\x18\x06 \x01(\v2\x15.keelson.log.v1.ReignH\x00R\x05reign\x12-\n" +
+	"\x04move\x18\x05 \x01(\v2\x16.keelson.log.v1.MemberH\x00R\x04move\x12*\n" +
+	"\x04term\x18\x06 \x01(\v2\x14.keelson.log.v1.TermH\x00R\x04term\x12-\n" +
 	"\x05enrol\x18\a \x01(\v2\x15.keelson.log.v1.EnrolH\x00R\x05enrolB\b\n" +
 	"\x06changeB7Z5github.com/tidewell-grid/keelson/internal/state/logpbb\x06proto3"
 
@@ -721,7 +721,7 @@ func file_keelson_log_v1_roster_proto_rawDescGZIP() []byte {
 var file_keelson_log_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_keelson_log_v1_roster_proto_goTypes = []any{
 	(*Member)(nil),        // 0: keelson.log.v1.Member
-	(*Reign)(nil),         // 1: keelson.log.v1.Reign
+	(*Term)(nil),          // 1: keelson.log.v1.Term
 	(*Retired)(nil),       // 2: keelson.log.v1.Retired
 	(*Roster)(nil),        // 3: keelson.log.v1.Roster
 	(*Swap)(nil),          // 4: keelson.log.v1.Swap
@@ -731,14 +731,14 @@ var file_keelson_log_v1_roster_proto_goTypes = []any{
 }
 var file_keelson_log_v1_roster_proto_depIdxs = []int32{
 	0,  // 0: keelson.log.v1.Roster.members:type_name -> keelson.log.v1.Member
-	1,  // 1: keelson.log.v1.Roster.reigns:type_name -> keelson.log.v1.Reign
+	1,  // 1: keelson.log.v1.Roster.terms:type_name -> keelson.log.v1.Term
 	2,  // 2: keelson.log.v1.Roster.retired:type_name -> keelson.log.v1.Retired
 	0,  // 3: keelson.log.v1.Enrol.add:type_name -> keelson.log.v1.Member
 	0,  // 4: keelson.log.v1.RosterCommand.admit:type_name -> keelson.log.v1.Member
 	4,  // 5: keelson.log.v1.RosterCommand.swap:type_name -> keelson.log.v1.Swap
 	5,  // 6: keelson.log.v1.RosterCommand.settle:type_name -> keelson.log.v1.Settle
 	0,  // 7: keelson.log.v1.RosterCommand.move:type_name -> keelson.log.v1.Member
-	1,  // 8: keelson.log.v1.RosterCommand.reign:type_name -> keelson.log.v1.Reign
+	1,  // 8: keelson.log.v1.RosterCommand.term:type_name -> keelson.log.v1.Term
 	6,  // 9: keelson.log.v1.RosterCommand.enrol:type_name -> keelson.log.v1.Enrol
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
@@ -758,7 +758,7 @@ func file_keelson_log_v1_roster_proto_init() {
 		(*RosterCommand_Swap)(nil),
 		(*RosterCommand_Settle)(nil),
 		(*RosterCommand_Move)(nil),
-		(*RosterCommand_Reign)(nil),
+		(*RosterCommand_Term)(nil),
 		(*RosterCommand_Enrol)(nil),
 	}
 	type x struct{}

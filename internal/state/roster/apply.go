@@ -58,10 +58,10 @@ func (r *Roster) change(cmd *logpb.RosterCommand, at model.Position, reconfigure
 		return r.enrol(c.Enrol)
 	case *logpb.RosterCommand_Move:
 		return r.move(c.Move.GetId(), c.Move.GetAddress())
-	case *logpb.RosterCommand_Reign:
-		reign := reignFromProto(c.Reign)
-		reign.Term = at.Term
-		r.Reigns = appendBounded(r.Reigns, reign, maxReigns)
+	case *logpb.RosterCommand_Term:
+		term := termFromProto(c.Term)
+		term.Term = at.Term
+		r.Terms = appendBounded(r.Terms, term, maxTerms)
 		return nil
 	}
 	return errors.New("unknown roster command")

@@ -18,8 +18,8 @@ func (r Roster) Proto() *logpb.Roster {
 	for _, m := range r.Members {
 		p.Members = append(p.Members, m.Proto())
 	}
-	for _, reign := range r.Reigns {
-		p.Reigns = append(p.Reigns, reign.Proto())
+	for _, term := range r.Terms {
+		p.Terms = append(p.Terms, term.Proto())
 	}
 	for _, x := range r.Retired {
 		p.Retired = append(p.Retired, &logpb.Retired{Id: x.ID, Replaced: x.Replaced})
@@ -42,8 +42,8 @@ func FromProto(p *logpb.Roster) (Roster, error) {
 			return Roster{}, fmt.Errorf("invalid roster: %w", err)
 		}
 	}
-	for _, reign := range p.GetReigns() {
-		r.Reigns = append(r.Reigns, reignFromProto(reign))
+	for _, term := range p.GetTerms() {
+		r.Terms = append(r.Terms, termFromProto(term))
 	}
 	for _, x := range p.GetRetired() {
 		r.Retired = append(r.Retired, Retired{x.GetId(), x.GetReplaced()})
@@ -64,11 +64,11 @@ func MemberFromProto(p *logpb.Member) Member {
 	return Member{p.GetId(), p.GetName(), model.Role(p.GetRole()), p.GetAddress(), Seat(p.GetSeat())}
 }
 
-// Proto returns the stored form of the reign.
-func (r Reign) Proto() *logpb.Reign {
-	return &logpb.Reign{Term: r.Term, Leader: r.Leader, Reason: r.Reason, Since: r.Since.UnixNano(), ForHealth: r.ForHealth}
+// Proto returns the stored form of the term.
+func (r Term) Proto() *logpb.Term {
+	return &logpb.Term{Term: r.Term, Leader: r.Leader, Reason: r.Reason, Since: r.Since.UnixNano(), ForHealth: r.ForHealth}
 }
 
-func reignFromProto(p *logpb.Reign) Reign {
-	return Reign{p.GetTerm(), p.GetLeader(), p.GetReason(), time.Unix(0, p.GetSince()).UTC(), p.GetForHealth()}
+func termFromProto(p *logpb.Term) Term {
+	return Term{p.GetTerm(), p.GetLeader(), p.GetReason(), time.Unix(0, p.GetSince()).UTC(), p.GetForHealth()}
 }

@@ -19,7 +19,7 @@ const (
 	MaxWriters = 15
 	MaxMembers = 5000
 	maxAddress = 300
-	maxReigns  = 64
+	maxTerms   = 64
 	maxRetired = 256
 )
 
@@ -65,8 +65,8 @@ func (m Member) Validate() error {
 	return nil
 }
 
-// Reign records that a writer took the lead, and why.
-type Reign struct {
+// Term records that a writer took the lead, and why.
+type Term struct {
 	Term   uint64
 	Leader string
 	Reason string
@@ -98,8 +98,8 @@ type Roster struct {
 	Reconfigured uint64
 	// Members are sorted by ID.
 	Members []Member
-	// Reigns and Retired hold the newest records, oldest first.
-	Reigns  []Reign
+	// Terms and Retired hold the newest records, oldest first.
+	Terms   []Term
 	Retired []Retired
 }
 
