@@ -189,8 +189,13 @@ func judge(o options, out io.Writer) error {
 			fmt.Fprintf(out, "    %s\n", example)
 		}
 	}
-	if err := json.NewEncoder(out).Encode(report); err != nil || report.Broken == 0 {
+	switch err := json.NewEncoder(out).Encode(report); {
+	case err != nil:
 		return err
+	case report.Broken > 0:
+		return errBroken
+	case report.Events[record.Abandoned] > 0:
+		return errors.New("the run was abandoned before its closing reads")
 	}
-	return errBroken
+	return nil
 }

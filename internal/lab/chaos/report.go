@@ -70,7 +70,9 @@ func (s *Stage) End() error {
 	s.AwaitReady(s.core...)
 	s.stopLoad()
 	s.clients.Wait()
-	if s.Err() == nil {
+	if s.Err() != nil {
+		s.recorder.Note(record.Event, record.Abandoned)
+	} else {
 		s.say("the load has stopped; waiting for maintenance to catch up")
 		if err := s.Load.Finish(local.URLs(s.core)...); err != nil {
 			s.abort(err)

@@ -213,6 +213,9 @@ func clusterRecovers(h *history, v *Verdict) {
 		v.observe(false, op, "%s", op.Text)
 	}
 	v.Observations += len(h.ops[record.Fault])
+	if slices.ContainsFunc(h.ops[record.Event], func(op *record.Op) bool { return op.Text == record.Abandoned }) {
+		return
+	}
 	for _, table := range h.Catalogs {
 		listed := slices.ContainsFunc(h.succeeded(record.List), func(op *record.Op) bool { return op.Final && op.Table == table })
 		v.observe(listed && len(h.log[table]) > 0, &record.Op{Table: table}, "it was never changed, or not listed at the end")

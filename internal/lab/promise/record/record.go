@@ -112,6 +112,9 @@ const (
 	Unsure = "unsure" // as at the start
 )
 
+// Abandoned is the event of a run that failed for a reason of its own, and so read nothing back.
+const Abandoned = "abandoned"
+
 // Op is one request and its answer.
 type Op struct {
 	Kind      Kind
