@@ -163,9 +163,9 @@ func TestALostVoteElectsNoSecondLeader(t *testing.T) {
 				}
 				return true
 			})
-			// Both ballots stay open, and neither log grows, while the voter restarts.
-			forgetful.Sync, forgetful.BucketLatency = ms/100, ms/100
-			first.BucketLatency, second.BucketLatency = 50*ms, ms
+			// All of this fits in one ballot. The first candidate's own vote waits for its disk.
+			forgetful.Sync, forgetful.BucketLatency, first.BucketLatency, second.BucketLatency = ms/100, ms/100, ms, ms
+			first.StallDisk(true)
 			setBucket(leaders > 0, candidates...)
 			call(first, forgetful)
 			call(second, forgetful)
@@ -176,6 +176,8 @@ func TestALostVoteElectsNoSecondLeader(t *testing.T) {
 			s.Await("it is cleared", promptly, func() bool { return forgetful.Status().Term == term })
 			forgetful.Deliver(second.Sender(), request)
 			s.Await("it votes for the other", promptly, func() bool { return granted[second] })
+			s.Run(5 * ms)
+			first.StallDisk(false)
 
 			s.Run(time.Second)
 			equal(t, "leaders of that term", len(led), leaders)

@@ -188,8 +188,8 @@ func TestNoOldChangeOfVotersIsAppliedOverASnapshot(t *testing.T) {
 		return !promote && m.GetType() == raftpb.MsgReadIndexResp && !slices.Contains(f, to) || !hints && to == x && m.GetType() == raftpb.MsgSnap
 	})
 	x.StallDisk(true)
-	s.Commit(leader)
-	s.Run(2 * promptly)
+	s.Commit(leader).Wait() // This one is in the stalled write, and the backlog will be synced in the next.
+	s.Commit(leader).Wait()
 	d, e := s.Add(model.Writer), s.Add(model.Writer)
 	s.Await("both are admitted", time.Second, func() bool { return seat(s, d) == roster.Learner && seat(s, e) == roster.Learner })
 	s.Run(promptly)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
@@ -72,23 +74,47 @@ func TestASlowBucketVouchesForARestartedWriter(t *testing.T) {
 // The runbook's replacement: add a writer, and remove the dead one. Power fails soon after the
 // removal has been answered, and two of the three writers come back.
 func TestAnAnsweredRemovalOutlastsAPowerCut(t *testing.T) {
-	for _, after := range []time.Duration{0, 100 * ms} {
-		t.Run(after.String(), func(t *testing.T) {
+	for name, after := range map[string]time.Duration{"a moment later": 100 * ms, "at once, with the disks stalled": 0} {
+		t.Run(name, func(t *testing.T) {
 			s, leader, f := start(t, writers(3))
 			f[0].Crash()
 			added := s.Add(model.Writer)
 			s.AwaitReady(added)
+			if after == 0 {
+				stallBehindTheSettlement(s, leader)
+			}
 			s.Ask(leader, &peerpb.Op{Remove: f[0].ID()}).Succeeds(time.Second)
 			equal(t, "voters", len(s.View().Roster().Voters().New), 3)
 			s.Run(after)
 			for _, n := range s.Nodes {
 				n.PowerOff()
 			}
+			s.Intercept = nil
 			leader.Start()
 			f[1].Start()
 			atMost(t, "time with no change saved", outage(s, 100*ms, 120*time.Second, leader, f[1]), promised)
 		})
 	}
+}
+
+// stallBehindTheSettlement keeps from every disk, for a while, what follows the next settlement.
+func stallBehindTheSettlement(s *sim.Script, leader *sim.Node) {
+	var settlement uint64
+	stalled := map[*sim.Node]bool{}
+	leader.Sync = ms / 10 // It has the settlement before any follower does.
+	s.Watch(func(from, _ *sim.Node, m *raftpb.Message) bool {
+		if entry := configEntry(m); entry != nil && s.View().Roster().Voters().Joint() {
+			settlement = entry.GetIndex()
+		}
+		if m.GetType() == raftpb.MsgAppResp && settlement != 0 && m.GetIndex() == settlement && !stalled[from] {
+			stalled[from] = true
+			for _, n := range []*sim.Node{from, leader} {
+				n.StallDisk(true)
+				s.After(100*ms, func() { n.StallDisk(false) })
+			}
+		}
+		return false
+	})
 }
 
 // The old leader has an entry that nobody else has. It hears a majority, but it cannot win. A writer
@@ -153,6 +179,20 @@ func TestALargeChangeOnNarrowLinksIsAnsweredAndCostsNoTerm(t *testing.T) {
 			s.Commit(leader).Succeeds(time.Second)
 		})
 	}
+}
+
+// Until a follower has answered, Raft sends it the same entries at every heartbeat.
+func TestALargeChangeCrossesANarrowLinkOnce(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	late, change := followers[0], s.NewLargeChange(5000)
+	late.Crash()
+	s.Run(time.Second)
+	saved := s.Send(leader, change).Succeeds(promptly)
+	s.Throttle(leader, late, len(change.Command)/2)
+	late.Start()
+	s.Await("it has the change", 3*time.Second, func() bool { return applied(late) >= saved.Index })
+	next := s.Commit(leader).Succeeds(2 * promptly)
+	s.Await("it has the next", time.Second, func() bool { return applied(late) >= next.Index })
 }
 
 func TestABucketThatThrottlesEveryoneMovesNoLead(t *testing.T) {
