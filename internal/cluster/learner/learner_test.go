@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
@@ -220,4 +223,20 @@ func TestAReaderThatStopsLeavesAtOnce(t *testing.T) {
 	s, _, reader := start(t, longTail)
 	reader.Terminate()
 	s.Await("only the writers are left", 100*ms, func() bool { return len(s.View().Roster().Members) == 3 })
+}
+
+// Each writer knows that it is stale itself, and last heard that the others were fresh.
+func TestAReaderDoesNotRaceBetweenWritersThatEachNameAnother(t *testing.T) {
+	s, _, reader := start(t, longTail)
+	s.Intercept = func(_, _ *sim.Node, message proto.Message) bool {
+		m, isRaft := message.(*raftpb.Message)
+		return !isRaft || m.GetType() == raftpb.MsgReadIndex
+	}
+	moves, source := 0, reader.Source()
+	s.Hold("it moves at most four times", time.Second, func() bool {
+		if reader.Source() != source {
+			moves, source = moves+1, reader.Source()
+		}
+		return moves <= 4
+	})
 }

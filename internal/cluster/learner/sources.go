@@ -110,6 +110,8 @@ func (c *Core) bestSource() *source {
 }
 
 // steer keeps the learner on the best source. A working feed is closed only once its successor is open.
+// A new one is kept for a while: two writers may each name the other as better, and every move sends
+// all open requests again.
 func (c *Core) steer() {
 	c.judgeFeed()
 	for _, s := range c.sources.all {
@@ -118,7 +120,7 @@ func (c *Core) steer() {
 		}
 	}
 	best := c.bestSource()
-	if best == nil || best == c.sources.current || best.dialing {
+	if best == nil || best == c.sources.current || best.dialing || c.sources.feed != nil && c.awake-c.sources.opened < staleSource {
 		return
 	}
 	if justFailed := best.shunnedUntil != 0 && c.awake-best.dialed < TickInterval; !justFailed {
