@@ -88,7 +88,9 @@ func (c *Core) adoptVoters() {
 		c.changes.seated = max(1, c.roster.Reconfigured)
 	}
 	for _, m := range writers {
-		c.Introduce(m)
+		if c.peers.byID[m.ID] == nil {
+			c.Introduce(m)
+		}
 	}
 }
 

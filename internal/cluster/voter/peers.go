@@ -109,7 +109,7 @@ func (ps *peers) heed(from *peer, objection peerpb.Objection, name string) error
 	return nil
 }
 
-// Introduce tells the Core of a peer that it may not have heard from.
+// Introduce tells the Core of a peer, and where to look for it while it is absent.
 func (c *Core) Introduce(m roster.Member) {
 	if m.ID == c.Self.ID {
 		return
@@ -119,7 +119,7 @@ func (c *Core) Introduce(m roster.Member) {
 		p = &peer{now: &c.awake, heard: c.awake}
 		c.peers.all, c.peers.byID[m.ID] = append(c.peers.all, p), p
 	}
-	if p.boot == 0 {
+	if !p.present() {
 		p.Member = m
 	}
 }
@@ -149,7 +149,7 @@ func (c *Core) admit(from Sender) *peer {
 	if p.givenUp {
 		c.election.Survived(c.awake, c.awake-p.heard)
 	}
-	p.connected, p.heard, p.givenUp = true, c.awake, false
+	p.Address, p.connected, p.heard, p.givenUp = from.Address, true, c.awake, false
 	return p
 }
 

@@ -18,6 +18,11 @@ func (c *Core) sendPulses() {
 		if _, retired := c.roster.Retirement(p.ID); !retired || p.present() {
 			c.World.Send(p.Member, c.pulseFor(p))
 		}
+		// Either address may be the outdated one. Two followers that have both moved would otherwise
+		// never meet, since only a writer with no leader looks in the bucket.
+		if listed, ok := c.roster.Member(p.ID); ok && !p.present() && listed.Address != p.Address {
+			c.World.Send(listed, c.pulseFor(p))
+		}
 	}
 }
 

@@ -1,0 +1,43 @@
+package voter_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
+)
+
+// These are schedules that random seeds found, cut down to what they need.
+
+func TestWritersThatHaveAllMovedMeetDespiteLateWordsFromTheOldAddresses(t *testing.T) {
+	s, _, _ := start(t, writers(3))
+	var dead []voter.Sender
+	for _, n := range s.Nodes {
+		dead = append(dead, n.Sender())
+		n.Move()
+		n.BucketDown = true
+		n.Start()
+	}
+	s.Run(time.Second)
+	for _, n := range s.Nodes {
+		for _, from := range dead {
+			n.Deliver(from, &peerpb.Pulse{})
+		}
+		n.BucketDown = false
+	}
+	s.AwaitReady(s.Nodes...)
+}
+
+func TestTwoFollowersThatHaveMovedMeetWithoutTheBucket(t *testing.T) {
+	s, _, followers := start(t, writers(5))
+	a, b := followers[0], followers[1]
+	for _, n := range []*sim.Node{a, b} {
+		n.Move()
+		n.BucketDown = true
+		n.Start()
+	}
+	s.AwaitReady(a, b)
+	s.Await("they hear each other", time.Second, func() bool { return a.Status().Near[b.ID()].Live })
+}
