@@ -296,6 +296,8 @@ type Pulse struct {
 	YourBoot uint64 `protobuf:"fixed64,16,opt,name=your_boot,json=yourBoot,proto3" json:"your_boot,omitempty"`
 	// From a leader: the last entry that the receiver has acknowledged.
 	YourMatch *Position `protobuf:"bytes,17,opt,name=your_match,json=yourMatch,proto3" json:"your_match,omitempty"`
+	// From a leader: it has a majority without the receiver, and no change of voters is under way.
+	Replaceable bool `protobuf:"varint,40,opt,name=replaceable,proto3" json:"replaceable,omitempty"`
 	// The bytes of a long message from the receiver are arriving.
 	Receiving bool      `protobuf:"varint,33,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	Objection Objection `protobuf:"varint,18,opt,name=objection,proto3,enum=keelson.peer.v1.Objection" json:"objection,omitempty"`
@@ -509,6 +511,13 @@ func (x *Pulse) GetYourMatch() *Position {
 		return x.YourMatch
 	}
 	return nil
+}
+
+func (x *Pulse) GetReplaceable() bool {
+	if x != nil {
+		return x.Replaceable
+	}
+	return false
 }
 
 func (x *Pulse) GetReceiving() bool {
@@ -916,7 +925,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\xc9\a\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\xeb\a\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
@@ -945,7 +954,8 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\tmaintains\x18  \x01(\bR\tmaintains\x12\x1b\n" +
 	"\tyour_boot\x18\x10 \x01(\x06R\byourBoot\x128\n" +
 	"\n" +
-	"your_match\x18\x11 \x01(\v2\x19.keelson.peer.v1.PositionR\tyourMatch\x12\x1c\n" +
+	"your_match\x18\x11 \x01(\v2\x19.keelson.peer.v1.PositionR\tyourMatch\x12 \n" +
+	"\vreplaceable\x18( \x01(\bR\vreplaceable\x12\x1c\n" +
 	"\treceiving\x18! \x01(\bR\treceiving\x128\n" +
 	"\tobjection\x18\x12 \x01(\x0e2\x1a.keelson.peer.v1.ObjectionR\tobjection\x12\x12\n" +
 	"\x04sent\x18\x17 \x01(\x03R\x04sent\x12\x12\n" +

@@ -41,3 +41,19 @@ func TestTwoFollowersThatHaveMovedMeetWithoutTheBucket(t *testing.T) {
 	s.AwaitReady(a, b)
 	s.Await("they hear each other", time.Second, func() bool { return a.Status().Near[b.ID()].Live })
 }
+
+// The copy knows of one voter, which seems to be a majority without it.
+func TestAnOldDiskWithOldVotersIsKeptWhileItIsNeeded(t *testing.T) {
+	s, leader, _ := start(t, writers(1))
+	n := addLearner(s)
+	s.Run(3 * time.Second) // It takes a snapshot.
+	backup := n.Backup()
+	s.Intercept = nil
+	s.AwaitReady(n)
+
+	n.RollBack(backup)
+	n.Start()
+	s.AwaitReady(n)
+	s.Commit(leader).Succeeds(time.Second)
+	equal(t, "starts over", s.Reached["start over"], 0)
+}

@@ -68,6 +68,7 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 			match.Term, _ = c.log.Term(match.Index)
 		}
 		pulse.YourMatch, pulse.BucketInDoubt, pulse.Behind = peerpb.NewPosition(match), c.meter.BucketInDoubt(), c.leading.behind
+		pulse.Replaceable = c.rosterIdle() && c.quorums.Quorum(func(id uint64) bool { return id != to.ID && c.live(id) })
 	}
 	return pulse
 }

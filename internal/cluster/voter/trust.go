@@ -88,11 +88,12 @@ func (c *Core) checkAcknowledged(from *peer) {
 
 // lostEntry deals with a disk that has proved old. Raft never sends a leader's entry twice to a voter
 // that has acknowledged it, so either the id or the term must change. A new id costs no election, but
-// takes a majority of the others. Without one, this disk is still needed.
+// takes a majority of the others. Without one, this disk is still needed. Only the leader can tell,
+// since the voters on an old disk are old too.
 func (c *Core) lostEntry(leader *peer, term, index uint64) {
-	switch others := func(id uint64) bool { return id != c.Self.ID && c.live(id) }; {
+	switch {
 	case term < c.raft.BasicStatus().GetTerm():
-	case len(c.quorums.New) == 0 || c.quorums.Quorum(others):
+	case leader.pulse.GetReplaceable():
 		c.stop(fmt.Errorf("%w: %s saw it acknowledge entry %d, which it lacks", ErrStartOver, leader.Name, index))
 	default:
 		c.Logger.Warn("this disk is old, and catches up in a new term", "leader", leader.Name, "lacks", index)
