@@ -105,6 +105,9 @@ func (e *Evidence) Acknowledged(id uint64) uint64 {
 	return e.round.marks[id]
 }
 
+// Proven returns the highest mark that has its evidence.
+func (e *Evidence) Proven() uint64 { return e.round.proven }
+
 // Release returns the messages that now have their evidence, in the order in which they came.
 func (e *Evidence) Release(s Situation) (released []*raftpb.Message) {
 	r := &e.round

@@ -1,8 +1,11 @@
 package voter_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
@@ -56,4 +59,26 @@ func TestAnOldDiskWithOldVotersIsKeptWhileItIsNeeded(t *testing.T) {
 	s.AwaitReady(n)
 	s.Commit(leader).Succeeds(time.Second)
 	equal(t, "starts over", s.Reached["start over"], 0)
+}
+
+// Of the three that make the majority, two have acknowledged more than the ledger can record. Raft
+// has seen neither, and commits nothing.
+func TestAcknowledgementsThatCommitNothingAreNoProgress(t *testing.T) {
+	s, leader, followers := start(t, writers(5))
+	ahead, behind := followers[0], followers[1]
+	s.Drop(raftpb.MsgApp, leader, followers[2])
+	s.Drop(raftpb.MsgApp, leader, followers[3])
+	s.Run(time.Second)
+
+	var first uint64
+	s.Watch(func(from, to *sim.Node, m *raftpb.Message) bool {
+		if from == leader && len(m.GetEntries()) > 0 {
+			first = cmp.Or(first, m.GetEntries()[0].GetIndex())
+			return to == behind && m.GetIndex()+uint64(len(m.GetEntries())) > first
+		}
+		return from == ahead && m.GetType() == raftpb.MsgAppResp && m.GetIndex() == first
+	})
+	s.Await("an entry is sent", time.Second, func() bool { return first != 0 })
+	s.Commit(leader)
+	s.AwaitSuccessor(leader, 5*time.Second)
 }

@@ -53,13 +53,14 @@ func (c *Core) reviewResults() {
 }
 
 // atWork reports whether a voter does its part toward the next commit. Slow progress is progress: it
-// may still be receiving the entries, writing them, or loading a snapshot.
+// may still be receiving the entries, writing them, or loading a snapshot. An acknowledgement that has its
+// evidence has done all that it can, even if it has committed nothing because the others' are still held.
 func (c *Core) atWork(id uint64) bool {
 	commit, p := model.Position{Index: c.hard.GetCommit(), Term: c.term()}, c.peers.byID[id]
 	switch {
 	case !c.live(id):
 		return false
-	case commit.Index == c.last.Index, id == c.Self.ID, c.evidence.Acknowledged(id) > commit.Index:
+	case commit.Index == c.last.Index, id == c.Self.ID, c.evidence.Acknowledged(id) > max(commit.Index, c.evidence.Proven()):
 		return true
 	}
 	return p.pulse.GetReceiving() || c.awake < p.loadingUntil || p.pulse.GetWriting() && trust.Newer(p.pulse.GetLast().Model(), commit)
