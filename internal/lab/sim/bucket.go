@@ -117,6 +117,9 @@ func (b bucketClient) Create(ctx context.Context, key string, body []byte) (etag
 }
 
 func (b bucketClient) Swap(ctx context.Context, key string, body []byte, old string) (etag string, err error) {
+	if strings.HasPrefix(key, ledgerPrefix) {
+		b.p.c.reach(atLedgerWrite, b.p.node)
+	}
 	err = b.do(ctx, func(m *bucket.Memory) (err error) {
 		etag, err = m.Swap(context.Background(), key, body, old)
 		b.p.c.checkPut(b.p.node, key, body, err)

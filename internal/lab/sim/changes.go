@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"maps"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
@@ -26,6 +27,18 @@ func (c *Cluster) NewChange() *Change { return c.write(looseTable, 0, 0) }
 
 // NewLargeChange uploads many files, and returns the one change that adds them.
 func (c *Cluster) NewLargeChange(files int) *Change { return c.writeFiles(files, looseTable, 0, 0) }
+
+// newBulkChange returns a change that is long on the wire and costs the checks little: its files have
+// no objects, and no maintenance looks at their table.
+func (c *Cluster) newBulkChange() *Change {
+	var change model.Change
+	for range pick(c, 50, 400) {
+		id := c.newID()
+		key := executor{}.Key(bulkTable, "", id) + strings.Repeat("-long", 40)
+		change.Add = append(change.Add, encodeRows([]row{{Time: c.trueTime().UnixNano()}}).File(id, key, bulkTable))
+	}
+	return c.commit(change, func() {})
+}
 
 func (c *Cluster) write(table string, age, spread time.Duration) *Change {
 	return c.writeFiles(1, table, age, spread)

@@ -22,6 +22,7 @@ type votes struct {
 	latest      map[uint64]ballot
 	candidacies map[ballot]candidacy
 	// forgotten is the newest saved entry that an id had made durable when its disk was rolled back.
+	// It is kept until the id has recovered.
 	forgotten map[uint64]model.Position
 }
 
@@ -51,6 +52,7 @@ func (v *votes) binds(b ballot) bool {
 func (c *Cluster) notePromises(id uint64) {
 	maps.DeleteFunc(c.votes.cast, func(b ballot, _ uint64) bool { return b.id == id })
 	delete(c.votes.latest, id)
+	c.votes.forgotten[id] = model.Position{}
 	for _, entry := range slices.Backward(c.history.entries) {
 		if at := entry.view.Position(); slices.Contains(c.history.holders[at], id) {
 			c.votes.forgotten[id] = at
@@ -67,8 +69,10 @@ func (c *Cluster) checkMessage(w *writer, message proto.Message) {
 		case m.GetReject():
 		case m.GetType() == raftpb.MsgVote:
 			c.votes.candidacies[ballot{m.GetFrom(), m.GetTerm()}] = candidacy{w, model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}}
+			c.checkFloor(w, ballot{m.GetFrom(), m.GetTerm()})
 		case m.GetType() == raftpb.MsgVoteResp:
 			c.checkVote(m.GetFrom(), m.GetTerm(), m.GetTo())
+			c.checkFloor(w, ballot{m.GetTo(), m.GetTerm()})
 		case m.GetType() == raftpb.MsgAppResp:
 			if voted := c.votes.latest[m.GetFrom()]; m.GetTerm() < voted.term && c.votes.binds(voted) {
 				c.violate(Disks, "%s acknowledged an entry in term %d after it had voted in term %d", w.node.Name, m.GetTerm(), voted.term)
@@ -90,9 +94,30 @@ func (c *Cluster) checkVote(voter, term, candidate uint64) {
 	if voter != candidate && term > v.latest[voter].term {
 		v.latest[voter] = ballot{candidate, term}
 	}
-	stood, found := v.candidacies[ballot{candidate, term}]
-	if log, owed := stood.log, v.forgotten[voter]; found && (log.Term < owed.Term || log.Term == owed.Term && log.Index < owed.Index) {
-		c.violate(Disks, "%x had acknowledged entry %v before its rollback, and voted in term %d for a log that ends at %v", voter, owed, term, log)
+}
+
+// checkFloor demands that a rolled-back writer votes for no log that lacks a saved entry which it has
+// forgotten. If another disk has forgotten it too, that holds only as far as the writer has been shown.
+func (c *Cluster) checkFloor(w *writer, b ballot) {
+	stood, found := c.votes.candidacies[b]
+	owed := c.votes.forgotten[w.core.Self.ID]
+	if found && behind(stood.log, owed) && (c.oldHolders(owed) < 2 || behind(stood.log, w.shownAtVote[b])) {
+		c.violate(Disks, "%s had acknowledged entry %v before its rollback, and voted in term %d for a log that ends at %v", w.node.Name, owed, b.term, stood.log)
+	}
+}
+
+// noteReceipt follows what a writer is shown, in the order in which its loop takes it.
+func (w *writer) noteReceipt(message proto.Message) {
+	switch m := message.(type) {
+	case *peerpb.Pulse:
+		if m.GetYourBoot() == w.core.Boot && !m.GetVotersPending() {
+			w.shown = newest(w.shown, model.Position{Index: m.GetApplied(), Term: m.GetAppliedTerm()})
+		}
+	case *raftpb.Message:
+		b := ballot{m.GetFrom(), m.GetTerm()}
+		if _, asked := w.shownAtVote[b]; m.GetType() == raftpb.MsgVote && !asked {
+			w.shownAtVote[b] = w.shown
+		}
 	}
 }
 
@@ -109,5 +134,6 @@ func (c *Cluster) noteRecovery(w *writer, pulse *peerpb.Pulse) {
 	if n.disk.rolledBack {
 		c.note(n.Name, "a rolled-back disk catches up under its old id")
 	}
-	n.disk.lacking, n.disk.rolledBack = false, false
+	delete(c.votes.forgotten, id)
+	n.disk.condition = condition{}
 }

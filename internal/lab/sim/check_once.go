@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -189,6 +190,10 @@ func (c *Cluster) checkPut(from *Node, key string, body []byte, err error) {
 	switch {
 	case key == maintenance.HeadKey && json.Unmarshal(body, &head) == nil:
 		c.checkGate(from, head.Term, err == nil)
+	case strings.HasPrefix(key, ledgerPrefix), strings.HasPrefix(key, witnessPrefix):
+		if err == nil {
+			c.noteRecord(from, key, body)
+		}
 	case len(body) == 0:
 		if err == nil {
 			c.note(from.Name, "a key is sealed")
@@ -219,6 +224,7 @@ func (c *Cluster) checkDelete(from *Node, keys []string) {
 	view := c.View()
 	c.tracef(from.Name, "deletes %v", keys)
 	for _, key := range keys {
+		delete(c.history.records, key)
 		switch buried, file := c.data.buried[key]; {
 		case file && buried == 0, key == maintenance.HeadKey, slices.Contains(view.Jobs().Checkpoint().GetKeys(), key):
 			c.violate(Once, "%s deleted %s, which is live", from.Name, key)

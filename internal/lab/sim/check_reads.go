@@ -30,7 +30,7 @@ func (n *Node) ReadIndex(done requests.Done) {
 // checkLabel holds what the node would answer now against what its label claims.
 func (c *Cluster) checkLabel(n *Node) {
 	view, label := n.Read()
-	if view == nil {
+	if view == nil || c.history.forked() {
 		return
 	}
 	if label.Index > c.history.last() || c.history.entries[label.Index-1].view.Position() != label.Position {

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -24,8 +23,13 @@ type history struct {
 	state *state.State
 	// entries starts at index 1.
 	entries []*saved
-	// voters is the configuration, and former the one before it.
-	voters, former roster.Voters
+	// voters is the configuration, and former is the roster that the last command was saved under.
+	voters roster.Voters
+	former roster.Roster
+	// records is what each witness, and the ledger, names as saved.
+	records map[string]model.Position
+	// fork is the first saved entry that several old disks have lost, or zero.
+	fork model.Position
 	// holders are the ids that have ever made an entry durable.
 	holders map[model.Position][]uint64
 	// changes are those of clients, by their commands.
@@ -54,7 +58,7 @@ type Change struct {
 }
 
 func newHistory() history {
-	return history{holders: map[model.Position][]uint64{}, changes: map[string]*Change{}}
+	return history{records: map[string]model.Position{}, holders: map[model.Position][]uint64{}, changes: map[string]*Change{}}
 }
 
 // found starts the history from the first state that any writer has, which is the founder's.
@@ -62,7 +66,7 @@ func (c *Cluster) found(genesis *state.View) {
 	if h := &c.history; h.state == nil {
 		var stream bytes.Buffer
 		h.state = must(snapshot.Read(must(&stream, snapshot.Write(&stream, genesis))))
-		h.voters, h.former = genesis.Roster().Voters(), genesis.Roster().Voters()
+		h.voters, h.former = genesis.Roster().Voters(), genesis.Roster()
 		h.entries = []*saved{{view: h.state.View()}}
 	}
 }
@@ -101,19 +105,15 @@ func (c *Cluster) checkApplied(w *writer, applied model.Position) {
 		if entry.Index > h.last() {
 			c.save(entry)
 		} else if known := h.entries[entry.Index-1]; known.view.Position().Term != entry.Term || !bytes.Equal(known.data, entry.Data) {
-			c.violate(Saved, "%s applied an entry of term %d at index %d, where one of term %d was saved",
-				w.node.Name, entry.Term, entry.Index, known.view.Position().Term)
+			c.lose(known.view.Position(), w, entry.Term)
+			return
 		}
 	}
 }
 
 func (c *Cluster) save(e state.Entry) {
 	h, at := &c.history, model.Position{Index: e.Index, Term: e.Term}
-	// A change of configuration counts from when the leader applies it, so that may be one behind.
-	holds := func(id uint64) bool { return slices.Contains(h.holders[at], id) }
-	if !h.voters.Quorum(holds) && !h.former.Quorum(holds) {
-		c.violate(Saved, "entry %d was saved while only %x of the voters %x had it on disk", e.Index, h.holders[at], h.voters)
-	}
+	c.checkEvidence(e)
 
 	before, outcome := c.View(), h.state.Apply(e)
 	after := h.state.View()
@@ -127,7 +127,7 @@ func (c *Cluster) save(e state.Entry) {
 
 	c.checkRoster(after.Roster())
 	if after.Roster().Reconfigured == e.Index {
-		h.voters, h.former = after.Roster().Voters(), h.voters
+		h.voters = after.Roster().Voters()
 	}
 	if change := h.changes[string(e.Data)]; change != nil && outcome.Err() == nil && outcome.Position == at {
 		c.noteEffect(change, at)

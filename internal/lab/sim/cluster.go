@@ -63,6 +63,8 @@ type Cluster struct {
 	waiting   []*question
 	violation *Violation
 	unchecked bool
+	// turning, if set, is told of each turning point.
+	turning func(turningPoint, []*Node)
 }
 
 // New returns a cluster whose nodes are about to start.

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // longestSnapshot is how long a snapshot may take to send, as if the catalog were large.
@@ -98,6 +99,9 @@ func (e *conn) Send(m proto.Message) error {
 	if err := e.failure(); err != nil {
 		return err
 	}
+	if batch, feeds := m.(*peerpb.Entries); feeds {
+		e.p.c.checkFeed(e.p.node, batch)
+	}
 	_, keepalive := m.(*peerpb.Keepalive)
 	if e.p.c.TraceMessages && !keepalive {
 		e.p.c.tracef(e.p.node.Name, "to %s: %T %v", e.remote.Name, m, m)
@@ -116,7 +120,7 @@ func (e *conn) Send(m proto.Message) error {
 func (e *conn) meddle(m proto.Message) (lost bool) {
 	c, n := e.p.c, e.p.node
 	c.absorb(e.to)
-	if c.Intercept != nil && c.Intercept(n, e.remote, m) || n.narrow && e.kind == peer.Data {
+	if c.Intercept != nil && c.Intercept(n, e.remote, m) || n.dropsData && e.kind == peer.Data {
 		return true
 	}
 	if l := e.link(); l.cut && !l.patient || !c.chance(c.Disorder) {
@@ -169,6 +173,9 @@ func (e *conn) Flush() error {
 	took := e.p.c.between(time.Millisecond, longestSnapshot)
 	for half := range slices.Chunk(data, len(data)/2+1) {
 		e.p.busy(took / 2)
+		if e.remote.Role == model.Writer {
+			e.p.c.reach(atSnapshotFetch, e.p.node, e.remote, e.remote)
+		}
 		if err := e.failure(); err != nil {
 			return err
 		}
@@ -199,6 +206,9 @@ func (e *conn) next() (packet, error) {
 func (e *conn) Receive() (proto.Message, error) {
 	for {
 		p, err := e.next()
+		if w := e.p.node.writer; w != nil && w.process == e.p {
+			w.noteReceipt(p.message)
+		}
 		if err != nil || p.message != nil {
 			return p.message, err
 		}

@@ -13,11 +13,12 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// The tables that clients write. All are compacted.
+// The tables that clients write. All but the last are compacted.
 const (
 	keptTable  = "kept"  // rolled up, with deletes and late data
 	briefTable = "brief" // rolled up, and soon expired
 	looseTable = "loose" // clients remove its files
+	bulkTable  = "bulk"  // makes changes and snapshots large
 
 	window    = time.Second
 	briefKeep = 2 * time.Second
@@ -60,7 +61,7 @@ func (executor) Key(table, _ string, id model.ID) string { return table + "/" + 
 
 func (executor) Pick(_ time.Time, candidates []model.File) []model.File {
 	const fewest = 4
-	if len(candidates) < fewest {
+	if len(candidates) < fewest || candidates[0].Table == bulkTable {
 		return nil
 	}
 	return candidates[len(candidates)-fewest:]

@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
+	"path"
+	"strings"
 
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
@@ -12,7 +15,12 @@ import (
 const dataDir = "data"
 
 // Directory is a copy of a data directory. The zero value is an empty one.
-type Directory struct{ files *disk.Memory }
+type Directory struct {
+	files   *disk.Memory
+	damaged bool
+}
+
+func (d Directory) id() uint64 { return node.StoredID(d.files, dataDir) }
 
 // drive is a machine's disk.
 type drive struct {
@@ -23,16 +31,25 @@ type drive struct {
 	syncing int
 	// backups are the earlier states to which a fault may roll it back.
 	backups []Directory
-	// lacking holds while the cluster cannot count on this disk: it is new, wiped or rolled back, and
-	// its node does not yet vote with all that it needs. rolledBack holds in the last case.
-	lacking, rolledBack bool
+	condition
+}
+
+// condition is what is wrong with a writer's disk. It is cleared once the writer votes with all that it needs.
+type condition struct {
+	// lacking holds while the cluster cannot count on the disk: it is new, being removed, or struck.
+	lacking bool
+	// struck is set if it has been wiped, rolledBack or damaged.
+	struck, rolledBack, damaged bool
 }
 
 // mount gives the process the disk, with the time that its calls take.
 func (p *process) mount() disk.FS {
 	d := &p.node.disk
 	d.files.ReleaseLocks()
-	d.syncing, d.files.Before = 0, func(op disk.Op, _ string) error {
+	d.syncing, d.files.Before = 0, func(op disk.Op, name string) error {
+		if op == disk.OpRename && strings.Contains(name, "snapshot") && p.node.writer != nil {
+			p.c.reach(atSnapshotWrite, p.node)
+		}
 		if op == disk.OpSync || op == disk.OpSyncDir {
 			d.syncing++
 			defer func() { d.syncing-- }()
@@ -65,24 +82,61 @@ func (n *Node) cutPower() {
 func (n *Node) storedID() uint64 { return node.StoredID(n.disk.files, dataDir) }
 
 // Backup returns a copy of the node's directory.
-func (n *Node) Backup() Directory { return Directory{n.disk.files.Clone()} }
+func (n *Node) Backup() Directory { return Directory{n.disk.files.Clone(), n.disk.damaged} }
 
 // Wipe crashes the node and empties its disk.
 func (n *Node) Wipe() {
 	n.Crash()
 	n.c.note(n.Name, "wipe")
 	n.replaceDirectory(Directory{})
+	n.disk.struck = n.Role == model.Writer
 }
 
 // RollBack crashes the node and puts a backup in the place of its directory.
 func (n *Node) RollBack(backup Directory) {
 	n.Crash()
 	n.c.note(n.Name, "rollback")
-	n.c.notePromises(n.storedID())
 	n.replaceDirectory(backup)
+	n.c.notePromises(n.storedID())
+	n.disk.struck = n.Role == model.Writer
+}
+
+// FlipBit crashes a writer and flips one bit in its log or its snapshot. A flip in the last write looks
+// like a torn one, so the disk may also have forgotten something.
+func (n *Node) FlipBit() {
+	n.Crash()
+	files := n.disk.files.Clone()
+	paths := filesUnder(files, path.Join(dataDir, pick(n.c, "log", "log", "snapshot")))
+	if len(paths) == 0 {
+		return
+	}
+	victim := pick(n.c, paths...)
+	content := must(disk.ReadFile(files, victim))
+	written := max(1, len(bytes.TrimRight(content, "\x00")))
+	at := n.c.dice.IntN(written)
+	content[at] ^= 1 << n.c.dice.IntN(8)
+	must(0, disk.WriteFile(files, victim, bytes.NewReader(content)))
+	n.c.note(n.Name, "a bit flips")
+	n.c.tracef(n.Name, "at byte %d of %d in %s", at, written, victim)
+	n.c.notePromises(n.storedID())
+	n.disk.files, n.disk.lacking, n.disk.struck, n.disk.damaged = files, true, true, true
+}
+
+// filesUnder returns the paths of the files below a directory that are not empty.
+func filesUnder(files disk.FS, dir string) (paths []string) {
+	names, _ := files.List(dir) // A new directory has neither a log nor a snapshot.
+	for _, name := range names {
+		name = path.Join(dir, name)
+		if info := must(files.Stat(name)); info.IsDir {
+			paths = append(paths, filesUnder(files, name)...)
+		} else if info.Size > 0 {
+			paths = append(paths, name)
+		}
+	}
+	return paths
 }
 
 func (n *Node) replaceDirectory(with Directory) {
-	n.disk.files = cmp.Or(with.files, disk.NewMemory()).Clone()
-	n.disk.lacking, n.disk.rolledBack, n.Exit = n.Role == model.Writer, n.storedID() != 0, nil
+	n.disk.files, n.Exit = cmp.Or(with.files, disk.NewMemory()).Clone(), nil
+	n.disk.condition = condition{lacking: n.Role == model.Writer, struck: n.disk.struck, rolledBack: n.storedID() != 0, damaged: with.damaged}
 }

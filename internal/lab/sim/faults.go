@@ -4,9 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -16,17 +13,14 @@ import (
 type fault func(s *scenario, n *Node)
 
 var faults = []fault{
-	crash, powerOff, terminate, blackOut,
+	crash, powerOff, terminate, blackOut, move,
 	pause, stutter, overload, ambush,
-	isolate, cutOneWay, cutOneLink, split, loseLargeMessages, resetConnections,
-	slowDisk, stallDisk, wipe, rollBack, forgetAcknowledgements, forgetVote,
-	troubleBucket, cutBucket, slowBucket,
+	isolate, cutOneWay, cutOneLink, split, loseLargeMessages, narrowLinks, resetConnections,
+	slowDisk, stallDisk, wipe, flipBit, rollBack, rollBackAfterOutage, forgetAcknowledgements, forgetVote,
+	troubleBucket, throttleBucket, cutBucket, slowBucket,
 	skewClock, leap,
 	transfer, removeWriter, addWriter, churn,
 }
-
-// exileFaults are those that a minority may keep once the others have stopped.
-var exileFaults = []fault{crash, powerOff, pause, isolate, cutOneWay, loseLargeMessages, stallDisk}
 
 // strike injects faults until the calm. Half of them go to the leader.
 func (s *scenario) strike() {
@@ -43,39 +37,24 @@ func (s *scenario) strike() {
 	pick(s.Cluster, s.faults...)(s, target)
 }
 
-// strikeAtTurningPoints aims faults at the moments that random times would seldom hit: a vote, a
-// handover, a snapshot, a change of membership.
-func (s *scenario) strikeAtTurningPoints(from, to *Node, message proto.Message) (drop bool) {
-	m, _ := message.(*raftpb.Message)
-	reconfigures := slices.ContainsFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal })
-	turning := reconfigures || slices.Contains([]raftpb.MessageType{raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow}, m.GetType())
-	if turning && s.chance(s.aim) {
-		s.backUp(to)
-		s.After(s.between(s.Latency/4, 8*s.Latency), func() {
-			if !s.calm {
-				s.Reached["a fault at a turning point"]++
-				pick(s.Cluster, s.faults...)(s, pick(s.Cluster, from, to))
-			}
-		})
-	}
-	return false
-}
-
-func (s *scenario) undo(end func()) {
-	s.After(s.between(20*time.Millisecond, s.longestFault), func() {
+// later does something after a delay, unless the faults have stopped by then.
+func (s *scenario) later(delay time.Duration, do func()) {
+	s.After(delay, func() {
 		if !s.calm {
-			end()
+			do()
 		}
 	})
 }
+
+func (s *scenario) undo(end func()) { s.later(s.between(20*time.Millisecond, s.longestFault), end) }
 
 func (s *scenario) writers() []*Node {
 	return s.Select(func(n *Node) bool { return n.Role == model.Writer })
 }
 
-// oneOrAll returns n, or now and then every node.
+// oneOrAll returns n, or now and then during the storm every node.
 func (s *scenario) oneOrAll(n *Node) []*Node {
-	if s.chance(0.25) {
+	if !s.calm && s.chance(0.25) {
 		return s.Nodes
 	}
 	return []*Node{n}
@@ -100,6 +79,16 @@ func blackOut(s *scenario, _ *Node) {
 	s.note("fault", "blackout")
 	for _, n := range s.writers() {
 		powerOff(s, n)
+	}
+}
+
+// move restarts a writer, or now and then all of them, at a new address.
+func move(s *scenario, n *Node) {
+	for _, n := range s.oneOrAll(n) {
+		if n.Role == model.Writer {
+			n.Move()
+			s.undo(n.Start)
+		}
 	}
 }
 
@@ -183,8 +172,29 @@ func split(s *scenario, _ *Node) {
 
 func loseLargeMessages(s *scenario, n *Node) {
 	s.note(n.Name, "large messages are lost")
-	n.narrow = true
-	s.undo(func() { n.narrow = false })
+	n.dropsData = true
+	s.undo(func() { n.dropsData = false })
+}
+
+// throttleLinks limits each connection to and from a machine.
+func (s *scenario) throttleLinks(n *Node, bytesPerSecond int) {
+	for _, other := range s.Nodes {
+		s.Throttle(n, other, bytesPerSecond)
+		s.Throttle(other, n, bytesPerSecond)
+	}
+}
+
+// narrowBandwidth carries the heartbeats, and takes up to seconds over a large change.
+func (s *scenario) narrowBandwidth() int { return pick(s.Cluster, 40<<10, 200<<10) }
+
+func narrowLinks(s *scenario, n *Node) {
+	bandwidth := s.narrowBandwidth()
+	for _, n := range s.oneOrAll(n) {
+		s.note(n.Name, "narrow links")
+		s.throttleLinks(n, bandwidth)
+		s.undo(func() { s.throttleLinks(n, 0) })
+	}
+	s.send(s.newBulkChange(), maxAttempts)
 }
 
 func resetConnections(s *scenario, n *Node) {
@@ -197,99 +207,19 @@ func resetConnections(s *scenario, n *Node) {
 	n.breakConns(func(end *conn) bool { return end.kind == peer.Feed && !end.dialed })
 }
 
-func slowDisk(s *scenario, n *Node) {
-	s.note(n.Name, "slow disk")
-	n.Sync = s.between(10*time.Millisecond, 400*time.Millisecond)
-	s.undo(func() { n.Sync = s.sync })
-}
-
-func stallDisk(s *scenario, n *Node) {
-	n.StallDisk(true)
-	s.undo(func() { n.StallDisk(false) })
-}
-
-// spares reports whether the sound disks of the other writers are a majority. Nothing is promised
-// to a cluster that loses more.
-func (s *scenario) spares(lost ...*Node) bool {
-	writers := s.writers()
-	sound := s.Select(func(n *Node) bool { return n.Role == model.Writer && !n.disk.lacking && !slices.Contains(lost, n) })
-	return lost[0].Role == model.Writer && 2*len(sound) > len(writers)
-}
-
-func wipe(s *scenario, n *Node) {
-	if s.spares(n) {
-		pick(s.Cluster, n.Crash, n.PowerOff)()
-		n.Wipe()
-		s.undo(n.Start)
-	}
-}
-
-func (s *scenario) backUp(n *Node) { n.disk.backups = append(n.disk.backups, n.Backup()) }
-
-// rollBack favours recent copies, which are the hardest to tell from the real disk.
-func rollBack(s *scenario, n *Node) {
-	if backups := n.disk.backups; len(backups) > 0 && s.spares(n) {
-		if s.chance(0.7) {
-			backups = backups[max(0, len(backups)-3):]
-		}
-		pick(s.Cluster, n.Crash, n.PowerOff)()
-		n.RollBack(pick(s.Cluster, backups...))
-		s.undo(n.Start)
-	}
-}
-
-// forgetAcknowledgements lets a bare majority save some entries, and then takes away the leader and
-// the others' memory of them, as far as a minority goes.
-func forgetAcknowledgements(s *scenario, _ *Node) {
-	leader := s.Leader()
-	if leader == nil {
-		return
-	}
-	followers := slices.DeleteFunc(s.writers(), func(n *Node) bool { return n == leader })
-	s.dice.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
-	lagging, forgetful := followers[:len(followers)/2], followers[len(followers)/2:]
-	s.sever("lagging minority", func(from, to *Node) bool { return from == leader && slices.Contains(lagging, to) })
-	for _, n := range forgetful {
-		s.restoreSoon(n, s.between(50*time.Millisecond, time.Second))
-	}
-	s.After(s.between(50*time.Millisecond, time.Second), func() {
-		if !s.calm {
-			pick(s.Cluster, crash, powerOff, pause, isolate, cutOneLink)(s, leader)
-		}
-	})
-}
-
-// forgetVote starts an election that its leader does not see, and rolls a voter back to before it.
-func forgetVote(s *scenario, n *Node) {
-	if leader := s.Leader(); leader != nil {
-		s.Reset(leader, n)
-		sides := s.dice.Uint64() | s.dice.Uint64()
-		s.sever("hidden election", func(from, to *Node) bool {
-			return from == leader && sides>>to.index&1 == 1 || to == leader && sides>>from.index&1 == 1
-		})
-		s.restoreSoon(n, s.between(100*time.Millisecond, 300*time.Millisecond))
-	}
-}
-
-// restoreSoon rolls a writer back to this moment after a delay, too quickly for its witness to help.
-func (s *scenario) restoreSoon(n *Node, delay time.Duration) {
-	backup := n.Backup()
-	s.After(delay, func() {
-		if !s.calm && s.spares(n) {
-			cutBucket(s, n)
-			n.RollBack(backup)
-			s.After(s.between(time.Millisecond, 300*time.Millisecond), n.Start)
-			if s.chance(0.5) {
-				pick(s.Cluster, cutOneLink, split)(s, n)
-			}
-		}
-	})
-}
-
 func troubleBucket(s *scenario, n *Node) {
 	for _, n := range s.oneOrAll(n) {
+		s.note(n.Name, "bucket trouble")
 		n.BucketTrouble = pick(s.Cluster, 0.1, 0.3, 1)
 		s.undo(func() { n.BucketTrouble = s.bucketTrouble })
+	}
+}
+
+func throttleBucket(s *scenario, n *Node) {
+	for _, n := range s.oneOrAll(n) {
+		s.note(n.Name, "the bucket throttles")
+		n.BucketThrottle = pick(s.Cluster, 0.3, 0.9)
+		s.undo(func() { n.BucketThrottle = 0 })
 	}
 }
 

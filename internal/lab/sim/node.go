@@ -52,8 +52,8 @@ type Node struct {
 	disk    drive
 	// dark is set while the machine has no power, and so refuses no connection.
 	dark bool
-	// narrow is set while only small messages leave it.
-	narrow bool
+	// dropsData is set while only small messages leave it.
+	dropsData bool
 	// ambush, if set, is called as a task is about to call the bucket, the log or a peer.
 	ambush func()
 	// removing is set while an operator's request to remove it is open.

@@ -22,6 +22,10 @@ type writer struct {
 	checked uint64
 	// leading is the term that it leads, or zero.
 	leading uint64
+	// recorded is what the bucket named as saved when it started. shown is the newest saved entry that
+	// the bucket or a peer has named to it, and shownAtVote the same when it was last asked for a vote.
+	recorded, shown model.Position
+	shownAtVote     map[ballot]model.Position
 	// sides are the connections on which messages come that no peer has just sent.
 	sides map[voter.Sender]*conn
 }
@@ -47,7 +51,10 @@ type observer struct{ *process }
 
 func (o observer) Started(core *voter.Core) {
 	o.c.tracef(o.node.Name, "runs as %x", core.Self.ID)
-	o.node.writer = &writer{process: o.process, core: core, sides: map[voter.Sender]*conn{}}
+	o.node.writer = &writer{
+		process: o.process, core: core, recorded: o.c.history.recorded(),
+		shownAtVote: map[ballot]model.Position{}, sides: map[voter.Sender]*conn{},
+	}
 	o.c.votes.writers = append(o.c.votes.writers, core.Self.ID)
 	if view := o.node.replica.View(); view != nil {
 		o.c.found(view)
@@ -64,14 +71,15 @@ func (o observer) Sending(m proto.Message) {
 
 func (o observer) Flushed(core *voter.Core) {
 	c, w := o.c, o.node.writer
-	if o.dead {
+	if o.dead || c.history.forked() {
 		return
 	}
+	// Raft's voters and the roster change only with an entry or a snapshot, and either moves this index.
 	if _, applied := core.Progress(); applied.Index > w.checked {
+		if err := core.CheckVoters(); err != nil {
+			c.violate(Saved, "Raft's voters on %s are not the roster's: %v", o.node.Name, err)
+		}
 		c.checkApplied(w, applied)
-	}
-	if err := core.CheckVoters(); err != nil {
-		c.violate(Saved, "Raft's voters on %s are not the roster's: %v", o.node.Name, err)
 	}
 	if term, leader := core.Leader(); leader != 0 {
 		c.checkLeader(term, leader)
@@ -111,5 +119,5 @@ func (o observer) Ended(err error) {
 		o.c.violate(Disks, "%s set a sound disk aside: %v", n.Name, err)
 	}
 	o.c.note(n.Name, "start over")
-	n.disk.rolledBack = false
+	n.disk.rolledBack, n.disk.damaged = false, false
 }

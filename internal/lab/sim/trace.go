@@ -47,6 +47,9 @@ func (r recorder) Handle(_ context.Context, record slog.Record) error {
 	}
 	c.Reached[what]++
 	c.tracef(r.node.Name, "%s%s", what, details.String())
+	if w := r.node.writer; w != nil && what == "cleared to take part: the bucket" {
+		w.shown = newest(w.shown, w.recorded)
+	}
 	if what == node.AnsweredTwice {
 		c.violate(Lead, "%s answered one request twice", r.node.Name)
 	}

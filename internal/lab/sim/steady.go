@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// harmless is something that must not end a term: a fault that strikes all writers alike, or the
+// restart of a follower. restoreAll ends it.
+type harmless struct {
+	name  string
+	begin func(s *scenario)
+}
+
+var harmlessFaults = []harmless{
+	{"slow disks", func(s *scenario) {
+		sync := s.between(30*time.Millisecond, 400*time.Millisecond)
+		s.onAll(func(n *Node) { n.Sync = sync })
+	}},
+	{"a throttling bucket", func(s *scenario) {
+		share := pick(s.Cluster, 0.3, 0.6, 0.9)
+		s.onAll(func(n *Node) { n.BucketThrottle = share })
+	}},
+	{"a slow bucket", func(s *scenario) {
+		latency := s.between(200*time.Millisecond, 2*time.Second)
+		s.onAll(func(n *Node) { n.BucketLatency = latency })
+	}},
+	{"a dead bucket", func(s *scenario) { s.onAll(func(n *Node) { n.BucketDown = true }) }},
+	{"load", func(s *scenario) {
+		load := 1 + 2*s.dice.Float64()
+		s.onAll(func(n *Node) { n.Load = load * (0.9 + 0.2*s.dice.Float64()) })
+	}},
+	{"narrow links", func(s *scenario) {
+		bandwidth := s.narrowBandwidth()
+		s.onAll(func(n *Node) { s.throttleLinks(n, bandwidth) })
+		s.send(s.newBulkChange(), maxAttempts)
+	}},
+	{"a follower's restart", func(s *scenario) {
+		leader := s.Leader()
+		n := pick(s.Cluster, s.Select(func(n *Node) bool { return n.Role == model.Writer && n != leader })...)
+		pick(s.Cluster, crash, powerOff, terminate)(s, n)
+	}},
+}
+
+func (s *scenario) onAll(do func(*Node)) {
+	for _, n := range s.Nodes {
+		do(n)
+	}
+}
+
+// demandSteadyLead holds a cluster at rest to its term, through one harmless fault and its end.
+func (s *scenario) demandSteadyLead() {
+	if s.Writers < 3 {
+		return
+	}
+	disorder, trouble := s.Disorder, s.bucketTrouble
+	s.Disorder, s.bucketTrouble = 0, 0
+	s.restoreAll()
+	if !s.Until(settleWithin, clientPause, func() bool { return s.ruled && s.unsettledMembers(0) == "" }) {
+		s.violate(Liveness, "the cluster has not formed in %v", settleWithin)
+		return
+	}
+
+	term, fault := s.View().Position().Term, pick(s.Cluster, harmlessFaults...)
+	s.note("scenario", "the lead must bear "+fault.name)
+	fault.begin(s)
+	s.Run(s.between(time.Second, 6*time.Second))
+	s.tracef("scenario", "the end of %s", fault.name)
+	s.restoreAll()
+	s.reviveAll()
+	s.Run(time.Second)
+	for _, n := range s.writers() {
+		if n.writer != nil && n.writer.term() > term {
+			s.violate(Lead, "%s ended term %d", fault.name, term)
+		}
+	}
+	s.Disorder, s.bucketTrouble = disorder, trouble
+	s.restoreAll()
+}
