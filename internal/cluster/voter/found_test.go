@@ -82,3 +82,26 @@ func TestAcknowledgementsThatCommitNothingAreNoProgress(t *testing.T) {
 	s.Commit(leader)
 	s.AwaitSuccessor(leader, 5*time.Second)
 }
+
+func TestALossThatTheBucketShowsOnlyAfterTheLogIsTrimmedHalts(t *testing.T) {
+	s, leader, _ := start(t, sim.Config{Writers: 3, Tail: shortTail})
+	var backups []sim.Directory
+	for _, n := range s.Nodes {
+		backups = append(backups, n.Backup())
+	}
+	s.Commit(leader).Succeeds(promptly)
+	s.Run(1200 * ms) // The witnesses have seen it.
+
+	s.ExceedPromises()
+	setBucket(false, s.Nodes...)
+	for i, n := range s.Nodes {
+		n.RollBack(backups[i])
+		n.Start()
+	}
+	s.Run(10 * time.Second)
+	setBucket(true, s.Nodes...)
+	s.Await("the cluster halts", 2*time.Second, func() bool {
+		view, _ := leader.Read()
+		return view.Jobs().Halt() != ""
+	})
+}

@@ -107,15 +107,31 @@ type history struct {
 	// witnessed holds the entries that the witnesses and the ledger called saved when this process first
 	// read them. Either may already be of the new history, so the newer does not speak for both.
 	witnessed []model.Position
+	// firsts holds the first entry that this process has applied in each term. The log may have been
+	// trimmed past an entry by the time that something names it.
+	firsts []model.Position
 	// lost says how the loss showed, and nextHalt is when the cluster is told again.
 	lost     string
 	nextHalt time.Duration
 }
 
+// maxFirsts bounds the terms that are remembered.
+const maxFirsts = 256
+
+func (h *history) applied(at model.Position) {
+	if n := len(h.firsts); n == 0 || h.firsts[n-1].Term < at.Term {
+		h.firsts = append(h.firsts[max(0, n+1-maxFirsts):], at)
+	}
+}
+
 // contradicts reports whether the applied log cannot be of one history with a saved entry.
 func (c *Core) contradicts(saved model.Position) bool {
+	// An entry of a later term stands at or before its index.
+	if i := slices.IndexFunc(c.history.firsts, func(first model.Position) bool { return first.Term > saved.Term }); i >= 0 && c.history.firsts[i].Index <= saved.Index {
+		return true
+	}
 	if saved.Index > c.applied.Index {
-		return saved.Term < c.applied.Term
+		return false
 	}
 	term, err := c.log.Term(saved.Index)
 	return saved.Index > 0 && (saved.Term > c.applied.Term || err == nil && term != saved.Term)
