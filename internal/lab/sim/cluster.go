@@ -110,7 +110,9 @@ func (c *Cluster) Run(d time.Duration) {
 			e.do()
 		}
 	}
-	c.now = end
+	if c.violation == nil {
+		c.now = end
+	}
 }
 
 func (c *Cluster) catchPanic() {

@@ -45,12 +45,12 @@ func flipBit(s *scenario, n *Node) {
 func (s *scenario) backUp(n *Node) { n.disk.backups = append(n.disk.backups, n.Backup()) }
 
 // mayRollBack allows one old disk whatever else is wrong, and several as far as a minority goes. A
-// copy with another id, or with damage, is as good as a wiped disk. A sole writer has no second disk
-// to go by; rollBackMajority is for that one.
+// copy with another id, or with damage, is as good as a wiped disk. What a sole voter has saved is on
+// one disk; rollBackMajority is for that.
 func (s *scenario) mayRollBack(n *Node, backup Directory) bool {
 	alone := !slices.ContainsFunc(s.Nodes, func(other *Node) bool { return other != n && other.disk.struck })
-	return s.spares(n) ||
-		alone && n.Role == model.Writer && len(s.history.voters.New) > 1 && !backup.damaged && backup.id() == n.storedID()
+	sole := len(s.history.voters.New) < 2 || len(s.history.former.Voters().New) < 2 || len(s.history.former.Voters().Old) == 1
+	return s.spares(n) || alone && !sole && n.Role == model.Writer && !backup.damaged && backup.id() == n.storedID()
 }
 
 // rollBack favours recent copies, which are the hardest to tell from the real disk.
