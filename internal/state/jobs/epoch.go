@@ -6,12 +6,12 @@ import (
 )
 
 // BeginEpoch accepts a history that an operator has restored, without the files whose objects are
-// lost. The restore is the first tenure of the epoch: it has put that into the head.
+// lost. The restore is the first intent of the epoch: it has put that into the head.
 //
 // It holds the sweep, because the objects that the lost history saved now look like orphans. It
 // forgets the checkpoints, which that history may have deleted.
 func (s *State) BeginEpoch(restore *logpb.Tenure, lost []model.File, clock Clock) {
-	s.halt, s.gated, s.tenures, s.checkpoints = "", true, []*logpb.Tenure{restore}, nil
+	s.halt, s.gated, s.intents, s.checkpoints = "", true, []*logpb.Tenure{restore}, nil
 	s.holdSweep(true)
 	// A lost rollup is made again. The rollup of lost raw data is frozen: it is the better record.
 	for _, file := range lost {

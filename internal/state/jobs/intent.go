@@ -40,11 +40,11 @@ func (s *State) intend(intent *logpb.Intent, env Env) error {
 	if err := s.openAll(intent.GetJobs(), env, s.checkIntended); err != nil {
 		return err
 	}
-	earlier := s.tenures
+	earlier := s.intents
 	if n := len(earlier); n > 0 && earlier[n-1].Term == intent.GetTerm() && earlier[n-1].Nonce == intent.GetNonce() {
 		earlier = earlier[:n-1]
 	}
-	s.tenures = appendLatest(earlier, &logpb.Tenure{Term: intent.GetTerm(), Nonce: intent.GetNonce(), Index: env.At.Index}, maxTenures)
+	s.intents = appendLatest(earlier, &logpb.Tenure{Term: intent.GetTerm(), Nonce: intent.GetNonce(), Index: env.At.Index}, maxIntents)
 	if s.sweep.Founded == 0 {
 		s.sweep = proto.CloneOf(s.sweep)
 		s.sweep.Founded = env.Clock.Wall
@@ -147,9 +147,9 @@ func reserve(job *logpb.Job, catalog Catalog) error {
 
 // LatestIntent returns the index of the last intent that a leader committed under a nonce.
 func (v *View) LatestIntent(term, nonce uint64) (index uint64, found bool) {
-	for _, tenure := range slices.Backward(v.tenures) {
-		if tenure.Term == term && tenure.Nonce == nonce {
-			return tenure.Index, true
+	for _, intent := range slices.Backward(v.intents) {
+		if intent.Term == term && intent.Nonce == nonce {
+			return intent.Index, true
 		}
 	}
 	return 0, false
@@ -160,7 +160,7 @@ func (v *View) HasIntent(term, nonce, index uint64) bool {
 	if latest, found := v.LatestIntent(term, nonce); found {
 		return index <= latest
 	}
-	return len(v.tenures) == maxTenures && term < v.tenures[0].Term
+	return len(v.intents) == maxIntents && term < v.intents[0].Term
 }
 
 // Gated reports whether a leader's job has landed in this epoch, so that a head must exist.

@@ -18,12 +18,12 @@ type Part struct {
 	Encode func() []byte
 }
 
-func (v *View) tapes() []*tape { return []*tape{&v.tombstones, &v.runs, &v.orders} }
+func (v *View) queues() []*queue { return []*queue{&v.tombstones, &v.runs, &v.orders} }
 
 // Parts returns the view's stored form. Equal states have equal parts.
 func (v *View) Parts() []Part {
 	parts := []Part{{Encode: func() []byte { return marshal(v.proto()) }}}
-	for _, t := range v.tapes() {
+	for _, t := range v.queues() {
 		for _, c := range t.full {
 			parts = append(parts, Part{c.digest, func() []byte { return c.data }})
 		}
@@ -33,8 +33,8 @@ func (v *View) Parts() []Part {
 }
 
 func (v *View) proto() *logpb.JobsState {
-	stored := &logpb.JobsState{Open: v.open, Setbacks: v.setbacks, Tenures: v.tenures, Sweep: v.sweep, Gated: v.gated, Halt: v.halt, Checkpoints: v.checkpoints}
-	for _, t := range v.tapes() {
+	stored := &logpb.JobsState{Open: v.open, Setbacks: v.setbacks, Tenures: v.intents, Sweep: v.sweep, Gated: v.gated, Halt: v.halt, Checkpoints: v.checkpoints}
+	for _, t := range v.queues() {
 		stored.Tapes = append(stored.Tapes, &logpb.JobsState_Tape{First: t.first, End: t.end})
 	}
 	for t := range v.Tables() {
@@ -77,10 +77,10 @@ func (s *State) load(parts [][]byte) (err error) {
 	if err := proto.Unmarshal(parts[0], &stored); err != nil {
 		return err
 	}
-	if stored.Sweep == nil || len(stored.Tapes) != len(s.tapes()) {
+	if stored.Sweep == nil || len(stored.Tapes) != len(s.queues()) {
 		return errMissingPart
 	}
-	s.open, s.setbacks, s.tenures, s.sweep = stored.Open, stored.Setbacks, stored.Tenures, stored.Sweep
+	s.open, s.setbacks, s.intents, s.sweep = stored.Open, stored.Setbacks, stored.Tenures, stored.Sweep
 	s.gated, s.halt = stored.Gated, stored.Halt
 	s.checkpoints = stored.Checkpoints
 	for _, b := range s.setbacks {
@@ -94,7 +94,7 @@ func (s *State) load(parts [][]byte) (err error) {
 		}
 	}
 	parts = parts[1:]
-	for i, t := range s.tapes() {
+	for i, t := range s.queues() {
 		minRecord := 0
 		if t == &s.tombstones {
 			minRecord = stampBytes

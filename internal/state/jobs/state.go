@@ -44,7 +44,7 @@ const (
 	maxStretches  = 16_384
 	maxTombstones = 32_000_000
 	maxSetbacks   = 1024
-	maxTenures    = 256
+	maxIntents    = 256
 	maxRuns       = 100_000
 	maxOrders     = 10_000
 )
@@ -95,15 +95,16 @@ type View struct {
 	directory
 	open     []*logpb.Job
 	setbacks []*logpb.Setback
-	tenures  []*logpb.Tenure
-	sweep    *logpb.Sweep
-	gated    bool
-	halt     string
+	// intents holds the latest intent of each recent term.
+	intents []*logpb.Tenure
+	sweep   *logpb.Sweep
+	gated   bool
+	halt    string
 
 	// checkpoints are those that are kept, oldest first.
 	checkpoints []*logpb.Checkpoint
 
-	tombstones, runs, orders tape
+	tombstones, runs, orders queue
 }
 
 // State is changed by one goroutine, in the order of the log.

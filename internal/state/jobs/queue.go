@@ -12,15 +12,15 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// chunkRecords is the number of records in a full chunk of a tape.
+// chunkRecords is the number of records in a full chunk of a queue.
 const chunkRecords = 8192
 
-// tape is a queue of numbered byte records, free of pointers. A copy of a tape is a snapshot of it,
+// queue holds numbered byte records, free of pointers. A copy of a queue is a snapshot of it,
 // because the original only ever appends past the copy's end.
 //
 // A record is stored as the length of the prefix that it shares with the one before it in its
 // chunk, the length of the rest, and the rest.
-type tape struct {
+type queue struct {
 	// first and end number the oldest record and the next one.
 	first, end uint64
 	// full begins with the chunk that holds first.
@@ -40,51 +40,51 @@ func newChunk(data []byte) chunk {
 	return chunk{hex.EncodeToString(sum[:16]), data}
 }
 
-func (t *tape) len() uint64 { return t.end - t.first }
+func (q *queue) len() uint64 { return q.end - q.first }
 
-func (t *tape) push(record []byte) {
+func (q *queue) push(record []byte) {
 	shared := 0
-	for shared < min(len(record), len(t.last)) && record[shared] == t.last[shared] {
+	for shared < min(len(record), len(q.last)) && record[shared] == q.last[shared] {
 		shared++
 	}
-	t.tail = binary.AppendUvarint(t.tail, uint64(shared))
-	t.tail = binary.AppendUvarint(t.tail, uint64(len(record)-shared))
-	t.tail = append(t.tail, record[shared:]...)
-	t.last = append(t.last[:0], record...)
-	if t.end++; t.end%chunkRecords == 0 {
-		t.full = append(t.full, newChunk(bytes.Clone(t.tail)))
-		t.tail, t.last = make([]byte, 0, len(t.tail)), nil
+	q.tail = binary.AppendUvarint(q.tail, uint64(shared))
+	q.tail = binary.AppendUvarint(q.tail, uint64(len(record)-shared))
+	q.tail = append(q.tail, record[shared:]...)
+	q.last = append(q.last[:0], record...)
+	if q.end++; q.end%chunkRecords == 0 {
+		q.full = append(q.full, newChunk(bytes.Clone(q.tail)))
+		q.tail, q.last = make([]byte, 0, len(q.tail)), nil
 	}
 }
 
 // pushMessage adds a message, and forgets the oldest records beyond the limit.
-func (t *tape) pushMessage(m proto.Message, limit uint64) {
-	t.push(marshal(m))
-	t.forget(t.end - min(t.end, limit))
+func (q *queue) pushMessage(m proto.Message, limit uint64) {
+	q.push(marshal(m))
+	q.forget(q.end - min(q.end, limit))
 }
 
 // forget drops the records numbered below n, which is at most end.
-func (t *tape) forget(n uint64) {
-	if n <= t.first {
+func (q *queue) forget(n uint64) {
+	if n <= q.first {
 		return
 	}
-	if spent := n/chunkRecords - t.first/chunkRecords; spent > 0 {
-		t.full = slices.Clone(t.full[spent:])
+	if spent := n/chunkRecords - q.first/chunkRecords; spent > 0 {
+		q.full = slices.Clone(q.full[spent:])
 	}
-	t.first = n
+	q.first = n
 }
 
 // chunk yields the records of the chunk with the given number that have not been forgotten. Each
 // is valid until the next.
-func (t *tape) chunk(number uint64, yield func([]byte) bool) bool {
-	data := t.tail
-	if i := number - t.first/chunkRecords; i < uint64(len(t.full)) {
-		data = t.full[i].data
+func (q *queue) chunk(number uint64, yield func([]byte) bool) bool {
+	data := q.tail
+	if i := number - q.first/chunkRecords; i < uint64(len(q.full)) {
+		data = q.full[i].data
 	}
 	var record []byte
 	for n := number * chunkRecords; len(data) > 0; n++ {
 		record, data, _ = nextRecord(record, data) // checked when the chunk was loaded
-		if n >= t.first && !yield(record) {
+		if n >= q.first && !yield(record) {
 			return false
 		}
 	}
@@ -92,25 +92,25 @@ func (t *tape) chunk(number uint64, yield func([]byte) bool) bool {
 }
 
 // all yields the records, oldest first. Each is valid until the next.
-func (t *tape) all() iter.Seq[[]byte] {
+func (q *queue) all() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for n := t.first / chunkRecords; n <= t.end/chunkRecords; n++ {
-			if !t.chunk(n, yield) {
+		for n := q.first / chunkRecords; n <= q.end/chunkRecords; n++ {
+			if !q.chunk(n, yield) {
 				return
 			}
 		}
 	}
 }
 
-// backward yields the messages on a tape, newest first.
+// backward yields the messages in a queue, newest first.
 func backward[M any, P interface {
 	*M
 	proto.Message
-}](t *tape) iter.Seq[P] {
+}](q *queue) iter.Seq[P] {
 	return func(yield func(P) bool) {
-		for n := t.end/chunkRecords + 1; n > t.first/chunkRecords; n-- {
+		for n := q.end/chunkRecords + 1; n > q.first/chunkRecords; n-- {
 			var records [][]byte
-			t.chunk(n-1, func(record []byte) bool {
+			q.chunk(n-1, func(record []byte) bool {
 				records = append(records, bytes.Clone(record))
 				return true
 			})
@@ -123,45 +123,45 @@ func backward[M any, P interface {
 	}
 }
 
-var errDamagedTape = errors.New("damaged list of tombstones, runs or orders")
+var errDamagedQueue = errors.New("damaged list of tombstones, runs or orders")
 
 // nextRecord decodes the record at the start of data over the one before it.
 func nextRecord(previous, data []byte) (record, rest []byte, err error) {
 	shared, n := binary.Uvarint(data)
 	if n <= 0 || shared > uint64(len(previous)) {
-		return nil, nil, errDamagedTape
+		return nil, nil, errDamagedQueue
 	}
 	length, m := binary.Uvarint(data[n:])
 	if m <= 0 || length > uint64(len(data)-n-m) {
-		return nil, nil, errDamagedTape
+		return nil, nil, errDamagedQueue
 	}
 	data = data[n+m:]
 	return append(previous[:shared], data[:length]...), data[length:], nil
 }
 
-// load fills a tape from its full chunks and its tail, and returns the parts that follow them.
-func (t *tape) load(first, end uint64, minRecord int, parts [][]byte) ([][]byte, error) {
+// load fills a queue from its full chunks and its tail, and returns the parts that follow them.
+func (q *queue) load(first, end uint64, minRecord int, parts [][]byte) ([][]byte, error) {
 	full := end/chunkRecords - first/chunkRecords
 	if first > end || full >= uint64(len(parts)) {
-		return nil, errDamagedTape
+		return nil, errDamagedQueue
 	}
-	*t = tape{first: first, end: end}
+	*q = queue{first: first, end: end}
 	for i, data := range parts[:full+1] {
 		var record []byte
 		var count uint64
 		for rest := data; len(rest) > 0; count++ {
 			var err error
 			if record, rest, err = nextRecord(record, rest); err != nil || len(record) < minRecord {
-				return nil, errDamagedTape
+				return nil, errDamagedQueue
 			}
 		}
 		switch {
 		case uint64(i) < full && count == chunkRecords:
-			t.full = append(t.full, newChunk(data))
+			q.full = append(q.full, newChunk(data))
 		case uint64(i) == full && count == end%chunkRecords:
-			t.tail, t.last = slices.Clip(data), record
+			q.tail, q.last = slices.Clip(data), record
 		default:
-			return nil, errDamagedTape
+			return nil, errDamagedQueue
 		}
 	}
 	return parts[full+1:], nil
