@@ -64,8 +64,7 @@ func TestMaintenanceMovesOffALeaderThatTheBucketRefuses(t *testing.T) {
 	defer rig.Bucket.Inject(fault.BucketFault{Node: sick.Name, Effect: fault.Reject, Status: http.StatusForbidden}).Lift()
 
 	healthy := c.client(c.writersBut(sick)...)
-	_, err := healthy.Commit(c.ctx(), adding(foreignFile("wind", hoursAgo(2))))
-	c.check(err)
+	c.check(c.postLines(c.ctx(), c.writersBut(sick)[0], lineProtocol("wind", readings(hoursAgo(2), 1))))
 	c.eventually("the window lands on another writer", func(ctx context.Context) error {
 		landed, err := healthy.Maintenance.ListRuns(ctx, connect.NewRequest(&api.ListRunsRequest{}))
 		if err == nil && (len(landed.Msg.Runs) != 1 || landed.Msg.Runs[0].Node == sick.Name) {

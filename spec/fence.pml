@@ -7,7 +7,7 @@
  * which it does so at once. The bucket knows nothing of terms. Raft is assumed: the log is one
  * sequence, and takes a leader's own proposals only during its term.
  *
- * Sealing runs alongside the new leader's gate, so every order of the two is covered.
+ * A leader seals while it reads the head, and swaps the head only once its seals have been answered.
  */
 
 #ifndef TERMS
@@ -41,7 +41,7 @@ bit everWritten[KEYS];
 byte lateSwap[KEYS]; /* by term: the ETag that it expects, plus one */
 bit lateUpload[KEYS], lateLanding[KEYS];
 
-hidden byte i, headNeverGoesBack, closedJobsCannotWrite, landsInItsTerm, windowLandsOnce, liveFilesExist, haltsOnlyIfDeposed;
+hidden byte i, headNeverGoesBack, closedJobsCannotWrite, oldTermsCannotWrite, landsInItsTerm, windowLandsOnce, liveFilesExist, haltsOnlyIfDeposed;
 
 /* What the bucket does with a request. */
 
@@ -68,6 +68,8 @@ inline create(x) {
 	closedJobsCannotWrite = key[x] == open || x == INGESTED || everWritten[x];
 #endif
 	assert(closedJobsCannotWrite);
+	oldTermsCannotWrite = x >= head || x == INGESTED || everWritten[x];
+	assert(oldTermsCannotWrite);
 	object[x] = written; everWritten[x] = 1
 }
 
@@ -140,9 +142,15 @@ done:
 #define due (landings[input] == 0)
 #endif
 
+#ifdef NO_SEAL
+#define mayClose(x) true
+#else /* a seal has been answered with yes or 412 */
+#define mayClose(x) (object[x] != absent)
+#endif
+
 #ifndef COMPACTION
 active [TERMS] proctype leader() {
-	byte mine = _pid + 1, etag;
+	byte mine = _pid + 1, etag, older = 1;
 end_inspect:
 	atomic {
 		term >= mine;
@@ -158,6 +166,13 @@ end_inspect:
 		:: else
 		fi
 	}
+#ifndef SWAP_BEFORE_SEALS
+end_seal:
+	do
+	:: atomic { older < mine && (key[older] != open || mayClose(older)) -> older++ }
+	:: older == mine -> break
+	od;
+#endif
 end_intend:
 	if
 	:: atomic { key[mine] == unused && term == mine && due -> key[mine] = open; inputOf[mine] = input }
@@ -184,12 +199,6 @@ end:
 	atomic { key[INGESTED] == live -> key[COMPACTED] = open }
 	actAndLand(COMPACTED)
 }
-#endif
-
-#ifdef NO_SEAL
-#define mayClose(x) true
-#else /* a seal has been answered with yes or 412 */
-#define mayClose(x) (object[x] != absent)
 #endif
 
 #if defined(SWEEP_OPEN_KEYS)

@@ -33,6 +33,7 @@ func TestFence(t *testing.T) {
 		"NO_HEAD_CHECK":                    "headNeverGoesBack",
 		"NO_SEAL":                          "closedJobsCannotWrite",
 		"SWEEP_SEALS":                      "closedJobsCannotWrite",
+		"SWAP_BEFORE_SEALS":                "oldTermsCannotWrite",
 		"NO_TERM_CHECK":                    "landsInItsTerm",
 		"NO_LANDED_CHECK":                  "windowLandsOnce",
 		"SWEEP_OPEN_KEYS":                  "liveFilesExist",

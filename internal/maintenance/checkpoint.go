@@ -33,6 +33,7 @@ const (
 
 // checkpointer is what a leader remembers from one checkpoint to the next.
 type checkpointer struct {
+	*worker
 	// base is the manifest at baseKey.
 	base      *snapshot.Manifest
 	baseKey   string
@@ -54,7 +55,7 @@ func (l *leader) checkpoint(ctx context.Context, _ string, _ *lane) time.Duratio
 		return idleRest
 	}
 	job := l.newJob(jobs.Checkpoint, "", model.Span{}, 0)
-	base, strays, failure := l.checkpointBase(ctx, view)
+	base, strays, failure := l.checkpointer.findBase(ctx, view)
 	if failure != nil {
 		// As a failed job it backs off, and is shown to the operator.
 		_ = l.do(ctx, job, func(context.Context, *state.View, *logpb.Job) effects { return effects{failure: failure} })
@@ -71,7 +72,7 @@ func (l *leader) checkpoint(ctx context.Context, _ string, _ *lane) time.Duratio
 		Keys: append([]string{key}, draft.Manifest.Packs()...),
 	}}
 	if l.do(ctx, job, func(context.Context, *state.View, *logpb.Job) effects {
-		return effects{result: result, write: func(ctx context.Context) error { return l.uploadCheckpoint(ctx, key, draft) }}
+		return effects{result: result, write: func(ctx context.Context, job *logpb.Job) error { return l.uploadCheckpoint(ctx, job, draft) }}
 	}) == nil {
 		l.checkpointer.base, l.checkpointer.baseKey = draft.Manifest, key
 	}
@@ -80,10 +81,13 @@ func (l *leader) checkpoint(ctx context.Context, _ string, _ *lane) time.Duratio
 
 // uploadCheckpoint copies only the packs that are under way, since a first checkpoint is as large as
 // the catalog.
-func (l *leader) uploadCheckpoint(ctx context.Context, key string, draft checkpoint.Draft) error {
+func (l *leader) uploadCheckpoint(ctx context.Context, job *logpb.Job, draft checkpoint.Draft) error {
 	for packs := range slices.Chunk(draft.Packs, checkpointWidth) {
-		err := each(l.Runtime, packs, func(_ int, pack *snapshot.Pack) error { return l.upload(ctx, object{pack.Name(), pack.Bytes()}) })
-		if err != nil {
+		var objects []object
+		for _, pack := range packs {
+			objects = append(objects, object{pack.Name(), pack.Bytes()})
+		}
+		if err := l.uploadAll(ctx, job, objects); err != nil {
 			return err
 		}
 	}
@@ -91,43 +95,43 @@ func (l *leader) uploadCheckpoint(ctx context.Context, key string, draft checkpo
 	if err != nil {
 		return err
 	}
-	return l.upload(ctx, object{key, manifest})
+	return l.uploadAll(ctx, job, []object{{job.Outputs[0], manifest}})
 }
 
-// checkpointBase returns the manifest to build on, or nil to write everything, and the objects to
+// findBase returns the manifest to build on, or nil to write everything, and the objects to
 // condemn. Were it never to look, one lost pack would spoil every checkpoint that followed.
-func (l *leader) checkpointBase(ctx context.Context, view *state.View) (base *snapshot.Manifest, strays []string, err error) {
-	ctx, cancel := l.Runtime.WithTimeout(ctx, maxPatience)
+func (c *checkpointer) findBase(ctx context.Context, view *state.View) (base *snapshot.Manifest, strays []string, err error) {
+	ctx, cancel := c.Runtime.WithTimeout(ctx, maxPatience)
 	defer cancel()
-	c, last := &l.checkpointer, view.Jobs().Checkpoint().GetKeys()
+	last := view.Jobs().Checkpoint().GetKeys()
 	if len(last) == 0 {
 		return nil, nil, nil
 	}
 	if c.baseKey != last[0] {
-		c.base, err = checkpoint.ReadManifest(ctx, l.Bucket, last[0])
+		c.base, err = checkpoint.ReadManifest(ctx, c.Bucket, last[0])
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, snapshot.ErrDamaged) {
 			return nil, nil, err
 		}
 		c.baseKey = last[0]
 	}
-	if now := l.Runtime.Now(); c.inspected.IsZero() || now.Sub(c.inspected) >= inspectionInterval {
+	if now := c.Runtime.Now(); c.inspected.IsZero() || now.Sub(c.inspected) >= inspectionInterval {
 		var found int
-		if found, strays, err = l.inspectCheckpoints(ctx, view); err != nil {
+		if found, strays, err = c.inspect(ctx, view); err != nil {
 			return nil, nil, err
 		}
 		if c.inspected = now; found < len(last) {
-			l.Logger.Error("objects of the last checkpoint are gone from the bucket; writing a whole one", "missing", len(last)-found)
+			c.Logger.Error("objects of the last checkpoint are gone from the bucket; writing a whole one", "missing", len(last)-found)
 			c.base = nil
 		}
 	}
 	return c.base, strays, nil
 }
 
-// inspectCheckpoints counts the objects of the last checkpoint, and finds those that jobs which
+// inspect counts the objects of the last checkpoint, and finds those that jobs which
 // never landed, or an earlier epoch, have left behind.
-func (l *leader) inspectCheckpoints(ctx context.Context, view *state.View) (found int, strays []string, err error) {
+func (c *checkpointer) inspect(ctx context.Context, view *state.View) (found int, strays []string, err error) {
 	work := view.Jobs()
-	for o, err := range bucket.Objects(ctx, l.Bucket, jobs.CheckpointPrefix) {
+	for o, err := range bucket.Objects(ctx, c.Bucket, jobs.CheckpointPrefix) {
 		if err != nil {
 			return 0, nil, err
 		}

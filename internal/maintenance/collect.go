@@ -37,7 +37,7 @@ func (l *leader) collect(ctx context.Context, _ string, _ *lane) time.Duration {
 		return idleRest
 	}
 	err := l.do(ctx, job, func(context.Context, *state.View, *logpb.Job) effects {
-		return effects{result: &logpb.JobResult{}, deletes: keys}
+		return effects{result: &logpb.JobResult{}, deletes: keys, paced: l.collectRate > minCollectRate}
 	})
 	switch {
 	case errors.Is(err, bucket.ErrThrottled) || errors.Is(err, context.DeadlineExceeded):

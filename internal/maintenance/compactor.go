@@ -43,17 +43,25 @@ type shardHour struct {
 type watch struct{ active, next int64 }
 
 // Compact merges files until ctx ends. The replica must hold the claims of this node's earlier runs.
-func Compact(ctx context.Context, log Log, deps Deps) {
-	view, err := awaitStart(ctx, deps.Replica)
-	if err != nil || deps.Executor == nil {
-		return
+func (w *Runner) Compact(ctx context.Context, log Log) error {
+	if err := w.Probe(ctx); err != nil {
+		return err
 	}
+	deps := w.deps
 	c := &compactor{
-		worker:  worker{Deps: deps, log: log, report: func(error) {}, resent: true},
+		worker:  newWorker(deps, log, w.calls),
 		tasks:   deps.Runtime.NewGroup(),
 		merges:  deps.Runtime.NewSemaphore(maxMerges),
 		watched: make(map[string]map[shardHour]*watch),
 	}
+	c.resent = true
+	if view, err := awaitStart(ctx, deps.Replica); err == nil && ctx.Err() == nil && deps.Executor != nil {
+		c.run(ctx, view)
+	}
+	return nil
+}
+
+func (c *compactor) run(ctx context.Context, view *state.View) {
 	defer c.tasks.Wait()
 	for _, job := range view.Jobs().Open() {
 		if job.Kind == jobs.Compaction && job.Node == c.Node { // from before a restart
@@ -176,9 +184,7 @@ func (c *compactor) prepareMerge(ctx context.Context, claimed *state.View, readI
 		}
 		e.result.Rewritten = append(e.result.Rewritten, jobs.InputOf(file))
 	}
-	output, err := c.execute(ctx, jobs.Lease, func(ctx context.Context, objects model.Objects) (model.Output, error) {
-		return c.Executor.Rewrite(ctx, objects, inputs)
-	})
+	output, err := c.rewrite(ctx, job, jobs.Lease, inputs...)
 	if err != nil {
 		return effects{failure: err}
 	}

@@ -23,6 +23,49 @@ const (
 // here. It ends when their owner replaces them, or when they expire.
 func waitsForForeign(d *jobs.PendingDelete) bool { return d.Record.Foreign > 0 }
 
+// jobOfDelete stands for the work of a pending delete. It collides with each of its jobs.
+func jobOfDelete(table string, d *jobs.PendingDelete) *logpb.Job {
+	return &logpb.Job{Kind: jobs.Delete, Table: table, MinTime: d.Span.Min, MaxTime: d.Span.Max, Cause: d.Index}
+}
+
+// findDelete returns the delete that a job carries out, or nil if it is no longer pending.
+func findDelete(view *state.View, job *logpb.Job) *jobs.PendingDelete {
+	deletes := view.Jobs().Table(job.Table).Deletes
+	if i := slices.IndexFunc(deletes, func(d jobs.PendingDelete) bool { return d.Index == job.Cause }); i >= 0 {
+		return &deletes[i]
+	}
+	return nil
+}
+
+// setBlocked records whether a pass met files that this node cannot read. The state's count of them
+// will not do: it may be an earlier leader's, while this one is rewriting them.
+func (l *leader) setBlocked(job *logpb.Job, blocked bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.blocked = slices.DeleteFunc(l.blocked, func(other *logpb.Job) bool { return jobs.Collide(job, other) })
+	if blocked {
+		l.blocked = append(l.blocked, job)
+	}
+}
+
+// blockedDelete returns a pending delete that this node cannot finish, or nil.
+func (l *leader) blockedDelete(view *state.View) *logpb.Job {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for ; len(l.blocked) > 0; l.blocked = l.blocked[1:] {
+		if findDelete(view, l.blocked[0]) != nil {
+			return l.blocked[0]
+		}
+	}
+	return nil
+}
+
+func (l *leader) deleteHasStalled(view *state.View, table string) bool {
+	return slices.ContainsFunc(view.Jobs().Open(), func(job *logpb.Job) bool {
+		return job.Kind == jobs.Delete && job.Table == table && l.hasStalled(job.Id)
+	})
+}
+
 // deleteRows makes a pass for the oldest of a table's deletes that can go on.
 func (l *leader) deleteRows(ctx context.Context, table string, _ *lane) time.Duration {
 	view := l.Replica.View()
@@ -88,6 +131,7 @@ func (l *leader) deletePass(ctx context.Context, files *meter, table string, d j
 			foreign++
 		}
 	}
+	l.setBlocked(jobOfDelete(table, &d), foreign > 0)
 	if foreign > 0 && foreign == d.Record.Foreign && len(batch.dropped)+len(batch.rewritten) == 0 {
 		return nil
 	}
@@ -115,9 +159,7 @@ func (p *deletePass) land(ctx context.Context, batch deleteBatch) error {
 func (p *deletePass) prepare(ctx context.Context, job *logpb.Job, batch deleteBatch) effects {
 	outputs := make([]*model.Output, len(batch.rewritten))
 	err := each(p.Runtime, batch.rewritten, func(i int, file model.File) error {
-		output, err := p.executeInTurn(ctx, func(ctx context.Context, objects model.Objects) (model.Output, error) {
-			return p.Executor.Rewrite(ctx, objects, []model.File{file})
-		})
+		output, err := p.rewrite(ctx, job, executeLimit, file)
 		if err == nil {
 			outputs[i] = &output
 		}

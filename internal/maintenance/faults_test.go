@@ -11,9 +11,13 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
 )
 
-var errLost = errors.New("connection reset")
+var (
+	errLost   = errors.New("connection reset")
+	errDenied = errors.New("access denied")
+)
 
 // describe names a proposal, so that a fault can pick it.
 func describe(data []byte) string {
@@ -57,9 +61,11 @@ func onBucket(fault func(ctx context.Context, call func() error) error) option {
 
 func healthy(n *node) { n.around = nil }
 
+func unprobed(n *node) { n.unprobed = true }
+
 func forwarding(n *node) { n.forwards = true }
 
-func using(executor toy) option { return func(n *node) { n.executor = executor } }
+func using(executor model.Executor) option { return func(n *node) { n.executor = executor } }
 
 func failWith(err error) func(context.Context, func() error) error {
 	return func(context.Context, func() error) error { return err }

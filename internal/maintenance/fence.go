@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	// minPatience is how long a call on the head may take before the health check hears of it.
+	// minPatience is how long a call on the head may take before it counts as failed.
 	// Patience doubles with each call that outlasts it, so a bucket that is slow for all still works.
 	minPatience = 750 * time.Millisecond
 	maxPatience = 30 * time.Second
@@ -28,21 +29,23 @@ var errHeadMissing = errors.New(HeadKey + " has been deleted; put it back, or re
 // fence is one term's hold on the head.
 type fence struct {
 	Deps
-	term  Term
-	nonce uint64
+	term     Term
+	nonce    uint64
+	progress *progress
+	// passed is the index of the latest intent that the head has named.
+	passed atomic.Uint64
 
 	// turn guards the rest. Whoever has it swaps for all who wait, so one swap gates many jobs.
 	turn machine.Semaphore
 	// fresh is set while etag, which is empty for no head, is the last that was seen and checked.
 	fresh    bool
 	etag     string
-	passed   uint64
 	attempts uint64
 	patience time.Duration
 }
 
-func newFence(deps Deps, term Term) *fence {
-	return &fence{Deps: deps, term: term, nonce: random(deps.Runtime), turn: deps.Runtime.NewSemaphore(1), patience: minPatience}
+func newFence(deps Deps, term Term, progress *progress) *fence {
+	return &fence{Deps: deps, term: term, progress: progress, nonce: random(deps.Runtime), turn: deps.Runtime.NewSemaphore(1), patience: minPatience}
 }
 
 // inspect returns once it has found a head that this leader may swap. It precedes the first intent,
@@ -54,7 +57,7 @@ func (f *fence) inspect(ctx context.Context) error {
 // pass returns once the head has named the intent at index, or a later one of this term. It fails
 // only with errOvertaken, or when ctx ends.
 func (f *fence) pass(ctx context.Context, index uint64) error {
-	return f.persist(ctx, func() bool { return f.passed >= index })
+	return f.persist(ctx, func() bool { return f.passed.Load() >= index })
 }
 
 func (f *fence) persist(ctx context.Context, done func() bool) error {
@@ -62,8 +65,10 @@ func (f *fence) persist(ctx context.Context, done func() bool) error {
 		return err
 	}
 	defer f.turn.Release()
+	step := f.progress.begin(nil, "the gate", 0)
+	defer step.end()
 	for failures := 0; !done(); {
-		err := f.step(ctx)
+		err := f.call(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
@@ -71,21 +76,24 @@ func (f *fence) persist(ctx context.Context, done func() bool) error {
 			f.countFenced()
 			return err
 		case err == nil:
+			step.advance(0)
 			continue
 		}
 		// A lost race is the bucket at work. Only one that keeps being lost is a fault.
 		if raced := errors.Is(err, bucket.ErrPrecondition) || errors.Is(err, bucket.ErrConflict); !raced || failures > 2 {
 			f.Logger.Warn("the maintenance gate failed", "error", err)
-			f.term.ReportGate(err)
-			_ = f.Runtime.Sleep(ctx, min(firstRetry<<min(failures, 8), lastRetry)) // the next step sees ctx end
+			step.fail(err)
+			_ = f.Runtime.Sleep(ctx, retryPause(failures)) // the next call sees ctx end
 		}
 		failures++
 	}
 	return nil
 }
 
-// step makes one call: it swaps a head that it has checked, and otherwise reads it.
-func (f *fence) step(ctx context.Context) (err error) {
+func retryPause(failures int) time.Duration { return min(firstRetry<<min(failures, 8), lastRetry) }
+
+// call makes one request: it swaps a head that it has checked, and otherwise reads it.
+func (f *fence) call(ctx context.Context) (err error) {
 	if f.fresh && f.attempts == 0 {
 		_ = f.Runtime.Sleep(ctx, gatherWait) // the call sees ctx end
 	}
@@ -120,7 +128,7 @@ func (f *fence) read(ctx context.Context) error {
 	}
 	f.etag = etag
 	if head.Term == f.term.Term() && head.Nonce == f.nonce {
-		f.passed = head.Index // a swap whose reply was lost
+		f.passed.Store(head.Index) // a swap whose reply was lost
 	}
 	return nil
 }
@@ -139,7 +147,7 @@ func (f *fence) swap(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.etag, f.passed = etag, head.Index
-	f.term.ReportGate(nil)
+	f.etag = etag
+	f.passed.Store(head.Index)
 	return nil
 }

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -122,6 +124,45 @@ func TestTheBucketRefusesAnOldTermsGate(t *testing.T) {
 	})
 }
 
+func TestOnceATermIsInTheHeadNoOlderUploadLands(t *testing.T) {
+	slow := func(ctx context.Context, call func() error) error {
+		return cmp.Or(machine.System().Sleep(ctx, time.Second), call())
+	}
+	for name, seal := range map[string]func(context.Context, func() error) error{"slow": slow, "lost once": once(hang), "refused once": once(failWith(errDenied))} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.dueWindow()
+				freezer := c.newFreezer()
+				old := c.elect(freezer.before("create data/sums"))
+				freezer.await()
+				next := c.elect(on("create data/sums", seal))
+				c.until("the new term is in the head", 5*time.Second, func() bool { return c.head().Term == next.term })
+				freezer.thaw()
+				c.all412("the old upload", old.answers("create data"))
+				c.await("sums", 3)
+			})
+		})
+	}
+}
+
+func TestASealThatKeepsFailingIsNamedAndHoldsTheTakeover(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		freezer := c.newFreezer()
+		old := c.elect(freezer.before("create data/sums"))
+		freezer.await()
+		next := c.elect(on("create data/sums", failWith(errDenied)))
+		c.staysBehind(next, "seal data/sums", 10*time.Minute)
+		c.equal("term of the head", c.head().Term, old.term)
+		if s := c.setbacks(); len(s) != 1 || !jobs.Parked(s[0]) || !strings.Contains(s[0].Failure, "seal data/sums") {
+			t.Errorf("the setbacks are %v", s)
+		}
+
+		next.set(healthy)
+		c.until("the takeover, whatever the back-off", 2*time.Second, func() bool { return c.head().Term == next.term })
+	})
+}
+
 func TestUnclearAnswersCostOnlyTime(t *testing.T) {
 	late := func(_ context.Context, call func() error) error {
 		time.AfterFunc(3*time.Second, func() { _ = call() })
@@ -222,11 +263,9 @@ func TestAMissingOrUnknownHeadStopsMaintenanceAloud(t *testing.T) {
 				next := c.elect()
 				time.Sleep(time.Minute)
 				c.equal("runs", len(c.runs(jobs.Rollup)), 0)
-				next.set(func(n *node) {
-					if len(n.gates) == 0 || !strings.Contains(n.gates[0].Error(), name) {
-						t.Errorf("the health check heard %v", n.gates)
-					}
-				})
+				if !strings.Contains(next.whyBehind(), name) {
+					t.Errorf("the leader is behind for %q", next.whyBehind())
+				}
 			})
 		})
 	}
@@ -256,7 +295,7 @@ func TestATakeoverTakesFewRoundTrips(t *testing.T) {
 	})
 }
 
-func TestABucketFaultReachesTheHealthCheckPromptly(t *testing.T) {
+func TestABucketFaultPutsTheLeaderBehindPromptly(t *testing.T) {
 	for name, fault := range map[string]func(context.Context, func() error) error{"hang": hang, "403": failWith(errors.New("access denied")), "503": failWith(bucket.ErrThrottled)} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(c *cluster) {
@@ -264,7 +303,7 @@ func TestABucketFaultReachesTheHealthCheckPromptly(t *testing.T) {
 				time.Sleep(time.Second)
 				leader.set(onBucket(fault))
 				c.dueWindow()
-				c.until("a report", time.Second, func() bool { return leader.gateFailures() > 0 })
+				c.until("a report", time.Second, func() bool { return leader.whyBehind() != "" })
 
 				time.Sleep(time.Minute)
 				c.equal("jobs blamed for the bucket's fault", c.setbacks(), []string{})
@@ -289,7 +328,7 @@ func TestOneSwapGatesManyJobs(t *testing.T) {
 		for i := range 50 {
 			table := fmt.Sprint("raw-", i)
 			c.rollUp(table, table+"-sums", time.Minute)
-			c.add(foreign(table, -10*time.Minute, -8*time.Minute))
+			c.write(table, point(-10*time.Minute, "a", 1), point(-8*time.Minute, "a", 1))
 		}
 		leader := c.elect(latency(70 * time.Millisecond))
 		c.until("the rollups", time.Second, func() bool { return len(c.runs(jobs.Rollup)) == 150 })

@@ -1,7 +1,6 @@
 package maintenance
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -14,99 +13,65 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// maxExecuting bounds the calls to the executor that are under way on a leader.
-	maxExecuting = 32
-	executeLimit = 10 * time.Minute
-
-	// firstGateWait lets the work that is due at a takeover share the takeover's swap.
-	firstGateWait = 20 * time.Millisecond
-)
+// firstGateWait lets the work that is due at a takeover share the takeover's swap.
+const firstGateWait = 20 * time.Millisecond
 
 // leader is the maintenance of one term.
 type leader struct {
 	worker
-	term  Term
-	fence *fence
+	runner *Runner
+	term   Term
+	fence  *fence
 	// stop ends every task, with the reason.
-	stop      context.CancelCauseFunc
-	tasks     machine.Group
-	executing machine.Semaphore
+	stop  context.CancelCauseFunc
+	tasks machine.Group
 	// changed is released when there may be something new to plan.
 	changed machine.Semaphore
 
 	// Only the lane of their kind uses these.
 	collectRate  int
-	sweeping     sweepPass
+	sweeper      sweeper
 	checkpointer checkpointer
 
 	mu    sync.Mutex // never held across a call that blocks
 	lanes map[laneKey]*lane
-	// owned holds the ids of the jobs that a task is responsible for.
+	// owned holds the ids of the jobs that a task is responsible for, and whether each has stalled.
 	owned map[model.ID]bool
+	// blocked holds the deletes whose last pass met files that this node cannot read.
+	blocked []*logpb.Job
 }
 
-// Lead runs the maintenance of one term. It returns when ctx ends, or when the cluster is halted.
-func Lead(ctx context.Context, term Term, deps Deps) {
-	for ctx.Err() == nil {
-		view, err := awaitStart(ctx, deps.Replica)
-		if err != nil {
-			return
-		}
-		if halt := view.Jobs().Halt(); halt != "" {
-			deps.Logger.Error("the cluster is halted until it is restored", "reason", halt)
-			return
-		}
-		l := newLeader(term, deps)
-		if err := l.run(ctx); errors.Is(err, errOvertaken) {
-			l.halt(ctx, err)
-		}
-	}
-}
-
-func newLeader(term Term, deps Deps) *leader {
-	return &leader{
-		worker:      worker{Deps: deps, log: term, report: term.ReportGate},
+func newLeader(w *Runner, term Term) *leader {
+	l := &leader{
+		worker:      newWorker(w.deps, term, w.calls),
+		runner:      w,
 		term:        term,
-		fence:       newFence(deps, term),
-		tasks:       deps.Runtime.NewGroup(),
-		executing:   deps.Runtime.NewSemaphore(maxExecuting),
-		changed:     deps.Runtime.NewSemaphore(1),
+		tasks:       w.deps.Runtime.NewGroup(),
+		changed:     w.deps.Runtime.NewSemaphore(1),
 		collectRate: firstCollectRate,
 		lanes:       make(map[laneKey]*lane),
 		owned:       make(map[model.ID]bool),
 	}
+	l.fence = newFence(w.deps, term, l.progress)
+	l.sweeper.worker, l.checkpointer.worker = &l.worker, &l.worker
+	return l
 }
 
-// run takes over and then plans, until ctx ends or the leader is overtaken.
-//
-// The takeover costs one round trip to the bucket, in which the old jobs are sealed while the head
-// is read, and the first gate then swaps this term in. Sealing need not wait for that swap: once an
-// entry of this term is committed, an old job cannot land, whatever the head says.
+// run takes over and then plans, until ctx ends or the leader is overtaken. The first gate swaps
+// this term into the head.
 func (l *leader) run(ctx context.Context) error {
 	ctx, l.stop = context.WithCancelCause(ctx)
 	defer l.tasks.Wait()
 	defer l.stop(nil)
 
-	l.settleStrays(ctx)
-	if err := l.fence.inspect(ctx); err != nil {
+	l.tasks.Go(func() { l.watch(ctx) })
+	if err := l.takeOver(ctx); err != nil {
 		return err
 	}
 	l.tasks.Go(func() { l.ensureGate(ctx) })
 	l.tasks.Go(func() { l.follow(ctx) })
 	l.plan(ctx)
 	return context.Cause(ctx)
-}
-
-// ensureGate puts this term into the head even if no work is due.
-func (l *leader) ensureGate(ctx context.Context) {
-	for l.Runtime.Sleep(ctx, firstGateWait) == nil {
-		if index, found := l.Replica.View().Jobs().LatestIntent(l.term.Term(), l.fence.nonce); found {
-			_ = l.gate(ctx, index) // fails only when this leader stops
-			return
-		}
-		_, _ = l.intend(ctx) // tried again if it is not found
-	}
 }
 
 // halt tells a rolled-back cluster from a deposed leader, which see the same head. A later leader
@@ -166,7 +131,10 @@ func (l *leader) carryOut(ctx context.Context, view *state.View, id []byte, prep
 	if err != nil {
 		return err
 	}
-	return l.finish(ctx, job, prepared)
+	if err = l.finish(ctx, job, prepared); err == nil && prepared.failure == nil {
+		l.runner.trials.done(job)
+	}
+	return err
 }
 
 func (l *leader) gate(ctx context.Context, index uint64) error {
@@ -177,55 +145,10 @@ func (l *leader) gate(ctx context.Context, index uint64) error {
 	return err
 }
 
-// executeInTurn is execute, within the leader's limit on calls at once.
-func (l *leader) executeInTurn(ctx context.Context, call func(context.Context, model.Objects) (model.Output, error)) (model.Output, error) {
-	if err := l.executing.Acquire(ctx); err != nil {
-		return model.Output{}, err
-	}
-	defer l.executing.Release()
-	return l.execute(ctx, executeLimit, call)
-}
-
-// settleStrays seals and closes the open jobs that nobody will finish: those of earlier terms,
-// claims whose lease has run out, and this term's own whose outcome was unknown. Until then each
-// keeps only the work that collides with it from starting.
-//
-// A collection needs no more than closing. Its tombstones stay at the front of the queue until one
-// lands, so the next collection finishes its batch.
-func (l *leader) settleStrays(ctx context.Context) {
-	view := l.Replica.View()
-	if view.Position().Term != l.term.Term() {
-		return // the news has not reached ctx yet, and the open jobs may be a successor's
-	}
-	for _, job := range view.Jobs().Open() {
-		if job.LeaseEnd > view.Clock().Now || l.isOwned(job.Id) || sealBacksOff(view, job) {
-			continue
-		}
-		l.own(job.Id)
-		l.tasks.Go(func() {
-			defer l.disown(job.Id)
-			if l.Replica.View().Jobs().Job(job.Id) != nil { // its owner may have ended it meanwhile
-				l.abandon(ctx, job, nil)
-				_ = l.Runtime.Sleep(ctx, firstRetry) // spaces the attempts while the log refuses them
-			}
-		})
-	}
-}
-
-// sealBacksOff reports whether sealing a job has failed too lately to try again.
-func sealBacksOff(view *state.View, job *logpb.Job) bool {
-	for setback := range view.Jobs().Setbacks(clockOf(view)) {
-		if bytes.Equal(setback.Job.Id, job.Id) {
-			return jobs.BacksOff(setback, view.Position().Term, clockOf(view))
-		}
-	}
-	return false
-}
-
 func (l *leader) own(id []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.owned[model.ID(id)] = true
+	l.owned[model.ID(id)] = false
 }
 
 func (l *leader) disown(id []byte) {
@@ -235,6 +158,24 @@ func (l *leader) disown(id []byte) {
 }
 
 func (l *leader) isOwned(id []byte) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, owned := l.owned[model.ID(id)]
+	return owned
+}
+
+// markStalled reports whether an owned job had not stalled before.
+func (l *leader) markStalled(id []byte) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	stalled, owned := l.owned[model.ID(id)]
+	if owned {
+		l.owned[model.ID(id)] = true
+	}
+	return owned && !stalled
+}
+
+func (l *leader) hasStalled(id []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.owned[model.ID(id)]

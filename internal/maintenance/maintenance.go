@@ -9,8 +9,12 @@
 //  4. Land: commit the result. This is the only point at which a job takes effect.
 //
 // S3 cannot tie one key to another, so a leader may pause between gate and act and wake in a later
-// term. Its successor therefore seals each key that an open job reserved, with an empty object, and
-// the late write gets 412. A late delete needs no fence: its keys can never be live again.
+// term. Its successor therefore seals each key that an open job reserved, with an empty object,
+// before it swaps the head, and the late write gets 412. A late delete needs no fence: its keys can
+// never be live again.
+//
+// A leader that does not get due work done says so (Term.Behind), and a follower finds out whether it
+// would do better (Runner.Trial). Whether the lead then moves is not decided here.
 //
 // The code is blocking and straight-line, and reaches time, concurrency and randomness only through
 // machine.Runtime, so that a simulator can run it deterministically.
@@ -31,6 +35,8 @@ type Deps struct {
 	Node    string
 	Replica Replica
 	Bucket  bucket.Store
+	// Probed is set if Bucket has passed bucket.Probe. Otherwise no work is done until it has.
+	Probed bool
 	// Executor is nil on a node that can read no file. It reads the bucket through Objects.
 	Executor model.Executor
 	Objects  model.Objects
@@ -56,6 +62,7 @@ type Log interface {
 type Term interface {
 	Log
 	Term() uint64
-	// ReportGate tells the health check how the latest write to the bucket went.
-	ReportGate(error)
+	// Behind says why this node is not doing work that is due, or with "" that it is again. Each call
+	// holds until the next.
+	Behind(reason string)
 }

@@ -4,19 +4,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
-const (
-	// createAttempts bounds the writes of one object. Each waits twice as long as the one before.
-	createAttempts = 4
-	// minUploadRate, in bytes a second, stretches the patience for a large object.
-	minUploadRate = 4 << 20
-)
+// createAttempts bounds the writes of one object. Each waits twice as long as the one before.
+const createAttempts = 4
 
 var errSealed = errors.New("the key has been sealed")
+
+func (w *worker) uploadAll(ctx context.Context, job *logpb.Job, objects []object) error {
+	defer w.progress.begin(job, "an upload", timeFor(sizeOf(objects))).end()
+	return each(w.Runtime, objects, func(_ int, o object) error { return w.upload(ctx, o) })
+}
+
+func sizeOf(objects []object) (size int64) {
+	for _, o := range objects {
+		size += int64(len(o.body))
+	}
+	return size
+}
 
 // upload creates a reserved key. Only its job writes content there, so after an attempt with an
 // unknown outcome, an object that has content is that attempt's, and an empty one is a seal.
@@ -46,6 +54,10 @@ func (w *worker) checkContent(ctx context.Context, key string) error {
 	return err
 }
 
+func (w *worker) sealOutputs(ctx context.Context, job *logpb.Job) error {
+	return each(w.Runtime, job.Outputs, func(_ int, key string) error { return w.seal(ctx, key) })
+}
+
 // seal makes the bucket refuse every later write of a key. An object that is already there does
 // that just as well, and must be left alone: its job may have landed after all.
 func (w *worker) seal(ctx context.Context, key string) error {
@@ -58,7 +70,7 @@ func (w *worker) seal(ctx context.Context, key string) error {
 // create writes until the bucket answers yes or 412. It reports whether an attempt before that
 // answer may have been applied.
 func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
-	patience := 2*minPatience + time.Duration(len(o.body))*time.Second/minUploadRate
+	patience := 2*minPatience + timeFor(int64(len(o.body)))
 	for attempt := range createAttempts {
 		call, cancel := w.Runtime.WithTimeout(ctx, patience<<attempt)
 		_, err = w.Bucket.Create(call, o.key, o.body)
@@ -68,7 +80,6 @@ func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
 		}
 		if !errors.Is(err, bucket.ErrConflict) {
 			doubt = true
-			w.report(err)
 			_ = w.Runtime.Sleep(ctx, firstRetry<<attempt) // the next attempt sees ctx end
 		}
 	}

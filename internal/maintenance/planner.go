@@ -42,6 +42,8 @@ type laneKey struct {
 	table string
 	// revisit marks the lane that looks again at deletes which wait for foreign files.
 	revisit bool
+	// spare marks the lane that takes a table's other deletes while one has stalled.
+	spare bool
 }
 
 // turn does a lane's work, and returns how long the lane should rest.
@@ -62,12 +64,12 @@ func (l *leader) plan(ctx context.Context) {
 		view := l.Replica.View()
 		l.settleStrays(ctx)
 		for table := range view.Jobs().Tables() {
-			l.planTable(ctx, table, clockOf(view))
+			l.planTable(ctx, view, table)
 		}
 		if view.Jobs().TombstoneCount() > 0 {
 			l.offer(ctx, laneKey{kind: jobs.Collection}, l.collect)
 		}
-		if sweep := view.Jobs().Sweep(); !sweep.Held && sweep.Next <= view.Clock().Now {
+		if sweepDue(view) {
 			l.offer(ctx, laneKey{kind: jobs.Sweep}, l.sweep)
 		}
 		if checkpointDue(view) {
@@ -80,11 +82,11 @@ func (l *leader) plan(ctx context.Context) {
 	}
 }
 
-func (l *leader) planTable(ctx context.Context, t *jobs.Table, clock jobs.Clock) {
+func (l *leader) planTable(ctx context.Context, view *state.View, t *jobs.Table) {
 	if active(t.Retention) {
 		l.offer(ctx, laneKey{kind: jobs.Retention, table: t.Name}, l.expire)
 	}
-	if _, due := t.LatestDue(clock.Wall); due && active(t.Rollup) {
+	if _, due := t.LatestDue(view.Clock().Wall); due && active(t.Rollup) {
 		l.offer(ctx, laneKey{kind: jobs.Rollup, table: t.Name}, l.rollUp)
 	}
 	var fresh, waiting bool
@@ -94,6 +96,9 @@ func (l *leader) planTable(ctx context.Context, t *jobs.Table, clock jobs.Clock)
 	}
 	if fresh {
 		l.offer(ctx, laneKey{kind: jobs.Delete, table: t.Name}, l.deleteRows)
+		if l.deleteHasStalled(view, t.Name) {
+			l.offer(ctx, laneKey{kind: jobs.Delete, table: t.Name, spare: true}, l.deleteRows)
+		}
 	}
 	if waiting {
 		l.offer(ctx, laneKey{kind: jobs.Delete, table: t.Name, revisit: true}, l.revisitDeletes)

@@ -13,8 +13,8 @@ import (
 const (
 	// expiryRest gathers a steady expiry into one run a second.
 	expiryRest = time.Second
-	// probeRest, for each table, keeps the searches for expired files to 1,000 a second in all.
-	probeRest = time.Millisecond
+	// searchRest, for each table, keeps the searches for expired files to 1,000 a second in all.
+	searchRest = time.Millisecond
 	// batchRest leaves the log to clients between the batches of a large expiry or delete.
 	batchRest = 20 * time.Millisecond
 )
@@ -30,7 +30,7 @@ func (l *leader) expire(ctx context.Context, table string, _ *lane) time.Duratio
 		span, dropped := planExpiry(view.Jobs().Expirable(t, files, view.Clock().Now))
 		files.files -= len(dropped)
 		if len(dropped) == 0 {
-			return files.rest(idleRest + time.Duration(view.Jobs().TableCount())*probeRest)
+			return files.rest(idleRest + time.Duration(view.Jobs().TableCount())*searchRest)
 		}
 		job := l.newJob(jobs.Retention, table, span, t.Retention.Index)
 		if err := l.do(ctx, job, landing(&logpb.JobResult{Dropped: dropped})); err != nil {

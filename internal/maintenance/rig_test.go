@@ -226,8 +226,10 @@ func (c *cluster) checkInvariants() {
 
 // node is a leader or a compactor, with a link to the bucket that a test can bend.
 type node struct {
-	c    *cluster
-	term uint64
+	c      *cluster
+	name   string
+	term   uint64
+	runner *Runner
 	// stop is a crash, or the news that the term has ended. Without it, a deposed leader goes on.
 	stop func()
 	// done is closed when the node's maintenance has returned.
@@ -235,7 +237,8 @@ type node struct {
 	fenced atomic.Int64
 
 	mu       sync.Mutex
-	executor toy
+	executor model.Executor
+	unprobed bool
 	// around wraps each call to the bucket, and each proposal.
 	around func(ctx context.Context, op, key string, call func() error) error
 	// forwards makes a deposed leader's commands reach the log all the same.
@@ -243,40 +246,55 @@ type node struct {
 	// locked is a key that the bucket refuses to delete, and with it the rest of its batch.
 	locked string
 	calls  []answer
-	gates  []error
+	// behind is all that the node has said of its maintenance as leader.
+	behind []string
+	// failure is what its maintenance returned.
+	failure error
 }
 
 type option = func(*node)
 
-func (c *cluster) start(name string, run func(context.Context, *node, Deps), options []option) *node {
-	ctx, cancel := context.WithCancel(c.ctx)
-	n := &node{c: c, term: c.term, stop: cancel, done: make(chan struct{})}
+func (c *cluster) newNode(name string, options ...option) *node {
+	n := &node{c: c, name: name, executor: toy{}}
 	for _, o := range options {
 		o(n)
 	}
-	deps := Deps{
-		Node: name, Replica: c.replica, Bucket: n, Objects: n, Executor: n.executor, Runtime: machine.System(),
+	n.runner = NewRunner(Deps{
+		Node: name, Replica: c.replica, Bucket: n, Probed: !n.unprobed, Objects: n, Executor: n.executor, Runtime: machine.System(),
 		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) },
-	}
-	c.running.Go(func() {
-		defer close(n.done)
-		run(ctx, n, deps)
 	})
 	return n
 }
 
-// elect starts a leader in the next term.
-func (c *cluster) elect(options ...option) *node {
-	c.locked(func() {
-		c.term++
-		c.applyLocked(nil)
+func (n *node) start(run func(context.Context) error) *node {
+	ctx, cancel := context.WithCancel(n.c.ctx)
+	done := make(chan struct{})
+	n.term, n.stop, n.done = n.c.term, cancel, done
+	n.c.running.Go(func() {
+		defer close(done)
+		err := run(ctx)
+		n.set(func(n *node) { n.failure = err })
 	})
-	return c.start(fmt.Sprint("writer-", c.term), func(ctx context.Context, n *node, deps Deps) { Lead(ctx, n, deps) }, options)
+	return n
+}
+
+// elect starts a new writer as the leader of the next term.
+func (c *cluster) elect(options ...option) *node {
+	return c.newNode(fmt.Sprint("writer-", c.term+1), options...).lead()
+}
+
+// lead makes a writer the leader of the next term.
+func (n *node) lead() *node {
+	n.c.locked(func() {
+		n.c.term++
+		n.c.applyLocked(nil)
+	})
+	return n.start(func(ctx context.Context) error { return n.runner.Lead(ctx, n) })
 }
 
 func (c *cluster) compactor(name string, options ...option) *node {
-	options = append(options, func(n *node) { n.forwards = true })
-	return c.start(name, func(ctx context.Context, n *node, deps Deps) { Compact(ctx, n, deps) }, options)
+	n := c.newNode(name, append(options, forwarding)...)
+	return n.start(func(ctx context.Context) error { return n.runner.Compact(ctx, n) })
 }
 
 func (n *node) set(o option) {
@@ -328,15 +346,19 @@ func (c *cluster) all412(what string, answers []error) {
 	}
 }
 
-func (n *node) gateFailures() int {
+// whyBehind is what the node last said of its maintenance.
+func (n *node) whyBehind() string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return len(slices.DeleteFunc(slices.Clone(n.gates), func(err error) bool { return err == nil }))
+	if len(n.behind) == 0 {
+		return ""
+	}
+	return n.behind[len(n.behind)-1]
 }
 
 func (n *node) Term() uint64 { return n.term }
 
-func (n *node) ReportGate(err error) { n.set(func(n *node) { n.gates = append(n.gates, err) }) }
+func (n *node) Behind(reason string) { n.set(func(n *node) { n.behind = append(n.behind, reason) }) }
 
 func (n *node) Propose(ctx context.Context, command []byte) (at model.Position, err error) {
 	err = n.through(ctx, "propose", describe(command), func() error {

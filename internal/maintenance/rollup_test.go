@@ -169,11 +169,11 @@ func TestAFileThatSpansDecadesTakesFewJobs(t *testing.T) {
 	})
 }
 
-func TestANewPolicyRollsUpEachWindowThatHasForeignFiles(t *testing.T) {
+func TestANewPolicyRollsUpEachWindowThatHasFiles(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		var want []int64
 		for minute := -30_000 * time.Minute; minute < 0; minute += 100 * time.Minute {
-			c.add(foreign("raw", minute+time.Second, minute+time.Minute))
+			c.write("raw", point(minute+time.Second, "a", 1), point(minute+time.Minute, "a", 1))
 			want = append(want, at(minute), at(minute+time.Minute))
 		}
 		c.elect()
@@ -185,6 +185,58 @@ func TestANewPolicyRollsUpEachWindowThatHasForeignFiles(t *testing.T) {
 		}
 		slices.Sort(got)
 		c.equal("windows", got, want)
+	})
+}
+
+func TestALeaderThatCannotReadAWindowLeavesItsRollupAndItsFiles(t *testing.T) {
+	for name, executor := range map[string]model.Executor{"no executor": nil, "some files": oneRowOnly{}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.dueWindow()
+				first := c.elect()
+				c.await("sums", 3)
+				first.stop()
+				c.write("raw", point(-10*time.Minute, "c", 4))
+				c.retain("raw", time.Minute)
+
+				blind := c.elect(using(executor))
+				c.staysBehind(blind, "cannot read file data/raw", time.Hour)
+				c.equal("sums", c.values("sums"), []int{3})
+				c.equal("raw", c.values("raw"), []int{1, 2, 4})
+				c.equal("parked", slices.ContainsFunc(c.setbacks(), jobs.Parked), true)
+
+				blind.stop()
+				c.elect()
+				c.await("sums", 7)
+				c.await("raw")
+			})
+		})
+	}
+}
+
+// oneRowOnly can read only the files that have one row.
+type oneRowOnly struct{ toy }
+
+func (oneRowOnly) Owns(f model.File) bool { return f.Rows == 1 }
+
+func TestManyUnreadableWindowsCostLittleAndHoldUpNoOther(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		for minute := -2000 * time.Minute; minute < 0; minute += time.Minute {
+			if minute == -500*time.Minute {
+				c.write("raw", point(minute, "a", 1))
+			} else {
+				c.add(foreign("raw", minute, minute))
+			}
+		}
+		c.rollUp("raw", "sums", time.Minute)
+		leader := c.elect()
+		c.await("sums", 1)
+		time.Sleep(time.Minute)
+		c.equal("runs", len(c.runs(jobs.Rollup)), 1)
+		c.equal("windows that are named", len(c.setbacks()), maxNamed)
+		if proposals := len(leader.answers("propose")); proposals > 20*maxNamed {
+			t.Errorf("the leader made %d proposals", proposals)
+		}
 	})
 }
 

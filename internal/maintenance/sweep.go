@@ -34,34 +34,40 @@ const (
 	idSlack = 365 * 24 * time.Hour
 )
 
-// sweepPass is what a leader remembers between the jobs of one pass over the bucket.
-type sweepPass struct {
+// sweeper is what a leader remembers between the jobs of one pass over the bucket.
+type sweeper struct {
+	*worker
 	known *knownFiles
 	read  int
+}
+
+func sweepDue(view *state.View) bool {
+	sweep := view.Jobs().Sweep()
+	return !sweep.Held && sweep.Next <= view.Clock().Now
 }
 
 // sweep lists the next part of the bucket, and condemns the orphans in it.
 func (l *leader) sweep(ctx context.Context, _ string, _ *lane) time.Duration {
 	if len(l.obstacles(l.Replica.View(), jobs.Sweep, "")) == 0 {
-		_ = l.do(ctx, l.newJob(jobs.Sweep, "", model.Span{}, 0), l.prepareSweep) // the next turn tries again
+		_ = l.do(ctx, l.newJob(jobs.Sweep, "", model.Span{}, 0), l.sweeper.prepare) // the next turn tries again
 	}
 	return time.Second
 }
 
-func (l *leader) prepareSweep(ctx context.Context, view *state.View, _ *logpb.Job) effects {
+func (s *sweeper) prepare(ctx context.Context, view *state.View, job *logpb.Job) effects {
 	result := &logpb.JobResult{Cursor: view.Jobs().Sweep().Cursor}
 	if result.Cursor == "" {
-		l.sweeping = sweepPass{}
+		s.known, s.read = nil, 0
 	}
 	for range sweepPages {
-		more, err := l.sweepPage(ctx, view, result)
+		more, err := s.page(ctx, view, job, result)
 		if err != nil {
 			return effects{failure: err}
 		}
 		if !more {
 			clock := view.Clock()
-			result.Cursor, result.Next = "", clock.Now+max((clock.Now-clock.Horizon)/2, int64(l.sweeping.read)*int64(sweepPace))
-			l.sweeping = sweepPass{}
+			result.Cursor, result.Next = "", clock.Now+max((clock.Now-clock.Horizon)/2, int64(s.read)*int64(sweepPace))
+			s.known, s.read = nil, 0
 		}
 		if !more || len(result.Orphans)+bucket.MaxBatch > jobs.MaxFiles {
 			break
@@ -70,26 +76,28 @@ func (l *leader) prepareSweep(ctx context.Context, view *state.View, _ *logpb.Jo
 	return effects{result: result}
 }
 
-func (l *leader) sweepPage(ctx context.Context, view *state.View, result *logpb.JobResult) (more bool, err error) {
-	page, more, err := l.list(ctx, "", result.Cursor)
+func (s *sweeper) page(ctx context.Context, view *state.View, job *logpb.Job, result *logpb.JobResult) (more bool, err error) {
+	step := s.progress.begin(job, "a listing", 0)
+	page, more, err := s.list(ctx, "", result.Cursor)
+	step.end()
 	if err != nil {
 		return false, err
 	}
-	l.sweeping.read += len(page)
+	s.read += len(page)
 	guests := make(map[string]bool)
 	for _, o := range page {
 		result.Cursor = o.Key
 		if !suspect(o, view) {
 			continue
 		}
-		if l.sweeping.known == nil {
-			l.sweeping.known = newKnownFiles(view, random(l.Runtime))
-			l.sweeping.read += len(l.sweeping.known.hashes)
+		if s.known == nil {
+			s.known = newKnownFiles(view, random(s.Runtime))
+			s.read += len(s.known.hashes)
 		}
-		if !l.sweeping.known.rulesOut(o.Key) {
+		if !s.known.rulesOut(o.Key) {
 			continue
 		}
-		guest, err := l.inOtherCluster(ctx, path.Dir(o.Key), guests)
+		guest, err := s.inOtherCluster(ctx, path.Dir(o.Key), guests)
 		if err != nil {
 			return false, err
 		}
@@ -100,10 +108,10 @@ func (l *leader) sweepPage(ctx context.Context, view *state.View, result *logpb.
 	return more, nil
 }
 
-func (l *leader) list(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
-	ctx, cancel := l.Runtime.WithTimeout(ctx, maxPatience)
+func (s *sweeper) list(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
+	ctx, cancel := s.Runtime.WithTimeout(ctx, maxPatience)
 	defer cancel()
-	return l.Bucket.List(ctx, prefix, after)
+	return s.Bucket.List(ctx, prefix, after)
 }
 
 // suspect reports whether an object is this cluster's, can no longer be registered, and is not a
@@ -122,13 +130,13 @@ func isKeptSeal(o bucket.Object, id model.ID, view *state.View) bool {
 
 // inOtherCluster reports whether a folder lies within the prefix of another cluster, whose live
 // files would look like orphans here.
-func (l *leader) inOtherCluster(ctx context.Context, dir string, seen map[string]bool) (guest bool, err error) {
+func (s *sweeper) inOtherCluster(ctx context.Context, dir string, seen map[string]bool) (guest bool, err error) {
 	guest, found := seen[dir]
 	if found || dir == "." {
 		return guest, nil
 	}
-	if guest, err = l.inOtherCluster(ctx, path.Dir(dir), seen); err == nil && !guest {
-		guest, err = l.isClusterPrefix(ctx, dir)
+	if guest, err = s.inOtherCluster(ctx, path.Dir(dir), seen); err == nil && !guest {
+		guest, err = s.isClusterPrefix(ctx, dir)
 	}
 	seen[dir] = guest
 	return guest, err
@@ -137,10 +145,10 @@ func (l *leader) inOtherCluster(ctx context.Context, dir string, seen map[string
 // isClusterPrefix looks for the objects that a cluster keeps all its life. Not just any object under
 // model.OwnPrefix will do: a table of that name has its files there, and would stop the sweep of all
 // the tables beside it.
-func (l *leader) isClusterPrefix(ctx context.Context, dir string) (bool, error) {
+func (s *sweeper) isClusterPrefix(ctx context.Context, dir string) (bool, error) {
 	for _, name := range []string{discovery.ClaimKey, HeadKey} {
 		key := dir + "/" + name
-		found, _, err := l.list(ctx, key, "")
+		found, _, err := s.list(ctx, key, "")
 		if err != nil || slices.ContainsFunc(found, func(o bucket.Object) bool { return o.Key == key }) {
 			return err == nil, err
 		}

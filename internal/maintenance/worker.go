@@ -21,11 +21,20 @@ import (
 // worker is what leaders and compactors have in common: the steps of a job after its gate.
 type worker struct {
 	Deps
-	log Log
-	// report hears how a write to the bucket went.
-	report func(error)
+	log       Log
+	progress  *progress
+	calls     *calls
+	callLimit callLimit
+	executing machine.Semaphore
 	// resent is set if the log may commit a command twice, as it does across a change of leader.
 	resent bool
+}
+
+func newWorker(deps Deps, log Log, calls *calls) worker {
+	return worker{
+		Deps: deps, log: log, progress: newProgress(deps.Runtime),
+		calls: calls, callLimit: workLimit, executing: deps.Runtime.NewSemaphore(maxExecuting),
+	}
 }
 
 // effects is what a job has prepared, by reading alone.
@@ -34,8 +43,10 @@ type effects struct {
 	result  *logpb.JobResult
 	uploads []object
 	deletes []string
+	// paced is set if the job can go slower, so that being throttled is no failure.
+	paced bool
 	// write, if set, uploads objects that are too large to hold at once.
-	write func(context.Context) error
+	write func(context.Context, *logpb.Job) error
 	// failure is recorded even if part of the work lands.
 	failure error
 }
@@ -60,14 +71,17 @@ func (e *effects) addOutput(key, shard string, output model.Output) {
 // errNotLanded ends a job that has no result and has not failed: its plan is out of date.
 var errNotLanded = errors.New("the job is no longer needed as it was planned")
 
+// errResultRefused begins the failure of a job that did all of its work. Followers know it by that text.
+var errResultRefused = errors.New("the log refused the result")
+
 // finish acts and lands, or else closes the job. It returns nil if the result has landed.
 func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 	if e.result == nil {
 		w.close(ctx, job, e.failure)
 		return errors.Join(errNotLanded, e.failure)
 	}
-	if err := w.act(ctx, e); err != nil {
-		if job.Kind == jobs.Collection && errors.Is(err, bucket.ErrThrottled) {
+	if err := w.act(ctx, job, e); err != nil {
+		if e.paced && errors.Is(err, bucket.ErrThrottled) {
 			w.close(ctx, job, nil) // pacing, and no fault of these keys
 		} else {
 			w.abandon(ctx, job, err)
@@ -84,34 +98,42 @@ func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 	case refusal.Reason == model.Conflict || refusal.Reason == model.NoMajority:
 		w.close(ctx, job, nil)
 	default:
-		w.close(ctx, job, err)
+		w.close(ctx, job, fmt.Errorf("%w: %w", errResultRefused, err))
 	}
 	return err
 }
 
-func (w *worker) act(ctx context.Context, e effects) error {
+func (w *worker) act(ctx context.Context, job *logpb.Job, e effects) error {
 	if e.write != nil {
-		return e.write(ctx)
+		return e.write(ctx, job)
 	}
-	batches := slices.Collect(slices.Chunk(e.deletes, bucket.MaxBatch))
-	return errors.Join(
-		each(w.Runtime, e.uploads, func(_ int, o object) error { return w.upload(ctx, o) }),
-		each(w.Runtime, batches, func(_ int, keys []string) error {
-			ctx, cancel := w.Runtime.WithTimeout(ctx, maxPatience)
-			defer cancel()
-			return w.Bucket.Delete(ctx, keys)
-		}),
-	)
+	return errors.Join(w.uploadAll(ctx, job, e.uploads), w.deleteKeys(ctx, job, e.deletes))
+}
+
+// keyTime is the extra time that a batch delete is allowed for each key.
+const keyTime = 5 * time.Millisecond
+
+func (w *worker) deleteKeys(ctx context.Context, job *logpb.Job, keys []string) error {
+	return each(w.Runtime, slices.Collect(slices.Chunk(keys, bucket.MaxBatch)), func(_ int, batch []string) error {
+		defer w.progress.begin(job, "a delete in the bucket", time.Duration(len(batch))*keyTime).end()
+		ctx, cancel := w.Runtime.WithTimeout(ctx, maxPatience)
+		defer cancel()
+		return w.Bucket.Delete(ctx, batch)
+	})
 }
 
 // abandon closes a job whose writes may be under way, here or on another node.
 func (w *worker) abandon(ctx context.Context, job *logpb.Job, failure error) {
-	err := each(w.Runtime, job.Outputs, func(_ int, key string) error { return w.seal(ctx, key) })
-	if err != nil {
-		_ = w.end(ctx, job, &logpb.JobEnd{Unsealed: true}, errors.Join(failure, err)) // it stays open either way
+	if err := w.sealOutputs(ctx, job); err != nil {
+		w.setBack(ctx, job, errors.Join(failure, err))
 		return
 	}
 	w.close(ctx, job, failure)
+}
+
+// setBack records a failure of a job that stays open, because it may still write.
+func (w *worker) setBack(ctx context.Context, job *logpb.Job, failure error) {
+	_ = w.end(ctx, job, &logpb.JobEnd{Unsealed: true}, failure) // it stays open either way
 }
 
 // close ends a job that can no longer write. If that fails, the leader settles it later.
@@ -170,18 +192,6 @@ func (d Deps) countFenced() {
 	if d.Fenced != nil {
 		d.Fenced()
 	}
-}
-
-// execute calls an executor, which may hang or panic on one file without stopping other work.
-func (w *worker) execute(ctx context.Context, limit time.Duration, call func(context.Context, model.Objects) (model.Output, error)) (output model.Output, err error) {
-	ctx, cancel := w.Runtime.WithTimeout(ctx, limit)
-	defer cancel()
-	defer func() {
-		if problem := recover(); problem != nil {
-			err = fmt.Errorf("the executor panicked: %v", problem)
-		}
-	}()
-	return call(ctx, w.Objects)
 }
 
 // each calls do for all items at once.

@@ -26,54 +26,55 @@ type Database struct {
 	Fenced func()
 }
 
-// maintainer runs the role's share of maintenance, once the store has passed its probe.
+// maintainer runs the role's share of maintenance.
 type maintainer struct {
 	node    *Node
-	deps    maintenance.Deps
+	runner  *maintenance.Runner
 	running machine.Group
-	// probed ends when the store has passed.
-	probed context.Context
-	pass   context.CancelFunc
+	// unfit ends, with the cause, when the store is found to be.
+	unfit context.Context
+	fail  context.CancelCauseFunc
 }
 
 func newMaintainer(n *Node, database Database) *maintainer {
-	m := &maintainer{node: n, running: n.cfg.Runtime.NewGroup(), deps: maintenance.Deps{
-		Node: n.cfg.Name, Replica: maintainedReplica{n}, Bucket: n.cfg.Bucket, Runtime: n.cfg.Runtime, Logger: n.cfg.Logger,
+	m := &maintainer{node: n, running: n.cfg.Runtime.NewGroup(), runner: maintenance.NewRunner(maintenance.Deps{
+		Node: n.cfg.Name, Replica: maintainedReplica{n}, Bucket: n.cfg.Bucket, Probed: n.cfg.Probed, Runtime: n.cfg.Runtime, Logger: n.cfg.Logger,
 		Executor: database.Executor, Objects: database.Objects, Fenced: database.Fenced,
-	}}
-	m.probed, m.pass = context.WithCancel(context.Background())
+	})}
+	m.unfit, m.fail = context.WithCancelCause(context.Background())
 	return m
 }
 
 // lead starts a leader's maintenance, which runs until ctx ends.
 func (m *maintainer) lead(ctx context.Context, t *term) {
-	m.start(ctx, func() { maintenance.Lead(ctx, t, m.deps) })
+	m.start(func() error { return m.runner.Lead(ctx, t) })
 }
 
 // compact starts a compactor's maintenance, which runs until ctx ends.
 func (m *maintainer) compact(ctx context.Context) {
-	m.start(ctx, func() {
+	m.start(func() error {
 		// A compactor starts from a checkpoint, which shows claims that have long ended and lacks newer ones.
 		for m.node.confirm(ctx) != nil {
-			if m.deps.Runtime.Sleep(ctx, confirmRetry) != nil {
-				return
+			if m.node.cfg.Runtime.Sleep(ctx, confirmRetry) != nil {
+				return nil
 			}
 		}
-		maintenance.Compact(ctx, compactorLog{m.node}, m.deps)
+		return m.runner.Compact(ctx, compactorLog{m.node})
 	})
 }
 
-func (m *maintainer) start(ctx context.Context, work func()) {
+// start runs work whose only error is that the store is unfit.
+func (m *maintainer) start(work func() error) {
 	m.running.Go(func() {
-		if m.deps.Runtime.Await(ctx, m.probed.Done()) == nil {
-			work()
+		if err := work(); err != nil {
+			m.fail(err)
 		}
 	})
 }
 
 // awaitEnd waits for the maintenance whose context has ended, for at most stopPatience.
 func (m *maintainer) awaitEnd() {
-	runtime := m.deps.Runtime
+	runtime := m.node.cfg.Runtime
 	ended := runtime.NewSignal()
 	runtime.NewGroup().Go(func() {
 		m.running.Wait()
@@ -82,7 +83,7 @@ func (m *maintainer) awaitEnd() {
 	ctx, cancel := runtime.WithTimeout(context.Background(), stopPatience)
 	defer cancel()
 	if ended.Wait(ctx) != nil {
-		m.deps.Logger.Warn("stopping without waiting for an executor call that ignores its context")
+		m.node.cfg.Logger.Warn("stopping without waiting for an executor call that ignores its context")
 	}
 }
 

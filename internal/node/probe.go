@@ -12,11 +12,7 @@ import (
 
 // A store that ignores conditional writes stops the node. One that is merely unreachable must not
 // keep a voter down, so it holds back maintenance alone, until a later probe gets through.
-const (
-	startProbeTimeout = time.Second
-	probeTimeout      = 10 * time.Second
-	probePause        = 250 * time.Millisecond
-)
+const startProbeTimeout = time.Second
 
 // Probe tries the store once, so that a node on an unfit one fails before it opens. It needs only the
 // Name, Role, Runtime, Bucket and Logger. It spares readers, which may have no right to write.
@@ -24,7 +20,9 @@ func Probe(ctx context.Context, cfg Config) (passed bool, unfit error) {
 	if cfg.Role == model.Reader {
 		return false, nil
 	}
-	err := cfg.probe(ctx, startProbeTimeout)
+	ctx, cancel := cfg.Runtime.WithTimeout(ctx, startProbeTimeout)
+	defer cancel()
+	err := bucket.Probe(ctx, cfg.Bucket, cfg.Name)
 	if errors.Is(err, bucket.ErrUnfit) {
 		return false, err
 	}
@@ -34,24 +32,13 @@ func Probe(ctx context.Context, cfg Config) (passed bool, unfit error) {
 	return err == nil, nil
 }
 
-func (c Config) probe(ctx context.Context, timeout time.Duration) error {
-	ctx, cancel := c.Runtime.WithTimeout(ctx, timeout)
-	defer cancel()
-	return bucket.Probe(ctx, c.Bucket, c.Name)
-}
-
-// probe lets maintenance begin once the store has passed.
+// probe tries the store until it passes, and fails if this or any later probe finds it unfit.
 func (m *maintainer) probe(ctx context.Context) error {
-	cfg := m.node.cfg
-	for passed := cfg.Probed || cfg.Role == model.Reader; !passed; {
-		err := cfg.probe(ctx, probeTimeout)
-		if errors.Is(err, bucket.ErrUnfit) {
-			return fmt.Errorf("cannot use the bucket: %w", err)
-		}
-		if passed = err == nil; !passed && cfg.Runtime.Sleep(ctx, probePause) != nil {
-			return nil
-		}
+	if m.node.cfg.Role != model.Reader {
+		m.start(func() error { return m.runner.Probe(ctx) })
 	}
-	m.pass()
+	if m.node.cfg.Runtime.Await(ctx, m.unfit.Done()) == nil {
+		return fmt.Errorf("cannot use the bucket: %w", context.Cause(m.unfit))
+	}
 	return nil
 }

@@ -42,11 +42,7 @@ func (t *term) Propose(ctx context.Context, command []byte) (model.Position, err
 	return t.writer.call(ctx, func(c *voter.Core, done requests.Done) { c.SubmitInTerm(t.number, command, done) })
 }
 
-// ReportGate tells the Core whether the gate fails.
-func (t *term) ReportGate(err error) {
-	var reason string
-	if err != nil {
-		reason = err.Error()
-	}
+// Behind tells the Core whether due maintenance is getting done.
+func (t *term) Behind(reason string) {
 	t.writer.tell(func(c *voter.Core) { c.Behind(t.number, reason) })
 }

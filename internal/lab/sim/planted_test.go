@@ -33,7 +33,7 @@ var plants = []plant{
 			"for _, r := range w.responses { if r.GetTo() != c.Self.ID && r.GetType() == raftpb.MsgAppResp { c.sendRaft(r) } }\n"},
 	}},
 	{"skipping the seal", Once, []edit{
-		{"maintenance/worker.go", "return w.seal(ctx, key)", "return nil"},
+		{"maintenance/output.go", "return w.seal(ctx, key)", "return nil"},
 	}},
 	{"skipping the term check on landing", Once, []edit{
 		{"state/jobs/landing.go", "checkTerm(job.Term, env)", "error(nil)"},

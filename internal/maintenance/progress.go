@@ -1,0 +1,145 @@
+package maintenance
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+)
+
+const (
+	// A leader's step has stalled when it has shown no sign of life for stallAfter, plus the time
+	// that its bytes take at minRate, in bytes a second.
+	stallAfter = 1500 * time.Millisecond
+	minRate    = 4 << 20
+
+	// startSlack is how far apart two executor calls may start and still run in either order.
+	startSlack = 100 * time.Millisecond
+)
+
+// timeFor is what a step is allowed for handling that many bytes.
+func timeFor(size int64) time.Duration {
+	return time.Duration(float64(size) / minRate * float64(time.Second))
+}
+
+// progress holds the steps that are under way, and tells slow ones from those that fail or stall.
+// It ends none of them: a bucket or an executor that is slow for every writer must still get done.
+type progress struct {
+	runtime machine.Runtime
+	// haste divides the time that each step is allowed.
+	haste time.Duration
+
+	mu    sync.Mutex
+	steps []*step
+}
+
+func newProgress(runtime machine.Runtime) *progress { return &progress{runtime: runtime, haste: 1} }
+
+// A step is something that maintenance waits for, with all of its attempts.
+type step struct {
+	progress *progress
+	// job is nil if all jobs wait for the step.
+	job  *logpb.Job
+	what string
+	// executes marks a call to the executor.
+	executes bool
+
+	began, alive, deadline time.Time
+	failure                error
+}
+
+// begin starts a step that is allowed some extra time. The caller must end it.
+func (p *progress) begin(job *logpb.Job, what string, extra time.Duration) *step {
+	return p.add(&step{job: job, what: what}, extra)
+}
+
+// beginCall starts the step of a call to the executor.
+func (p *progress) beginCall(job *logpb.Job) *step {
+	return p.add(&step{job: job, what: "the executor", executes: true}, 0)
+}
+
+func (p *progress) add(s *step, extra time.Duration) *step {
+	now := p.runtime.Now()
+	s.progress, s.began, s.alive, s.deadline = p, now, now, now.Add((stallAfter+extra)/p.haste)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.steps = append(p.steps, s)
+	return s
+}
+
+// advance records a sign of life, after which the step is allowed its time again.
+func (s *step) advance(extra time.Duration) {
+	now := s.progress.runtime.Now()
+	s.progress.mu.Lock()
+	s.alive = now
+	s.progress.mu.Unlock()
+	s.allow(extra)
+}
+
+// allow gives the step extra time, counted from its last sign of life.
+//
+// An executor may queue its calls, so the calls that began later get the same deadline. Otherwise a
+// backlog would look like a stall, and the lead would go round the writers as long as it lasted.
+func (s *step) allow(extra time.Duration) {
+	p := s.progress
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	deadline := s.alive.Add((stallAfter + extra) / p.haste)
+	for _, other := range p.steps {
+		queued := s.executes && other.executes && other.began.Add(startSlack).After(s.began)
+		if (other == s || queued) && other.deadline.Before(deadline) {
+			other.deadline = deadline
+		}
+	}
+}
+
+// fail marks the step as failing until it ends. A later call that succeeds does not clear that: a
+// gate that can read the head and not swap it would be healthy half of the time.
+func (s *step) fail(err error) {
+	s.progress.mu.Lock()
+	defer s.progress.mu.Unlock()
+	s.failure = err
+}
+
+func (s *step) end() {
+	p := s.progress
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.steps = slices.DeleteFunc(p.steps, func(other *step) bool { return other == s })
+}
+
+// A holdup is a step that fails or has stalled.
+type holdup struct {
+	job *logpb.Job
+	err error
+}
+
+var errStalled = errors.New("shows no sign of life")
+
+// holdups returns the oldest first.
+func (p *progress) holdups() (found []holdup) {
+	now := p.runtime.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.steps {
+		switch {
+		case s.failure != nil:
+			found = append(found, holdup{s.job, fmt.Errorf("%s fails: %w", s.what, s.failure)})
+		case now.After(s.deadline):
+			found = append(found, holdup{s.job, fmt.Errorf("%s %w", s.what, errStalled)})
+		}
+	}
+	return found
+}
+
+// underWay reports whether a job has a step.
+func (p *progress) underWay(id []byte) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.steps, func(s *step) bool { return bytes.Equal(s.job.GetId(), id) })
+}

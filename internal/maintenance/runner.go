@@ -1,0 +1,102 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+)
+
+const (
+	// probeTime is the extra time for a probe's five requests.
+	probeTime    = 2 * time.Second
+	probeTimeout = 10 * time.Second
+	probePause   = 250 * time.Millisecond
+)
+
+// Runner is a node's maintenance for as long as its process lives. A writer calls Lead for each term
+// that it leads, and Trial while its leader is behind. A compactor calls Compact. The only error of
+// any method wraps bucket.ErrUnfit, and must stop the node.
+type Runner struct {
+	deps    Deps
+	probed  atomic.Bool
+	probing machine.Semaphore
+	calls   *calls
+	trials  trials
+}
+
+// NewRunner starts nothing.
+func NewRunner(deps Deps) *Runner {
+	w := &Runner{deps: deps, probing: deps.Runtime.NewSemaphore(1), calls: newCalls(), trials: trials{lanes: make(map[laneKey]*trialRecord)}}
+	w.probed.Store(deps.Probed)
+	return w
+}
+
+// Lead runs the maintenance of one term. It returns when ctx ends or the cluster is halted, and waits
+// for no call to the executor.
+func (w *Runner) Lead(ctx context.Context, term Term) error {
+	w.trials.tookLead(w.deps.Runtime.Now())
+	for ctx.Err() == nil {
+		view, err := awaitStart(ctx, w.deps.Replica)
+		if err != nil {
+			break
+		}
+		if halt := view.Jobs().Halt(); halt != "" {
+			w.deps.Logger.Error("the cluster is halted until it is restored", "reason", halt)
+			break
+		}
+		l := newLeader(w, term)
+		switch err := l.run(ctx); {
+		case errors.Is(err, bucket.ErrUnfit):
+			return err
+		case errors.Is(err, errOvertaken):
+			l.halt(ctx, err)
+		}
+	}
+	return nil
+}
+
+// Probe tries the store until it passes or ctx ends. The other methods do that for themselves, but a
+// node on an unfit store may never get as far as calling them.
+func (w *Runner) Probe(ctx context.Context) error {
+	if err := w.awaitProbe(ctx, newProgress(w.deps.Runtime)); errors.Is(err, bucket.ErrUnfit) {
+		return err
+	}
+	return nil
+}
+
+// awaitProbe returns nil once the store has been seen to honour conditional writes, without which
+// no fence holds. It fails only with bucket.ErrUnfit, or when ctx ends.
+func (w *Runner) awaitProbe(ctx context.Context, progress *progress) error {
+	step := progress.begin(nil, "the probe of the bucket", probeTime)
+	defer step.end()
+	for !w.probed.Load() {
+		err := w.probe(ctx)
+		if err == nil || errors.Is(err, bucket.ErrUnfit) {
+			return err
+		}
+		step.fail(err)
+		if err := w.deps.Runtime.Sleep(ctx, probePause); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// probe waits for its turn, since two probes of one key would refuse each other's swaps.
+func (w *Runner) probe(ctx context.Context) error {
+	if err := w.probing.Acquire(ctx); err != nil {
+		return err
+	}
+	defer w.probing.Release()
+	ctx, cancel := w.deps.Runtime.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	err := bucket.Probe(ctx, w.deps.Bucket, w.deps.Node)
+	if err == nil {
+		w.probed.Store(true)
+	}
+	return err
+}

@@ -1,0 +1,370 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A fault keeps the writers that it strikes from doing some work.
+type fault struct {
+	name, reason string
+	work
+	strike func(*cluster) option
+}
+
+// work is made due by prepare.
+type work struct {
+	prepare func(*cluster)
+	done    func(*cluster) bool
+}
+
+var (
+	aRollup = work{(*cluster).dueWindow, func(c *cluster) bool { return len(c.files("sums")) == 1 }}
+	aDelete = work{
+		func(c *cluster) {
+			c.write("raw", point(0, "a", 1), point(0, "b", 2))
+			c.delete("raw", model.AllTime(), "a")
+		},
+		func(c *cluster) bool { return len(c.view().Jobs().Table("raw").Deletes) == 0 },
+	}
+	aCollection = work{
+		func(c *cluster) {
+			_, err := c.commit(nil, []model.File{c.write("raw", point(0, "a", 1))})
+			c.check(err)
+			time.Sleep(settings.Grace + time.Second)
+		},
+		func(c *cluster) bool { return c.buriedData() == 0 },
+	}
+	aCheckpoint = work{func(*cluster) {}, func(c *cluster) bool { return c.view().Jobs().Checkpoint() != nil }}
+	aSweep      = work{func(*cluster) {}, func(c *cluster) bool { return c.view().Jobs().Sweep().Next != 0 }}
+	// anInterruptedRollup leaves a key to seal.
+	anInterruptedRollup = work{
+		func(c *cluster) {
+			c.dueWindow()
+			old := c.elect(on("create data", hang))
+			time.Sleep(time.Second)
+			old.stop()
+		},
+		aRollup.done,
+	}
+)
+
+func always(options ...option) func(*cluster) option {
+	return func(*cluster) option {
+		return func(n *node) {
+			for _, o := range options {
+				o(n)
+			}
+		}
+	}
+}
+
+// onWrite wraps both kinds of PUT, which a bucket's policy does not tell apart.
+func onWrite(prefix string, fault func(context.Context, func() error) error) option {
+	return always(on("create "+prefix, fault), on("swap "+prefix, fault))(nil)
+}
+
+var (
+	denied   = failWith(errDenied)
+	poisoned = using(toy{afterRead: func(context.Context, []model.File) error { return errors.New("bad page") }})
+)
+
+func stuck(c *cluster) option { return using(c.sticking("raw", new(atomic.Int64))) }
+
+var faults = []fault{
+	{"probe denied", "probe", aRollup, always(unprobed, onWrite("_keelson/probe", denied))},
+	{"bucket hangs", "gate", aRollup, always(onBucket(hang))},
+	{"bucket throttles", "gate", aRollup, always(onBucket(failWith(bucket.ErrThrottled)))},
+	{"head read-only", "gate", aRollup, always(onWrite(HeadKey, denied))},
+	{"seal denied", "seal", anInterruptedRollup, always(onWrite("data", denied))},
+	{"seal hangs", "seal", anInterruptedRollup, always(onWrite("data", hang))},
+	{"upload denied", "denied", aRollup, always(onWrite("data", denied))},
+	{"upload hangs", "upload", aRollup, always(onWrite("data", hang))},
+	{"read denied", "denied", aRollup, always(on("range data", denied))},
+	{"read hangs", "no sign of life", aRollup, always(on("range data", hang))},
+	{"no executor", "cannot read", aRollup, always(using(nil))},
+	{"executor fails", "bad page", aRollup, always(poisoned)},
+	{"executor sticks", "no sign of life", aRollup, stuck},
+	{"no executor for a delete", "cannot read", aDelete, always(using(nil))},
+	{"rewrite fails", "bad page", aDelete, always(poisoned)},
+	{"rewrite sticks", "no sign of life", aDelete, stuck},
+	{"delete denied", "denied", aCollection, always(on("delete", denied))},
+	{"delete hangs", "no sign of life", aCollection, always(on("delete", hang))},
+	{"checkpoint denied", "denied", aCheckpoint, always(onWrite(jobs.CheckpointPrefix, denied))},
+	{"listing denied", "denied", aSweep, always(on("list", denied))},
+	{"listing hangs", "no sign of life", aSweep, always(on("list", hang))},
+}
+
+// writers plays the part of consensus: followers run trials while the leader is behind, and once it
+// has been for 2 s, one that has just passed takes the lead.
+type writers struct {
+	mu     sync.Mutex
+	leader *node
+	since  time.Time
+	moves  int
+}
+
+// newWriters starts a writer for each option. The first leads.
+func (c *cluster) newWriters(options ...option) (*writers, []*node) {
+	var nodes []*node
+	for i, o := range options {
+		nodes = append(nodes, c.newNode(fmt.Sprint("w", i), latency(40*time.Millisecond), o))
+	}
+	w := &writers{leader: nodes[0].lead()}
+	for _, n := range nodes {
+		c.running.Go(func() {
+			for machine.System().Sleep(c.ctx, 100*time.Millisecond) == nil {
+				if w.wantTrial(n) {
+					if passed, _ := n.runner.Trial(c.ctx); passed {
+						w.offer(n)
+					}
+				}
+			}
+		})
+	}
+	return w, nodes
+}
+
+func (w *writers) wantTrial(n *node) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.leader.whyBehind() == "" {
+		w.since = time.Time{}
+	} else if w.since.IsZero() {
+		w.since = time.Now()
+	}
+	return n != w.leader && !w.since.IsZero()
+}
+
+func (w *writers) offer(n *node) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.since.IsZero() && time.Since(w.since) >= 2*time.Second {
+		w.leader.stop()
+		<-w.leader.done
+		w.leader, w.since = n.lead(), time.Time{}
+		w.moves++
+	}
+}
+
+func (w *writers) moved() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.moves
+}
+
+func spared(*node) {}
+
+func TestAFaultOfTheLeaderAloneMovesTheLeadOnce(t *testing.T) {
+	for _, f := range faults {
+		t.Run(f.name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				f.prepare(c)
+				w, _ := c.newWriters(f.strike(c), f.strike(c), spared)
+				t.Log("done after", c.until("the work", 5*time.Second, func() bool { return f.done(c) }))
+				time.Sleep(time.Minute)
+				c.equal("moves", w.moved(), 1)
+			})
+		})
+	}
+}
+
+// A throttled collection first slows down, which is progress. It has failed only at its slowest.
+func TestDeletesThatAreThrottledForTheLeaderAloneMoveTheLead(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		aCollection.prepare(c)
+		w, _ := c.newWriters(on("delete", failWith(bucket.ErrThrottled)), spared)
+		t.Log("done after", c.until("the collection", 10*time.Second, func() bool { return aCollection.done(c) }))
+		c.equal("moves", w.moved(), 1)
+	})
+}
+
+func TestAFaultOfAllWritersMovesNothing(t *testing.T) {
+	deleted := work{func(c *cluster) {
+		old := c.elect()
+		time.Sleep(time.Second)
+		old.stop()
+		c.check(c.store.Delete(c.ctx, []string{HeadKey}))
+		c.dueWindow()
+	}, aRollup.done}
+	misplaced := func(*cluster) option { return using(misplacing{}) }
+	locked := func(c *cluster) option {
+		return func(n *node) { n.locked = slices.Collect(c.view().Jobs().Tombstones())[0].Key }
+	}
+	for _, f := range append([]fault{
+		{"head deleted", "", deleted, always()}, {"result refused", "", aRollup, misplaced}, {"object locked", "", aCollection, locked},
+		{"deletes throttled", "", aCollection, always(on("delete", failWith(bucket.ErrThrottled)))},
+	}, faults...) {
+		t.Run(f.name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				f.prepare(c)
+				w, nodes := c.newWriters(f.strike(c), f.strike(c), f.strike(c))
+				time.Sleep(15 * time.Minute)
+				c.equal("moves", w.moved(), 0)
+				c.equal("done", f.done(c), false)
+				if requests := len(nodes[1].answers("")); requests > 5*15*60 {
+					t.Errorf("a follower sent %d requests", requests)
+				}
+			})
+		})
+	}
+}
+
+// misplacing is an executor whose rollups lie outside their windows.
+type misplacing struct{ toy }
+
+func (misplacing) Rollup(context.Context, model.Objects, model.RollupTask) (model.Output, error) {
+	return encode([]row{point(0, "a", 1)}), nil
+}
+
+func TestTheEndOfASharedFaultMovesNothing(t *testing.T) {
+	for _, prefix := range []string{"range data", "get " + HeadKey} {
+		for lasts := 3 * time.Second; lasts < 20*time.Second; lasts += 1700 * time.Millisecond {
+			t.Run(fmt.Sprint(prefix, " for ", lasts), func(t *testing.T) {
+				scenario(t, func(c *cluster) {
+					c.dueWindow()
+					fault := on(prefix, denied)
+					w, nodes := c.newWriters(fault, fault, fault)
+					time.Sleep(lasts)
+					for _, n := range nodes {
+						n.set(healthy)
+					}
+					c.await("sums", 3)
+					c.equal("moves", w.moved(), 0)
+				})
+			})
+		}
+	}
+}
+
+func TestLuckPassesNoTrialOnABucketThatThrottlesEveryone(t *testing.T) {
+	for _, calls := range []string{"", "range data", "swap " + HeadKey} {
+		for _, share := range []float64{0.5, 0.7, 0.9} {
+			t.Run(fmt.Sprint(share, " of ", calls), func(t *testing.T) {
+				scenario(t, func(c *cluster) {
+					throttled := on(calls, sometimes(share, bucket.ErrThrottled))
+					if calls == "" {
+						throttled = onBucket(sometimes(share, bucket.ErrThrottled))
+					}
+					c.rollUp("raw", "sums", time.Second)
+					w, _ := c.newWriters(throttled, throttled, throttled)
+					for range 60 {
+						c.write("raw", point(time.Since(epoch), "a", 1))
+						time.Sleep(5 * time.Second)
+					}
+					c.equal("moves", w.moved(), 0)
+				})
+			})
+		}
+	}
+}
+
+// sometimes fails a share of the calls.
+func sometimes(share float64, err error) func(context.Context, func() error) error {
+	var mu sync.Mutex
+	dice := rand.New(rand.NewPCG(1, 2))
+	return func(_ context.Context, call func() error) error {
+		mu.Lock()
+		fails := dice.Float64() < share
+		if mu.Unlock(); fails {
+			return err
+		}
+		return call()
+	}
+}
+
+func TestASharedFaultDoesNotHideTheLeadersOwn(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("foreign", "foreign-sums", time.Minute)
+		c.add(foreign("foreign", -time.Hour, -time.Hour))
+		w, _ := c.newWriters(on("range data", denied), spared, spared)
+		time.Sleep(time.Minute)
+		c.equal("moves for the shared fault", w.moved(), 0)
+		c.dueWindow()
+		c.until("the rollup", 5*time.Second, func() bool { return aRollup.done(c) })
+		time.Sleep(time.Minute)
+		c.equal("moves", w.moved(), 1)
+	})
+}
+
+func TestAFaultThatNoTrialShowsDoesNotSendTheLeadRound(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		hidden := on("create data", func(_ context.Context, call func() error) error {
+			_ = call()
+			return bucket.ErrPrecondition // as if each key had been sealed
+		})
+		w, _ := c.newWriters(hidden, hidden, hidden)
+		time.Sleep(firstBar)
+		if moves := w.moved(); moves == 0 || moves > 3 {
+			t.Errorf("the lead moved %d times; want each writer to take it at most once", moves)
+		}
+	})
+}
+
+func TestAWriterThatMadeGoodItsPassMayPassAgain(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		w, nodes := c.newWriters(spared, spared)
+		for round := range 6 {
+			nodes[round%2].set(onBucket(denied))
+			nodes[1-round%2].set(healthy)
+			c.write("raw", point(-time.Hour+time.Duration(round)*time.Minute, "a", 1))
+			c.until("the rollup", 5*time.Second, func() bool { return len(c.files("sums")) == round+1 })
+			c.equal("moves", w.moved(), round+1)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestATrialChangesOnlyItsProbe(t *testing.T) {
+	for _, f := range faults {
+		t.Run(f.name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				f.prepare(c)
+				c.elect(f.strike(c))
+				time.Sleep(2 * time.Second)
+				follower := c.newNode("follower", latency(40*time.Millisecond))
+				start := time.Now()
+				passed, err := follower.runner.Trial(c.ctx)
+				c.check(err)
+				c.equal("passed", passed, true)
+				t.Log("it took", time.Since(start), "and", len(follower.answers("")), "requests")
+				for _, a := range follower.calls {
+					op, key, _ := strings.Cut(a.call, " ")
+					if a.err == nil && (op == "propose" || op == "create" || op == "swap") && key != "_keelson/probe/follower" {
+						t.Errorf("the follower's %s succeeded", a.call)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestATrialFailsWhileTheLeaderKeepsUp(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		c.elect()
+		c.await("sums", 3)
+		follower := c.newNode("follower")
+		for range 10 {
+			passed, err := follower.runner.Trial(c.ctx)
+			c.equal("result", []any{passed, err}, []any{false, nil})
+			time.Sleep(time.Second)
+		}
+		c.equal("requests", len(follower.answers("")), 1)
+	})
+}

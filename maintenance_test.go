@@ -1,0 +1,152 @@
+package keelson_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidewell-grid/keelson"
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// counting is an executor whose rollups have a row for each input.
+type counting struct {
+	// before, if set, begins each rollup.
+	before func()
+}
+
+func (counting) Owns(model.File) bool                      { return true }
+func (counting) Key(table, _ string, id model.ID) string   { return table + "/" + id.String() }
+func (counting) Pick(time.Time, []model.File) []model.File { return nil }
+
+func (counting) Rewrite(context.Context, model.Objects, []model.File) (model.Output, error) {
+	return model.Output{}, nil
+}
+
+func (x counting) Rollup(_ context.Context, _ model.Objects, task model.RollupTask) (model.Output, error) {
+	if x.before != nil {
+		x.before()
+	}
+	return model.Output{Body: []byte("sum"), Span: task.Span, Rows: uint64(len(task.Inputs))}, nil
+}
+
+// maintained is a cluster that rolls wind up into sums.
+type maintained struct {
+	*client.Client
+	t *testing.T
+}
+
+// startMaintained runs the writers w0, w1 and so on, one for each executor.
+func startMaintained(t *testing.T, executors ...model.Executor) maintained {
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	var nodes []*keelson.Node
+	var urls []string
+	location := newBucket()
+	for i, executor := range executors {
+		config := loneWriter()
+		config.Name, config.Bucket, config.ExpectWriters = fmt.Sprint("w", i), location, len(executors)
+		node, err := keelson.Open(t.Context(), config)
+		check(err)
+		running.Go(func() { check(node.Run(t.Context(), executor)) })
+		nodes, urls = append(nodes, node), append(urls, node.URL())
+	}
+	for _, node := range nodes {
+		awaitReady(node)
+	}
+	c, err := client.New(client.Config{URLs: urls})
+	check(err)
+	_, err = c.Maintenance.SetRollup(t.Context(), connect.NewRequest(&api.SetRollupRequest{
+		Id: model.NewID().String(), Table: "wind", Into: "sums", Window: durationpb.New(time.Second),
+	}))
+	check(err)
+	return maintained{c, t}
+}
+
+func (m maintained) transfer(to string) {
+	_, err := m.Cluster.TransferLeadership(m.t.Context(), connect.NewRequest(&api.TransferLeadershipRequest{To: to}))
+	check(err)
+}
+
+func (m maintained) add(table string, at time.Time) {
+	file := windFile()
+	file.Table, file.Span = table, model.Span{Min: at.UnixNano(), Max: at.UnixNano()}
+	_, err := m.Commit(m.t.Context(), model.Change{ID: model.NewID(), Add: []model.File{file}})
+	check(err)
+}
+
+// rows counts those of a table's files.
+func (m maintained) rows(table string) (rows []uint64) {
+	listing, err := m.List(m.t.Context(), model.Selection{Table: table, Span: model.AllTime()}, model.Freshness{Linearizable: true})
+	check(err)
+	for _, file := range listing.Files {
+		rows = append(rows, file.Rows)
+	}
+	return rows
+}
+
+func (m maintained) stuckOn(phrase string) bool {
+	reply, err := m.Maintenance.ListJobs(m.t.Context(), connect.NewRequest(&api.ListJobsRequest{}))
+	check(err)
+	return slices.ContainsFunc(reply.Msg.Jobs, func(job *api.Job) bool { return strings.Contains(job.StuckOn, phrase) })
+}
+
+func (m maintained) until(what string, holds func() bool) {
+	m.t.Helper()
+	for start := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Since(start) > 45*time.Second {
+			m.t.Fatal("it never happened: ", what)
+		}
+	}
+}
+
+func TestALeaderThatCannotReadAWindowKeepsItsRollup(t *testing.T) {
+	m, window := startMaintained(t, nil, counting{}, counting{}), time.Now().Add(-time.Hour)
+	m.transfer("w1")
+	m.add("wind", window)
+	m.until("the rollup", func() bool { return slices.Equal(m.rows("sums"), []uint64{1}) })
+
+	m.transfer("w0")
+	m.add("wind", window)
+	m.until("the window is named", func() bool { return m.stuckOn("w0 cannot read") })
+	if len(m.rows("sums")) != 1 {
+		t.Error("the rollup has been erased")
+	}
+	m.transfer("w1")
+	m.until("the revision", func() bool { return slices.Equal(m.rows("sums"), []uint64{2}) })
+}
+
+func TestAStuckExecutorCallStopsNoLaterTerm(t *testing.T) {
+	var called atomic.Bool
+	release := make(chan struct{})
+	t.Cleanup(func() { close(release) }) // after the nodes have stopped
+	sticksOnce := counting{before: func() {
+		if !called.Swap(true) {
+			<-release
+		}
+	}}
+	m := startMaintained(t, sticksOnce, counting{}, counting{})
+	_, err := m.Maintenance.SetRetention(t.Context(), connect.NewRequest(&api.SetRetentionRequest{
+		Id: model.NewID().String(), Table: "other", Keep: durationpb.New(time.Second),
+	}))
+	check(err)
+	m.transfer("w0")
+	m.add("wind", time.Now().Add(-time.Hour))
+	m.until("the call is named", func() bool { return m.stuckOn("no sign of life") })
+
+	m.transfer("w1")
+	m.transfer("w0")
+	m.add("other", time.Now())
+	m.add("wind", time.Now().Add(-time.Minute))
+	m.until("retention and both rollups", func() bool { return len(m.rows("other")) == 0 && len(m.rows("sums")) == 2 })
+}
