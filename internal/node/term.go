@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
@@ -45,4 +47,24 @@ func (t *term) Propose(ctx context.Context, command []byte) (model.Position, err
 // Behind tells the Core whether due maintenance is getting done.
 func (t *term) Behind(reason string) {
 	t.writer.tell(func(c *voter.Core) { c.Behind(t.number, reason) })
+}
+
+// trialPause only spaces the looks at the state. A trial bounds its own requests.
+const trialPause = 100 * time.Millisecond
+
+// runTrials tries the leader's maintenance for as long as the leader says that it is behind.
+func (w *writer) runTrials(ctx context.Context) error {
+	for w.behind.Wait(ctx) == nil {
+		for term := w.doubts.Load().Maintenance; term != 0; term = w.doubts.Load().Maintenance {
+			passed, err := w.node.maintainer.runner.Trial(ctx)
+			if err != nil {
+				return fmt.Errorf("cannot use the bucket: %w", err)
+			}
+			w.tell(func(c *voter.Core) { c.Tried(term, passed) })
+			if w.cfg.Runtime.Sleep(ctx, trialPause) != nil {
+				return nil
+			}
+		}
+	}
+	return nil
 }
