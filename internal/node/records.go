@@ -8,42 +8,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
-
-// maxRecordPatience bounds a call for the ledger or a witness.
-const maxRecordPatience = 10 * time.Second
-
-// patientStore gives each read and write of a small object a timeout that fits the bucket.
-type patientStore struct {
-	bucket.Store
-	patience *machine.Patience
-}
-
-func newPatientStore(cfg Config) patientStore {
-	return patientStore{cfg.Bucket, &machine.Patience{Runtime: cfg.Runtime, Min: timers.BucketCall, Max: maxRecordPatience}}
-}
-
-func (s patientStore) Get(ctx context.Context, key string) (body []byte, etag string, err error) {
-	err = s.patience.Do(ctx, func(ctx context.Context) error {
-		body, etag, err = s.Store.Get(ctx, key)
-		return err
-	})
-	return body, etag, err
-}
-
-func (s patientStore) Create(ctx context.Context, key string, body []byte) (string, error) {
-	return s.Swap(ctx, key, body, "")
-}
-
-func (s patientStore) Swap(ctx context.Context, key string, body []byte, old string) (etag string, err error) {
-	err = s.patience.Do(ctx, func(ctx context.Context) error {
-		etag, err = bucket.Replace(ctx, s.Store, key, body, old)
-		return err
-	})
-	return etag, err
-}
 
 // WriteLedger implements voter.World.
 func (w *writer) WriteLedger(next trust.Stored) {
@@ -55,13 +20,10 @@ func (w *writer) WriteLedger(next trust.Stored) {
 
 // readRecords tells the Core, once, what the bucket knows to have been saved.
 func (w *writer) readRecords(ctx context.Context) error {
-	patience := machine.Patience{Runtime: w.cfg.Runtime, Min: timers.SilentBucket, Max: 3 * maxRecordPatience}
+	// Each object gets a few tries of its own, or a bucket that fails now and then would never give all.
+	store := newHedgedStore(w.cfg, 3)
 	for pause := timers.Retry; ; pause = min(pause*5/4, timers.Presence) {
-		var records trust.Records
-		err := patience.Do(ctx, func(ctx context.Context) (err error) {
-			records, err = discovery.ReadRecords(ctx, w.cfg.Runtime, w.cfg.Bucket, w.cluster)
-			return err
-		})
+		records, err := discovery.ReadRecords(ctx, w.cfg.Runtime, store, w.cluster)
 		w.recordsRead.Store(err == nil)
 		if !w.tell(func(c *voter.Core) { c.RecordsRead(records, err) }) || err == nil || w.cfg.Runtime.Sleep(ctx, pause) != nil {
 			return nil

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/log"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
@@ -24,6 +26,8 @@ const (
 type storage struct {
 	log      *log.Store
 	observer Observer
+	// syncs counts the log's since the last tick.
+	syncs atomic.Uint64
 	// Raft's flow control bounds the queue.
 	queue *machine.Queue[voter.Write]
 
@@ -49,7 +53,9 @@ func (n *Node) openStorage() (*storage, voter.Stored, error) {
 	}
 	var contents log.Contents
 	if err == nil || errors.Is(err, snapshot.ErrNone) {
-		s.log, contents, err = n.logDir().Open()
+		dir := n.logDir()
+		dir.FS = disk.Counted{FS: dir.FS, Syncs: &s.syncs}
+		s.log, contents, err = dir.Open()
 	}
 	if errors.Is(err, snapshot.ErrDamaged) || errors.Is(err, log.ErrDamaged) {
 		err = fmt.Errorf("%w: %w", voter.ErrStartOver, err)

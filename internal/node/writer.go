@@ -59,7 +59,7 @@ func (n *Node) runWriter(ctx context.Context, id identity, fresh bool) (err erro
 	w := &writer{
 		storage: storage, tasks: newTasks(ctx, n.cfg.Runtime), node: n, cfg: n.cfg, self: n.newBoot(id),
 		inbox: machine.NewQueue[func(*voter.Core)](n.cfg.Runtime, inboxCapacity), links: map[linkKey]*link{},
-		cluster: id.Cluster, records: newPatientStore(n.cfg), doubted: n.cfg.Runtime.NewSignal(), behind: n.cfg.Runtime.NewSignal(),
+		cluster: id.Cluster, records: newHedgedStore(n.cfg, 1), doubted: n.cfg.Runtime.NewSignal(), behind: n.cfg.Runtime.NewSignal(),
 	}
 	defer w.end()
 	stored.Fresh = fresh
@@ -140,6 +140,9 @@ func (w *writer) loop(ctx context.Context, core *voter.Core) error {
 }
 
 func (w *writer) tick(core *voter.Core) {
+	if w.syncs.Swap(0) > 0 {
+		core.Synced()
+	}
 	if w.node.resigning.Load() {
 		core.Resign()
 	}

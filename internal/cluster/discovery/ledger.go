@@ -41,7 +41,7 @@ func ReadRecords(ctx context.Context, runtime machine.Runtime, store bucket.Stor
 	group.Wait()
 	records.Ledger = ledger.Ledger
 	for _, w := range witnesses {
-		records.Witnessed = trust.Newest(records.Witnessed, w.Commit)
+		records.Witnessed, records.Term = trust.Newest(records.Witnessed, w.Commit), max(records.Term, w.Term)
 	}
 	return records, errors.Join(err, ledgerErr)
 }

@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -104,7 +105,9 @@ func (k *Keeper) Raise(ctx context.Context, now Progress) (err error) {
 	}
 	k.own.raise(now)
 	k.own.Count++
-	k.etag, err = write(ctx, k.store, key, k.own, k.etag)
+	if k.etag, err = write(ctx, k.store, key, k.own, k.etag); errors.Is(err, bucket.ErrPrecondition) {
+		return nil // The bucket works, and took another attempt of this writer's. The next raise reads that.
+	}
 	return err
 }
 

@@ -84,18 +84,13 @@ func (e *Election) Voted(now time.Duration, random uint64) {
 // the only log that can win.
 func (e *Election) GaveUp(now time.Duration) { e.gaveUp = now }
 
-// Resting reports whether this writer gave up only just now.
-func (e *Election) Resting(now time.Duration) bool {
-	return e.gaveUp != 0 && now-e.gaveUp < timers.Disgrace
-}
-
 // Stand reports whether a writer with no leader should now ask for votes. allies counts the peers
 // that have no leader either. A peer that still had one ignored the last request, so each new ally
 // is asked at once.
 func (e *Election) Stand(now time.Duration, rank, allies int) bool {
 	v := e.vacant(now)
 	turn := v.opens + time.Duration(rank)*v.turn
-	if e.Resting(now) {
+	if e.gaveUp != 0 && now-e.gaveUp < timers.Disgrace {
 		turn += timers.Rest
 	}
 	if now < turn || now < v.again && allies <= v.allies {

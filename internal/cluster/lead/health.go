@@ -42,6 +42,8 @@ type Meter struct {
 	lostTime, diskWait float64
 	// lastWrite is the strain of the disk's last write.
 	lastWrite float64
+	// wrote and reached are set once a write to the disk, and a call to the bucket, have succeeded.
+	wrote, reached bool
 	// calling is set from the start of a call to the bucket until one succeeds, and called is when.
 	calling, failed bool
 	called          time.Duration
@@ -85,7 +87,9 @@ func (m *Meter) Peak() roster.Health {
 }
 
 // Wrote reports how long a write to the disk took.
-func (m *Meter) Wrote(took time.Duration) { m.lastWrite = min(ratio(took, timers.SlowDisk), maxPeak) }
+func (m *Meter) Wrote(took time.Duration) {
+	m.wrote, m.lastWrite = true, min(ratio(took, timers.SlowDisk), maxPeak)
+}
 
 // Calling reports the start of a call to the bucket.
 func (m *Meter) Calling(now time.Duration) {
@@ -96,13 +100,22 @@ func (m *Meter) Calling(now time.Duration) {
 
 // Called reports its end.
 func (m *Meter) Called(err error) {
-	if m.calling, m.failed = err != nil, err != nil; m.failed {
+	if m.calling, m.failed, m.reached = err != nil, err != nil, m.reached || err == nil; m.failed {
 		m.peak.Bucket = max(m.peak.Bucket, failedCall)
 	}
 }
 
-// BucketInDoubt reports whether the other writers should find out how the bucket treats them.
-func (m *Meter) BucketInDoubt() bool { return m.failed || m.Present.Bucket >= 1.0/bucketMargin }
+// BucketFails reports whether the last call to the bucket failed.
+func (m *Meter) BucketFails() bool { return m.failed }
+
+// Doubts names what a writer cannot show to work. A low strain alone does not: a writer that has just
+// started has one, because it has not been failing for long.
+type Doubts struct{ Disk, Bucket bool }
+
+// Doubts returns this writer's.
+func (m *Meter) Doubts() Doubts {
+	return Doubts{Disk: !m.wrote, Bucket: !m.reached || m.failed || m.Present.Bucket >= 1/bucket.margin}
+}
 
 func (m *Meter) bucketWait(now time.Duration) time.Duration {
 	if !m.calling {

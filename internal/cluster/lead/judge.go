@@ -8,17 +8,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
-// A successor must be this many times better. Two like disks or buckets easily differ threefold over
-// one request, so those need the wider margin.
-const (
-	margin       = 2
-	diskMargin   = 4
-	bucketMargin = 4
-)
-
-// maxFailedCalls is a strain. A writer is bucketMargin times better 2.5 s after its last failed call.
-const maxFailedCalls = 2
-
 // Each recent handover for health doubles the time for which the next leader bears its load.
 const (
 	firstCoolDown  = 2 * time.Second
@@ -31,6 +20,9 @@ type Results struct {
 	Health roster.Health
 	// LedgerWait is how long entries that a majority holds have waited for their evidence.
 	LedgerWait time.Duration
+	// A batch of BatchBytes has been on its way to a majority for BatchWait.
+	BatchWait  time.Duration
+	BatchBytes uint64
 	// Stuck is set if nothing has committed since the last review, and no majority is at work on it.
 	Stuck bool
 	// Behind is set while maintenance that is due fails on this writer.
@@ -49,41 +41,49 @@ type Failing struct {
 	confirm time.Duration
 	// better reports whether the leader fails at this and the candidate does not.
 	better func(Results, Candidate) bool
-	// worse reports the reverse. It is nil where only a leader can tell.
-	worse func(Results, Candidate) bool
 }
 
 // failings has the gravest first.
 var failings = [...]Failing{
-	{Name: "links", confirm: timers.ConfirmLinks, better: func(r Results, c Candidate) bool { return r.Stuck && c.Connected }},
-	strain("disk", diskMargin, timers.Confirm, false, func(h roster.Health) float64 { return h.Disk }),
-	bucketFailing(),
+	{Name: "links", confirm: timers.ConfirmLinks, better: func(r Results, c Candidate) bool { return r.Stuck || r.BatchWait >= timers.SlowLinks && quicker(r, c) }},
+	{Name: "disk", confirm: timers.Confirm, better: func(r Results, c Candidate) bool { return !c.Doubts.Disk && disk.relieved(r, c) }},
+	{Name: "bucket", confirm: timers.ConfirmBucket, better: reachesBucket},
 	{Name: "maintenance", confirm: timers.ConfirmMaintenance, better: func(r Results, c Candidate) bool { return r.Behind && c.Maintains }},
-	strain("cpu", margin, timers.Confirm, true, func(h roster.Health) float64 { return h.CPU }),
-	strain("load", margin, timers.Confirm, true, func(h roster.Health) float64 { return h.Load }),
+	{Name: "cpu", confirm: timers.Confirm, better: cpu.relieved, Busy: true},
+	{Name: "load", confirm: timers.Confirm, better: load.relieved, Busy: true},
 }
 
-func strain(name string, margin float64, confirm time.Duration, busy bool, of func(roster.Health) float64) Failing {
-	exceeds := func(a, b roster.Health) bool { return of(a) >= 1 && of(a) >= margin*of(b) }
-	return Failing{
-		Name: name, Busy: busy, confirm: confirm,
-		better: func(r Results, c Candidate) bool { return exceeds(r.Health, c.Health) },
-		worse:  func(r Results, c Candidate) bool { return exceeds(c.Health, r.Health) },
-	}
+// reachesBucket wants a successor that has had no failed call for seconds. Under a bucket that throttles
+// everyone, the leader's longest run of failures is otherwise sooner or later many times another's.
+// If changes wait for the ledger, any successor that gets through is better.
+func reachesBucket(r Results, c Candidate) bool {
+	const unblemished = 0.5
+	return !c.Doubts.Bucket && bucket.relieved(r, c) && c.Health.Bucket <= max(unblemished, ratio(r.LedgerWait, timers.SlowBucket)/bucket.margin)
 }
 
-// bucketFailing lets a leader's failed calls count for no more than maxFailedCalls, so its successor
-// must have had none for a while. Under a bucket that throttles everyone, the longest run of failures
-// is otherwise sooner or later many times another writer's. Changes that wait for the ledger count in
-// full, since any successor that gets through at all is then better.
-func bucketFailing() Failing {
-	f := strain("bucket", bucketMargin, timers.ConfirmBucket, false, func(h roster.Health) float64 { return h.Bucket })
-	exceeds := f.better
-	f.better = func(r Results, c Candidate) bool {
-		r.Health.Bucket = max(min(r.Health.Bucket, maxFailedCalls), ratio(r.LedgerWait, timers.SlowBucket))
-		return exceeds(r, c)
-	}
-	return f
+// strain is one part of a writer's health, and how many times better a successor must be at it.
+type strain struct {
+	of     func(roster.Health) float64
+	margin float64
+}
+
+// Two like disks or buckets easily differ threefold over one request, so those need the wider margin.
+var (
+	disk   = strain{func(h roster.Health) float64 { return h.Disk }, 4}
+	bucket = strain{func(h roster.Health) float64 { return h.Bucket }, 4}
+	cpu    = strain{func(h roster.Health) float64 { return h.CPU }, 2}
+	load   = strain{func(h roster.Health) float64 { return h.Load }, 2}
+)
+
+// exceeds reports whether a is sick of this strain, and b is clearly better.
+func (s strain) exceeds(a, b roster.Health) bool { return s.of(a) >= 1 && s.of(a) >= s.margin*s.of(b) }
+
+// relieved reports whether the candidate would relieve the leader of this strain, and not bring a
+// greater one of its own, for which it would hand the lead back.
+func (s strain) relieved(r Results, c Candidate) bool {
+	return s.exceeds(r.Health, c.Health) && !slices.ContainsFunc([]strain{disk, bucket, cpu, load}, func(other strain) bool {
+		return other.exceeds(c.Health, r.Health) && other.of(c.Health) >= s.of(r.Health)
+	})
 }
 
 // Judge decides, during one term, whether its leader should give way.
@@ -100,10 +100,7 @@ type Judge struct {
 func (j *Judge) Review(now time.Duration, own Results, successors []Candidate) (to uint64, why *Failing) {
 	for i := range failings {
 		f := &failings[i]
-		// One that is worse at something graver would only hand the lead back.
-		best := slices.IndexFunc(successors, func(c Candidate) bool {
-			return f.better(own, c) && !slices.ContainsFunc(failings[:i], func(graver Failing) bool { return graver.worse != nil && graver.worse(own, c) })
-		})
+		best := slices.IndexFunc(successors, func(c Candidate) bool { return f.better(own, c) })
 		switch {
 		case best < 0:
 			j.since[i] = 0

@@ -37,23 +37,26 @@ func TestTheLeadMovesOnlyToAWriterThatDoesBetter(t *testing.T) {
 		want      string
 		after     time.Duration
 	}{
-		"all is well":                 {Results{Health: health{Disk: 0.9}}, Candidate{Connected: true, Maintains: true}, "", 0},
-		"its disk hangs":              {Results{Health: health{Disk: 1}}, Candidate{}, "disk", timers.Confirm},
-		"all disks are slow":          {Results{Health: health{Disk: 3}}, Candidate{Health: health{Disk: 1}}, "", 0},
-		"it hangs among slow disks":   {Results{Health: health{Disk: 16}}, Candidate{Health: health{Disk: 4}}, "disk", timers.Confirm},
-		"its bucket fails":            {Results{Health: health{Bucket: 1}}, Candidate{}, "bucket", timers.ConfirmBucket},
-		"the other was only lucky":    {Results{Health: health{Bucket: 3}}, Candidate{Health: health{Bucket: failedCall}}, "", 0},
-		"it was only unlucky":         {Results{Health: health{Bucket: 60}}, Candidate{Health: health{Bucket: failedCall}}, "", 0},
-		"changes wait for its bucket": {Results{Health: health{Bucket: 8}, LedgerWait: 8 * time.Second}, Candidate{Health: health{Bucket: 2}}, "bucket", timers.ConfirmBucket},
-		"its entries are stuck":       {Results{Stuck: true}, Candidate{Connected: true, Health: health{Load: 4}}, "links", timers.ConfirmLinks},
-		"nobody has a majority":       {Results{Stuck: true}, Candidate{}, "", 0},
-		"its maintenance fails":       {Results{Behind: true, CoolingDown: true}, Candidate{Maintains: true}, "maintenance", timers.ConfirmMaintenance},
-		"it would fail for anyone":    {Results{Behind: true}, Candidate{Connected: true}, "", 0},
-		"it is loaded":                {Results{Health: health{Load: 1}}, Candidate{Health: health{Load: 0.5}}, "load", timers.Confirm},
-		"the load followed the lead":  {Results{Health: health{Load: 2}, CoolingDown: true}, Candidate{}, "", 0},
-		"the other's disk is worse":   {Results{Health: health{Load: 2}}, Candidate{Health: health{Disk: 1}}, "", 0},
-		"the other is merely loaded":  {Results{Health: health{Disk: 1}}, Candidate{Health: health{Load: 2}}, "disk", timers.Confirm},
-		"all lack the bucket too":     {Results{Health: health{Disk: 1, Bucket: 60}}, Candidate{Health: health{Bucket: 60}}, "disk", timers.Confirm},
+		"all is well":                    {Results{Health: health{Disk: 0.9}}, Candidate{Maintains: true}, "", 0},
+		"its disk hangs":                 {Results{Health: health{Disk: 1}}, Candidate{}, "disk", timers.Confirm},
+		"all disks are slow":             {Results{Health: health{Disk: 3}}, Candidate{Health: health{Disk: 1}}, "", 0},
+		"it hangs among slow disks":      {Results{Health: health{Disk: 16}}, Candidate{Health: health{Disk: 4}}, "disk", timers.Confirm},
+		"its bucket fails":               {Results{Health: health{Bucket: 1}}, Candidate{}, "bucket", timers.ConfirmBucket},
+		"the other was only lucky":       {Results{Health: health{Bucket: 3}}, Candidate{Health: health{Bucket: failedCall}}, "", 0},
+		"it was only unlucky":            {Results{Health: health{Bucket: 60}}, Candidate{Health: health{Bucket: failedCall}}, "", 0},
+		"changes wait for its bucket":    {Results{Health: health{Bucket: 8}, LedgerWait: 8 * time.Second}, Candidate{Health: health{Bucket: 2}}, "bucket", timers.ConfirmBucket},
+		"its entries are stuck":          {Results{Stuck: true}, Candidate{Health: health{Load: 4}}, "links", timers.ConfirmLinks},
+		"its links are narrow":           {Results{BatchWait: time.Second, BatchBytes: 5 << 20}, Candidate{Crossing: 10 * ms}, "links", timers.ConfirmLinks},
+		"all links are narrow":           {Results{BatchWait: 4 * time.Second, BatchBytes: 5 << 20}, Candidate{Crossing: 200 * ms}, "", 0},
+		"the other has not yet tried":    {Results{Health: health{Disk: 9, Bucket: 9}}, Candidate{Doubts: Doubts{true, true}}, "", 0},
+		"only a slow one has the bucket": {Results{Health: health{Bucket: 9}}, Candidate{Health: health{Disk: 2}}, "bucket", timers.ConfirmBucket},
+		"its maintenance fails":          {Results{Behind: true, CoolingDown: true}, Candidate{Maintains: true}, "maintenance", timers.ConfirmMaintenance},
+		"it would fail for anyone":       {Results{Behind: true}, Candidate{}, "", 0},
+		"it is loaded":                   {Results{Health: health{Load: 1}}, Candidate{Health: health{Load: 0.5}}, "load", timers.Confirm},
+		"the load followed the lead":     {Results{Health: health{Load: 2}, CoolingDown: true}, Candidate{}, "", 0},
+		"the other's disk is worse":      {Results{Health: health{Load: 2}}, Candidate{Health: health{Disk: 2}}, "", 0},
+		"the other is merely loaded":     {Results{Health: health{Disk: 3}}, Candidate{Health: health{Load: 2}}, "disk", timers.Confirm},
+		"all lack the bucket too":        {Results{Health: health{Disk: 1, Bucket: 60}}, Candidate{Health: health{Bucket: 60}}, "disk", timers.Confirm},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var judge Judge
@@ -73,7 +76,7 @@ func TestTheLeadMovesOnlyToAWriterThatDoesBetter(t *testing.T) {
 func TestAMomentOfResultsStartsTheWaitAgain(t *testing.T) {
 	var judge Judge
 	for now := time.Second; now < time.Minute; now += timers.Tick {
-		if _, why := judge.Review(now, Results{Stuck: now%time.Second != 0}, []Candidate{{Connected: true}}); why != nil {
+		if _, why := judge.Review(now, Results{Stuck: now%time.Second != 0}, []Candidate{{}}); why != nil {
 			t.Fatalf("a leader that commits every second goes at %v", now)
 		}
 	}

@@ -4,18 +4,20 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
-// Candidate is a voter that is there and willing to lead.
+// Candidate is a voter that is there, willing to lead, and hears enough others to save a change.
 type Candidate struct {
 	ID     uint64
 	Health roster.Health
+	Doubts Doubts
 	// Lagging is set if it lacks entries that another candidate has.
 	Lagging bool
-	// Connected is set if it hears a majority whose disks work.
-	Connected bool
+	// Crossing is how long its padding took to reach a majority, or zero if it has sent none.
+	Crossing time.Duration
 	// Maintains is set if it has passed a trial of the maintenance that its leader fails at.
 	Maintains bool
 }

@@ -282,22 +282,31 @@ type Pulse struct {
 	// The sender would take the lead at once if it were handed over.
 	Eligible bool `protobuf:"varint,9,opt,name=eligible,proto3" json:"eligible,omitempty"`
 	Leaving  bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	// The sender hears no majority whose disks work.
+	// The voters that the sender hears, and whose disks work, could save nothing with it as leader.
 	Outnumbered bool `protobuf:"varint,22,opt,name=outnumbered,proto3" json:"outnumbered,omitempty"`
 	// A write to the sender's disk is under way; it has been for so long that the disk counts as dead.
 	Writing bool `protobuf:"varint,29,opt,name=writing,proto3" json:"writing,omitempty"`
 	Stalled bool `protobuf:"varint,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// From a leader: its calls to the bucket, or its maintenance, fail. The followers try their own.
+	// The sender cannot show that its disk, or the bucket, works for it. If a leader doubts the bucket,
+	// its followers call it more often.
+	DiskInDoubt   bool `protobuf:"varint,35,opt,name=disk_in_doubt,json=diskInDoubt,proto3" json:"disk_in_doubt,omitempty"`
 	BucketInDoubt bool `protobuf:"varint,30,opt,name=bucket_in_doubt,json=bucketInDoubt,proto3" json:"bucket_in_doubt,omitempty"`
-	Behind        bool `protobuf:"varint,31,opt,name=behind,proto3" json:"behind,omitempty"`
+	// From a leader: its entries are slow to arrive. Its followers send each other padding.
+	LinksInDoubt bool `protobuf:"varint,37,opt,name=links_in_doubt,json=linksInDoubt,proto3" json:"links_in_doubt,omitempty"`
+	// From a follower: the nanoseconds that its padding took to reach a majority, or zero.
+	Crossing int64 `protobuf:"varint,38,opt,name=crossing,proto3" json:"crossing,omitempty"`
+	// From a leader: maintenance that is due fails. Its followers try that maintenance.
+	Behind bool `protobuf:"varint,31,opt,name=behind,proto3" json:"behind,omitempty"`
 	// From a follower: it has passed a trial of that maintenance.
 	Maintains bool `protobuf:"varint,32,opt,name=maintains,proto3" json:"maintains,omitempty"`
 	// The receiver's process, as the sender knows it.
 	YourBoot uint64 `protobuf:"fixed64,16,opt,name=your_boot,json=yourBoot,proto3" json:"your_boot,omitempty"`
 	// From a leader: the last entry that the receiver has acknowledged.
 	YourMatch *Position `protobuf:"bytes,17,opt,name=your_match,json=yourMatch,proto3" json:"your_match,omitempty"`
-	// From a leader: it has a majority without the receiver, and no change of voters is under way.
-	Replaceable bool `protobuf:"varint,40,opt,name=replaceable,proto3" json:"replaceable,omitempty"`
+	// From a leader: it can save without the receiver, and no change of voters is under way.
+	Replaceable bool `protobuf:"varint,36,opt,name=replaceable,proto3" json:"replaceable,omitempty"`
+	// The padded_at of the last padding from the receiver.
+	YourPadding int64 `protobuf:"varint,39,opt,name=your_padding,json=yourPadding,proto3" json:"your_padding,omitempty"`
 	// The bytes of a long message from the receiver are arriving.
 	Receiving bool      `protobuf:"varint,33,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	Objection Objection `protobuf:"varint,18,opt,name=objection,proto3,enum=keelson.peer.v1.Objection" json:"objection,omitempty"`
@@ -478,11 +487,32 @@ func (x *Pulse) GetStalled() bool {
 	return false
 }
 
+func (x *Pulse) GetDiskInDoubt() bool {
+	if x != nil {
+		return x.DiskInDoubt
+	}
+	return false
+}
+
 func (x *Pulse) GetBucketInDoubt() bool {
 	if x != nil {
 		return x.BucketInDoubt
 	}
 	return false
+}
+
+func (x *Pulse) GetLinksInDoubt() bool {
+	if x != nil {
+		return x.LinksInDoubt
+	}
+	return false
+}
+
+func (x *Pulse) GetCrossing() int64 {
+	if x != nil {
+		return x.Crossing
+	}
+	return 0
 }
 
 func (x *Pulse) GetBehind() bool {
@@ -518,6 +548,13 @@ func (x *Pulse) GetReplaceable() bool {
 		return x.Replaceable
 	}
 	return false
+}
+
+func (x *Pulse) GetYourPadding() int64 {
+	if x != nil {
+		return x.YourPadding
+	}
+	return 0
 }
 
 func (x *Pulse) GetReceiving() bool {
@@ -823,8 +860,13 @@ func (x *Answer) GetExpired() bool {
 type Answers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The process that asked.
-	Boot          uint64    `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
-	Answers       []*Answer `protobuf:"bytes,2,rep,name=answers,proto3" json:"answers,omitempty"`
+	Boot    uint64    `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Answers []*Answer `protobuf:"bytes,2,rep,name=answers,proto3" json:"answers,omitempty"`
+	// Padding times a link. It travels here because the first release ignores this message if it names
+	// no process, and would close the connection on a new kind.
+	Padding []byte `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
+	// When it was sent, by the sender's own clock.
+	PaddedAt      int64 `protobuf:"varint,4,opt,name=padded_at,json=paddedAt,proto3" json:"padded_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +913,20 @@ func (x *Answers) GetAnswers() []*Answer {
 		return x.Answers
 	}
 	return nil
+}
+
+func (x *Answers) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
+func (x *Answers) GetPaddedAt() int64 {
+	if x != nil {
+		return x.PaddedAt
+	}
+	return 0
 }
 
 // Keepalive flows against a one-way link and is echoed, so that both ends learn when it has died.
@@ -925,7 +981,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\xeb\a\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\xf4\b\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
@@ -948,14 +1004,18 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	" \x01(\bR\aleaving\x12 \n" +
 	"\voutnumbered\x18\x16 \x01(\bR\voutnumbered\x12\x18\n" +
 	"\awriting\x18\x1d \x01(\bR\awriting\x12\x18\n" +
-	"\astalled\x18\x14 \x01(\bR\astalled\x12&\n" +
-	"\x0fbucket_in_doubt\x18\x1e \x01(\bR\rbucketInDoubt\x12\x16\n" +
+	"\astalled\x18\x14 \x01(\bR\astalled\x12\"\n" +
+	"\rdisk_in_doubt\x18# \x01(\bR\vdiskInDoubt\x12&\n" +
+	"\x0fbucket_in_doubt\x18\x1e \x01(\bR\rbucketInDoubt\x12$\n" +
+	"\x0elinks_in_doubt\x18% \x01(\bR\flinksInDoubt\x12\x1a\n" +
+	"\bcrossing\x18& \x01(\x03R\bcrossing\x12\x16\n" +
 	"\x06behind\x18\x1f \x01(\bR\x06behind\x12\x1c\n" +
 	"\tmaintains\x18  \x01(\bR\tmaintains\x12\x1b\n" +
 	"\tyour_boot\x18\x10 \x01(\x06R\byourBoot\x128\n" +
 	"\n" +
 	"your_match\x18\x11 \x01(\v2\x19.keelson.peer.v1.PositionR\tyourMatch\x12 \n" +
-	"\vreplaceable\x18( \x01(\bR\vreplaceable\x12\x1c\n" +
+	"\vreplaceable\x18$ \x01(\bR\vreplaceable\x12!\n" +
+	"\fyour_padding\x18' \x01(\x03R\vyourPadding\x12\x1c\n" +
 	"\treceiving\x18! \x01(\bR\treceiving\x128\n" +
 	"\tobjection\x18\x12 \x01(\x0e2\x1a.keelson.peer.v1.ObjectionR\tobjection\x12\x12\n" +
 	"\x04sent\x18\x17 \x01(\x03R\x04sent\x12\x12\n" +
@@ -978,10 +1038,12 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12\x18\n" +
-	"\aexpired\x18\x06 \x01(\bR\aexpired\"P\n" +
+	"\aexpired\x18\x06 \x01(\bR\aexpired\"\x87\x01\n" +
 	"\aAnswers\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x121\n" +
-	"\aanswers\x18\x02 \x03(\v2\x17.keelson.peer.v1.AnswerR\aanswers\"\v\n" +
+	"\aanswers\x18\x02 \x03(\v2\x17.keelson.peer.v1.AnswerR\aanswers\x12\x18\n" +
+	"\apadding\x18\x03 \x01(\fR\apadding\x12\x1b\n" +
+	"\tpadded_at\x18\x04 \x01(\x03R\bpaddedAt\"\v\n" +
 	"\tKeepalive*\x81\x01\n" +
 	"\tObjection\x12\x12\n" +
 	"\x0eOBJECTION_NONE\x10\x00\x12\x17\n" +

@@ -32,7 +32,7 @@ type Request struct {
 	Relayed bool
 	// InDoubt is set once an attempt may have been applied.
 	InDoubt bool
-	// HandedOver is the last term in which it started a handover. It gets one in each.
+	// HandedOver is the last term in which it started a handover. It may start only one in a term.
 	HandedOver uint64
 
 	queue *Queue

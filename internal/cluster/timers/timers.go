@@ -24,8 +24,8 @@ const (
 	Retry = 100 * ms
 	// Witness is how often a writer writes its witness to the bucket.
 	Witness = time.Second
-	// BucketCall is the least that a call for a witness or the ledger is given before it is made again.
-	BucketCall = 600 * ms
+	// Hedge is when a call for a witness or the ledger that has no answer yet is made again.
+	Hedge = 400 * ms
 )
 
 // When a peer is gone.
@@ -60,6 +60,8 @@ const (
 const (
 	SlowDisk   = 220 * ms
 	SlowBucket = time.Second
+	// SlowLinks is how long entries may be on their way before the followers time their own links.
+	SlowLinks = 500 * ms
 
 	Confirm            = 80 * ms
 	ConfirmBucket      = 300 * ms
@@ -72,7 +74,7 @@ const (
 	// Straggler is how long a leader waits for a strong quorum before it turns to the ledger too.
 	Straggler = 20 * ms
 	// LastAnswer is how long a restarted writer that has heard a majority waits for the others, and
-	// for a bucket that fails. SilentBucket is how long it waits for one that does not answer.
+	// for a bucket that fails. SilentBucket is how long any writer waits for one that does not answer.
 	LastAnswer   = 300 * ms
 	SilentBucket = 4 * time.Second
 	// Caution is how long it then votes for no log but the newest.

@@ -85,7 +85,7 @@ func (e *Evidence) Lead(term, first uint64) {
 // Reset drops what is held, as Raft drops its own count when it starts again or follows.
 func (e *Evidence) Reset() { e.round = round{} }
 
-// Hold takes a vote, a pre-vote or an acknowledgement that Raft is waiting for.
+// Hold takes a vote or an acknowledgement that Raft is waiting for.
 func (e *Evidence) Hold(m *raftpb.Message) {
 	r := &e.round
 	if r.kind != m.GetType() || r.term != m.GetTerm() {
@@ -105,7 +105,7 @@ func (e *Evidence) Acknowledged(id uint64) uint64 {
 	return e.round.marks[id]
 }
 
-// Proven returns the highest mark that has its evidence.
+// Proven returns the last index that has its evidence.
 func (e *Evidence) Proven() uint64 { return e.round.proven }
 
 // Release returns the messages that now have their evidence, in the order in which they came.
@@ -190,8 +190,10 @@ func (e *Evidence) Saw(s Stored) {
 	}
 }
 
-// Writing reports whether a write is under way.
-func (e *Evidence) Writing() bool { return e.writing }
+// Pending reports whether a majority waits for evidence that the ledger may yet give to a log that ends at last.
+func (e *Evidence) Pending(last model.Position) bool {
+	return e.round.awaited > e.round.proven && !Newer(e.ledger.Saved, last)
+}
 
 // Failing reports whether a majority waits for a ledger that cannot be written.
 func (e *Evidence) Failing() bool { return e.failing && e.round.awaited > e.round.proven }

@@ -145,11 +145,3 @@ func TestTheLedgerGivesATermToOneCandidateWithAFullLog(t *testing.T) {
 		})
 	}
 }
-
-func TestPreVotesAreNoEvidenceForVotes(t *testing.T) {
-	r := newRig(t)
-	r.hold(raftpb.MsgPreVoteResp, 0, 1, 2, 3, 4)
-	r.releases(1, 2, 3, 4)
-	r.hold(raftpb.MsgVoteResp, 0, 1, 2, 5)
-	r.releases()
-}

@@ -27,6 +27,8 @@ type Records struct {
 	Ledger Ledger
 	// Witnessed is the newest entry that any writer has told its witness that it applied.
 	Witnessed model.Position
+	// Term is the highest in any witness. It shows a leader of the first release, which writes no ledger.
+	Term uint64
 }
 
 // Saved returns the newest entry that the bucket knows to be saved.
@@ -49,6 +51,7 @@ type Restart struct {
 	heard, clearedAt time.Duration
 	floor            model.Position
 
+	answers  map[uint64]Answer
 	records  *Records
 	failures int
 }
@@ -74,9 +77,22 @@ func (r *Restart) Read(records Records, err error) {
 	}
 }
 
+// Hear takes a peer's answer. What a peer has said stands if it then restarts, or falls silent.
+func (r *Restart) Hear(id uint64, a Answer) {
+	if r.answers == nil {
+		r.answers = map[uint64]Answer{}
+	}
+	before := r.answers[id]
+	a.Term, a.Applied = max(a.Term, before.Term), Newest(a.Applied, before.Applied)
+	if !a.Trusted { // It may be on an old disk by now. Only a trusted log is shorter because Raft cut it.
+		a.Last = Newest(a.Last, before.Last)
+	}
+	r.answers[id] = a
+}
+
 // Review weighs the answers so far. s.Now counts from the start of the process. When it clears the
 // writer, it says by what, and returns the term to enter.
-func (r *Restart) Review(s Situation, self uint64, answers map[uint64]Answer) (by string, term uint64) {
+func (r *Restart) Review(s Situation, self uint64) (by string, term uint64) {
 	// The voters on an old disk may be long gone. Whoever saw them go is in the quorum that is asked.
 	voters := s.Quorums.Configuration
 	consider := func(c Configuration) {
@@ -84,7 +100,7 @@ func (r *Restart) Review(s Situation, self uint64, answers map[uint64]Answer) (b
 			voters = c
 		}
 	}
-	for _, a := range answers {
+	for _, a := range r.answers {
 		consider(a.Voters)
 	}
 	if r.records != nil {
@@ -93,18 +109,18 @@ func (r *Restart) Review(s Situation, self uint64, answers map[uint64]Answer) (b
 	s.Quorums = Quorums{Configuration: voters} // Never Alone: a sole writer has no peer to vouch for it.
 
 	if !r.cleared {
-		if by = r.evidence(s, self, answers); by == "" {
+		if by = r.evidence(s, self); by == "" {
 			return "", 0
 		}
 		r.cleared, r.clearedAt = true, s.Now
 		if r.records != nil {
-			term = r.records.Ledger.Term
+			term = max(r.records.Ledger.Term, r.records.Term)
 		}
-		for _, a := range answers {
+		for _, a := range r.answers {
 			term = max(term, a.Term)
 		}
 	}
-	r.floor = r.floorOf(s, self, answers)
+	r.floor = r.floorOf(s, self)
 	if r.trusted = r.trusted || !Newer(r.floor, s.Last); r.trusted {
 		r.floor = model.Position{} // Raft's own rule now asks for more.
 	}
@@ -112,10 +128,10 @@ func (r *Restart) Review(s Situation, self uint64, answers map[uint64]Answer) (b
 }
 
 // evidence names what clears the writer, or nothing.
-func (r *Restart) evidence(s Situation, self uint64, answers map[uint64]Answer) string {
+func (r *Restart) evidence(s Situation, self uint64) string {
 	voters := s.Quorums
-	answered := func(id uint64) bool { _, ok := answers[id]; return ok || id == self }
-	vouches := func(id uint64) bool { return answers[id].Trusted }
+	answered := func(id uint64) bool { _, ok := r.answers[id]; return ok || id == self }
+	vouches := func(id uint64) bool { return r.answers[id].Trusted }
 	// Those that vouch meet every majority, even if all the others have forgotten.
 	if voters.Each(func(half []uint64) bool { return len(half)-count(half, vouches) < roster.Majority(len(half)) }) {
 		return "peers"
@@ -138,13 +154,13 @@ func (r *Restart) evidence(s Situation, self uint64, answers map[uint64]Answer) 
 
 // floorOf is at first the newest log of all. That one may end in entries that were never saved, on a
 // writer that cannot win, and would then bar every election. So after a while only what can have
-// been saved counts. A majority that is connected always holds a log as new as that.
-func (r *Restart) floorOf(s Situation, self uint64, answers map[uint64]Answer) (floor model.Position) {
+// been saved counts. Once the bucket has been read, any connected majority holds a log as new as that.
+func (r *Restart) floorOf(s Situation, self uint64) (floor model.Position) {
 	holders := roster.Majority
 	if r.records != nil {
 		floor, holders = r.records.Saved(), strongSize // What a mere majority saved is in the ledger.
 	}
-	for _, a := range answers {
+	for _, a := range r.answers {
 		if floor = Newest(floor, a.Applied); s.Now-r.clearedAt < timers.Caution {
 			floor = Newest(floor, a.Last)
 		}
@@ -152,7 +168,7 @@ func (r *Restart) floorOf(s Situation, self uint64, answers map[uint64]Answer) (
 	for _, half := range [][]uint64{s.Quorums.New, s.Quorums.Old} {
 		var logs []model.Position
 		for _, id := range half {
-			if a, ok := answers[id]; ok && id != self {
+			if a, ok := r.answers[id]; ok && id != self {
 				logs = append(logs, a.Last)
 			}
 		}

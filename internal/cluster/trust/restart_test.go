@@ -22,6 +22,7 @@ func TestWhatClearsARestartedWriter(t *testing.T) {
 	}{
 		"a strong quorum":               {answers: []Answer{sound, sound, sound}, by: "peers", term: 4},
 		"a majority, with the bucket":   {answers: []Answer{sound, sound}, records: &Records{Ledger: Ledger{Term: 6}}, by: "the bucket", after: timers.LastAnswer, term: 6},
+		"a witness has a later term":    {answers: []Answer{sound, sound}, records: &Records{Term: 7}, by: "the bucket", after: timers.LastAnswer, term: 7},
 		"a majority, without":           {answers: []Answer{sound, sound}, failures: 100},
 		"a minority, with the bucket":   {answers: []Answer{sound}, records: &Records{}},
 		"all restarted":                 {answers: []Answer{restarted, restarted, restarted, restarted}, records: &Records{}, by: "the bucket", term: 4},
@@ -32,9 +33,8 @@ func TestWhatClearsARestartedWriter(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var r Restart
-			answers := map[uint64]Answer{}
 			for i, a := range tc.answers {
-				answers[uint64(i+2)] = a
+				r.Hear(uint64(i+2), a)
 			}
 			for range tc.failures {
 				r.Read(Records{}, errors.New("503"))
@@ -46,7 +46,7 @@ func TestWhatClearsARestartedWriter(t *testing.T) {
 			var term uint64
 			var after time.Duration
 			for now := time.Second; now < time.Minute && by == ""; now += timers.Tick {
-				if by, term = r.Review(Situation{Now: now, Quorums: voters(5)}, 1, answers); by != "" {
+				if by, term = r.Review(Situation{Now: now, Quorums: voters(5)}, 1); by != "" {
 					after = now - time.Second
 				}
 			}
@@ -59,19 +59,19 @@ func TestWhatClearsARestartedWriter(t *testing.T) {
 
 func TestTheFloorFallsToWhatCanHaveBeenSaved(t *testing.T) {
 	var r Restart
-	answers := map[uint64]Answer{
-		2: {Trusted: true, Last: at(30, 2)}, // Nobody else has its tail.
-		3: {Trusted: true, Last: at(20, 2)},
-		4: {Trusted: true, Last: at(10, 2)},
-	}
+	r.Hear(2, Answer{Trusted: true, Last: at(30, 2)}) // Nobody else has its tail.
+	r.Hear(3, Answer{Trusted: true, Last: at(20, 2)})
+	r.Hear(4, Answer{Trusted: true, Last: at(10, 2)})
 	s := Situation{Now: time.Second, Quorums: voters(5), Last: at(5, 2)}
 	expect := func(what string, floor uint64) {
 		t.Helper()
-		if r.Review(s, 1, answers); r.Floor().Index != floor || r.Trusted() != (floor == 0) {
+		if r.Review(s, 1); r.Floor().Index != floor || r.Trusted() != (floor == 0) {
 			t.Fatalf("%s: the floor is %v, and Trusted is %v", what, r.Floor(), r.Trusted())
 		}
 	}
 	expect("at first", 30)
+	r.Hear(2, Answer{Last: at(1, 2)})
+	expect("though that peer restarts from an old disk", 30)
 	s.Now += timers.Caution
 	expect("while it could have been saved with this disk, the silent one and the ledger", 30)
 	r.Read(Records{Ledger: Ledger{Saved: at(15, 2)}}, nil)

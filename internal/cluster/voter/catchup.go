@@ -51,8 +51,8 @@ func (c *Core) receiveSnapshot(leader *peer, m *raftpb.Message) {
 }
 
 // Fetched answers World.Fetch. The state is given to Raft as the leader's snapshot, which spares the
-// leader the sending. That is sound because it is committed, and of no later term than the leader's,
-// so the leader's log holds all of it.
+// leader the sending. That is sound because all of it is committed. The leader's log holds it too, or
+// else a later leader committed it, and this one can commit nothing else at those indexes.
 func (c *Core) Fetched(s *state.State, err error) {
 	u := &c.catchUp
 	if err != nil {

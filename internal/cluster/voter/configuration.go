@@ -88,7 +88,7 @@ func (c *Core) adoptVoters() {
 		c.changes.seated = max(1, c.roster.Reconfigured)
 	}
 	for _, m := range writers {
-		if c.peers.byID[m.ID] == nil {
+		if c.peers.byID[m.ID] == nil { // The roster's address may be older than the one that is known.
 			c.Introduce(m)
 		}
 	}

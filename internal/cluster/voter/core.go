@@ -207,6 +207,7 @@ func (c *Core) Tick(now, wall time.Time, load float64) {
 		c.reviewResults()
 	} else {
 		c.reviewLeader()
+		c.timeLinks()
 	}
 	c.reportFleet()
 	c.expireRequests()
@@ -233,7 +234,7 @@ func (c *Core) Receive(from Sender, message proto.Message) {
 	case *peerpb.Forward:
 		c.receiveForward(p, m)
 	case *peerpb.Answers:
-		c.receiveAnswers(m)
+		c.receiveAnswers(p, m)
 	case *peerpb.Attendance:
 		c.fleet.receive(m)
 	}

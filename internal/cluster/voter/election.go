@@ -3,6 +3,7 @@ package voter
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -102,17 +103,26 @@ func (c *Core) candidates() (ranked []lead.Candidate, leaderless int) {
 
 // standsBy reports whether a peer could take the lead at once.
 func (c *Core) standsBy(p *peer) bool {
-	return p.live() && p.pulse.GetEligible() && slices.Contains(c.quorums.New, p.ID)
+	return p.live() && p.pulse.GetEligible() && !p.pulse.GetOutnumbered() && slices.Contains(c.quorums.New, p.ID)
 }
 
 func candidate(p *peer) lead.Candidate {
-	return lead.Candidate{ID: p.ID, Health: p.pulse.GetHealth().Model(), Connected: !p.pulse.GetOutnumbered(), Maintains: p.pulse.GetMaintains()}
+	return lead.Candidate{
+		ID: p.ID, Health: p.pulse.GetHealth().Model(), Crossing: time.Duration(p.pulse.GetCrossing()), Maintains: p.pulse.GetMaintains(),
+		Doubts: lead.Doubts{Disk: p.pulse.GetDiskInDoubt(), Bucket: p.pulse.GetBucketInDoubt()},
+	}
 }
 
-// stand campaigns when it is this node's turn. A vote that waits for the disk or the ledger may yet win.
+func (c *Core) standing() bool { return c.raft.BasicStatus().RaftState == raft.StateCandidate }
+
+// winning reports whether this node has a majority's votes, and waits only for the ledger. That may
+// take longer than any ballot. Were it to stand again or to help a rival meanwhile, a bare majority
+// with a slow bucket would never elect.
+func (c *Core) winning() bool { return c.evidence.Pending(c.last) && c.hasBucket() && c.standing() }
+
+// stand campaigns when it is this node's turn. A vote that waits for the disk may yet win.
 func (c *Core) stand() {
-	if c.lead != raft.None || !c.eligible() || c.disk.writing() ||
-		c.evidence.Writing() && c.raft.BasicStatus().RaftState == raft.StateCandidate {
+	if c.lead != raft.None || !c.eligible() || c.disk.writing() || c.winning() {
 		return
 	}
 	ranked, allies := c.candidates()
@@ -131,7 +141,7 @@ func (c *Core) receiveCandidacy(m *raftpb.Message) {
 		// lost even if it has just spoken again. To ignore the vote would only cost another election.
 		c.enterTerm(m.GetTerm())
 	}
-	if !trust.Newer(c.restart.Floor(), model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}) {
+	if !c.winning() && !trust.Newer(c.restart.Floor(), model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}) {
 		c.step(m)
 		c.drain() // The answer is addressed now, to the process that asked.
 	}

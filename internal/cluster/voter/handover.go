@@ -44,26 +44,29 @@ func (c *Core) reviewResults() {
 	t := c.leading
 	own := lead.Results{
 		Health: c.meter.Present, Behind: t.behind, CoolingDown: c.awake-t.began < lead.CoolDown(c.roster.Terms, c.wall),
-		Stuck: t.commit == c.hard.GetCommit() && !c.quorums.Quorum(c.atWork), LedgerWait: c.evidence.Wait(c.awake),
+		Stuck: t.commit == c.hard.GetCommit() && !c.enough(c.atWork), LedgerWait: c.evidence.Wait(c.awake),
 	}
-	t.commit = c.hard.GetCommit()
+	own.BatchWait, own.BatchBytes = t.backlog.Review(c.awake, c.last.Index, func(index uint64) bool {
+		return c.quorums.Quorum(func(id uint64) bool { return id == c.Self.ID || c.peers.byID[id].pulse.GetLast().GetIndex() >= index })
+	})
+	t.commit, t.slowLinks = c.hard.GetCommit(), own.BatchWait >= timers.SlowLinks
 	if to, why := t.judge.Review(c.awake, own, c.successors()); why != nil && t.handover == nil && c.awake >= t.nextHandover {
 		c.beginHandover(handover{cause: cause{reasonSick + why.Name, true}, to: c.peers.byID[to], final: !why.Busy})
 	}
 }
 
 // atWork reports whether a voter does its part toward the next commit. Slow progress is progress: it
-// may still be receiving the entries, writing them, or loading a snapshot. An acknowledgement that has its
-// evidence has done all that it can, even if it has committed nothing because the others' are still held.
+// may still be receiving the entries, writing them, or loading a snapshot.
 func (c *Core) atWork(id uint64) bool {
-	commit, p := model.Position{Index: c.hard.GetCommit(), Term: c.term()}, c.peers.byID[id]
+	// An index may have its evidence and yet not commit, if the others acknowledged it in a longer batch.
+	done, p := model.Position{Index: max(c.hard.GetCommit(), c.evidence.Proven()), Term: c.term()}, c.peers.byID[id]
 	switch {
 	case !c.live(id):
 		return false
-	case commit.Index == c.last.Index, id == c.Self.ID, c.evidence.Acknowledged(id) > max(commit.Index, c.evidence.Proven()):
+	case done.Index == c.last.Index, id == c.Self.ID, c.evidence.Acknowledged(id) > done.Index:
 		return true
 	}
-	return p.pulse.GetReceiving() || c.awake < p.loadingUntil || p.pulse.GetWriting() && trust.Newer(p.pulse.GetLast().Model(), commit)
+	return p.pulse.GetReceiving() || c.awake < p.loadingUntil || p.pulse.GetWriting() && trust.Newer(p.pulse.GetLast().Model(), done)
 }
 
 func (c *Core) beginHandover(h handover) {

@@ -1,6 +1,12 @@
 package voter
 
-import "github.com/tidewell-grid/keelson/internal/cluster/trust"
+import (
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
+)
 
 // shedCPU is the strain at which ingest is shed, well before the writer is sick. Ingest does not use
 // the disk, so a slow one sheds nothing until the changes pile up.
@@ -52,4 +58,30 @@ func (c *Core) Tried(term uint64, passed bool) {
 	if c.maintains = 0; passed {
 		c.maintains = term
 	}
+}
+
+// timeLinks sends each other follower padding, once, when the leader's entries are slow to arrive.
+func (c *Core) timeLinks() {
+	leader := c.leader()
+	for _, p := range c.peers.all {
+		if leader == nil || !leader.pulse.GetLinksInDoubt() {
+			p.padded, p.crossing = 0, 0
+		} else if p != leader && p.padded == 0 {
+			p.padded = c.awake
+			c.World.Send(p.Member, &peerpb.Answers{Padding: make([]byte, lead.PaddingBytes), PaddedAt: int64(c.awake)})
+		}
+	}
+}
+
+// crossing returns how long the padding took to reach a majority that lacks the leader, or zero.
+func (c *Core) crossing() (quickest time.Duration) {
+	for _, p := range c.peers.all {
+		within := func(id uint64) bool {
+			return id == c.Self.ID || c.peers.byID[id].crossing != 0 && c.peers.byID[id].crossing <= p.crossing
+		}
+		if p.crossing != 0 && (quickest == 0 || p.crossing < quickest) && c.quorums.Quorum(within) {
+			quickest = p.crossing
+		}
+	}
+	return quickest
 }

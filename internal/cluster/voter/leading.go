@@ -32,10 +32,12 @@ type leading struct {
 	enrolIndex uint64
 	nextEnrol  time.Duration
 
-	judge lead.Judge
-	// commit is the commit index at the last review, and behind is set while maintenance fails.
+	judge   lead.Judge
+	backlog lead.Backlog
+	// commit is the commit index at the last review.
 	commit uint64
-	behind bool
+	// behind is set while maintenance fails, and slowLinks while entries are slow to arrive.
+	behind, slowLinks bool
 
 	handover     *handover
 	nextHandover time.Duration
@@ -71,6 +73,7 @@ func (c *Core) propose(entries ...*raftpb.Entry) bool {
 	if c.applied.Index < c.changes.last || c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.Self.ID, Entries: entries}) != nil {
 		return false
 	}
+	c.leading.backlog.Appended(payload(entries))
 	if c.last.Index += uint64(len(entries)); entries[0].GetType() != raftpb.EntryNormal {
 		c.changes.last = c.last.Index
 	}

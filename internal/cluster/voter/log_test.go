@@ -95,7 +95,7 @@ func TestAnEntryThatIsBeingOverwrittenCommitsNoOtherInItsPlace(t *testing.T) {
 // that it never committed. It has had one power cut between the two writes, and follows again.
 func staleTail(t *testing.T, seed uint64) (s *sim.Script, old *sim.Node) {
 	t.Parallel()
-	for after := 2 * ms; after < 10*ms; after += ms / 2 {
+	for after := 2 * ms; after < 10*ms; after += ms / 5 {
 		if s, old = cutPowerBehindASnapshot(t, seed, after); s.Reached["dropping a log that does not lead to the snapshot"] > 0 {
 			return s, old
 		}

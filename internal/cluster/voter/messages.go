@@ -73,26 +73,13 @@ func bootBytes(boot uint64) []byte { return binary.BigEndian.AppendUint64(nil, b
 
 // step passes a message to Raft. Every answer that could make a majority waits for its evidence first.
 func (c *Core) step(m *raftpb.Message) {
-	var awaited bool
 	switch kind := m.GetType(); {
-	case m.GetReject():
-	case kind == raftpb.MsgAppResp:
-		awaited = c.leading != nil && m.GetTerm() == c.leading.term
-	case kind == raftpb.MsgVoteResp, kind == raftpb.MsgPreVoteResp:
-		status := c.raft.BasicStatus()
-		if kind == raftpb.MsgVoteResp {
-			awaited = status.RaftState == raft.StateCandidate && m.GetTerm() == status.GetTerm()
-		} else {
-			awaited = status.RaftState == raft.StatePreCandidate && m.GetTerm() == status.GetTerm()+1
-		}
-		if !awaited {
-			return
-		}
-	}
-	if awaited {
-		c.evidence.Hold(m)
-	} else {
+	case m.GetReject(), kind != raftpb.MsgAppResp && kind != raftpb.MsgVoteResp:
 		_ = c.raft.Step(m) // It refuses only a response from a node that has left.
+	case m.GetTerm() != c.raft.BasicStatus().GetTerm():
+		_ = c.raft.Step(m) // A later term ends this one, and an earlier one counts for nothing.
+	case kind == raftpb.MsgAppResp && c.leading != nil, kind == raftpb.MsgVoteResp && c.standing():
+		c.evidence.Hold(m)
 	}
 }
 

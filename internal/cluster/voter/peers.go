@@ -38,6 +38,11 @@ type peer struct {
 	longAfter model.Position
 	longSent  time.Duration
 
+	// padded is when it was last sent padding, and crossing how long that took, or zero.
+	padded, crossing time.Duration
+	// padding is the time in the last padding from it.
+	padding int64
+
 	// rival is the last other process to use its id, and rivalSince is when that began.
 	rival      uint64
 	rivalSince time.Duration
@@ -49,8 +54,8 @@ func (p *peer) present() bool {
 	return p != nil && p.connected && !p.givenUp && *p.now-p.heard < timers.Presence
 }
 
-// live reports whether it is present and could acknowledge an entry. One that follows a leader is
-// cleared, though it may still be below its floor.
+// live reports whether it is present and could acknowledge an entry. A restarted peer can do that
+// as soon as it follows a leader, though it may not yet vote for every log.
 func (p *peer) live() bool {
 	return p.present() && (p.pulse.GetTrusted() || p.pulse.GetLeader() != 0) && !p.pulse.GetStalled()
 }
@@ -109,7 +114,7 @@ func (ps *peers) heed(from *peer, objection peerpb.Objection, name string) error
 	return nil
 }
 
-// Introduce tells the Core of a peer, and where to look for it while it is absent.
+// Introduce tells the Core of a peer, and of its address unless the peer itself is being heard.
 func (c *Core) Introduce(m roster.Member) {
 	if m.ID == c.Self.ID {
 		return

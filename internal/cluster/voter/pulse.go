@@ -27,6 +27,7 @@ func (c *Core) sendPulses() {
 }
 
 func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
+	doubts := c.meter.Doubts()
 	pulse := &peerpb.Pulse{
 		Term:        c.disk.term,
 		Abandoned:   c.abandoned,
@@ -43,32 +44,37 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 		VotersPending: c.applied.Index < min(c.changes.last, c.hard.GetCommit()),
 		Trusted:       c.restart.Trusted(),
 
-		Health:      peerpb.NewHealth(c.meter.Peak()),
-		Eligible:    c.eligible() && !c.election.Resting(c.awake),
-		Leaving:     c.leaving,
-		Outnumbered: !c.quorums.Quorum(c.live),
-		Writing:     c.disk.writing(),
-		Stalled:     c.disk.dead(c.awake),
-		Maintains:   c.maintains != 0 && c.maintains == c.term(),
+		Health:        peerpb.NewHealth(c.meter.Peak()),
+		Eligible:      c.eligible(),
+		Leaving:       c.leaving,
+		Outnumbered:   !c.enough(c.live),
+		DiskInDoubt:   doubts.Disk,
+		BucketInDoubt: doubts.Bucket,
+		Writing:       c.disk.writing(),
+		Stalled:       c.disk.dead(c.awake),
+		Crossing:      int64(c.crossing()),
+		Maintains:     c.maintains != 0 && c.maintains == c.term(),
 
-		YourBoot:  to.boot,
-		Receiving: to.arriving(),
-		Objection: c.objectionTo(to),
-		Sent:      int64(c.awake),
-		Echo:      to.pulse.GetSent(),
+		YourPadding: to.padding,
+		YourBoot:    to.boot,
+		Receiving:   to.arriving(),
+		Objection:   c.objectionTo(to),
+		Sent:        int64(c.awake),
+		Echo:        to.pulse.GetSent(),
 	}
 	if c.disk.term == c.term() { // Otherwise the leader would be named beside an earlier term.
 		pulse.Leader = c.lead
 	}
 	if c.leading != nil {
-		// With no term the match fits any entry. Beyond the applied index, the durable log may still
-		// hold an entry that is being overwritten.
+		// Beyond the applied index, the durable log may still hold an entry that is being overwritten.
+		// The term is then left out, and the peer checks only that its log is long enough.
 		match := model.Position{Index: c.evidence.Acknowledged(to.ID)}
 		if match.Index <= c.applied.Index {
 			match.Term, _ = c.log.Term(match.Index)
 		}
-		pulse.YourMatch, pulse.BucketInDoubt, pulse.Behind = peerpb.NewPosition(match), c.meter.BucketInDoubt(), c.leading.behind
-		pulse.Replaceable = c.rosterIdle() && c.quorums.Quorum(func(id uint64) bool { return id != to.ID && c.live(id) })
+		pulse.Replaceable = c.rosterIdle() && c.enough(func(id uint64) bool { return id != to.ID && c.live(id) })
+		pulse.LinksInDoubt = c.leading.slowLinks
+		pulse.YourMatch, pulse.Behind = peerpb.NewPosition(match), c.leading.behind
 	}
 	return pulse
 }
@@ -82,6 +88,9 @@ func (c *Core) receivePulse(from *peer, pulse *peerpb.Pulse) {
 		return
 	}
 	from.pulse, from.abandoned = pulse, max(from.abandoned, pulse.GetAbandoned())
+	if from.padded != 0 && from.crossing == 0 && pulse.GetYourPadding() == int64(from.padded) {
+		from.crossing = c.awake - from.padded + timers.Tick
+	}
 	if status := c.raft.BasicStatus(); status.Lead == from.ID {
 		if pulse.GetLeader() == raft.None && pulse.GetTerm() > status.GetTerm() || from.abandoned >= status.GetTerm() {
 			c.forgetLeader(reasonStepDown)
@@ -91,6 +100,7 @@ func (c *Core) receivePulse(from *peer, pulse *peerpb.Pulse) {
 		}
 	}
 	c.compareHistory(from)
+	c.hear(from)
 	c.reviewRestart()
 	c.checkAcknowledged(from)
 }

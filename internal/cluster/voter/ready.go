@@ -145,6 +145,14 @@ func (c *Core) write(w pendingWrite) {
 	c.World.Write(w.Write)
 }
 
+// Synced reports that the disk has finished a sync. One write may take several, and each is progress.
+func (c *Core) Synced() {
+	if c.disk.writing() && c.disk.since < c.awake {
+		c.meter.Wrote(c.disk.wait(c.awake))
+		c.disk.since = c.awake
+	}
+}
+
 // Written reports that the oldest n writes in flight are durable.
 func (c *Core) Written(n int) {
 	c.meter.Wrote(c.disk.wait(c.awake))

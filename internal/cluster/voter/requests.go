@@ -70,7 +70,7 @@ func (c *Core) refusal() error {
 	switch {
 	case c.leader() != nil:
 		return nil
-	case c.evidence.Failing() && !c.quorums.Strong(c.live):
+	case c.quorums.Quorum(c.live) && !c.quorums.Strong(c.live) && (!c.hasBucket() || c.evidence.Wait(c.awake) > timers.SlowBucket):
 		return errNoLedger
 	case c.leading != nil && !c.formed():
 		return model.Refuse(model.NoMajority, "%s", c.notFormed())
@@ -178,8 +178,12 @@ func (c *Core) sendAnswers() {
 	}
 }
 
-func (c *Core) receiveAnswers(m *peerpb.Answers) {
-	if m.GetBoot() != c.Boot || c.leading != nil { // A leader's keys are indexes.
+func (c *Core) receiveAnswers(from *peer, m *peerpb.Answers) {
+	if m.GetPaddedAt() != 0 {
+		from.padding = m.GetPaddedAt()
+		c.peers.pulseSoon()
+	}
+	if m.GetBoot() != c.Boot || c.leading != nil { // A leader files requests by index, which a late answer could match.
 		return
 	}
 	for _, a := range m.GetAnswers() {
@@ -193,16 +197,19 @@ func (c *Core) expireRequests() {
 	if c.requests.Len() == 0 {
 		return
 	}
-	patience, cause := timers.NoLeader, c.refusal()
-	if cause == nil {
-		patience, cause = timers.Answer, errNoAnswer
-		// A client that was told too soon would send its long change again, and again.
-		if slices.ContainsFunc(c.peers.all, func(p *peer) bool { return p.arriving() || p.present() && p.pulse.GetReceiving() }) {
-			patience = timers.LongAnswer
+	patience, cause := timers.Answer, c.refusal()
+	// A client that was told too soon would send its long change again, and again.
+	if slices.ContainsFunc(c.peers.all, func(p *peer) bool { return p.arriving() || p.present() && p.pulse.GetReceiving() }) {
+		patience = timers.LongAnswer
+	}
+	if cause != nil {
+		c.requests.Expire(c.awake-timers.NoLeader, cause)
+		if c.leading == nil || !c.quorums.Quorum(c.live) || !c.hasBucket() {
+			c.requests.ExpireSent(c.awake-timers.NoLeader, cause)
 		}
 	}
-	c.requests.Expire(c.awake-patience, cause)
-	c.requests.ExpireSent(c.awake-patience, cause)
+	c.requests.Expire(c.awake-patience, errNoAnswer)
+	c.requests.ExpireSent(c.awake-patience, errNoAnswer)
 }
 
 // mayConfirmReads guards against the library's shortcut for a sole voter, which answers with the

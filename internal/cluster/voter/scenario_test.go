@@ -143,3 +143,27 @@ func atMost[T int | time.Duration](t *testing.T, what string, got, limit T) {
 		t.Fatalf("%s: got %v, want at most %v", what, got, limit)
 	}
 }
+
+// firstSave returns the outage that the clients of every running writer see.
+func firstSave(s *sim.Script) time.Duration {
+	return outage(s, 30*ms, time.Minute, s.Select((*sim.Node).Up)...)
+}
+
+func mustSave(t *testing.T, s *sim.Script) {
+	t.Helper()
+	atMost(t, "time with no change saved", firstSave(s), 10*time.Second)
+}
+
+func all(s *sim.Script, do func(*sim.Node)) {
+	for _, n := range s.Nodes {
+		do(n)
+	}
+}
+
+// offerChanges keeps a node busy for a time, whatever the answers.
+func offerChanges(s *sim.Script, n *sim.Node, d time.Duration) {
+	for range d / (20 * ms) {
+		s.Commit(n)
+		s.Run(20 * ms)
+	}
+}

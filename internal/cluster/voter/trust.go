@@ -18,6 +18,14 @@ func (c *Core) situation() trust.Situation {
 	return trust.Situation{Now: c.awake, Quorums: c.quorums, Last: c.last}
 }
 
+// hasBucket reports whether this node can count on the ledger.
+func (c *Core) hasBucket() bool { return !c.meter.BucketFails() && !c.evidence.Failing() }
+
+// enough reports whether the voters for which in holds could save a change with this node as leader.
+func (c *Core) enough(in func(id uint64) bool) bool {
+	return c.quorums.Strong(in) || c.hasBucket() && c.quorums.Quorum(in)
+}
+
 // seekEvidence turns to the ledger for a majority that is not a strong quorum.
 func (c *Core) seekEvidence() {
 	switch write, overtaken := c.evidence.Next(c.situation(), c.live); {
@@ -46,21 +54,22 @@ func (c *Core) RecordsRead(records trust.Records, err error) {
 	}
 }
 
+// hear passes on a peer's answer, unless the voters that it names may be out of date.
+func (c *Core) hear(p *peer) {
+	if pulse := p.answer(c.Boot); pulse != nil && !pulse.GetVotersPending() && !c.restart.Trusted() {
+		c.restart.Hear(p.ID, trust.Answer{
+			Term: pulse.GetTerm(), Last: pulse.GetLast().Model(), Applied: appliedBy(p), Trusted: pulse.GetTrusted(),
+			Voters: trust.Configuration{Voters: roster.Voters{New: pulse.GetVoters(), Old: pulse.GetOldVoters()}, Index: pulse.GetReconfigured()},
+		})
+	}
+}
+
 // reviewRestart waits until the log has been applied again, since that shows the voters.
 func (c *Core) reviewRestart() {
 	if c.restart.Trusted() || !c.restart.Cleared() && c.applied.Index < c.hard.GetCommit() {
 		return
 	}
-	answers := map[uint64]trust.Answer{}
-	for _, p := range c.peers.all {
-		if pulse := p.answer(c.Boot); pulse != nil && !pulse.GetVotersPending() {
-			answers[p.ID] = trust.Answer{
-				Term: pulse.GetTerm(), Last: pulse.GetLast().Model(), Applied: appliedBy(p), Trusted: pulse.GetTrusted(),
-				Voters: trust.Configuration{Voters: roster.Voters{New: pulse.GetVoters(), Old: pulse.GetOldVoters()}, Index: pulse.GetReconfigured()},
-			}
-		}
-	}
-	by, term := c.restart.Review(c.situation(), c.Self.ID, answers)
+	by, term := c.restart.Review(c.situation(), c.Self.ID)
 	if by != "" {
 		c.Logger.Info("cleared to take part", "by", by, "term", term)
 		c.enterTerm(term)
@@ -86,15 +95,16 @@ func (c *Core) checkAcknowledged(from *peer) {
 	}
 }
 
-// lostEntry deals with a disk that has proved old. Raft never sends a leader's entry twice to a voter
-// that has acknowledged it, so either the id or the term must change. A new id costs no election, but
-// takes a majority of the others. Without one, this disk is still needed. Only the leader can tell,
-// since the voters on an old disk are old too.
+// lostEntry deals with a disk that has proved old. Raft never sends an entry again to a voter that has
+// acknowledged it in this term, so either the id or the term must change. A new id costs no election,
+// but only a leader that can save without this writer could admit it. Otherwise this disk is needed.
 func (c *Core) lostEntry(leader *peer, term, index uint64) {
-	switch {
+	others := func(id uint64) bool { return id != c.Self.ID && c.live(id) }
+	switch spared := leader.pulse.GetReplaceable(); {
 	case term < c.raft.BasicStatus().GetTerm():
-	case leader.pulse.GetReplaceable():
+	case spared && (c.quorums.Strong(others) || !c.meter.Doubts().Bucket):
 		c.stop(fmt.Errorf("%w: %s saw it acknowledge entry %d, which it lacks", ErrStartOver, leader.Name, index))
+	case spared && c.awake < timers.LastAnswer: // The leader may not know yet that the bucket is down. The first call tells.
 	default:
 		c.Logger.Warn("this disk is old, and catches up in a new term", "leader", leader.Name, "lacks", index)
 		c.enterTerm(term + 1)

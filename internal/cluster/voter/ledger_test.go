@@ -1,0 +1,237 @@
+package voter_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestWithoutTheBucketTheLeadGoesToAWriterThatHearsAStrongQuorum(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	all(s, func(n *sim.Node) { n.BucketDown = true })
+	s.Cut(leader, f[0])
+	s.Cut(f[0], leader)
+	mustSave(t, s)
+}
+
+func TestTheOnlyWriterWithTheBucketLeadsThoughItsDiskIsSlower(t *testing.T) {
+	t.Run("bare", func(t *testing.T) {
+		s, leader, f := start(t, writers(3))
+		f[1].PowerOff()
+		f[0].Sync = 250 * ms
+		s.Run(5 * time.Second)
+		leader.BucketDown = true
+		s.Run(time.Second)
+		mustSave(t, s)
+	})
+	t.Run("all up", func(t *testing.T) {
+		s, leader, f := start(t, writers(3))
+		f[0].Sync, f[1].Sync = 250*ms, 250*ms
+		s.Run(5 * time.Second)
+		leader.BucketDown = true
+		s.AwaitSuccessor(leader, time.Minute)
+	})
+}
+
+func TestNoCandidateWaitsLongForASilentBucket(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	all(s, func(n *sim.Node) { n.BucketLatency = time.Hour })
+	s.Run(40 * time.Second)
+	s.Isolate(leader)
+	s.Commit(leader)
+	s.Run(1900 * ms)
+	lost := false
+	s.Watch(func(_, _ *sim.Node, m *raftpb.Message) bool {
+		drop := !lost && m.GetType() == raftpb.MsgVote
+		lost = lost || drop
+		return drop
+	})
+	s.Heal()
+	took := firstSave(s)
+	atMost(t, "the time to a save, with all three up and connected", took, 3*time.Second)
+}
+
+func TestABareMajorityWithASilentBucketRefuses(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	all(s, func(n *sim.Node) { n.BucketLatency = time.Hour })
+	s.Run(40 * time.Second)
+	f[0].Crash()
+	s.Run(3 * time.Second)
+	r := s.Commit(leader).Wait()
+	t.Log(r.Took, r.Err)
+	atMost(t, "the time to an answer", r.Took, 2*time.Second)
+}
+
+func TestABareMajoritySavesSoonAfterASilentBucketReturns(t *testing.T) {
+	for phase := range 10 {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			s, _, f := start(t, writers(3))
+			f[0].Crash()
+			all(s, func(n *sim.Node) { n.BucketLatency = time.Hour })
+			s.Run(40*time.Second + time.Duration(phase)*time.Second)
+			all(s, func(n *sim.Node) { n.BucketLatency = 10 * ms })
+			took := firstSave(s)
+			atMost(t, "gap", took, 10*time.Second)
+		})
+	}
+}
+
+func TestABareMajorityElectsOnASlowBucket(t *testing.T) {
+	for _, latency := range []time.Duration{200 * ms, 500 * ms, time.Second, 1500 * ms} {
+		for _, n := range []int{3, 5} {
+			for seed := range uint64(4) {
+				t.Run(fmt.Sprint(n, "/", latency, "/", seed), func(t *testing.T) {
+					s, leader, f := start(t, sim.Config{Writers: n, Seed: seed})
+					all(s, func(n *sim.Node) { n.BucketLatency = latency })
+					if n == 5 {
+						f[0].PowerOff()
+					}
+					s.Run(10 * time.Second)
+					leader.PowerOff()
+					took := firstSave(s)
+					atMost(t, "gap", took, 10*time.Second)
+				})
+			}
+		}
+	}
+}
+
+func TestAHandoverInABareMajorityTakesOneTerm(t *testing.T) {
+	for _, latency := range []time.Duration{10 * ms, 30 * ms, 50 * ms, 80 * ms, 150 * ms} {
+		t.Run(fmt.Sprint("transfer/", latency), func(t *testing.T) {
+			s, leader, f := start(t, writers(3))
+			all(s, func(n *sim.Node) { n.BucketLatency = latency })
+			f[1].PowerOff()
+			s.Run(3 * time.Second)
+			term := leader.Status().Term
+			r := s.Ask(leader, sim.Transfer(f[0].Name))
+			offerChanges(s, leader, 8*time.Second)
+			if s.Leader() != f[0] || f[0].Status().Term > term+1 {
+				t.Fatalf("answer %v; term %d -> %d; the target leads: %v", r.Err, term, f[0].Status().Term, s.Leader() == f[0])
+			}
+		})
+		t.Run(fmt.Sprint("load/", latency), func(t *testing.T) {
+			s, leader, f := start(t, writers(3))
+			all(s, func(n *sim.Node) { n.BucketLatency = latency })
+			f[1].PowerOff()
+			s.Run(3 * time.Second)
+			term := leader.Status().Term
+			leader.Load = 2
+			offerChanges(s, leader, 20*time.Second)
+			if s.Leader() != f[0] || f[0].Status().Term > term+1 {
+				t.Fatalf("term %d -> %d; the healthy writer leads: %v", term, f[0].Status().Term, s.Leader() == f[0])
+			}
+		})
+	}
+}
+
+func TestARestartedBareMajoritySavesSoonAfterASilentBucketReturns(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	leader.PowerOff()
+	for _, n := range f {
+		n.PowerOff()
+		n.BucketLatency = time.Hour
+		n.Start()
+	}
+	s.Run(35 * time.Second)
+	all(s, func(n *sim.Node) { n.BucketLatency = 10 * ms })
+	mustSave(t, s)
+}
+
+func TestARestartedBareMajorityElectsOnAFlakyBucket(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, leader, f := start(t, sim.Config{Writers: 5, Seed: seed})
+			leader.PowerOff()
+			f[0].PowerOff()
+			for _, n := range f[1:] {
+				n.PowerOff()
+				n.BucketTrouble = 0.1
+				n.Start()
+			}
+			took := firstSave(s)
+			atMost(t, "gap", took, 10*time.Second)
+		})
+	}
+}
+
+func TestAnOldDiskIsKeptUnlessItsLeaderCanSaveWithoutIt(t *testing.T) {
+	t.Run("the leader does not hear the third", func(t *testing.T) {
+		s, leader, f := start(t, writers(3))
+		backup := f[0].Backup()
+		s.Commit(leader).Succeeds(promptly)
+		s.Cut(leader, f[1])
+		s.Cut(f[1], leader)
+		s.Run(time.Second)
+		f[0].RollBack(backup)
+		f[0].Start()
+		s.Run(time.Second)
+		mustSave(t, s)
+	})
+	t.Run("the bucket is down", func(t *testing.T) {
+		s, leader, f := start(t, writers(3))
+		backup := f[0].Backup()
+		s.Commit(leader).Succeeds(promptly)
+		all(s, func(n *sim.Node) { n.BucketDown = true })
+		f[0].RollBack(backup)
+		f[0].Start()
+		s.Run(time.Second)
+		mustSave(t, s)
+	})
+}
+
+func TestTheFloorStandsWhenThePeerThatSetItRestarts(t *testing.T) {
+	s, leader, f := start(t, writers(5))
+	old, holder := f[0], f[1]
+	s.Drop(raftpb.MsgApp, leader, f[2])
+	s.Drop(raftpb.MsgApp, leader, f[3])
+	s.Drop(raftpb.MsgPreVote, holder, nil)
+	s.Run(promptly)
+	backup := old.Backup()
+	s.Commit(leader).Succeeds(100 * ms)
+	leader.PowerOff()
+	old.RollBack(backup)
+	old.BucketDown = true
+	old.Start()
+	s.Await("it is cleared", time.Second, func() bool { return strings.Contains(old.Status().Waiting, "lacks entry") })
+	s.Hold("control", time.Second, func() bool { return strings.Contains(old.Status().Waiting, "lacks entry") })
+	holder.Crash()
+	holder.Start()
+	defer func() {
+		t.Log("a leader:", s.Leader() != nil, "; it follows:", old.Status().Leader, "; waiting:", old.Status().Waiting)
+	}()
+	s.Hold("it waits for the saved entry", time.Second, func() bool { return strings.Contains(old.Status().Waiting, "lacks entry") })
+}
+
+// The writer that must win, or be cleared, needs the bucket itself. Its peer's does not stand in.
+func TestABareMajorityOfWhichOneLacksTheBucketRefusesUntilItIsBack(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	f[1].PowerOff()
+	f[0].Crash()
+	f[0].BucketDown = true
+	f[0].Start()
+	s.Run(3 * time.Second)
+	s.Commit(leader).IsRefused(model.NoMajority)
+	f[0].BucketDown = false
+	mustSave(t, s)
+}
+
+func TestAPreVoteThatIsAbandonedLeavesNoTraceInTheLedger(t *testing.T) {
+	s, leader, f := start(t, writers(5))
+	lost := s.Drop(raftpb.MsgPreVoteResp, nil, nil)
+	leader.Pause()
+	s.Run(130 * ms)
+	leader.Resume()
+	s.HoldTerm(time.Second)
+	equal(t, "there were pre-votes", len(*lost) > 0, true)
+	f[0].Crash()
+	f[1].Crash()
+	s.HoldTerm(5 * time.Second)
+	s.Commit(leader).Succeeds(2 * promptly)
+}
