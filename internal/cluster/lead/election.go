@@ -30,7 +30,7 @@ type Election struct {
 
 type vacancy struct {
 	// The candidate of rank r stands at opens + r*turn.
-	opens, turn time.Duration
+	began, opens, turn time.Duration
 	// ballot is the time that the last vote was given.
 	ballot time.Duration
 	// again is when this writer asks again, and allies counts the leaderless peers when it last asked.
@@ -90,8 +90,8 @@ func (e *Election) GaveUp(now time.Duration) { e.gaveUp = now }
 func (e *Election) Stand(now time.Duration, rank, allies int) bool {
 	v := e.vacant(now)
 	turn := v.opens + time.Duration(rank)*v.turn
-	if e.gaveUp != 0 && now-e.gaveUp < timers.Disgrace {
-		turn += timers.Rest
+	if e.gaveUp != 0 { // The rest shrinks, so that of two such writers the one that failed last stands last.
+		turn += time.Duration(float64(timers.Rest) * max(0, 1-ratio(v.began-e.gaveUp, timers.Forgiven)))
 	}
 	if now < turn || now < v.again && allies <= v.allies {
 		return false
@@ -102,7 +102,7 @@ func (e *Election) Stand(now time.Duration, rank, allies int) bool {
 
 func (e *Election) vacant(now time.Duration) *vacancy {
 	if e.vacancy == nil {
-		e.vacancy = &vacancy{opens: now, turn: timers.Turn}
+		e.vacancy = &vacancy{began: now, opens: now, turn: timers.Turn}
 	}
 	return e.vacancy
 }

@@ -305,6 +305,8 @@ type Pulse struct {
 	YourMatch *Position `protobuf:"bytes,17,opt,name=your_match,json=yourMatch,proto3" json:"your_match,omitempty"`
 	// From a leader: it can save without the receiver, and no change of voters is under way.
 	Replaceable bool `protobuf:"varint,36,opt,name=replaceable,proto3" json:"replaceable,omitempty"`
+	// From a leader: it would need the ledger for that.
+	LeavesBare bool `protobuf:"varint,40,opt,name=leaves_bare,json=leavesBare,proto3" json:"leaves_bare,omitempty"`
 	// The padded_at of the last padding from the receiver.
 	YourPadding int64 `protobuf:"varint,39,opt,name=your_padding,json=yourPadding,proto3" json:"your_padding,omitempty"`
 	// The bytes of a long message from the receiver are arriving.
@@ -546,6 +548,13 @@ func (x *Pulse) GetYourMatch() *Position {
 func (x *Pulse) GetReplaceable() bool {
 	if x != nil {
 		return x.Replaceable
+	}
+	return false
+}
+
+func (x *Pulse) GetLeavesBare() bool {
+	if x != nil {
+		return x.LeavesBare
 	}
 	return false
 }
@@ -981,7 +990,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\xf4\b\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\x95\t\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
@@ -1014,7 +1023,9 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\tyour_boot\x18\x10 \x01(\x06R\byourBoot\x128\n" +
 	"\n" +
 	"your_match\x18\x11 \x01(\v2\x19.keelson.peer.v1.PositionR\tyourMatch\x12 \n" +
-	"\vreplaceable\x18$ \x01(\bR\vreplaceable\x12!\n" +
+	"\vreplaceable\x18$ \x01(\bR\vreplaceable\x12\x1f\n" +
+	"\vleaves_bare\x18( \x01(\bR\n" +
+	"leavesBare\x12!\n" +
 	"\fyour_padding\x18' \x01(\x03R\vyourPadding\x12\x1c\n" +
 	"\treceiving\x18! \x01(\bR\treceiving\x128\n" +
 	"\tobjection\x18\x12 \x01(\x0e2\x1a.keelson.peer.v1.ObjectionR\tobjection\x12\x12\n" +

@@ -50,9 +50,9 @@ const (
 	MaxBallot = 1200 * ms
 	// Handover is the longest that changes wait for a successor that does not take over.
 	Handover = 500 * ms
-	// A leader that gave up stands Rest later than the others, for the time of Disgrace.
+	// A leader that gave up stands Rest later than the others. That shrinks to nothing in the time of Forgiven.
 	Rest     = 3 * time.Second
-	Disgrace = 10 * time.Second
+	Forgiven = 20 * time.Second
 )
 
 // When a leader has no results. A disk write or a call to the bucket that takes as long as its Slow

@@ -36,7 +36,7 @@ func TestEachWaitOutlastsWhatItWaitsFor(t *testing.T) {
 		"a shared fault shows in a pulse before it is judged":        Confirm > Pulse+Tick,
 		"a peer stays present over several lost pulses":              Presence > 4*Pulse,
 		"a stuck leader has tried to save something":                 ConfirmLinks > 2*Clock,
-		"three stuck leaders in a row are all still resting":         Disgrace > 3*(ConfirmLinks+Handover),
+		"three stuck leaders in a row are all still resting":         Forgiven > 3*(ConfirmLinks+Handover),
 		"a request waits out the election after the longest silence": Answer > MaxSilence+NoLeader,
 		"a change without a majority is refused within 2 s":          NoLeader+Presence <= 2*time.Second,
 	} {

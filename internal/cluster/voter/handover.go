@@ -50,7 +50,7 @@ func (c *Core) reviewResults() {
 		return c.quorums.Quorum(func(id uint64) bool { return id == c.Self.ID || c.peers.byID[id].pulse.GetLast().GetIndex() >= index })
 	})
 	t.commit, t.slowLinks = c.hard.GetCommit(), own.BatchWait >= timers.SlowLinks
-	if to, why := t.judge.Review(c.awake, own, c.successors()); why != nil && t.handover == nil && c.awake >= t.nextHandover {
+	if to, why := t.judge.Review(c.awake, own, c.successors()); why != nil && t.handover == nil && (!why.Busy || c.awake >= t.nextHandover) {
 		c.beginHandover(handover{cause: cause{reasonSick + why.Name, true}, to: c.peers.byID[to], final: !why.Busy})
 	}
 }

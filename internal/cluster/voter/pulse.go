@@ -72,7 +72,8 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 		if match.Index <= c.applied.Index {
 			match.Term, _ = c.log.Term(match.Index)
 		}
-		pulse.Replaceable = c.rosterIdle() && c.enough(func(id uint64) bool { return id != to.ID && c.live(id) })
+		others := func(id uint64) bool { return id != to.ID && c.live(id) }
+		pulse.Replaceable, pulse.LeavesBare = c.rosterIdle() && c.enough(others), !c.quorums.Strong(others)
 		pulse.LinksInDoubt = c.leading.slowLinks
 		pulse.YourMatch, pulse.Behind = peerpb.NewPosition(match), c.leading.behind
 	}

@@ -99,10 +99,9 @@ func (c *Core) checkAcknowledged(from *peer) {
 // acknowledged it in this term, so either the id or the term must change. A new id costs no election,
 // but only a leader that can save without this writer could admit it. Otherwise this disk is needed.
 func (c *Core) lostEntry(leader *peer, term, index uint64) {
-	others := func(id uint64) bool { return id != c.Self.ID && c.live(id) }
 	switch spared := leader.pulse.GetReplaceable(); {
 	case term < c.raft.BasicStatus().GetTerm():
-	case spared && (c.quorums.Strong(others) || !c.meter.Doubts().Bucket):
+	case spared && (!leader.pulse.GetLeavesBare() || !c.meter.Doubts().Bucket):
 		c.stop(fmt.Errorf("%w: %s saw it acknowledge entry %d, which it lacks", ErrStartOver, leader.Name, index))
 	case spared && c.awake < timers.LastAnswer: // The leader may not know yet that the bucket is down. The first call tells.
 	default:

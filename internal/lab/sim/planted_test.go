@@ -50,7 +50,7 @@ var plants = []plant{
 	}},
 
 	{"voting below the floor", Disks, []edit{
-		{"cluster/trust/restart.go", "r.floor = r.floorOf(s, self, answers)", "_ = r.floorOf"},
+		{"cluster/trust/restart.go", "r.floor = r.floorOf(s, self)", "_ = r.floorOf"},
 	}},
 	{"a refusal after an attempt in doubt", Saved, []edit{
 		{"cluster/requests/queue.go", "r.InDoubt && at.Index == 0", "false && at.Index == 0"},
