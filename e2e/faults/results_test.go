@@ -3,6 +3,7 @@ package faults_test
 import (
 	"context"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,6 +42,32 @@ func TestAHungLeaderAmongSlowDisksGivesWay(t *testing.T) {
 		defer s.Inflict(chaos.StalledDisk, s.AwaitLeader())()
 		s.Sleep(siege)
 	})
+}
+
+// The writer may be refused the lead, hand it over, or do the work.
+func TestALeaderThatCannotMaintainGivesWay(t *testing.T) {
+	// A window falls due within its length and its delay. The leader then has 5 s, and its successor needs a moment.
+	const within = 2*record.Window + 5*time.Second + 2*time.Second
+	for name, denied := range map[string]func(fault.Request) bool{
+		"its probe of the store fails": func(r fault.Request) bool { return strings.HasPrefix(r.Key, "_keelson/probe/") },
+		"it cannot read data": func(r fault.Request) bool {
+			return r.Method == http.MethodGet && r.Key != "" && !strings.HasPrefix(r.Key, model.OwnPrefix)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOnHealthyDisks(t, func(s *chaos.Stage) {
+				leader, unable := s.AwaitLeader(), followers(s)[0]
+				restart := s.Inflict(chaos.Terminate, unable)
+				defer s.Rig.Bucket.Inject(fault.BucketFault{Node: unable.Name, Status: http.StatusForbidden, Match: denied}).Lift()
+				restart()
+				s.Sleep(3 * time.Second) // it need not become ready
+				t.Log("the transfer:", s.Transfer(leader, unable.Name))
+				term := s.Term()
+				s.Sleep(within)
+				s.Expect(rolledUpSince(s, term), "no rollup has landed in term %d or later", term)
+			})
+		})
+	}
 }
 
 func TestABucketThatThrottlesEveryoneMovesNoLead(t *testing.T) {
@@ -112,4 +139,15 @@ func firstAttempts(s *chaos.Stage, kind record.Kind, since time.Time) (saved, fa
 		}
 	}
 	return saved, failed
+}
+
+func rolledUpSince(s *chaos.Stage, term uint64) bool {
+	for _, op := range s.Record().Ops {
+		for _, r := range op.Runs {
+			if r.Kind == "rollup" && r.Term >= term {
+				return true
+			}
+		}
+	}
+	return false
 }
