@@ -52,6 +52,27 @@ func TestAFencedWriteStaysFencedAfterMoreTermsAndCollection(t *testing.T) {
 	})
 }
 
+// The successor's seal is slow, and the old upload overtakes it. The checks judge when that was.
+func TestNoOldUploadLandsOnceTheNewTermIsInTheHead(t *testing.T) {
+	play(t, 3, func(s *chaos.Stage) {
+		upload := s.HoldNext(chaos.IsOutput)
+		defer upload.Lift()
+		request := s.AwaitHit(upload)
+		if s.Err() != nil {
+			return
+		}
+		seal := s.Rig.Bucket.Inject(fault.BucketFault{Effect: fault.Hold, Match: func(r fault.Request) bool {
+			return r.Key == request.Key && r.Node != request.Node && r.Method == http.MethodPut
+		}})
+		defer seal.Lift()
+		defer s.Inflict(chaos.Freeze, s.Node(request.Node))()
+		s.AwaitHit(seal)
+		s.Sleep(time.Second)
+		upload.Lift()
+		s.Sleep(time.Second)
+	})
+}
+
 func TestARollupLandsOnceIfTheLeaderDiesAfterItsUpload(t *testing.T) {
 	play(t, 3, func(s *chaos.Stage) { dieAfterUpload(s, chaos.IsOutput)() })
 }

@@ -41,14 +41,20 @@ func writesAreConditional(h *history, v *Verdict) {
 	}
 }
 
-// oldTermsAreFenced expects no output to enter the bucket once a later term has landed work. An
-// output's term is that of its node's latest gate.
+// oldTermsAreFenced expects no output to enter the bucket once a later term is in the head or has
+// landed work. An output's term is that of its node's latest gate.
 func oldTermsAreFenced(h *history, v *Verdict) {
 	var marks []mark
 	for _, r := range h.runs {
 		marks = append(marks, mark{r.in.Got, r.Term})
 	}
-	terms, gates := newFrontier(marks), h.gates()
+	gates := h.gates()
+	for _, gate := range gates {
+		if gate.Call.Succeeded() {
+			marks = append(marks, mark{gate.Got, gate.Call.Term})
+		}
+	}
+	terms := newFrontier(marks)
 	for _, op := range h.ops[record.Call] {
 		if !op.Call.Output || op.Call.Size == 0 || !op.Call.Succeeded() {
 			continue

@@ -106,6 +106,9 @@ var plants = map[string]map[string]func(script){
 	},
 	"refuses an old term": {
 		"an old output is let in": func(o script) { o["gate"].Call.Term, o["output"].Sent = 1, 51*s },
+		"it overtakes the seal": func(o script) {
+			o["takeover"] = &Op{Kind: Call, Node: "other", Sent: 4 * s, Got: 5 * s, Call: put(HeadKey, 3, 4)}
+		},
 	},
 	"passes the gate": {
 		"the gate is skipped": func(o script) { o["gate"].Call.Status = 412 },
