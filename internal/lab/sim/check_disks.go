@@ -65,6 +65,7 @@ func (c *Cluster) notePromises(id uint64) {
 func (c *Cluster) checkMessage(w *writer, message proto.Message) {
 	switch m := message.(type) {
 	case *raftpb.Message:
+		c.noteCampaign(w, m)
 		switch {
 		case m.GetReject():
 		case m.GetType() == raftpb.MsgVote:
@@ -80,6 +81,7 @@ func (c *Cluster) checkMessage(w *writer, message proto.Message) {
 		}
 	case *peerpb.Pulse:
 		if w.node.disk.lacking {
+			c.checkRestartTerm(w)
 			c.noteRecovery(w, m)
 		}
 	}

@@ -23,7 +23,11 @@ const (
 // noteRecord sees each write of the ledger or a witness that the bucket takes.
 func (c *Cluster) noteRecord(from *Node, key string, body []byte) {
 	var object struct {
-		Value struct{ Saved, Commit model.Position }
+		Value struct {
+			Saved, Commit model.Position
+			Term          uint64
+			Owner         uint64 `json:",string"`
+		}
 	}
 	must(0, json.Unmarshal(body, &object))
 	record := object.Value
@@ -36,6 +40,7 @@ func (c *Cluster) noteRecord(from *Node, key string, body []byte) {
 		c.violate(Saved, "%s took the ledger back from %v to %v", from.Name, c.history.records[ledgerPrefix], record.Saved)
 	}
 	c.history.records[ledgerPrefix] = record.Saved
+	c.checkLedgerTerm(record.Term, record.Owner, record.Saved)
 }
 
 // recorded returns the newest entry that the ledger or a witness names.
@@ -58,24 +63,26 @@ func newest(a, b model.Position) model.Position {
 	return a
 }
 
+// isEvidence reports whether the word of some writers, with or without the ledger's, would outlast one old disk.
+func isEvidence(r roster.Roster, writers []uint64, ledger bool) bool {
+	return r.Voters().Each(func(voters []uint64) bool {
+		lacking := len(slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return slices.Contains(writers, id) }))
+		majority := len(voters)/2 + 1
+		// Even a majority that includes all the others has two of these.
+		return majority-lacking >= 2 || len(voters)-lacking >= majority && (ledger || len(r.Writers()) == 1)
+	})
+}
+
 // checkEvidence demands, of an entry that has just been saved, what one old disk cannot take away.
 func (c *Cluster) checkEvidence(e state.Entry) {
 	h, at := &c.history, model.Position{Index: e.Index, Term: e.Term}
 	recorded := !behind(h.records[ledgerPrefix], at)
-	proves := func(r roster.Roster) bool {
-		return r.Voters().Each(func(voters []uint64) bool {
-			lacking := len(slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return slices.Contains(h.holders[at], id) }))
-			majority := len(voters)/2 + 1
-			// Even a majority that includes all who lack it has two who hold it.
-			return majority-lacking >= 2 || len(voters)-lacking >= majority && (recorded || len(r.Writers()) == 1)
-		})
-	}
 	// A change of voters counts from when the leader applies it. Until then only a new term's empty
 	// entry may follow it.
 	if len(e.Data) > 0 {
 		h.former = c.View().Roster()
 	}
-	if !proves(c.View().Roster()) && !proves(h.former) {
+	if !isEvidence(c.View().Roster(), h.holders[at], recorded) && !isEvidence(h.former, h.holders[at], recorded) {
 		c.violate(Saved, "entry %v was saved while only %x of the voters %x had it on disk, and the ledger named %v",
 			at, h.holders[at], h.voters, h.records[ledgerPrefix])
 	}

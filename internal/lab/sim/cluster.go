@@ -60,6 +60,7 @@ type Cluster struct {
 	history   history
 	data      data
 	votes     votes
+	elections elections
 	waiting   []*question
 	violation *Violation
 	unchecked bool
@@ -72,7 +73,7 @@ func New(cfg Config) *Cluster {
 	c := &Cluster{Config: cfg, Reached: map[string]int{}, dice: rand.New(rand.NewPCG(cfg.Seed, 0x6b65656c736f6e))}
 	c.Network = Network{Latency: 500 * time.Microsecond}
 	c.store = bucket.NewMemory(c.trueTime)
-	c.history, c.data, c.votes = newHistory(), newData(), newVotes()
+	c.history, c.data, c.votes, c.elections = newHistory(), newData(), newVotes(), newElections()
 	c.After(auditInterval, c.checkAnswered)
 	for range cfg.Writers {
 		c.Add(model.Writer)

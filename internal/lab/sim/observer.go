@@ -28,6 +28,7 @@ type writer struct {
 	shownAtVote     map[ballot]model.Position
 	// sides are the connections on which messages come that no peer has just sent.
 	sides map[voter.Sender]*conn
+	campaign
 }
 
 // term returns its durable term.
@@ -56,6 +57,7 @@ func (o observer) Started(core *voter.Core) {
 		shownAtVote: map[ballot]model.Position{}, sides: map[voter.Sender]*conn{},
 	}
 	o.c.votes.writers = append(o.c.votes.writers, core.Self.ID)
+	o.c.noteStart(o.node.writer)
 	if view := o.node.replica.View(); view != nil {
 		o.c.found(view)
 	}
@@ -81,9 +83,11 @@ func (o observer) Flushed(core *voter.Core) {
 		}
 		c.checkApplied(w, applied)
 	}
-	if term, leader := core.Leader(); leader != 0 {
+	term, leader := core.Leader()
+	if leader != 0 {
 		c.checkLeader(term, leader)
 	}
+	c.checkElection(w, term, leader)
 	if term := core.LeadingTerm(); term != w.leading {
 		if w.leading = term; term != 0 {
 			c.replayLandings(o.node)

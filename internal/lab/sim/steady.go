@@ -66,6 +66,11 @@ func (s *scenario) demandSteadyLead() {
 	s.note("scenario", "the lead must bear "+fault.name)
 	fault.begin(s)
 	s.Run(s.between(time.Second, 6*time.Second))
+	for _, n := range s.writers() {
+		if n.writer != nil && n.Sheds() {
+			s.violate(Lead, "under %s, %s sheds ingest", fault.name, n.Name)
+		}
+	}
 	s.tracef("scenario", "the end of %s", fault.name)
 	s.restoreAll()
 	s.reviveAll()
