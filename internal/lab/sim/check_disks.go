@@ -61,6 +61,14 @@ func (c *Cluster) notePromises(id uint64) {
 	}
 }
 
+// checkOpened demands that a log which opens after a flipped bit has lost no more than its last write.
+func (c *Cluster) checkOpened(w *writer) {
+	d, last := &w.node.disk, must(w.core.Log().LastIndex())
+	if owed := min(c.votes.forgotten[w.core.Self.ID].Index+1, d.lastWrite); d.damaged && last+1 < owed {
+		c.violate(Disks, "%s opened a damaged log that ends at %d, and had synced entry %d before its last write", w.node.Name, last, owed-1)
+	}
+}
+
 // checkMessage sees all that a writer sends.
 func (c *Cluster) checkMessage(w *writer, message proto.Message) {
 	switch m := message.(type) {

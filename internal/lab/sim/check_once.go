@@ -30,7 +30,9 @@ type data struct {
 	// closed holds the keys that were reserved by a job that has ended, and filled those that have
 	// ever had content.
 	closed, filled map[string]bool
-	headTerm       uint64
+	// reservedIn is the term of the job that reserved a key, unless that is a compactor's.
+	reservedIn map[string]uint64
+	headTerm   uint64
 	// landings are the latest that a leader has tried.
 	landings [][]byte
 }
@@ -43,7 +45,7 @@ type tableWindow struct {
 func newData() data {
 	d := data{
 		rows: map[string]map[row]bool{}, landed: map[tableWindow]uint64{}, buried: map[string]int64{},
-		closed: map[string]bool{}, filled: map[string]bool{},
+		closed: map[string]bool{}, filled: map[string]bool{}, reservedIn: map[string]uint64{},
 	}
 	for _, table := range writtenTables {
 		d.rows[table] = map[row]bool{}
@@ -76,6 +78,13 @@ func (c *Cluster) checkMaintenance(before, after *state.View, command *logpb.Job
 		c.violate(Saved, "the cluster has halted: %s", halt)
 	}
 	c.checkEdits(after)
+
+	for _, intended := range command.GetIntent().GetJobs() {
+		job := after.Jobs().Job(intended.GetId())
+		for _, key := range job.GetOutputs() {
+			c.data.reservedIn[key] = job.GetTerm()
+		}
+	}
 
 	end := command.GetEnd()
 	job, term := before.Jobs().Job(end.GetId()), after.Position().Term
@@ -198,6 +207,8 @@ func (c *Cluster) checkPut(from *Node, key string, body []byte, err error) {
 		if err == nil {
 			c.note(from.Name, "a key is sealed")
 		}
+	case err == nil && !d.filled[key] && d.reservedIn[key] != 0 && d.reservedIn[key] < d.headTerm:
+		c.violate(Once, "the bucket took %s, an upload of term %d, when the head had term %d", key, d.reservedIn[key], d.headTerm)
 	case !d.closed[key] || d.filled[key]:
 		// A late copy of an upload that had landed, and was collected since, only makes an orphan again.
 		d.filled[key] = d.filled[key] || err == nil

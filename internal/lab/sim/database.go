@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -50,12 +51,23 @@ type executor struct{ node *Node }
 func (e executor) read(ctx context.Context, objects model.Objects, files []model.File) ([]row, error) {
 	if n := e.node; n.ExecutorHangs {
 		n.c.note(n.Name, "an executor call hangs")
-		n.c.wait(new(waiters), func() bool { return false })
+		p := n.c.running.p
+		freed := p.freed
+		n.c.wait(&p.hung, func() bool { return p.freed > freed })
+	}
+	if e.node.ReadsFail {
+		return nil, errors.New("access to the data is denied")
 	}
 	return readRows(ctx, objects, files)
 }
 
-func (executor) Owns(model.File) bool { return true }
+// freeHung lets the calls that hang go on.
+func (p *process) freeHung() {
+	p.freed++
+	p.after(0, p.hung.wakeAll)
+}
+
+func (e executor) Owns(model.File) bool { return !e.node.OwnsNothing }
 
 func (executor) Key(table, _ string, id model.ID) string { return table + "/" + id.String() }
 

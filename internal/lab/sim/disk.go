@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
@@ -31,6 +32,9 @@ type drive struct {
 	syncing int
 	// backups are the earlier states to which a fault may roll it back.
 	backups []Directory
+	// lastWrite is the first index in the last write of the log, which was synced at lastSync.
+	lastWrite uint64
+	lastSync  time.Duration
 	condition
 }
 
@@ -137,6 +141,6 @@ func filesUnder(files disk.FS, dir string) (paths []string) {
 }
 
 func (n *Node) replaceDirectory(with Directory) {
-	n.disk.files, n.Exit = cmp.Or(with.files, disk.NewMemory()).Clone(), nil
+	n.disk.files, n.disk.lastWrite, n.Exit = cmp.Or(with.files, disk.NewMemory()).Clone(), 0, nil
 	n.disk.condition = condition{lacking: n.Role == model.Writer, struck: n.disk.struck, rolledBack: n.storedID() != 0, damaged: with.damaged}
 }

@@ -110,8 +110,13 @@ func newScenario(seed uint64, trace io.Writer, traceMessages bool) *scenario {
 func (s *scenario) restore(n *Node) {
 	n.Skew, n.Load, n.Sync, n.dropsData, n.ambush = 0, 0, s.sync, false, nil
 	n.BucketLatency, n.BucketTrouble, n.BucketThrottle, n.BucketDown = s.bucketLatency, s.bucketTrouble, 0, false
+	n.ExecutorHangs, n.ReadsFail, n.OwnsNothing = false, false, false
 	n.StallDisk(false)
 	n.Resume()
+	if p := n.process; p != nil && p.noExecutor {
+		n.Crash()
+		n.Start()
+	}
 }
 
 // restoreAll does so for every machine and link.

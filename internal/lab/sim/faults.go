@@ -18,6 +18,7 @@ var faults = []fault{
 	isolate, cutOneWay, cutOneLink, split, loseLargeMessages, narrowLinks, resetConnections,
 	slowDisk, stallDisk, wipe, flipBit, rollBack, rollBackAfterOutage, forgetAcknowledgements, forgetVote,
 	troubleBucket, throttleBucket, cutBucket, slowBucket,
+	hangExecutor, failReads, ownNothing, dropExecutor,
 	skewClock, leap,
 	transfer, removeWriter, addWriter, churn,
 }
@@ -237,6 +238,37 @@ func slowBucket(s *scenario, n *Node) {
 		n.BucketLatency = s.between(100*time.Millisecond, 2*time.Second)
 		s.undo(func() { n.BucketLatency = s.bucketLatency })
 	}
+}
+
+// hangExecutor leaves its calls hanging when it ends.
+func hangExecutor(s *scenario, n *Node) {
+	n.ExecutorHangs = true
+	s.undo(func() { n.ExecutorHangs = false })
+}
+
+func failReads(s *scenario, n *Node) {
+	s.note(n.Name, "data cannot be read")
+	n.ReadsFail = true
+	s.undo(func() { n.ReadsFail = false })
+}
+
+func ownNothing(s *scenario, n *Node) {
+	s.note(n.Name, "the executor knows no file")
+	n.OwnsNothing = true
+	s.undo(func() { n.OwnsNothing = false })
+}
+
+// dropExecutor restarts a writer with none, and asks that it be given the lead.
+func dropExecutor(s *scenario, n *Node) {
+	if n.Role != model.Writer || !n.Up() {
+		return
+	}
+	s.note(n.Name, "no executor")
+	n.Crash()
+	n.NoExecutor = true
+	n.Start()
+	n.NoExecutor = false
+	s.After(s.around(700*time.Millisecond), func() { s.anyNode().Submit(Transfer(n.Name), func(model.Position, error) {}) })
 }
 
 // skewClock always picks the same writer, so that a majority of the clocks is right.

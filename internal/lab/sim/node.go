@@ -37,6 +37,9 @@ type Node struct {
 	BucketDown                    bool
 	// With ExecutorHangs, each call that reads files never returns, whatever becomes of its context.
 	ExecutorHangs bool
+	// With ReadsFail such a call fails, and with OwnsNothing the executor knows no file. A process
+	// that starts with NoExecutor has none.
+	ReadsFail, OwnsNothing, NoExecutor bool
 	// Served counts the snapshots that it has sent.
 	Served int
 	// With Lags, a writer's loop is held up after every Flush, and not only now and then.
@@ -129,7 +132,7 @@ func (n *Node) Start() {
 	}
 	c := n.c
 	c.tracef(n.Name, "start")
-	p := &process{c: c, node: n, origin: epoch.Add(c.between(time.Hour, 1000*time.Hour))}
+	p := &process{c: c, node: n, noExecutor: n.NoExecutor, origin: epoch.Add(c.between(time.Hour, 1000*time.Hour))}
 	n.process, n.dark, n.Exit, n.replica, c.processes = p, false, nil, replica.New(), append(c.processes, p)
 	p.after(0, func() {
 		p.spawn(func() {
@@ -170,9 +173,11 @@ func (p *process) run() (err error) {
 	if p.member, err = node.Open(cfg); err != nil {
 		return err
 	}
-	return p.member.Run(ctx, node.Database{
-		Executor: executor{n}, Objects: p.bucket(), Fenced: func() { c.note(n.Name, "a fenced write is refused") },
-	})
+	database := node.Database{Executor: executor{n}, Objects: p.bucket(), Fenced: func() { c.note(n.Name, "a fenced write is refused") }}
+	if p.noExecutor {
+		database.Executor = nil
+	}
+	return p.member.Run(ctx, database)
 }
 
 // Crash kills the process. Its connections close, and what it has written stays in the page cache.

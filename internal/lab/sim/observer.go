@@ -61,9 +61,15 @@ func (o observer) Started(core *voter.Core) {
 	if view := o.node.replica.View(); view != nil {
 		o.c.found(view)
 	}
+	o.c.checkOpened(o.node.writer)
 }
 
-func (o observer) Stored(entries []*raftpb.Entry) { o.c.noteDurable(o.node.ID(), entries) }
+func (o observer) Stored(entries []*raftpb.Entry) {
+	o.c.noteDurable(o.node.ID(), entries)
+	if d := &o.node.disk; len(entries) > 0 && (d.lastSync != o.c.now || entries[0].GetIndex() < d.lastWrite) {
+		d.lastWrite, d.lastSync = entries[0].GetIndex(), o.c.now
+	}
+}
 
 func (o observer) Sending(m proto.Message) {
 	if !o.dead {
@@ -123,5 +129,5 @@ func (o observer) Ended(err error) {
 		o.c.violate(Disks, "%s set a sound disk aside: %v", n.Name, err)
 	}
 	o.c.note(n.Name, "start over")
-	n.disk.rolledBack, n.disk.damaged = false, false
+	n.disk.rolledBack, n.disk.damaged, n.disk.lastWrite = false, false, 0
 }

@@ -20,6 +20,11 @@ type process struct {
 	origin time.Time
 	conns  []*conn
 
+	noExecutor bool
+	// hung are the executor's calls that wait for freeHung.
+	hung  waiters
+	freed int
+
 	dead, paused bool
 	// backlog holds what happened during a pause.
 	backlog []func()

@@ -25,6 +25,9 @@ func (s *scenario) demandRest() {
 	}
 	s.note("scenario", "all is healed")
 	s.restoreAll()
+	for _, n := range s.Select((*Node).Up) {
+		n.process.freeHung()
+	}
 	var unfinished string
 	mark, written := s.history.last(), jobs.Through(s.trueTime().Add(window).UnixNano())
 	if !s.Until(settleWithin, 250*time.Millisecond, func() bool {

@@ -15,6 +15,7 @@ var minorityFaults = []fault{
 	isolate, cutOneWay, cutOneLink, cutOneLink, cutOneLink, loseLargeMessages, narrowLinks,
 	slowDisk, stallDisk, stallDisk,
 	troubleBucket, throttleBucket, cutBucket, slowBucket,
+	hangExecutor, failReads, ownNothing, dropExecutor,
 }
 
 // demandService leaves a minority of the writers in any state, and holds the rest to the time limits.
@@ -26,6 +27,12 @@ func (s *scenario) demandService() {
 		s.demandAnswer(nil, settleWithin, s.NewChange)
 	}
 	exiles := s.drawMinority()
+	// A call that still hangs makes its writer faulty for as long as the call's term lasts.
+	for _, n := range s.Select((*Node).Up) {
+		if !slices.Contains(exiles, n) && (n.Role != model.Writer || n.Status().Leading) {
+			n.process.freeHung()
+		}
+	}
 	if s.chance(0.1) {
 		s.demandRefusal(exiles)
 	}
