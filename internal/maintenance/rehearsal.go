@@ -168,6 +168,7 @@ func (r *rehearsal) offer(ctx context.Context, writes []object) error {
 }
 
 // exercise returns the part of the job that comes after the gate. It sends no request itself.
+// Each repeat reads the files that are live by then, since the first ones may have been collected.
 func (r *rehearsal) exercise() (func(context.Context) error, error) {
 	switch r.job.Kind {
 	case jobs.Rollup:
@@ -206,7 +207,7 @@ func (r *rehearsal) rollUp() (func(context.Context) error, error) {
 	job.Outputs = nil
 	r.reserve(job, policy.Into, model.RollupShard)
 	return func(ctx context.Context) error {
-		e := r.prepareRollup(ctx, r.view, job)
+		e := r.prepareRollup(ctx, r.Replica.View(), job)
 		if e.failure != nil {
 			return e.failure
 		}
@@ -221,19 +222,11 @@ func (r *rehearsal) deleteRows() (func(context.Context) error, error) {
 	if d == nil {
 		return nil, errNoEvidence
 	}
-	var files []model.File
-	for file := range r.view.Files(model.Selection{Table: r.job.Table, Shard: d.Record.Shard, Span: d.Span}) {
-		if d.Touches(&file) && !d.Covers(&file) && r.owns(file) {
-			if files = append(files, file); len(files) == maxRewrites {
-				break
-			}
-		}
-	}
-	if len(files) == 0 {
+	if len(r.firstTouched(r.view, d)) == 0 {
 		return nil, errNoEvidence
 	}
 	return func(ctx context.Context) error {
-		return each(r.Runtime, files, func(_ int, file model.File) error {
+		return each(r.Runtime, r.firstTouched(r.Replica.View(), d), func(_ int, file model.File) error {
 			output, err := r.rewrite(ctx, r.job, executeLimit, file)
 			if err != nil {
 				return err
@@ -241,6 +234,17 @@ func (r *rehearsal) deleteRows() (func(context.Context) error, error) {
 			return r.offer(ctx, []object{{r.Executor.Key(file.Table, file.Shard, r.newID()), output.Body}})
 		})
 	}, nil
+}
+
+func (r *rehearsal) firstTouched(view *state.View, d *jobs.PendingDelete) (files []model.File) {
+	for file := range view.Files(model.Selection{Table: r.job.Table, Shard: d.Record.Shard, Span: d.Span}) {
+		if d.Touches(&file) && !d.Covers(&file) && r.owns(file) {
+			if files = append(files, file); len(files) == maxRewrites {
+				break
+			}
+		}
+	}
+	return files
 }
 
 // collect repeats the leader's own delete, since a delete takes no condition and any other key would

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
@@ -32,4 +33,26 @@ func TestAHungExecutorCallHoldsUpNoLaterTermAndNoStop(t *testing.T) {
 
 	leader.Terminate()
 	s.Await("it stops", 3*time.Second, func() bool { return !leader.Up() })
+}
+
+// A compactor replaces the files, and they are collected, while the followers try the leader's rollup.
+func TestATrialPassesThoughItsFirstInputsAreCollected(t *testing.T) {
+	for delay := time.Duration(0); delay < time.Second; delay += 200 * time.Millisecond {
+		s := Start(t, Config{Writers: 3, Compactors: 1, Settings: state.Settings{Grace: 100 * time.Millisecond}})
+		leader, closed := s.Leader(), s.trueTime().Add(-2*window)
+		for _, n := range s.Nodes {
+			n.BucketLatency = 50 * time.Millisecond
+		}
+		var write func()
+		write = func() {
+			s.Send(leader, s.write(keptTable, s.trueTime().Sub(closed), 0))
+			s.After(150*time.Millisecond, write)
+		}
+		write()
+		s.Run(time.Second + delay)
+
+		leader.ReadsFail = true
+		s.Send(leader, s.setPolicy(keptTable, &logpb.Policy{Kind: jobs.Rollup, Into: sumsOf(keptTable), Window: int64(window)}))
+		s.AwaitSuccessor(leader, 5*time.Second)
+	}
 }
