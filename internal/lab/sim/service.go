@@ -94,16 +94,21 @@ func (s *scenario) demandAnswer(exiles []*Node, limit time.Duration, newChange f
 	return saved
 }
 
-// demandMaintenance writes to a window that has closed, and waits for its rollup to land.
+// demandMaintenance writes to a window that has closed, and waits for its rollup to land. The limit
+// counts from the last rollup of that table to land, since the storm may have left others to go first.
 func (s *scenario) demandMaintenance(exiles []*Node) {
 	closed := time.Unix(0, s.View().Clock().Now).Add(-2 * window)
 	late := s.demandAnswer(exiles, leadWithin, func() *Change { return s.write(keptTable, s.trueTime().Sub(closed), 0) })
 	due := tableWindow{keptTable, jobs.Window(closed.UnixNano(), int64(window)).Min}
-	if late != nil && !s.Until(leadWithin, clientPause, func() bool {
+	if late == nil {
+		return
+	}
+	since := s.now
+	if !s.Until(settleWithin, clientPause, func() bool {
 		s.reviveAll(exiles...)
-		return s.data.landed[due] >= late.Applied.Index
-	}) {
-		s.violate(Lead, "a majority is healthy, and a rollup that has been due for %v has not landed", leadWithin)
+		return s.data.landed[due] >= late.Applied.Index || s.now-max(since, s.data.rolledUp[keptTable]) >= leadWithin
+	}) || s.data.landed[due] < late.Applied.Index {
+		s.violate(Lead, "a majority is healthy, and a rollup that has been due for %v has not landed", (s.now - since).Round(time.Second))
 	}
 }
 
