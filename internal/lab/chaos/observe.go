@@ -108,8 +108,10 @@ func isWrite(r fault.Request) bool { return r.Method == http.MethodPut || IsDele
 // IsDelete reports whether a request removes objects.
 func IsDelete(r fault.Request) bool { return len(r.Deletes) > 0 }
 
-// IsGate reports whether a request swaps the head.
-func IsGate(r fault.Request) bool { return r.Method == http.MethodPut && r.Key == record.HeadKey }
+// IsGate reports whether a request swaps the head. A follower's trial writes there too, with no body.
+func IsGate(r fault.Request) bool {
+	return r.Method == http.MethodPut && r.Key == record.HeadKey && len(r.Body) > 0
+}
 
 // IsCompaction reports whether a compactor is uploading the merge of files that are deleted from.
 func IsCompaction(r fault.Request) bool {

@@ -7,10 +7,11 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/promise/record"
 )
 
-// gates returns the swaps of the head that took effect, or may have.
+// gates returns the swaps of the head that took effect, or may have. An empty write is a follower's trial,
+// which the bucket must refuse: one that it accepts counts as a head of term 0.
 func (h *history) gates() []*record.Op {
 	return slices.DeleteFunc(slices.Clone(h.ops[record.Call]), func(op *record.Op) bool {
-		return op.Call.Key != record.HeadKey || !op.Call.Succeeded() && op.Call.Status != 0
+		return op.Call.Key != record.HeadKey || !op.Call.Succeeded() && (op.Call.Status != 0 || op.Call.Size == 0)
 	})
 }
 
