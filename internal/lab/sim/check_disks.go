@@ -76,6 +76,8 @@ func (c *Cluster) checkMessage(w *writer, message proto.Message) {
 		c.noteCampaign(w, m)
 		switch {
 		case m.GetReject():
+		case m.GetType() == raftpb.MsgApp:
+			c.checkAppend(w, m)
 		case m.GetType() == raftpb.MsgVote:
 			c.votes.candidacies[ballot{m.GetFrom(), m.GetTerm()}] = candidacy{w, model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}}
 			c.checkFloor(w, ballot{m.GetFrom(), m.GetTerm()})

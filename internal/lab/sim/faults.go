@@ -309,7 +309,11 @@ func removeWriter(s *scenario, n *Node) {
 	var ask func()
 	ask = func() {
 		if _, n.removing = s.View().Roster().Member(id); n.removing {
-			s.anyNode().Submit(&peerpb.Op{Remove: id}, func(_ model.Position, err error) { s.count("removal", err) })
+			s.anyNode().Submit(&peerpb.Op{Remove: id}, func(_ model.Position, err error) {
+				if s.count("removal", err); err == nil {
+					s.checkRemoved(id)
+				}
+			})
 			s.After(s.around(500*time.Millisecond), ask)
 		}
 	}

@@ -28,6 +28,8 @@ type writer struct {
 	shownAtVote     map[ballot]model.Position
 	// sides are the connections on which messages come that no peer has just sent.
 	sides map[voter.Sender]*conn
+	// change is the last change of voters that it has sent, with the term in which it did.
+	change model.Position
 	campaign
 }
 
@@ -57,7 +59,9 @@ func (o observer) Started(core *voter.Core) {
 		shownAtVote: map[ballot]model.Position{}, sides: map[voter.Sender]*conn{},
 	}
 	o.c.votes.writers = append(o.c.votes.writers, core.Self.ID)
-	o.c.noteStart(o.node.writer)
+	w := o.node.writer
+	o.c.noteStart(w)
+	o.c.After(diskAuditAfter, func() { o.c.checkDisk(w) })
 	if view := o.node.replica.View(); view != nil {
 		o.c.found(view)
 	}
