@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -8,102 +9,69 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
 
-var everyPlant = flag.Bool("plants", false, "plant every bug, and not only the first few")
+var (
+	everyPlant = flag.Bool("plants", false, "plant every bug, and not only the essential few")
+	plantSeeds = flag.Int("plant-seeds", 5000, "how many seeds may pass before a planted bug counts as missed")
+)
 
 // edit replaces text, which must occur once, in a file under internal.
 type edit struct{ file, old, replacement string }
 
-// plant is a bug, and the check that must catch it.
+// plant is a bug. Random seeds must break the promise, and the scripts, which are tests of package
+// voter, must each fail. With no promise, the simulator cannot express it.
 type plant struct {
 	name    string
 	promise string
+	scripts []string
 	edits   []edit
 }
 
-// essentialPlants is how many of the plants every test run tries. Each costs a build.
-const essentialPlants = 6
-
-var plants = []plant{
-	{"acknowledging before fsync", Saved, []edit{
-		{"cluster/voter/ready.go", "	c.World.Write(w.Write)\n", "c.World.Write(w.Write)\n" +
-			"for _, r := range w.responses { if r.GetTo() != c.Self.ID && r.GetType() == raftpb.MsgAppResp { c.sendRaft(r) } }\n"},
-	}},
-	{"skipping the seal", Once, []edit{
-		{"maintenance/output.go", "return w.seal(ctx, key)", "return nil"},
-	}},
-	{"skipping the term check on landing", Once, []edit{
-		{"state/jobs/landing.go", "checkTerm(job.Term, env)", "error(nil)"},
-	}},
-	{"a reader allowed to vote", Roles, []edit{
-		{"state/roster/roster.go", "m.Votes() && m.Role != model.Writer", "false"},
-		{"state/roster/apply.go", "reconfigures != Reconfigures(cmd)", "false"},
-	}},
-	{"an understated staleness", Reads, []edit{
-		{"cluster/learner/news.go", ".Add(-bound)", ""},
-	}},
-	{"a rolled-back disk allowed to vote", Disks, []edit{
-		{"cluster/voter/core.go", "if stored.Fresh {", "if true {"},
-	}},
-
-	{"voting below the floor", Disks, []edit{
-		{"cluster/trust/restart.go", "r.floor = r.floorOf(s, self)", "_ = r.floorOf"},
-	}},
-	{"a refusal after an attempt in doubt", Saved, []edit{
-		{"cluster/requests/queue.go", "r.InDoubt && at.Index == 0", "false && at.Index == 0"},
-	}},
-	{"forgetting the answer to a change", Saved, []edit{
-		{"state/ids.go", "s.ids.remember(id, body, outcome)", "_ = body"},
-	}},
-	{"a read that joins an earlier round", Reads, []edit{
-		{"cluster/requests/reads.go", "r.waiting[0].after < seq", "r.waiting[0].after <= seq"},
-	}},
-	{"a leader that trusts its lease", Reads, []edit{
-		{"cluster/voter/core.go", "raft.ReadOnlySafe", "raft.ReadOnlyLeaseBased"},
-	}},
-	{"a gate that ignores the head", Once, []edit{
-		{"maintenance/fence.go", "head.check(f.term.Term(), view)", "error(nil)"},
-	}},
-	{"deleting within the grace", Once, []edit{
-		{"state/jobs/tombstone.go", "plus(t.At, int64(clock.Grace)) <= clock.Now", "true"},
-	}},
-	{"a window that misses late data", Once, []edit{
-		{"state/jobs/rollup.go", "changed.Index > result.InputIndex", "false"},
-	}},
-	{"destructive time by the leader's clock alone", Once, []edit{
-		{"cluster/voter/leading.go", "state.EncodeClock(c.majorityClock(),", "state.EncodeClock(c.wall,"},
-	}},
-	{"a follower that never gives up on its leader", Lead, []edit{
-		{"cluster/voter/election.go", "c.election.Gone(c.awake, allStarved)", "allStarved == nil"},
-	}},
-	{"a learner that ignores a gap", Liveness, []edit{
-		{"cluster/learner/core.go", "c.loading.held = false", ""},
-	}},
-}
-
-// plantSeeds bounds the search. It ends at the first seed that the right check fails.
-const plantSeeds = 5000
-
 // TestPlantedBugsAreCaught builds the simulator over patched sources, so no product code has a hook.
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for i, p := range plants {
+	for i, p := range slices.Concat(essentialPlants, basicPlants, releasedBugs, missingRules) {
 		t.Run(p.name, func(t *testing.T) {
 			overlay := p.overlay(t) // Even a plant that is skipped must still fit the code.
-			if testing.Short() || i >= essentialPlants && !*everyPlant {
+			if testing.Short() || i >= len(essentialPlants) && !*everyPlant {
 				t.Skip("run with -plants")
 			}
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-run", "^TestSeeds$", ".",
-				"-seeds", fmt.Sprint(plantSeeds), "-failures", "1", "-promise", p.promise).CombinedOutput()
-			caught := regexp.MustCompile(`seed \d+ breaks ` + p.promise + `.*`).Find(output)
-			if caught == nil {
-				t.Fatalf("%s did not catch it:\n%s", p.promise, output)
+			if p.promise != "" {
+				t.Run("seeds", func(t *testing.T) { p.searchSeeds(t, overlay) })
 			}
-			t.Logf("%s", caught)
+			if len(p.scripts) > 0 && *everyPlant {
+				t.Run("scripts", func(t *testing.T) { p.runScripts(t, overlay) })
+			}
 		})
 	}
+}
+
+func testOver(t *testing.T, overlay string, args ...string) string {
+	output, _ := exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", overlay, "-vet=off", "-count=1"}, args...)...).CombinedOutput()
+	return string(output)
+}
+
+func (p plant) searchSeeds(t *testing.T, overlay string) {
+	output := testOver(t, overlay, "-timeout", "0", "-run", "^TestSeeds$", ".", "-seeds", fmt.Sprint(*plantSeeds), "-failures", "1", "-promise", p.promise)
+	caught := regexp.MustCompile(`seed (\d+) breaks `+p.promise+`.*`).FindAllStringSubmatch(output, -1)
+	if caught == nil {
+		t.Fatalf("%s did not catch it:\n%s", p.promise, output)
+	}
+	t.Log(slices.MinFunc(caught, func(a, b []string) int { return must(strconv.Atoi(a[1])) - must(strconv.Atoi(b[1])) })[0])
+}
+
+func (p plant) runScripts(t *testing.T, overlay string) {
+	output := testOver(t, overlay, "-run", "^Test("+strings.Join(p.scripts, "|")+")$", "../../cluster/voter")
+	for _, script := range p.scripts {
+		if !strings.Contains(output, "--- FAIL: Test"+script+" ") {
+			t.Errorf("%s did not catch it", script)
+		}
+	}
+	t.Log(output)
 }
 
 // overlay writes the patched files, and returns the file that tells the go command of them.
@@ -118,7 +86,7 @@ func (p plant) overlay(t *testing.T) string {
 	}
 	for i, e := range p.edits {
 		original := must(filepath.Abs(filepath.Join("..", "..", e.file)))
-		source := string(must(os.ReadFile(original)))
+		source := string(must(os.ReadFile(cmp.Or(replace[original], original))))
 		if n := strings.Count(source, e.old); n != 1 {
 			t.Fatalf("%s has %q %d times; fit the plant to the code", e.file, e.old, n)
 		}

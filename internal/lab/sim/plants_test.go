@@ -1,0 +1,204 @@
+package sim
+
+// essentialPlants are tried by every test run. Each costs a build.
+var essentialPlants = []plant{
+	{"acknowledging before fsync", Saved, nil, []edit{
+		{"cluster/voter/ready.go", "	c.World.Write(w.Write)\n", "c.World.Write(w.Write)\n" +
+			"for _, r := range w.responses { if r.GetTo() != c.Self.ID && r.GetType() == raftpb.MsgAppResp { c.sendRaft(r) } }\n"},
+	}},
+	{"skipping the seal", Once, nil, []edit{
+		{"maintenance/output.go", "return w.seal(ctx, key)", "return nil"},
+	}},
+	{"skipping the term check on landing", Once, nil, []edit{
+		{"state/jobs/landing.go", "checkTerm(job.Term, env)", "error(nil)"},
+	}},
+	{"a reader allowed to vote", Roles, nil, []edit{
+		{"state/roster/roster.go", "m.Votes() && m.Role != model.Writer", "false"},
+		{"state/roster/apply.go", "reconfigures != Reconfigures(cmd)", "false"},
+	}},
+	{"an understated staleness", Reads, nil, []edit{
+		{"cluster/learner/news.go", ".Add(-bound)", ""},
+	}},
+	{"a rolled-back disk allowed to vote", Disks, nil, []edit{
+		{"cluster/voter/core.go", "if stored.Fresh {", "if true {"},
+	}},
+}
+
+// basicPlants show that the rest of the checks work.
+var basicPlants = []plant{
+	{"voting below the floor", Disks, nil, []edit{
+		{"cluster/trust/restart.go", "r.floor = r.floorOf(s, self)", "_ = r.floorOf"},
+	}},
+	{"a refusal after an attempt in doubt", Saved, nil, []edit{
+		{"cluster/requests/queue.go", "r.InDoubt && at.Index == 0", "false && at.Index == 0"},
+	}},
+	{"forgetting the answer to a change", Saved, nil, []edit{
+		{"state/ids.go", "s.ids.remember(id, body, outcome)", "_ = body"},
+	}},
+	{"a read that joins an earlier round", Reads, nil, []edit{
+		{"cluster/requests/reads.go", "r.waiting[0].after < seq", "r.waiting[0].after <= seq"},
+	}},
+	{"a leader that trusts its lease", Reads, nil, []edit{
+		{"cluster/voter/core.go", "raft.ReadOnlySafe", "raft.ReadOnlyLeaseBased"},
+	}},
+	{"a gate that ignores the head", Once, nil, []edit{
+		{"maintenance/fence.go", "head.check(f.term.Term(), view)", "error(nil)"},
+	}},
+	{"deleting within the grace", Once, nil, []edit{
+		{"state/jobs/tombstone.go", "plus(t.At, int64(clock.Grace)) <= clock.Now", "true"},
+	}},
+	{"a window that misses late data", Once, nil, []edit{
+		{"state/jobs/rollup.go", "changed.Index > result.InputIndex", "false"},
+	}},
+	{"destructive time by the leader's clock alone", Once, nil, []edit{
+		{"cluster/voter/leading.go", "state.EncodeClock(c.majorityClock(),", "state.EncodeClock(c.wall,"},
+	}},
+	{"a follower that never gives up on its leader", Lead, nil, []edit{
+		{"cluster/voter/election.go", "c.election.Gone(c.awake, allStarved)", "allStarved == nil"},
+	}},
+	{"a learner that ignores a gap", Liveness, nil, []edit{
+		{"cluster/learner/core.go", "c.loading.held = false", ""},
+	}},
+}
+
+// releasedBugs are the faults of the first release, in the terms of today's code.
+var releasedBugs = []plant{
+	{"a peer's word commits an entry that is being overwritten", Saved, []string{"AnEntryThatIsBeingOverwrittenCommitsNoOtherInItsPlace"}, []edit{
+		{"cluster/voter/pulse.go", "	c.compareHistory(from)\n", `c.compareHistory(from)
+			if status := c.raft.BasicStatus(); c.takesPartWith(from) && status.Lead == raft.None && pulse.GetReconfigured() > status.GetCommit() {
+				if term, err := c.log.Term(pulse.GetApplied()); err == nil && term == pulse.GetAppliedTerm() && pulse.GetApplied() <= c.last.Index {
+					c.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &from.ID, Term: status.Term, Commit: new(pulse.GetApplied())})
+					_ = c.raft.ForgetLeader()
+				}
+			}
+		`},
+		{"cluster/voter/pulse.go", `"go.etcd.io/raft/v3"`, `"go.etcd.io/raft/v3"; "go.etcd.io/raft/v3/raftpb"`},
+	}},
+	{"older changes of voters are applied over a snapshot's", Saved, []string{"NoOldChangeOfVotersIsAppliedOverASnapshot"}, []edit{
+		{"cluster/voter/catchup.go", "c.drain()\n		c.applyNext()", ""},
+	}},
+	{"a tail is dropped only in memory", Disks, []string{"ADroppedTailCostsNoSoundDisk", "ADroppedTailIsFedToNoFollower"}, []edit{
+		{"cluster/voter/log.go", "c.write(pendingWrite{Write: Write{HardState: c.hard, Reset: true}})", ""},
+	}},
+	{"a snapshot is published before the log is reset", "", []string{"AFeedSendsNoOldTailWhileASnapshotIsInstalled"}, []edit{
+		{"cluster/voter/ready.go", "c.log.reset(w.Snapshot.Position())\n			c.restore(w.restored)", "c.restore(w.restored)\nc.log.reset(w.Snapshot.Position())"},
+	}},
+	{"a flipped bit opens as a torn write", Disks, nil, []edit{
+		{"storage/log/segment/format.go", "if p.end < p.synced {", "if false {"},
+		{"storage/log/segment/format.go", "!unwritten(segment[offset:]) && n.payload(segment, offset) == nil", "false"},
+	}},
+	{"a majority's word is enough", Saved, []string{"ARecentCopyInABareMajorityLosesNoSavedChange"}, []edit{
+		{"cluster/trust/quorum.go", "if q.Alone {", "if true {"},
+		{"cluster/trust/restart.go", "case voters.Strong(answered) &&", "case false &&"},
+	}},
+	{"writers that restart together vouch for each other", Disks, []string{"WritersRolledBackTogetherAcceptNoChange"}, []edit{
+		{"cluster/trust/restart.go", "(r.failures >= failedReads && waited >= timers.LastAnswer || waited >= timers.SilentBucket)", "true"},
+	}},
+	{"the seals race the swap of the head", Once, nil, []edit{
+		{"maintenance/takeover.go", "	sealing.Wait()\n", "l.tasks.Go(sealing.Wait)\n"},
+	}},
+	{"a leader whose disk hangs leads on among slow disks", Lead, []string{"AHungLeaderAmongSlowDisksGivesWay"}, []edit{
+		{"cluster/lead/health.go", "Disk: max(disk, m.diskWait)", "Disk: min(max(disk, m.diskWait), maxPeak)"},
+	}},
+	{"a leader whose disk hangs leads on", Lead, []string{"AHungLeaderWithOneBadLinkGivesWay"}, []edit{
+		{"cluster/voter/handover.go", "why != nil &&", `why != nil && why.Name != "disk" && !c.disk.dead(c.awake) &&`},
+	}},
+	{"a leader that cannot commit leads on", Lead, []string{"ALeaderThatCannotCommitGivesWay"}, []edit{
+		{"cluster/lead/judge.go", "r.Stuck ||", ""},
+	}},
+	{"a writer that cannot win bars every election", Lead, []string{"AWriterThatHearsAMajorityAndCannotWinBarsNoElection"}, []edit{
+		{"cluster/trust/restart.go", "s.Now-r.clearedAt < timers.Caution", "true"},
+	}},
+	{"a removal is answered before it would outlast a power cut", Lead, []string{"AnAnsweredRemovalOutlastsAPowerCut"}, []edit{
+		{"cluster/voter/membership.go", "!c.changes.lasts(c.roster.Reconfigured)", "false"},
+	}},
+	{"a slow bucket never vouches", Lead, []string{"ASlowBucketVouchesForARestartedWriter"}, []edit{
+		{"node/records.go", "records, err := discovery.ReadRecords(ctx,", "brief, cancel := w.cfg.Runtime.WithTimeout(ctx, timers.Witness)\ndefer cancel()\nrecords, err := discovery.ReadRecords(brief,"},
+	}},
+	{"a leader that lands no maintenance leads on", Lead, nil, []edit{
+		{"cluster/lead/judge.go", "r.Behind && c.Maintains", "false"},
+	}},
+	{"a leader whose probe has not passed looks healthy", Lead, nil, []edit{
+		{"maintenance/takeover.go", "awaitProbe(ctx, l.progress)", "awaitProbe(ctx, newProgress(l.Runtime))"},
+	}},
+	{"a leader whose executor hangs looks healthy", Lead, nil, []edit{
+		{"maintenance/progress.go", "case now.After(s.deadline):", "case !s.executes && now.After(s.deadline):"},
+	}},
+	{"a leader that cannot read a window rolls it up as empty", Once, nil, []edit{
+		{"maintenance/rollup.go", `return nil, fmt.Errorf("%s cannot read file %s", w.Node, file.Key)`, "_ = fmt.Sprint(); continue"},
+	}},
+	{"a large change is sent again at each heartbeat", Lead, []string{"ALargeChangeCrossesANarrowLinkOnce"}, []edit{
+		{"cluster/voter/messages.go", "payload(m.GetEntries()) >= longMessage", "false"},
+	}},
+	{"a large change topples its leader", Lead, []string{"ALargeChangeOnNarrowLinksIsAnsweredAndCostsNoTerm"}, []edit{
+		{"cluster/voter/handover.go", "p.pulse.GetReceiving() || ", ""},
+	}},
+	{"a large change is given up on its way", Lead, []string{"ALargeChangeOnNarrowLinksIsAnsweredAndCostsNoTerm"}, []edit{
+		{"cluster/voter/requests.go", "patience = timers.LongAnswer", ""},
+	}},
+	{"one lucky call to the bucket moves the lead", Lead, []string{"ABucketThatThrottlesEveryoneMovesNoLead"}, []edit{
+		{"cluster/lead/health.go", "	peak.Disk = max(", "peak.Bucket = m.Present.Bucket\npeak.Disk = max("},
+	}},
+	{"slow disks shed ingest", Lead, []string{"SlowDisksOnEveryWriterShedNothing"}, []edit{
+		{"cluster/voter/health.go", "c.meter.Present.CPU >= shedCPU", "max(c.meter.Present.CPU, c.meter.Present.Disk) >= shedCPU"},
+	}},
+	{"a follower's restart costs a term", Lead, []string{"RestartingAFollowerCostsNoTerm"}, []edit{
+		{"cluster/trust/restart.go", "term = max(term, a.Term)\n		}", "term = max(term, a.Term)\n}\nif len(r.answers) < len(voters.New)-1 { term++ }"},
+	}},
+	{"a reader keeps the roster's address of a writer", Liveness, nil, []edit{
+		{"cluster/learner/core.go", "c.sources.of(m).listed = m.Address", "c.sources.of(m).Address = m.Address"},
+	}},
+	{"a removed reader serves on as no member", Liveness, []string{"ARemovedReaderThatThawsIsAMemberAgain"}, []edit{
+		{"cluster/voter/membership.go", "c.fleet.learner(m.ID).removed = true", "c.fleet.learner(m.ID).leaving = true"},
+	}},
+}
+
+// missingRules each take out one of the rules that keep an old disk harmless, or the voters agreed.
+var missingRules = []plant{
+	{"no evidence for acknowledgements", Saved, []string{"ARecentCopyInABareMajorityLosesNoSavedChange", "ABareMajorityWithNoBucketRefusesAndRecovers"}, []edit{
+		{"cluster/trust/evidence.go", "	if r.awaited <= r.proven {\n", "if r.kind == raftpb.MsgAppResp { r.proven = max(r.proven, s.Quorums.majorityMark(r.mark)) }\nif r.awaited <= r.proven {\n"},
+	}},
+	{"no evidence for votes", Saved, []string{"ALostVoteElectsNoSecondLeader"}, []edit{
+		{"cluster/trust/evidence.go", "	if r.awaited <= r.proven {\n", "if r.kind != raftpb.MsgAppResp { r.proven = max(r.proven, s.Quorums.majorityMark(r.mark)) }\nif r.awaited <= r.proven {\n"},
+	}},
+	{"the ledger gives one term to two candidates", Saved, []string{"ALostVoteElectsNoSecondLeader"}, []edit{
+		{"cluster/trust/evidence.go", ", !leading && e.ledger.Term == r.term:", ":"},
+	}},
+	{"the ledger records for a term that has passed", Saved, nil, []edit{
+		{"cluster/trust/evidence.go", "case e.ledger.Term > r.term, !leading && e.ledger.Term == r.term:", "case !leading && e.ledger.Term >= r.term:"},
+	}},
+	{"the ledger elects a log that lacks its entry", Saved, nil, []edit{
+		{"cluster/trust/evidence.go", "case !leading && Newer(e.ledger.Saved, s.Last):", "case false:"},
+		{"cluster/trust/evidence.go", " && !Newer(l.Saved, s.Last):", ":"},
+	}},
+	{"a sole voter beside a second writer skips the ledger", Saved, nil, []edit{
+		{"cluster/voter/configuration.go", "Alone: len(writers) == 1", "Alone: len(c.roster.Voters().New) == 1"},
+	}},
+	{"a vote counts for any process of the candidate", Saved, []string{"AVoteCountsOnlyForTheProcessThatAsked"}, []edit{
+		{"cluster/voter/messages.go", "len(m.GetContext()) == 0 ||", "true ||"},
+	}},
+	{"a heartbeat commits what this process never acknowledged", Saved, []string{"ARolledBackTailThatDivergesIsNeverCommitted"}, []edit{
+		{"cluster/voter/messages.go", "c.step(c.withinAcknowledged(m))", "c.step(m)"},
+	}},
+	{"a restart enters no term", Disks, nil, []edit{
+		{"cluster/voter/trust.go", "		c.enterTerm(term)\n", ""},
+	}},
+	{"a restart does not wait for the bucket", Disks, []string{"ABareMajorityThatRestartsWaitsForTheWitnessesAndSaysSo"}, []edit{
+		{"cluster/trust/restart.go", "r.records != nil && (everyone", "(everyone"},
+	}},
+	{"a restart counts by the voters on its own disk", Disks, nil, []edit{
+		{"cluster/trust/restart.go", "c.Index > voters.Index || ", ""},
+	}},
+	{"a sole writer vouches for itself", Disks, []string{"ACopyOfASoleFoundersDiskCannotGoOnAlone"}, []edit{
+		{"cluster/trust/restart.go", "Quorums{Configuration: voters}", "Quorums{Configuration: voters, Alone: s.Quorums.Alone}"},
+	}},
+	{"an old disk is set aside though the majority needs it", Lead, []string{"AnOldDiskThatTheMajorityNeedsKeepsItsIDAndCatchesUp"}, []edit{
+		{"cluster/voter/trust.go", "spared := leader.pulse.GetReplaceable();", "spared := true;"},
+	}},
+	{"a loss that the bucket shows halts nothing", Disks, []string{"ALossBeyondThePromiseHaltsTheCluster"}, []edit{
+		{"cluster/voter/trust.go", "	c.Submit(&peerpb.Op{Command: command}, func(model.Position, error) {})", "_ = peerpb.Op{Command: command}"},
+	}},
+	{"no barrier behind a change of voters", Lead, []string{"TheLongestLogKnowsOfASettlement"}, []edit{
+		{"cluster/voter/leading.go", "c.applied.Index < c.changes.last || ", ""},
+	}},
+}
