@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -158,7 +159,7 @@ func (p *deletePass) land(ctx context.Context, batch deleteBatch) error {
 
 func (p *deletePass) prepare(ctx context.Context, job *logpb.Job, batch deleteBatch) effects {
 	outputs := make([]*model.Output, len(batch.rewritten))
-	err := each(p.Runtime, batch.rewritten, func(i int, file model.File) error {
+	err := machine.Each(p.Runtime, batch.rewritten, func(i int, file model.File) error {
 		output, err := p.rewrite(ctx, job, executeLimit, file)
 		if err == nil {
 			outputs[i] = &output

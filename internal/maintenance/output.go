@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
@@ -16,7 +17,7 @@ var errSealed = errors.New("the key has been sealed")
 
 func (w *worker) uploadAll(ctx context.Context, job *logpb.Job, objects []object) error {
 	defer w.progress.begin(job, "an upload", timeFor(sizeOf(objects))).end()
-	return each(w.Runtime, objects, func(_ int, o object) error { return w.upload(ctx, o) })
+	return machine.Each(w.Runtime, objects, func(_ int, o object) error { return w.upload(ctx, o) })
 }
 
 func sizeOf(objects []object) (size int64) {
@@ -55,7 +56,7 @@ func (w *worker) checkContent(ctx context.Context, key string) error {
 }
 
 func (w *worker) sealOutputs(ctx context.Context, job *logpb.Job) error {
-	return each(w.Runtime, job.Outputs, func(_ int, key string) error { return w.seal(ctx, key) })
+	return machine.Each(w.Runtime, job.Outputs, func(_ int, key string) error { return w.seal(ctx, key) })
 }
 
 // seal makes the bucket refuse every later write of a key. An object that is already there does

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -73,7 +74,7 @@ func (w *Runner) rehearse(ctx context.Context, view *state.View, job *logpb.Job)
 		err = r.probe(ctx)
 	}
 	if err == nil {
-		_ = each(r.Runtime, []func(context.Context) error{r.passGate, exercise}, func(_ int, do func(context.Context) error) error {
+		_ = machine.Each(r.Runtime, []func(context.Context) error{r.passGate, exercise}, func(_ int, do func(context.Context) error) error {
 			if err := r.repeat(ctx, do); err != nil {
 				stop(err)
 			}
@@ -158,7 +159,7 @@ func emptyObjects(job *logpb.Job) (objects []object) {
 // write there, and to any other as it does to the leader.
 func (r *rehearsal) offer(ctx context.Context, writes []object) error {
 	defer r.progress.begin(nil, "a write", timeFor(sizeOf(writes))).end()
-	return each(r.Runtime, writes, func(_ int, o object) error {
+	return machine.Each(r.Runtime, writes, func(_ int, o object) error {
 		_, err := r.Bucket.Swap(ctx, o.key, o.body, noETag)
 		if errors.Is(err, bucket.ErrPrecondition) || errors.Is(err, bucket.ErrNotFound) {
 			return nil
@@ -226,7 +227,7 @@ func (r *rehearsal) deleteRows() (func(context.Context) error, error) {
 		return nil, errNoEvidence
 	}
 	return func(ctx context.Context) error {
-		return each(r.Runtime, r.firstTouched(r.Replica.View(), d), func(_ int, file model.File) error {
+		return machine.Each(r.Runtime, r.firstTouched(r.Replica.View(), d), func(_ int, file model.File) error {
 			output, err := r.rewrite(ctx, r.job, executeLimit, file)
 			if err != nil {
 				return err

@@ -114,7 +114,7 @@ func (w *worker) act(ctx context.Context, job *logpb.Job, e effects) error {
 const keyTime = 5 * time.Millisecond
 
 func (w *worker) deleteKeys(ctx context.Context, job *logpb.Job, keys []string) error {
-	return each(w.Runtime, slices.Collect(slices.Chunk(keys, bucket.MaxBatch)), func(_ int, batch []string) error {
+	return machine.Each(w.Runtime, slices.Collect(slices.Chunk(keys, bucket.MaxBatch)), func(_ int, batch []string) error {
 		defer w.progress.begin(job, "a delete in the bucket", time.Duration(len(batch))*keyTime).end()
 		ctx, cancel := w.Runtime.WithTimeout(ctx, maxPatience)
 		defer cancel()
@@ -192,17 +192,6 @@ func (d Deps) countFenced() {
 	if d.Fenced != nil {
 		d.Fenced()
 	}
-}
-
-// each calls do for all items at once.
-func each[T any](runtime machine.Runtime, items []T, do func(int, T) error) error {
-	errs := make([]error, len(items))
-	group := runtime.NewGroup()
-	for i, item := range items {
-		group.Go(func() { errs[i] = do(i, item) })
-	}
-	group.Wait()
-	return errors.Join(errs...)
 }
 
 func random(runtime machine.Runtime) uint64 {

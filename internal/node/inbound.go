@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
@@ -50,13 +52,13 @@ func (w *writer) serveRoute(call peer.Call) {
 	}
 	conn.receiving = func() { w.tell(func(c *voter.Core) { c.Receiving(sender) }) }
 	// A route that has gone silent is closed, or TCP would deliver what it holds a partition later.
-	conn.converse(w.ctx, conn.receiveAll(receive), conn.keepAlive, conn.untilSilent(routeTimeout))
+	conn.converse(w.ctx, conn.receiveAll(receive), conn.keepAlive, conn.untilSilent(timers.DeadRoute))
 	// Each route says so, because the other may still deliver a dead leader's last words.
 	w.tell(func(c *voter.Core) { c.Disconnected(sender) })
 }
 
 func (c *connection) keepAlive(ctx context.Context) {
-	for c.runtime.Sleep(ctx, keepaliveInterval) == nil {
+	for c.runtime.Sleep(ctx, timers.Keepalive) == nil {
 		if c.Send(&peerpb.Keepalive{}) != nil || c.Flush() != nil {
 			return
 		}

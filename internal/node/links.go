@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -15,12 +17,8 @@ import (
 )
 
 const (
-	routeCapacity     = 2048
-	redialInterval    = 40 * time.Millisecond
-	keepaliveInterval = 250 * time.Millisecond
-	// routeTimeout replaces a connection that has died silently, whose TCP would back off for minutes.
-	routeTimeout = 2 * time.Second
-	linkIdle     = 10 * time.Second
+	routeCapacity = 2048
+	linkIdle      = 10 * time.Second
 )
 
 type linkKey struct {
@@ -103,8 +101,8 @@ func (w *writer) openRoute(ctx context.Context, to roster.Member, kind peer.Kind
 			if conn, err := w.node.dial(ctx, w.self, to, peer.Purpose{Kind: kind}); err == nil {
 				r.carry(ctx, conn)
 			}
-			_ = r.redial.WaitUntil(ctx, runtime.Now().Add(redialInterval)) // The loop sees ctx end.
-			r.queue.Take()                                                 // What has waited is out of date.
+			_ = r.redial.WaitUntil(ctx, runtime.Now().Add(timers.Redial)) // The loop sees ctx end.
+			r.queue.Take()                                                // What has waited is out of date.
 		}
 	})
 	return r
@@ -114,5 +112,5 @@ func (w *writer) openRoute(ctx context.Context, to roster.Member, kind peer.Kind
 // other end.
 func (r *route) carry(ctx context.Context, conn *connection) {
 	echo := func(keepalive proto.Message) { r.queue.Offer(keepalive) }
-	conn.converse(ctx, conn.sendAll(r.queue), conn.receiveAll(echo), conn.untilSilent(routeTimeout))
+	conn.converse(ctx, conn.sendAll(r.queue), conn.receiveAll(echo), conn.untilSilent(timers.DeadRoute))
 }

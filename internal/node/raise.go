@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/level"
 )
 
@@ -21,7 +22,7 @@ func (w *writer) raiseClaim(ctx context.Context, cluster discovery.Cluster) erro
 			continue
 		}
 		reached := w.cfg.Replica.View().Level()
-		attempt, cancel := w.cfg.Runtime.WithTimeout(ctx, searchTimeout)
+		attempt, cancel := w.cfg.Runtime.WithTimeout(ctx, timers.SearchTimeout)
 		if discovery.RaiseClaim(attempt, w.cfg.Bucket, cluster, reached) == nil {
 			claimed = reached
 		} else {

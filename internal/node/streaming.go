@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -18,7 +19,6 @@ const (
 	maxSnapshotStreams = 4
 	snapshotRate       = 128 << 20 // bytes a second, for each stream
 	snapshotBurst      = 1 << 20
-	snapshotPatience   = 5 * time.Second
 )
 
 func (w *writer) serveSnapshot(call peer.Call) {
@@ -36,7 +36,7 @@ func (w *writer) serveSnapshot(call peer.Call) {
 		if streams.Add(1) > maxSnapshotStreams {
 			return // The receiver tries again.
 		}
-		waiting, cancel := runtime.WithTimeout(ctx, snapshotPatience)
+		waiting, cancel := runtime.WithTimeout(ctx, timers.SilentSnapshot)
 		defer cancel()
 		if w.applied() == 0 || w.node.waitApplied(waiting, call.Purpose().MinIndex) != nil {
 			return
@@ -78,6 +78,6 @@ func (n *Node) fetchSnapshot(ctx context.Context, self peer.Identity, from roste
 	if err != nil {
 		return nil, err
 	}
-	conn.converse(ctx, func(context.Context) { fetched, err = snapshot.Read(conn) }, conn.untilSilent(snapshotPatience))
+	conn.converse(ctx, func(context.Context) { fetched, err = snapshot.Read(conn) }, conn.untilSilent(timers.SilentSnapshot))
 	return fetched, err
 }

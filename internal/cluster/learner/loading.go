@@ -4,14 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
-)
-
-const (
-	// reloadAfter is the rest once the bucket and a writer have both failed.
-	reloadAfter = 300 * time.Millisecond
-	// writerPatience is how long a writer's turn waits for a feed.
-	writerPatience = time.Second
 )
 
 // loading tracks the whole state, which a learner needs at start and whenever it falls off the log.
@@ -34,7 +28,7 @@ func (c *Core) load() {
 		l.busy, l.attempts = true, l.attempts+1
 		c.World.LoadCheckpoint()
 	case c.sources.feed == nil || c.news == nil:
-		if c.awake-l.retryAt > writerPatience {
+		if c.awake-l.retryAt > timers.AwaitFeed {
 			l.attempts++ // No writer answers, so the bucket is the only hope.
 		}
 	case c.sources.current == c.bestSource(): // which is not the leader, if there is any other
@@ -54,7 +48,7 @@ func (c *Core) Loaded(s *state.State, err error) {
 		c.Logger.Info("could not load the catalog", "error", err)
 		l.retryAt = c.awake
 		if l.bucketsTurn() {
-			l.retryAt += reloadAfter
+			l.retryAt += timers.Reload
 		}
 		c.load()
 		return

@@ -5,19 +5,12 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// newsLifetime is how long a writer's word on the leader is repeated.
-	newsLifetime = time.Second
-	// caughtUpWithin is the staleness at which a learner first calls itself ready.
-	caughtUpWithin = time.Second
-	// readyWithoutLeader is when it stops waiting for that and serves what it has.
-	readyWithoutLeader = 2 * time.Second
-	maxAsks            = 64
-)
+const maxAsks = 64
 
 type ask struct {
 	seq uint64
@@ -69,7 +62,7 @@ func (c *Core) Status() roster.Status {
 		Self: c.Self, Term: max(c.news.GetTerm(), read.Term), Waiting: c.waiting(read), Tolerance: -1,
 		Near: map[uint64]roster.Report{},
 	}
-	current := c.news != nil && c.awake-c.newsAt < newsLifetime
+	current := c.news != nil && c.awake-c.newsAt < timers.News
 	if current {
 		s.Leader, s.Tolerance = c.news.GetLeader(), int(c.news.GetTolerance())
 	}
@@ -94,10 +87,10 @@ func (c *Core) waiting(read model.Read) string {
 	case c.ready:
 	case !c.loading.held:
 		return "loading the catalog"
-	case c.awake-c.led >= readyWithoutLeader:
+	case c.awake-c.led >= timers.ReadyAnyway:
 	case !member:
 		return "waiting for the leader to admit this node"
-	case read.Staleness > caughtUpWithin:
+	case read.Staleness > timers.CaughtUp:
 		return "catching up"
 	}
 	c.ready = true

@@ -3,6 +3,7 @@ package learner
 import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 )
 
 const (
@@ -22,7 +23,7 @@ func (c *Core) Submit(op *peerpb.Op, done requests.Done) {
 // still be refused for certain.
 func (c *Core) hopeful() bool {
 	everLed := c.led > 0 || c.news.GetLeader() != ""
-	return c.sources.feed != nil && everLed && c.awake-c.led <= staleSource
+	return c.sources.feed != nil && everLed && c.awake-c.led <= timers.StaleSource
 }
 
 func (c *Core) sendRequests() {

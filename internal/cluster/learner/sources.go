@@ -6,22 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
-const (
-	// A feed may be silent this long, and twice as long after each time that it was, since an
-	// overloaded machine would otherwise add a storm of reconnections to its load.
-	firstFeedPatience = 300 * time.Millisecond
-	maxFeedPatience   = 2400 * time.Millisecond
-	// dialPatience is when another writer is tried alongside one that does not answer.
-	dialPatience = 2 * TickInterval
-	// staleSource is the staleness at which a writer is a poor source.
-	staleSource = 300 * time.Millisecond
-	// shunFor keeps a learner away from a writer that has just failed it.
-	shunFor    = 3 * time.Second
-	maxSources = 4 * roster.MaxWriters
-)
+const maxSources = 4 * roster.MaxWriters
 
 // source is a writer that could feed this learner.
 type source struct {
@@ -80,7 +69,7 @@ func (c *Core) cost(s *source) int {
 		return 4
 	case c.news != nil && (!known || !report.Live):
 		return 3
-	case known && report.Staleness > staleSource:
+	case known && report.Staleness > timers.StaleSource:
 		return 2
 	case s.Name == c.leader:
 		return 1
@@ -115,12 +104,12 @@ func (c *Core) bestSource() *source {
 func (c *Core) steer() {
 	c.judgeFeed()
 	for _, s := range c.sources.all {
-		if s.dialing && c.awake-s.dialed >= dialPatience && c.awake >= s.shunnedUntil {
+		if s.dialing && c.awake-s.dialed >= timers.SecondDial && c.awake >= s.shunnedUntil {
 			c.shun(s)
 		}
 	}
 	best := c.bestSource()
-	if best == nil || best == c.sources.current || best.dialing || c.sources.feed != nil && c.awake-c.sources.opened < staleSource {
+	if best == nil || best == c.sources.current || best.dialing || c.sources.feed != nil && c.awake-c.sources.opened < timers.StaleSource {
 		return
 	}
 	if justFailed := best.shunnedUntil != 0 && c.awake-best.dialed < TickInterval; !justFailed {
@@ -132,21 +121,21 @@ func (c *Core) steer() {
 // judgeFeed shuns a source that is silent or names no leader.
 func (c *Core) judgeFeed() {
 	ss := &c.sources
-	patience := max(firstFeedPatience, ss.patience)
+	patience := max(timers.MinFeedSilence, ss.patience)
 	switch {
 	case ss.feed == nil:
 	case c.awake-ss.heard > patience:
-		ss.patience = min(2*patience, maxFeedPatience)
+		ss.patience = min(2*patience, timers.MaxFeedSilence)
 		c.shun(ss.current)
 		c.replaceFeed(nil, nil)
-	case c.awake-max(c.led, ss.opened) > staleSource && c.awake >= ss.current.shunnedUntil:
+	case c.awake-max(c.led, ss.opened) > timers.StaleSource && c.awake >= ss.current.shunnedUntil:
 		c.shun(ss.current) // It may be cut off from a leader that the others have.
-	case c.awake-ss.opened > 2*maxFeedPatience:
+	case c.awake-ss.opened > 2*timers.MaxFeedSilence:
 		ss.patience = 0
 	}
 }
 
-func (c *Core) shun(s *source) { s.shunnedUntil = c.awake + shunFor }
+func (c *Core) shun(s *source) { s.shunnedUntil = c.awake + timers.Shun }
 
 // Dialed answers World.Dial. The feed is nil if it failed.
 func (c *Core) Dialed(id uint64, feed Feed) {

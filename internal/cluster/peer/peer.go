@@ -19,7 +19,7 @@ import (
 
 // Network opens connections.
 type Network interface {
-	// Dial gives up after HandshakeTimeout. The connection outlives ctx.
+	// Dial gives up after timers.Handshake. The connection outlives ctx.
 	Dial(ctx context.Context, from Identity, to roster.Member, purpose Purpose) (Conn, error)
 }
 
@@ -50,11 +50,8 @@ type Conn interface {
 	Close()
 }
 
-// The limits that every Network keeps.
-const (
-	HandshakeTimeout = 2 * time.Second
-	ProgressInterval = 50 * time.Millisecond
-)
+// ProgressInterval is how often a Network reports a long message that is still arriving.
+const ProgressInterval = 50 * time.Millisecond
 
 // Purpose is what a connection is for.
 type Purpose struct {

@@ -84,6 +84,45 @@ const (
 	Objection = 3 * time.Second
 )
 
+// Connections between writers.
+const (
+	Redial    = 40 * ms
+	Handshake = 2 * time.Second
+	Keepalive = 250 * ms
+	// DeadRoute replaces a connection that has died silently, whose TCP would back off for minutes.
+	DeadRoute = 2 * time.Second
+	// SilentSnapshot is when a writer that sends no more of a snapshot is left for another.
+	SilentSnapshot = 5 * time.Second
+	// A node that has lost the writers looks for their addresses in the bucket, ever less often.
+	MinSearch     = 250 * ms
+	MaxSearch     = 2 * time.Second
+	SearchTimeout = 5 * time.Second
+)
+
+// Readers and compactors.
+const (
+	// A feed may be silent for MinFeedSilence, and twice as long after each time that it was, since an
+	// overloaded machine would otherwise add a storm of reconnections to its load.
+	MinFeedSilence = 300 * ms
+	MaxFeedSilence = 2400 * ms
+	// SecondDial is when another writer is tried alongside one that does not answer.
+	SecondDial = 200 * ms
+	// StaleSource is the staleness at which a writer is a poor source.
+	StaleSource = 300 * ms
+	// Shun keeps a learner away from a writer that has just failed it.
+	Shun = 3 * time.Second
+	// AwaitFeed is how long a learner that needs a snapshot waits for a writer to take it from.
+	// Reload is its rest once the bucket and a writer have both failed.
+	AwaitFeed = time.Second
+	Reload    = 300 * ms
+	// News is how long a writer's word on the leader is repeated.
+	News = time.Second
+	// CaughtUp is the staleness at which a learner first calls itself ready. After ReadyAnyway with
+	// no leader, it serves what it has.
+	CaughtUp    = time.Second
+	ReadyAnyway = 2 * time.Second
+)
+
 // How long a request waits.
 const (
 	// NoLeader is the wait for a leader that can save, after which it is refused.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -23,7 +24,7 @@ func (p *process) Dial(ctx context.Context, from peer.Identity, to roster.Member
 		p.step()
 	}
 	err := p.answer(ctx, func(done func(error)) {
-		p.after(peer.HandshakeTimeout, func() { done(context.DeadlineExceeded) })
+		p.after(timers.Handshake, func() { done(context.DeadlineExceeded) })
 		(&call{end, to.Address, purpose, done}).ring()
 	})
 	if err != nil {

@@ -10,8 +10,8 @@ import (
 //
 // It holds the sweep, because the objects that the lost history saved now look like orphans. It
 // forgets the checkpoints, which that history may have deleted.
-func (s *State) BeginEpoch(restore *logpb.Tenure, lost []model.File, clock Clock) {
-	s.halt, s.gated, s.intents, s.checkpoints = "", true, []*logpb.Tenure{restore}, nil
+func (s *State) BeginEpoch(restore *logpb.LastIntent, lost []model.File, clock Clock) {
+	s.halt, s.gated, s.intents, s.checkpoints = "", true, []*logpb.LastIntent{restore}, nil
 	s.holdSweep(true)
 	// A lost rollup is made again. The rollup of lost raw data is frozen: it is the better record.
 	for _, file := range lost {

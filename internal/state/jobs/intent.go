@@ -44,7 +44,7 @@ func (s *State) intend(intent *logpb.Intent, env Env) error {
 	if n := len(earlier); n > 0 && earlier[n-1].Term == intent.GetTerm() && earlier[n-1].Nonce == intent.GetNonce() {
 		earlier = earlier[:n-1]
 	}
-	s.intents = appendLatest(earlier, &logpb.Tenure{Term: intent.GetTerm(), Nonce: intent.GetNonce(), Index: env.At.Index}, maxIntents)
+	s.intents = appendLatest(earlier, &logpb.LastIntent{Term: intent.GetTerm(), Nonce: intent.GetNonce(), Index: env.At.Index}, maxIntents)
 	if s.sweep.Founded == 0 {
 		s.sweep = proto.CloneOf(s.sweep)
 		s.sweep.Founded = env.Clock.Wall

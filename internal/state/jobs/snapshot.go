@@ -33,9 +33,9 @@ func (v *View) Parts() []Part {
 }
 
 func (v *View) proto() *logpb.JobsState {
-	stored := &logpb.JobsState{Open: v.open, Setbacks: v.setbacks, Tenures: v.intents, Sweep: v.sweep, Gated: v.gated, Halt: v.halt, Checkpoints: v.checkpoints}
+	stored := &logpb.JobsState{Open: v.open, Setbacks: v.setbacks, Intents: v.intents, Sweep: v.sweep, Gated: v.gated, Halt: v.halt, Checkpoints: v.checkpoints}
 	for _, t := range v.queues() {
-		stored.Tapes = append(stored.Tapes, &logpb.JobsState_Tape{First: t.first, End: t.end})
+		stored.Queues = append(stored.Queues, &logpb.JobsState_Queue{First: t.first, End: t.end})
 	}
 	for t := range v.Tables() {
 		table := &logpb.TableState{
@@ -77,10 +77,10 @@ func (s *State) load(parts [][]byte) (err error) {
 	if err := proto.Unmarshal(parts[0], &stored); err != nil {
 		return err
 	}
-	if stored.Sweep == nil || len(stored.Tapes) != len(s.queues()) {
+	if stored.Sweep == nil || len(stored.Queues) != len(s.queues()) {
 		return errMissingPart
 	}
-	s.open, s.setbacks, s.intents, s.sweep = stored.Open, stored.Setbacks, stored.Tenures, stored.Sweep
+	s.open, s.setbacks, s.intents, s.sweep = stored.Open, stored.Setbacks, stored.Intents, stored.Sweep
 	s.gated, s.halt = stored.Gated, stored.Halt
 	s.checkpoints = stored.Checkpoints
 	for _, b := range s.setbacks {
@@ -99,7 +99,7 @@ func (s *State) load(parts [][]byte) (err error) {
 		if t == &s.tombstones {
 			minRecord = stampBytes
 		}
-		if parts, err = t.load(stored.Tapes[i].First, stored.Tapes[i].End, minRecord, parts); err != nil {
+		if parts, err = t.load(stored.Queues[i].First, stored.Queues[i].End, minRecord, parts); err != nil {
 			return err
 		}
 	}

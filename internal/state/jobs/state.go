@@ -96,7 +96,7 @@ type View struct {
 	open     []*logpb.Job
 	setbacks []*logpb.Setback
 	// intents holds the latest intent of each recent term.
-	intents []*logpb.Tenure
+	intents []*logpb.LastIntent
 	sweep   *logpb.Sweep
 	gated   bool
 	halt    string

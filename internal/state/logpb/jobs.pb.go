@@ -1378,8 +1378,8 @@ func (x *Run) GetBytes() uint64 {
 	return 0
 }
 
-// Tenure is the latest intent of one leader.
-type Tenure struct {
+// LastIntent is the latest intent of one leader.
+type LastIntent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -1388,20 +1388,20 @@ type Tenure struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Tenure) Reset() {
-	*x = Tenure{}
+func (x *LastIntent) Reset() {
+	*x = LastIntent{}
 	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Tenure) String() string {
+func (x *LastIntent) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Tenure) ProtoMessage() {}
+func (*LastIntent) ProtoMessage() {}
 
-func (x *Tenure) ProtoReflect() protoreflect.Message {
+func (x *LastIntent) ProtoReflect() protoreflect.Message {
 	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1413,26 +1413,26 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
-func (*Tenure) Descriptor() ([]byte, []int) {
+// Deprecated: Use LastIntent.ProtoReflect.Descriptor instead.
+func (*LastIntent) Descriptor() ([]byte, []int) {
 	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Tenure) GetTerm() uint64 {
+func (x *LastIntent) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Tenure) GetNonce() uint64 {
+func (x *LastIntent) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
 	}
 	return 0
 }
 
-func (x *Tenure) GetIndex() uint64 {
+func (x *LastIntent) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
@@ -1509,17 +1509,17 @@ func (x *Sweep) GetFounded() int64 {
 	return 0
 }
 
-// JobsState is the first part of a snapshot. The tapes' chunks follow, in the order of tapes.
+// JobsState is the first part of a snapshot. The chunks of its queues follow, in the same order.
 type JobsState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tables        []*TableState          `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
 	Open          []*Job                 `protobuf:"bytes,2,rep,name=open,proto3" json:"open,omitempty"`
 	Setbacks      []*Setback             `protobuf:"bytes,3,rep,name=setbacks,proto3" json:"setbacks,omitempty"`
-	Tenures       []*Tenure              `protobuf:"bytes,4,rep,name=tenures,proto3" json:"tenures,omitempty"`
+	Intents       []*LastIntent          `protobuf:"bytes,4,rep,name=intents,proto3" json:"intents,omitempty"`
 	Sweep         *Sweep                 `protobuf:"bytes,5,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	Gated         bool                   `protobuf:"varint,6,opt,name=gated,proto3" json:"gated,omitempty"`
 	Halt          string                 `protobuf:"bytes,7,opt,name=halt,proto3" json:"halt,omitempty"`
-	Tapes         []*JobsState_Tape      `protobuf:"bytes,8,rep,name=tapes,proto3" json:"tapes,omitempty"`
+	Queues        []*JobsState_Queue     `protobuf:"bytes,8,rep,name=queues,proto3" json:"queues,omitempty"`
 	Checkpoints   []*Checkpoint          `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1576,9 +1576,9 @@ func (x *JobsState) GetSetbacks() []*Setback {
 	return nil
 }
 
-func (x *JobsState) GetTenures() []*Tenure {
+func (x *JobsState) GetIntents() []*LastIntent {
 	if x != nil {
-		return x.Tenures
+		return x.Intents
 	}
 	return nil
 }
@@ -1604,9 +1604,9 @@ func (x *JobsState) GetHalt() string {
 	return ""
 }
 
-func (x *JobsState) GetTapes() []*JobsState_Tape {
+func (x *JobsState) GetQueues() []*JobsState_Queue {
 	if x != nil {
-		return x.Tapes
+		return x.Queues
 	}
 	return nil
 }
@@ -1991,7 +1991,7 @@ func (x *JobResult_Output) GetMeta() []byte {
 	return nil
 }
 
-type JobsState_Tape struct {
+type JobsState_Queue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
@@ -1999,20 +1999,20 @@ type JobsState_Tape struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *JobsState_Tape) Reset() {
-	*x = JobsState_Tape{}
+func (x *JobsState_Queue) Reset() {
+	*x = JobsState_Queue{}
 	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *JobsState_Tape) String() string {
+func (x *JobsState_Queue) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*JobsState_Tape) ProtoMessage() {}
+func (*JobsState_Queue) ProtoMessage() {}
 
-func (x *JobsState_Tape) ProtoReflect() protoreflect.Message {
+func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
 	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2024,19 +2024,19 @@ func (x *JobsState_Tape) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use JobsState_Tape.ProtoReflect.Descriptor instead.
-func (*JobsState_Tape) Descriptor() ([]byte, []int) {
+// Deprecated: Use JobsState_Queue.ProtoReflect.Descriptor instead.
+func (*JobsState_Queue) Descriptor() ([]byte, []int) {
 	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13, 0}
 }
 
-func (x *JobsState_Tape) GetFirst() uint64 {
+func (x *JobsState_Queue) GetFirst() uint64 {
 	if x != nil {
 		return x.First
 	}
 	return 0
 }
 
-func (x *JobsState_Tape) GetEnd() uint64 {
+func (x *JobsState_Queue) GetEnd() uint64 {
 	if x != nil {
 		return x.End
 	}
@@ -2254,8 +2254,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x02at\x18\t \x01(\x03R\x02at\x12\x14\n" +
 	"\x05files\x18\n" +
 	" \x01(\x04R\x05files\x12\x14\n" +
-	"\x05bytes\x18\v \x01(\x04R\x05bytes\"H\n" +
-	"\x06Tenure\x12\x12\n" +
+	"\x05bytes\x18\v \x01(\x04R\x05bytes\"L\n" +
+	"\n" +
+	"LastIntent\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"a\n" +
@@ -2263,18 +2264,18 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04held\x18\x01 \x01(\bR\x04held\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x03R\x04next\x12\x18\n" +
-	"\afounded\x18\x04 \x01(\x03R\afounded\"\xca\x03\n" +
+	"\afounded\x18\x04 \x01(\x03R\afounded\"\xd2\x03\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
-	"\bsetbacks\x18\x03 \x03(\v2\x17.keelson.log.v1.SetbackR\bsetbacks\x120\n" +
-	"\atenures\x18\x04 \x03(\v2\x16.keelson.log.v1.TenureR\atenures\x12+\n" +
+	"\bsetbacks\x18\x03 \x03(\v2\x17.keelson.log.v1.SetbackR\bsetbacks\x124\n" +
+	"\aintents\x18\x04 \x03(\v2\x1a.keelson.log.v1.LastIntentR\aintents\x12+\n" +
 	"\x05sweep\x18\x05 \x01(\v2\x15.keelson.log.v1.SweepR\x05sweep\x12\x14\n" +
 	"\x05gated\x18\x06 \x01(\bR\x05gated\x12\x12\n" +
-	"\x04halt\x18\a \x01(\tR\x04halt\x124\n" +
-	"\x05tapes\x18\b \x03(\v2\x1e.keelson.log.v1.JobsState.TapeR\x05tapes\x12<\n" +
-	"\vcheckpoints\x18\x0f \x03(\v2\x1a.keelson.log.v1.CheckpointR\vcheckpoints\x1a.\n" +
-	"\x04Tape\x12\x14\n" +
+	"\x04halt\x18\a \x01(\tR\x04halt\x127\n" +
+	"\x06queues\x18\b \x03(\v2\x1f.keelson.log.v1.JobsState.QueueR\x06queues\x12<\n" +
+	"\vcheckpoints\x18\x0f \x03(\v2\x1a.keelson.log.v1.CheckpointR\vcheckpoints\x1a/\n" +
+	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"\xa8\x04\n" +
 	"\n" +
@@ -2332,7 +2333,7 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*Checkpoint)(nil),         // 9: keelson.log.v1.Checkpoint
 	(*Setback)(nil),            // 10: keelson.log.v1.Setback
 	(*Run)(nil),                // 11: keelson.log.v1.Run
-	(*Tenure)(nil),             // 12: keelson.log.v1.Tenure
+	(*LastIntent)(nil),         // 12: keelson.log.v1.LastIntent
 	(*Sweep)(nil),              // 13: keelson.log.v1.Sweep
 	(*JobsState)(nil),          // 14: keelson.log.v1.JobsState
 	(*TableState)(nil),         // 15: keelson.log.v1.TableState
@@ -2340,7 +2341,7 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*RowDelete_Tag)(nil),      // 17: keelson.log.v1.RowDelete.Tag
 	(*JobResult_Input)(nil),    // 18: keelson.log.v1.JobResult.Input
 	(*JobResult_Output)(nil),   // 19: keelson.log.v1.JobResult.Output
-	(*JobsState_Tape)(nil),     // 20: keelson.log.v1.JobsState.Tape
+	(*JobsState_Queue)(nil),    // 20: keelson.log.v1.JobsState.Queue
 	(*TableState_Stretch)(nil), // 21: keelson.log.v1.TableState.Stretch
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
@@ -2368,9 +2369,9 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	15, // 21: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
 	6,  // 22: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
 	10, // 23: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	12, // 24: keelson.log.v1.JobsState.tenures:type_name -> keelson.log.v1.Tenure
+	12, // 24: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
 	13, // 25: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	20, // 26: keelson.log.v1.JobsState.tapes:type_name -> keelson.log.v1.JobsState.Tape
+	20, // 26: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
 	9,  // 27: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
 	3,  // 28: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
 	3,  // 29: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
