@@ -19,9 +19,10 @@ import (
 
 const (
 	// A strain reaches 1 when this share of recent time was lost to pauses, or when the disk has on
-	// average been at its present write for this share of timers.SlowDisk.
+	// average been at its present write for this share of timers.SlowDisk, or changes have
+	// waited for the ledger for this share of timers.SlowBucket.
 	sickLostTime = 0.3
-	sickDiskWait = 0.2
+	sickWait     = 0.2
 	// recent is the time constant of those means.
 	recent = 2 * time.Second
 
@@ -39,7 +40,7 @@ type Meter struct {
 	Present roster.Health
 	peak    roster.Health
 
-	lostTime, diskWait float64
+	lostTime, diskWait, ledgerWait float64
 	// lastWrite is the strain of the disk's last write.
 	lastWrite float64
 	// wrote and reached are set once a write to the disk, and a call to the bucket, have succeeded.
@@ -67,10 +68,11 @@ func (m *Meter) Tick(s Sample) {
 	}
 	weight, disk := 1-math.Exp(-ratio(s.Elapsed, recent)), ratio(s.DiskWait, timers.SlowDisk)
 	m.lostTime += weight * (ratio(max(0, s.Elapsed-2*timers.Tick), s.Elapsed) - m.lostTime)
-	m.diskWait += weight * (min(disk/sickDiskWait, maxPeak) - m.diskWait)
+	m.diskWait += weight * (min(disk/sickWait, maxPeak) - m.diskWait)
+	m.ledgerWait += weight * (min(ratio(s.LedgerWait, timers.SlowBucket)/sickWait, maxPeak) - m.ledgerWait)
 	m.Present = roster.Health{
 		CPU: m.lostTime / sickLostTime, Disk: max(disk, m.diskWait),
-		Bucket: ratio(max(m.bucketWait(s.Now), s.LedgerWait), timers.SlowBucket),
+		Bucket: max(ratio(max(m.bucketWait(s.Now), s.LedgerWait), timers.SlowBucket), m.ledgerWait),
 	}
 	if s.Load > 0 { // false for NaN
 		m.Present.Load = min(s.Load, maxPeak)

@@ -105,3 +105,11 @@ func TestALossThatTheBucketShowsOnlyAfterTheLogIsTrimmedHalts(t *testing.T) {
 		return view.Jobs().Halt() != ""
 	})
 }
+
+// No one write is slow enough to count, but every change waits for one or two.
+func TestALeaderWhoseLedgerIsAlwaysRatherSlowGivesWay(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	followers[0].Crash()
+	leader.BucketLatency = 700 * ms
+	s.AwaitSuccessor(leader, 5*time.Second)
+}
