@@ -122,7 +122,7 @@ func (c *Core) winning() bool { return c.evidence.Pending(c.last) && c.hasBucket
 
 // stand campaigns when it is this node's turn. A vote that waits for the disk may yet win.
 func (c *Core) stand() {
-	if c.lead != raft.None || !c.eligible() || c.disk.writing() || c.winning() {
+	if c.lead != raft.None || !c.eligible() || c.disk.writing() || c.winning() || trust.Newer(c.floor(), c.last) {
 		return
 	}
 	ranked, allies := c.candidates()
@@ -141,7 +141,7 @@ func (c *Core) receiveCandidacy(m *raftpb.Message) {
 		// lost even if it has just spoken again. To ignore the vote would only cost another election.
 		c.enterTerm(m.GetTerm())
 	}
-	if !c.winning() && !trust.Newer(c.restart.Floor(), model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}) {
+	if !c.winning() && !trust.Newer(c.floor(), model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}) {
 		c.step(m)
 		c.drain() // The answer is addressed now, to the process that asked.
 	}

@@ -113,3 +113,30 @@ func TestALeaderWhoseLedgerIsAlwaysRatherSlowGivesWay(t *testing.T) {
 	leader.BucketLatency = 700 * ms
 	s.AwaitSuccessor(leader, 5*time.Second)
 }
+
+// Four of five disks are old, and are trusted before the fifth writer is back to show what they lack.
+func TestNoLogWinsThatLacksWhatAPeerHasApplied(t *testing.T) {
+	s, sound, old := start(t, writers(5))
+	var backups []sim.Directory
+	for _, n := range old {
+		backups = append(backups, n.Backup())
+	}
+	s.Commit(sound).Succeeds(promptly)
+	s.Run(time.Second)
+
+	setBucket(false, s.Nodes...)
+	sound.Crash()
+	s.Drop(raftpb.MsgPreVote, nil, nil)
+	for i, n := range old {
+		n.RollBack(backups[i])
+		n.Start()
+	}
+	s.Run(2 * time.Second)
+	sound.Start()
+	s.Run(time.Second)
+	s.Intercept = nil
+	s.Drop(raftpb.MsgPreVote, sound, nil)
+	s.Hold("nobody leads", time.Second, func() bool { return s.Leader() == nil })
+	s.Intercept = nil
+	s.AwaitReady(s.Nodes...)
+}

@@ -82,6 +82,16 @@ func (c *Core) reviewRestart() {
 	}
 }
 
+// floor returns the oldest log that may win. Even a trusted writer heeds what is known to be saved: it
+// may have been trusted on the word of other old disks, before a peer or the bucket showed more.
+func (c *Core) floor() model.Position {
+	floor := c.restart.Floor()
+	for _, saved := range c.history.witnessed {
+		floor = trust.Newest(floor, saved)
+	}
+	return trust.Newest(floor, c.history.shown)
+}
+
 // takesPartWith reports whether Raft may hear from a peer. It must have answered first, so that its
 // history, and what it saw this node acknowledge, have been checked.
 func (c *Core) takesPartWith(p *peer) bool { return c.restart.Cleared() && p.answer(c.Boot) != nil }
@@ -119,6 +129,8 @@ type history struct {
 	// firsts holds the first entry that this process has applied in each term. The log may have been
 	// trimmed past an entry by the time that something names it.
 	firsts []model.Position
+	// shown is the newest entry that a peer has applied.
+	shown model.Position
 	// lost says how the loss showed, and nextHalt is when the cluster is told again.
 	lost     string
 	nextHalt time.Duration
@@ -148,6 +160,7 @@ func (c *Core) contradicts(saved model.Position) bool {
 
 // compareHistory stops the writer that holds the older of two histories, and leaves its disk as it is.
 func (c *Core) compareHistory(p *peer) {
+	c.history.shown = trust.Newest(c.history.shown, appliedBy(p))
 	switch theirs := appliedBy(p); {
 	case !c.contradicts(theirs):
 	case theirs.Term > c.applied.Term:
