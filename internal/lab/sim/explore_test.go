@@ -70,7 +70,7 @@ func (s *sweep) add(r Result) (failed int) {
 
 // TestSeeds runs a range of seeds on every core.
 func TestSeeds(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	s := &sweep{reached: map[string]int{}}
 	var taken atomic.Uint64
 	var workers sync.WaitGroup
