@@ -119,6 +119,9 @@ func (w *writer) keepSnapshots(ctx context.Context, id identity) error {
 		if err := w.upgradeLog(id); err != nil {
 			return fmt.Errorf("upgrade the log: %w", err)
 		}
+		if err := w.log.Prepare(); err != nil {
+			return fmt.Errorf("prepare the log: %w", err)
+		}
 		applied := w.applied()
 		due := applied >= saved+snapshotEntries || applied > saved && runtime.Now().Sub(savedAt) >= w.cfg.SnapshotInterval
 		if !due {

@@ -110,7 +110,9 @@ func (h *history) drawBatch() (batch []Record) {
 }
 
 func (h *history) step(mayUpgrade bool) error {
-	switch choice := rapid.IntRange(0, 9).Draw(h.t, "step"); {
+	switch choice := rapid.IntRange(0, 10).Draw(h.t, "step"); {
+	case choice == 10:
+		return h.store.Prepare()
 	case choice == 9 && mayUpgrade:
 		err := h.store.Upgrade()
 		h.upgraded = h.upgraded || err == nil

@@ -94,7 +94,7 @@ type form interface {
 	Close() error
 }
 
-// Store is an open log. One goroutine appends, and one trims and upgrades.
+// Store is an open log. One goroutine appends, and one prepares, trims and upgrades.
 type Store struct {
 	dir Dir
 	// The log is in old until that is nil, and then in segments.
@@ -138,6 +138,14 @@ func (s *Store) Append(records ...Record) error {
 // for its hard state.
 func (s *Store) Trim(index uint64) error {
 	return s.unlessFailed(func() error { return s.form().Trim(index) })
+}
+
+// Prepare does work ahead that a later Append would wait for. It is called by the goroutine that trims.
+func (s *Store) Prepare() error {
+	if s.Level() == level.One {
+		return nil
+	}
+	return s.unlessFailed(s.segments.Prepare)
 }
 
 // Level returns the level of the log's form.

@@ -10,7 +10,7 @@ import (
 // aheadShare is the part of a segment that is filled with zeros at a time.
 const aheadShare = 64
 
-// Log is an open log. One goroutine appends, and one trims. After an error it must only be closed.
+// Log is an open log. One goroutine appends, and one trims and prepares. After an error it must only be closed.
 type Log struct {
 	dir Dir
 
@@ -24,6 +24,9 @@ type Log struct {
 	first, newest number
 	// sealed has an element for each sealed segment: the highest index in it or before it.
 	sealed []uint64
+	// next is the empty segment that follows the tail, if it has been made. preparing is set meanwhile.
+	next      *tail
+	preparing bool
 }
 
 // Publish makes a draft the directory's log, in one durable step.
@@ -54,10 +57,29 @@ func (l *Log) Append(records ...record.Record) (err error) {
 	return nil
 }
 
+// Prepare makes the next segment ahead of need, which spares an Append two of its four syncs. Every
+// writer's segment fills at about the same entry, so no quorum hides them.
+func (l *Log) Prepare() error {
+	l.mu.Lock()
+	needed, n := l.next == nil && !l.preparing, l.first+number(len(l.sealed))+1
+	l.preparing = l.preparing || needed
+	l.mu.Unlock()
+	if !needed {
+		return nil
+	}
+	next, err := l.dir.createTail(n)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.next, l.preparing = next, false
+	return err
+}
+
 func (l *Log) nextSegment() error {
-	full := l.tail
-	next, err := l.dir.createTail(full.number + 1)
-	if err != nil {
+	err := l.Prepare()
+	l.mu.Lock()
+	full, next := l.tail, l.next
+	l.mu.Unlock()
+	if next == nil { // If the other goroutine is still making it, the full segment takes one more batch.
 		return err
 	}
 	l.tail = next
@@ -66,7 +88,7 @@ func (l *Log) nextSegment() error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.sealed = append(l.sealed, l.highest)
+	l.sealed, l.next = append(l.sealed, l.highest), nil
 	return nil
 }
 
@@ -90,4 +112,9 @@ func (l *Log) Trim(index uint64) error {
 }
 
 // Close releases the log.
-func (l *Log) Close() error { return l.tail.file.Close() }
+func (l *Log) Close() (err error) {
+	if l.next != nil && l.next != l.tail {
+		err = l.next.file.Close()
+	}
+	return errors.Join(err, l.tail.file.Close())
+}
