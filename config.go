@@ -91,13 +91,13 @@ func (c Config) validate() error {
 }
 
 // member describes the node on a real machine. Its address and network are known only once it listens.
-func (c Config) member(store bucket.Store, held *replica.Replica) node.Config {
+func (c Config) member(store *bucket.S3, held *replica.Replica) node.Config {
 	return node.Config{
 		Name: c.Name, Role: c.Role, Dir: c.Dir, ExpectWriters: c.ExpectWriters,
 		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
 		Settings: state.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace},
 		Replica:  held, Load: c.Load, Logger: c.Logger,
-		Runtime: machine.System(), Disk: disk.OS{}, Bucket: store,
+		Runtime: machine.System(), Disk: disk.OS{}, Bucket: store, Place: store.Place(),
 	}
 }
 

@@ -24,7 +24,7 @@ import (
 type Node struct {
 	config    Config
 	listener  net.Listener
-	store     bucket.Store
+	store     *bucket.S3
 	replica   *replica.Replica
 	consensus *node.Node
 	service   *service.Service

@@ -62,7 +62,7 @@ func TestTheBucketPoliciesForbidWhatARoleDoesNotNeed(t *testing.T) {
 	remove := func(key string) fault.Request { return fault.Request{Method: http.MethodPost, Deletes: []string{key}} }
 	for role, requests := range map[model.Role][]fault.Request{
 		model.Reader:    {put("wind/file"), remove("wind/file")},
-		model.Compactor: {put(headKey), put("_keelson/writers/1"), remove("wind/file")},
+		model.Compactor: {put(headKey), put("_keelson/writers/1"), put("_keelson/ledger/c/1"), remove("wind/file")},
 		model.Writer:    {remove(headKey), {Method: http.MethodPut, Key: "wind/file"}},
 	} {
 		for _, r := range requests {

@@ -135,6 +135,9 @@ func (c *checkpointer) inspect(ctx context.Context, view *state.View) (found int
 		if err != nil {
 			return 0, nil, err
 		}
+		if !checkpoint.IsKey(o.Key) {
+			continue
+		}
 		if slices.Contains(work.Checkpoint().Keys, o.Key) {
 			found++
 		}

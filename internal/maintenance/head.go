@@ -33,14 +33,17 @@ type Head struct {
 	Node    string `json:"node"`
 }
 
-// ReadHead returns the head and its ETag, or bucket.ErrNotFound.
+// ErrHeadDamaged says that the object at HeadKey is no head. Only a restore replaces it.
+var ErrHeadDamaged = errors.New(HeadKey + " is damaged")
+
+// ReadHead returns the head and its ETag, or bucket.ErrNotFound. ErrHeadDamaged comes with the ETag too.
 func ReadHead(ctx context.Context, store bucket.Store) (head Head, etag string, err error) {
 	body, etag, err := store.Get(ctx, HeadKey)
 	if err != nil {
 		return head, "", fmt.Errorf("read %s: %w", HeadKey, err)
 	}
-	if err := json.Unmarshal(body, &head); err != nil {
-		return head, "", fmt.Errorf("%s is damaged: %w", HeadKey, err)
+	if err := json.Unmarshal(body, &head); err != nil || head.Format == 0 {
+		return Head{}, etag, ErrHeadDamaged
 	}
 	if head.Format != headFormat {
 		return head, "", fmt.Errorf("%s has format %d, and this build reads only format %d", HeadKey, head.Format, headFormat)

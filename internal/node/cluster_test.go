@@ -27,6 +27,7 @@ import (
 type cluster struct {
 	*testing.T
 	bucket  *flakyBucket
+	place   bucket.Place
 	dir     string
 	writers int
 	nodes   map[string]*member
@@ -59,16 +60,22 @@ func newCluster(t *testing.T, writers int) *cluster {
 
 func newClusterIn(t *testing.T, store bucket.Store, writers int) *cluster {
 	t.Parallel()
+	c := newSite(t, store, writers)
+	for i := range writers {
+		c.start(fmt.Sprint("w", i+1), model.Writer)
+	}
+	c.awaitReady()
+	return c
+}
+
+// newSite returns a cluster with no node yet.
+func newSite(t *testing.T, store bucket.Store, writers int) *cluster {
 	c := &cluster{T: t, bucket: &flakyBucket{Store: store}, dir: t.TempDir(), writers: writers, nodes: map[string]*member{}}
 	t.Cleanup(func() {
 		for name := range c.nodes {
 			c.stop(name)
 		}
 	})
-	for i := range writers {
-		c.start(fmt.Sprint("w", i+1), model.Writer)
-	}
-	c.awaitReady()
 	return c
 }
 
@@ -85,7 +92,7 @@ func (c *cluster) open(name string, role model.Role, dir string) (*member, error
 	n := &member{replica: replica.New(), ended: make(chan error, 1)}
 	n.Node, err = node.Open(node.Config{
 		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers,
-		Runtime: machine.System(), Disk: disk.OS{}, Network: peer.TCP{}, Bucket: c.bucket,
+		Runtime: machine.System(), Disk: disk.OS{}, Network: peer.TCP{}, Bucket: c.bucket, Place: c.place,
 		Replica: n.replica, Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 	})
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
@@ -28,7 +29,7 @@ type Config struct {
 	// Address is where other nodes reach this one.
 	Address string
 	Dir     string
-	// ExpectWriters is read only by the writer that founds the cluster.
+	// ExpectWriters counts only until the cluster has formed.
 	ExpectWriters int
 	Build         roster.Build
 	Settings      state.Settings
@@ -45,6 +46,8 @@ type Config struct {
 	Disk    disk.FS
 	Network peer.Network
 	Bucket  bucket.Store
+	// Place is where Bucket is.
+	Place bucket.Place
 
 	// The simulator sets these low, so that a short run meets them. Zero means the default.
 	Tail             voter.Tail
@@ -103,4 +106,8 @@ func (c Config) validate() error {
 
 func (c Config) member(id uint64) roster.Member {
 	return roster.Member{ID: id, Name: c.Name, Role: c.Role, Address: c.Address}
+}
+
+func (c Config) witness(cluster discovery.Cluster, id, boot uint64) discovery.Witness {
+	return discovery.Witness{Cluster: cluster, Writer: id, Name: c.Name, Address: c.Address, Bucket: c.Place.String(), Boot: boot}
 }

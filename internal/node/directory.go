@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -38,6 +39,10 @@ type identity struct {
 	ID      uint64      `json:"id,string"`
 	// Cluster is zero until the bucket has said which it is.
 	discovery.Cluster
+	// Bucket is the bucket.Place in which it has last seen its cluster at work, if any.
+	Bucket string `json:"bucket,omitempty"`
+	// ExpectWriters is what a writer was given when it joined a restored epoch.
+	ExpectWriters int `json:"expectWriters,omitempty"`
 	// Writers lets a reader or compactor that restarts find the cluster while the bucket is down.
 	Writers []roster.Member `json:"writers,omitempty"`
 }
@@ -73,6 +78,11 @@ func openDirectory(files disk.FS, path string) (directory, error) {
 
 func (d directory) join(name string) string { return filepath.Join(d.path, name) }
 
+func (d directory) has(name string) bool {
+	_, err := d.files.Stat(d.join(name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 func (d directory) snapshots() snapshot.Dir {
 	return snapshot.Dir{FS: d.files, Path: d.join(snapshotDir)}
 }
@@ -83,15 +93,17 @@ func StoredID(files disk.FS, path string) uint64 {
 	return id.ID
 }
 
-// readIdentity returns fs.ErrNotExist if there is none, and refuses one that is another node's.
+// readIdentity returns fs.ErrNotExist for an empty directory, and refuses one that is another node's.
 func (d directory) readIdentity(name string, role model.Role) (identity, error) {
 	var id identity
 	var stored sealed
 	data, err := disk.ReadFile(d.files, d.join(identityFile))
 	switch {
+	case errors.Is(err, fs.ErrNotExist) && (d.has(logDir) || d.has(snapshotDir)):
+		err = damaged{fmt.Errorf("%w: %s is missing", voter.ErrStartOver, identityFile)}
 	case err != nil:
 	case json.Unmarshal(data, &stored) != nil || !stored.open(&id):
-		err = fmt.Errorf("%w: %s is damaged", voter.ErrStartOver, identityFile)
+		err = damaged{fmt.Errorf("%w: %s is damaged", voter.ErrStartOver, identityFile)}
 	case id.Version.Check() != nil:
 		err = fmt.Errorf("%s has format %d, and this build reads formats %d to %d", d.path, id.Version, level.Oldest, level.Newest)
 	case id.Role != role:
@@ -113,6 +125,18 @@ func (d directory) writeIdentity(id identity) error {
 	return disk.WriteFile(d.files, d.join(identityFile), bytes.NewReader(data))
 }
 
+// amendIdentity changes the identity of a running node, which several of its tasks do.
+func (n *Node) amendIdentity(change func(*identity)) error {
+	_ = n.amending.Acquire(context.Background()) // That context never ends.
+	defer n.amending.Release()
+	id, err := n.dir.readIdentity(n.cfg.Name, n.cfg.Role)
+	if err != nil {
+		return err
+	}
+	change(&id)
+	return n.dir.writeIdentity(id)
+}
+
 // setAside moves the node's data out of the way. The identity goes first, so that after a crash
 // midway no id is left with part of its data. Nothing is ever erased.
 func (d directory) setAside(now time.Time) error {
@@ -122,7 +146,7 @@ func (d directory) setAside(now time.Time) error {
 func (d directory) moveAside(now time.Time, names ...string) error {
 	aside := filepath.Join(d.path, setAsideDir, now.UTC().Format("20060102T150405.000000000"))
 	for _, name := range names {
-		if _, err := d.files.Stat(d.join(name)); errors.Is(err, fs.ErrNotExist) {
+		if !d.has(name) {
 			continue
 		}
 		err := errors.Join(disk.MakeDir(d.files, aside), d.files.Rename(d.join(name), filepath.Join(aside, name)), d.files.SyncDir(d.path))

@@ -43,6 +43,10 @@ func (w *writer) serveRoute(call peer.Call) {
 	if err != nil {
 		return
 	}
+	if !w.node.mayTalkTo(from.Member) {
+		conn.Close()
+		return
+	}
 	w.tell(func(*voter.Core) { w.hurry(from.Member) })
 	sender := voter.Sender{Member: from.Member, Boot: from.Boot}
 	receive := func(m proto.Message) {

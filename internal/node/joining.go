@@ -7,23 +7,24 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strconv"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
-	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
 	claimRetry = 200 * time.Millisecond
-	// claimPatience is how long a known directory waits for the bucket before it starts without it.
-	claimPatience = 500 * time.Millisecond
+	// A known directory waits this long for the bucket before it starts without it: briefly in the
+	// place that it knows, and longer in any other, which may be a copy.
+	claimPatience      = 500 * time.Millisecond
+	movedClaimPatience = 2 * time.Second
 )
 
 // establish returns the directory's identity, and whether this call made it.
@@ -36,18 +37,14 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 		return id, false, err
 	}
 	if id.Epoch != 0 {
-		ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, claimPatience)
-		defer cancel()
-		if _, err := checkClaim(ctx, n.cfg.Bucket, id.Cluster); err != nil {
-			return id, false, err
-		}
-		return id, false, nil
+		return id, false, n.resume(ctx, id)
 	}
 	// An identity with no cluster may be an early copy of one that went on to vote, so it is not fresh.
 	for {
 		claim, err := n.join(ctx, id)
 		if err == nil {
 			id, err = n.bind(id, claim)
+			n.doubtBucket(id.Bucket == "")
 			return id, fresh, err
 		}
 		if errors.Is(err, discovery.ErrVersion) {
@@ -60,19 +57,49 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 	}
 }
 
+// resume checks the bucket of a directory that has joined before. A bucket that cannot be reached
+// proves nothing and is no error: voters do not need it.
+func (n *Node) resume(ctx context.Context, id identity) error {
+	moved, patience := id.Bucket != n.cfg.Place.String(), claimPatience
+	if moved {
+		patience = movedClaimPatience
+	}
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		reached, err := n.checkClaim(ctx, id)
+		if reached || !moved || n.cfg.Runtime.Sleep(ctx, claimRetry) != nil {
+			n.doubtBucket(moved && reached)
+			return err
+		}
+	}
+}
+
+// expectWriters returns the number that this writer gives a cluster that has not formed, or zero. A
+// restore has a number of its own, which only a setting that was changed afterwards corrects.
+func (n *Node) expectWriters(id identity) int {
+	if id.ExpectWriters == n.cfg.ExpectWriters {
+		return 0
+	}
+	return n.cfg.ExpectWriters
+}
+
 // createIdentity makes the id durable before anyone hears of it, so that a founder that crashes
 // recognises its own claim.
 func (n *Node) createIdentity() (identity, error) {
 	id := identity{Version: level.One, Name: n.cfg.Name, Role: n.cfg.Role, ID: n.randomID()}
-	if err := n.dir.setAside(n.cfg.Runtime.Wall()); err != nil {
-		return id, err
-	}
 	return id, n.dir.writeIdentity(id)
 }
 
 // bind gives the directory to a cluster, and a writer an empty log of that cluster's level. A log that
 // is there already is from an attempt that crashed, and has never been written to.
 func (n *Node) bind(id identity, claim discovery.Claim) (identity, error) {
+	if claim.Founder == id.ID {
+		id.Bucket = n.cfg.Place.String()
+	}
+	if claim.Seed != "" {
+		id.ExpectWriters = n.cfg.ExpectWriters
+	}
 	if id.Cluster = claim.Cluster; id.Role == model.Writer {
 		id.Version = claim.Level
 		if err := n.dir.moveAside(n.cfg.Runtime.Wall(), logDir); err != nil {
@@ -93,7 +120,7 @@ func (n *Node) join(ctx context.Context, id identity) (discovery.Claim, error) {
 	claim, err := discovery.Stake(ctx, n.cfg.Bucket, discovery.Claim{
 		Cluster: discovery.Cluster{ID: n.randomText(), Epoch: 1}, Founder: id.ID, ExpectWriters: n.cfg.ExpectWriters,
 		Level: level.Newest,
-	})
+	}, func() error { return n.checkVacant(ctx) })
 	if err != nil {
 		return claim, err
 	}
@@ -108,8 +135,7 @@ func (n *Node) join(ctx context.Context, id identity) (discovery.Claim, error) {
 		}
 	}
 	// Every id has a witness from before its first promise.
-	witness := discovery.Witness{Cluster: claim.Cluster, Writer: self.ID, Name: self.Name, Address: self.Address}
-	return claim, discovery.NewKeeper(n.cfg.Bucket, witness).Raise(ctx, discovery.Progress{})
+	return claim, discovery.NewKeeper(n.cfg.Bucket, n.cfg.witness(claim.Cluster, id.ID, 0)).Raise(ctx, discovery.Progress{})
 }
 
 // genesisOf returns the first state of an epoch: an empty one, or the one that a restore left.
@@ -126,30 +152,9 @@ func (n *Node) genesisOf(ctx context.Context, claim discovery.Claim, founder ros
 	return restored, err
 }
 
-// checkClaim compares the bucket's owner with the directory's cluster. A bucket that cannot be
-// reached proves nothing and is no error: voters do not need it.
-func checkClaim(ctx context.Context, store bucket.Store, cluster discovery.Cluster) (reached bool, err error) {
-	claim, err := discovery.ReadClaim(ctx, store)
-	switch {
-	case errors.Is(err, bucket.ErrNotFound):
-		return true, fmt.Errorf("this directory belongs to cluster %s, but the bucket holds no cluster; check the bucket and its prefix", cluster.ID)
-	case errors.Is(err, discovery.ErrVersion):
-		return true, err
-	case err != nil:
-		return false, nil
-	case claim.ID != cluster.ID:
-		return true, fmt.Errorf("this directory belongs to cluster %s, but the bucket belongs to cluster %s", cluster.ID, claim.ID)
-	case claim.Epoch > cluster.Epoch:
-		return true, fmt.Errorf("%w: it is from before the restore that began epoch %d", voter.ErrStartOver, claim.Epoch)
-	case claim.Epoch < cluster.Epoch:
-		return true, fmt.Errorf("this directory is from epoch %d, but the bucket has gone back to epoch %d", cluster.Epoch, claim.Epoch)
-	}
-	return true, nil
-}
-
 // newBoot returns who this process is to its peers.
 func (n *Node) newBoot(id identity) peer.Identity {
-	return peer.Identity{Member: n.cfg.member(id.ID), Boot: n.randomID(), Cluster: id.String()}
+	return peer.Identity{Member: n.cfg.member(id.ID), Boot: n.randomID(), Cluster: id.String(), Bucket: strconv.QuoteToASCII(n.cfg.Place.Location.String())}
 }
 
 // randomID avoids zero and the highest values, which the Raft library reserves.

@@ -11,8 +11,7 @@ func (w *writer) upgradeLog(id identity) error {
 	if w.log.Level() > level.One || !raised && id.Version == level.One {
 		return nil
 	}
-	id.Version = level.Two
-	if err := w.node.dir.writeIdentity(id); err != nil {
+	if err := w.node.amendIdentity(func(id *identity) { id.Version = level.Two }); err != nil {
 		return err
 	}
 	return w.log.Upgrade()

@@ -5,9 +5,9 @@
 // It reaches the world only through the seams in its Config, so production and the simulator run the
 // same code. Package machine has the rules for that.
 //
-// To read it, start with Run. A node first finds its cluster (joining.go, directory.go). A writer
-// then runs writer.go, with its disk in storage.go and its peers in links.go and inbound.go. It
-// serves feeding.go and streaming.go to the learners, which run reader.go.
+// To read it, start with Run. A node first finds its cluster (joining.go, directory.go, search.go).
+// A writer then runs writer.go, with its disk in storage.go and its peers in links.go and inbound.go.
+// It serves feeding.go and streaming.go to the learners, which run reader.go.
 package node
 
 import (
@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -30,6 +31,10 @@ const rejectionInterval = 10 * time.Second
 type Node struct {
 	cfg Config
 	dir directory
+	// amending guards the stored identity.
+	amending machine.Semaphore
+	// doubt is nil unless the bucket may be a copy.
+	doubt atomic.Pointer[doubt]
 	// The one for the node's role is set, except while the node starts or starts over.
 	writer atomic.Pointer[writer]
 	reader atomic.Pointer[reader]
@@ -49,7 +54,7 @@ func Open(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg.withDefaults(), dir: dir}
+	n := &Node{cfg: cfg.withDefaults(), dir: dir, amending: cfg.Runtime.NewSemaphore(1)}
 	_, err = dir.readIdentity(cfg.Name, cfg.Role)
 	if curedByRun := errors.Is(err, fs.ErrNotExist) || errors.Is(err, voter.ErrStartOver); err != nil && !curedByRun {
 		return nil, errors.Join(err, n.Close())
@@ -84,6 +89,11 @@ func (n *Node) takePart(ctx context.Context) error {
 		if !errors.Is(err, voter.ErrStartOver) {
 			return err
 		}
+		if _, ok := errors.AsType[damaged](err); ok && n.cfg.Role == model.Writer {
+			if err := n.awaitDispensable(ctx, err); err != nil || ctx.Err() != nil {
+				return err
+			}
+		}
 		n.cfg.Logger.Error("setting the data directory aside and joining again", "reason", err)
 		n.announce("starting over: " + err.Error())
 		if err := n.dir.setAside(n.cfg.Runtime.Wall()); err != nil {
@@ -113,6 +123,9 @@ func (n *Node) announce(waiting string) {
 
 // dial logs why a peer turns this node away, such as a version or role that it does not accept.
 func (n *Node) dial(ctx context.Context, self peer.Identity, to roster.Member, purpose peer.Purpose) (*connection, error) {
+	if !n.mayTalkTo(to) {
+		return nil, errNotShown
+	}
 	conn, err := n.cfg.Network.Dial(ctx, self, to, purpose)
 	if rejection, ok := errors.AsType[*peer.Rejection](err); ok {
 		now, last := n.cfg.Runtime.Now(), n.lastRejected.Load()
@@ -140,7 +153,13 @@ func (n *Node) waitApplied(ctx context.Context, index uint64) error {
 }
 
 // Status returns this node's view of the cluster. It is at most a tick old, and never waits.
-func (n *Node) Status() roster.Status { return *n.status.Load() }
+func (n *Node) Status() roster.Status {
+	status := *n.status.Load()
+	if d := n.doubt.Load(); d != nil && d.complaint != "" && status.Waiting != "" {
+		status.Waiting += "; " + d.complaint
+	}
+	return status
+}
 
 // Overloaded reports whether ingest should be shed to keep consensus running.
 func (n *Node) Overloaded() bool {

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -222,7 +223,11 @@ func TestDirectoryIsBoundToItsNode(t *testing.T) {
 	if _, err := c.open("w2", model.Writer, dir); err == nil || !strings.Contains(err.Error(), "belongs to w1") {
 		t.Fatalf("opening under another name got %v", err)
 	}
-	c.must(c.bucket.Delete(t.Context(), []string{"_keelson/cluster"}))
+	c.bucket = &flakyBucket{Store: bucket.NewMemory(time.Now)}
+	if err := <-c.start("w1", model.Writer).ended; err == nil || !strings.Contains(err.Error(), "holds no cluster") {
+		t.Fatalf("running against an empty bucket got %v", err)
+	}
+	c.stop("w1")
 	c.start("other", model.Writer)
 	c.awaitReady()
 	if err := <-c.start("w1", model.Writer).ended; err == nil || !strings.Contains(err.Error(), "the bucket belongs to cluster") {

@@ -51,7 +51,7 @@ func (n *Node) runReader(ctx context.Context, id identity) error {
 	}
 	loops := newTasks(ctx, runtime)
 	loops.start(r.tickAll)
-	loops.start(func(ctx context.Context) error { return n.search(ctx, id.Cluster, r.introduce) })
+	loops.start(func(ctx context.Context) error { return n.search(ctx, id, r.introduce) })
 	loops.start(func(ctx context.Context) error { return r.rememberWriters(ctx, id) })
 	if n.cfg.Role == model.Compactor {
 		n.maintainer.compact(loops.ctx)
@@ -87,7 +87,7 @@ func (r *reader) rememberWriters(ctx context.Context, id identity) error {
 		members := r.cfg.Replica.Roster()
 		if writers := members.Writers(); members.Epoch == id.Epoch && !slices.Equal(writers, id.Writers) {
 			id.Writers = writers
-			if err := r.node.dir.writeIdentity(id); err != nil {
+			if err := r.node.amendIdentity(func(id *identity) { id.Writers = writers }); err != nil {
 				r.cfg.Logger.Warn("could not record the writers' addresses", "error", err)
 			}
 		}

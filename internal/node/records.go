@@ -35,9 +35,7 @@ func (w *writer) readRecords(ctx context.Context) error {
 // bucket answers. While its own calls or its leader's fail, it only writes, and more often: the lead
 // must not move to a writer that has merely not tried.
 func (w *writer) keepWitness(ctx context.Context) error {
-	keeper := discovery.NewKeeper(w.records, discovery.Witness{
-		Cluster: w.cluster, Writer: w.self.ID, Name: w.self.Name, Address: w.self.Address, Boot: w.self.Boot,
-	})
+	keeper := discovery.NewKeeper(w.records, w.cfg.witness(w.cluster, w.self.ID, w.self.Boot))
 	var err error
 	for write := true; ctx.Err() == nil; write = !write || err != nil || w.doubts.Load().Bucket {
 		began := w.cfg.Runtime.Now()

@@ -2,26 +2,59 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
+// doubtPatience is when a node says that its bucket may be a copy. Until then it searches often.
+const doubtPatience = 3 * time.Second
+
+var errNotShown = errors.New("this bucket does not show that the writer uses it")
+
+// doubt is held by a node that has yet to see its cluster at work in this bucket. It talks only to
+// writers that are shown to use the bucket. Otherwise a node on a copy would join the original
+// cluster, and save files there whose objects only the copy holds. A doubt never changes.
+type doubt struct {
+	since time.Time
+	users discovery.Users
+	// complaint is set once a writer has long failed to show.
+	complaint string
+}
+
+func (n *Node) doubtBucket(doubted bool) {
+	if n.doubt.Store(nil); doubted {
+		n.doubt.Store(&doubt{since: n.cfg.Runtime.Now()})
+	}
+}
+
+func (n *Node) mayTalkTo(m roster.Member) bool {
+	d := n.doubt.Load()
+	return d == nil || d.users.Has(m)
+}
+
 // search looks in the bucket for writers while this node has no leader, and checks that the bucket
 // is still this cluster's.
-func (n *Node) search(ctx context.Context, cluster discovery.Cluster, introduce func(roster.Member)) error {
+func (n *Node) search(ctx context.Context, id identity, introduce func(roster.Member)) error {
 	// The first search comes at once. A later one waits a round, which a mere election does not last.
 	for wait, lost := timers.MinSearch, true; ; {
 		status := n.Status()
 		switch {
 		case status.Leader != "" && status.Tolerance >= 0:
 			wait, lost = timers.MinSearch, false
+			n.endDoubt()
 		case lost:
-			if err := n.searchOnce(ctx, cluster, introduce); err != nil {
+			if err := n.searchOnce(ctx, id, introduce); err != nil {
 				return err
 			}
-			wait = min(wait*3/2, timers.MaxSearch)
+			if d := n.doubt.Load(); d == nil || n.cfg.Runtime.Now().Sub(d.since) >= doubtPatience {
+				wait = min(wait*3/2, timers.MaxSearch)
+			}
 		default:
 			lost = true
 		}
@@ -31,18 +64,56 @@ func (n *Node) search(ctx context.Context, cluster discovery.Cluster, introduce 
 	}
 }
 
-func (n *Node) searchOnce(ctx context.Context, cluster discovery.Cluster, introduce func(roster.Member)) error {
+func (n *Node) searchOnce(ctx context.Context, id identity, introduce func(roster.Member)) error {
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, timers.SearchTimeout)
 	defer cancel()
-	if reached, err := checkClaim(ctx, n.cfg.Bucket, cluster); err != nil || !reached {
+	// A bucket that was this cluster's and has been emptied is still its own, and the writers fill it again.
+	emptied := func(err error) bool { return errors.Is(err, errNoCluster) && id.Bucket == n.cfg.Place.String() }
+	if reached, err := n.checkClaim(ctx, id); err != nil && !emptied(err) || !reached {
 		return err
 	}
-	witnesses, err := discovery.Witnesses(ctx, n.cfg.Runtime, n.cfg.Bucket, cluster)
+	witnesses, err := discovery.Witnesses(ctx, n.cfg.Runtime, n.cfg.Bucket, id.Cluster)
 	if err != nil {
 		n.cfg.Logger.Warn("could not look for writers in the bucket", "error", err)
+		return nil
 	}
+	n.reviewDoubt(witnesses)
 	for _, witness := range witnesses {
-		introduce(witness.Member())
+		if n.mayTalkTo(witness.Member()) {
+			introduce(witness.Member())
+		}
 	}
 	return nil
+}
+
+func (n *Node) reviewDoubt(witnesses []discovery.Witness) {
+	before := n.doubt.Load()
+	if before == nil {
+		return
+	}
+	after := &doubt{since: before.since, users: before.users.After(witnesses, n.cfg.Place.String())}
+	var still []string
+	for _, w := range witnesses {
+		if !after.users.Has(w.Member()) {
+			still = append(still, w.Name)
+		}
+	}
+	if len(still) > 0 && n.cfg.Runtime.Now().Sub(after.since) >= doubtPatience {
+		after.complaint = fmt.Sprintf("%v is not being written by %s: either they are down, or it is a copy of their bucket, "+
+			"which `keelson restore` makes a cluster of its own", n.cfg.Place, strings.Join(still, ", "))
+	}
+	if n.doubt.Store(after); after.complaint != "" && after.complaint != before.complaint {
+		n.cfg.Logger.Warn(after.complaint)
+	}
+}
+
+// endDoubt follows from a leader that was reached through users of the bucket alone. The directory
+// records the place, so that its next start needs no bucket.
+func (n *Node) endDoubt() {
+	if n.doubt.Swap(nil) == nil {
+		return
+	}
+	if err := n.amendIdentity(func(id *identity) { id.Bucket = n.cfg.Place.String() }); err != nil {
+		n.cfg.Logger.Warn("could not record the bucket's place", "error", err)
+	}
 }

@@ -52,7 +52,7 @@ func (n *Node) runWriter(ctx context.Context, id identity, fresh bool) (err erro
 	n.announce("loading the catalog")
 	storage, stored, err := n.openStorage()
 	if err != nil {
-		return err
+		return asDamage(err)
 	}
 	defer func() { err = errors.Join(err, storage.log.Close()) }()
 
@@ -65,10 +65,10 @@ func (n *Node) runWriter(ctx context.Context, id identity, fresh bool) (err erro
 	stored.Fresh = fresh
 	core, err := voter.New(voter.Config{
 		Self: w.self.Member, Boot: w.self.Boot, Build: n.cfg.Build, Settings: n.cfg.Settings, Tail: n.cfg.Tail, Batches: n.cfg.Batches,
-		Replica: n.cfg.Replica, World: w, Logger: n.cfg.Logger,
+		ExpectWriters: n.expectWriters(id), Replica: n.cfg.Replica, World: w, Logger: n.cfg.Logger,
 	}, stored, n.cfg.Runtime.Now())
 	if err != nil {
-		return err
+		return asDamage(err)
 	}
 	n.cfg.Observer.Started(core)
 	n.cfg.Observer.Stored(stored.Entries)
@@ -86,11 +86,11 @@ func (n *Node) runWriter(ctx context.Context, id identity, fresh bool) (err erro
 		return storage.writeAll(ctx, func(n int) { w.tell(func(c *voter.Core) { c.Written(n) }) })
 	})
 	w.start(func(ctx context.Context) error {
-		return n.search(ctx, id.Cluster, func(m roster.Member) { w.tell(func(c *voter.Core) { c.Introduce(m) }) })
+		return n.search(ctx, id, func(m roster.Member) { w.tell(func(c *voter.Core) { c.Introduce(m) }) })
 	})
 	w.start(w.paceFeeds)
 	w.start(func(ctx context.Context) error { return w.keepSnapshots(ctx, id) })
-	w.start(func(ctx context.Context) error { return w.raiseClaim(ctx, id.Cluster) })
+	w.start(w.keepClaim)
 	w.start(w.closeIdleLinks)
 	return w.wait()
 }

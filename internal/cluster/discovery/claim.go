@@ -1,6 +1,8 @@
-// Package discovery keeps the two things that nodes learn from the bucket before they can talk to
-// each other: the claim, which says which cluster owns it, and the witnesses, which say where each
-// writer is and how far its disk had come.
+// Package discovery keeps what nodes learn from the bucket before they can talk to each other: the
+// claim, which says which cluster owns it; the witnesses, which say where each writer is and how far
+// its disk had come; and the ledger.
+//
+// An object that Keelson did not write counts as absent, and the next write to its key replaces it.
 package discovery
 
 import (
@@ -8,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -16,8 +19,12 @@ import (
 const (
 	// version is the format of every object but the claim, whose version is the cluster's level.
 	version = 1
-	// ClaimKey is written by the founder, and again by a restore and when the level rises.
+	// ClaimKey is written by the founder, and again by a restore, when the level rises, or if it is lost.
 	ClaimKey = "_keelson/cluster"
+	// longGone is the founder in a claim that was put back. No directory has that id, so none founds again.
+	longGone = math.MaxUint64
+	// maxObjectBytes is more than any witness or ledger takes. A larger object in a listing is not read.
+	maxObjectBytes = 64 << 10
 )
 
 // ErrVersion says that an object was written by a newer Keelson.
@@ -52,23 +59,35 @@ func ReadClaim(ctx context.Context, store bucket.Store) (Claim, error) {
 	return claim, err
 }
 
-// Stake claims the bucket unless it is claimed already, and returns the claim that stands. It is
-// safe to repeat after any error.
-func Stake(ctx context.Context, store bucket.Store, claim Claim) (Claim, error) {
-	if err := Replace(ctx, store, claim, ""); !errors.Is(err, bucket.ErrPrecondition) {
-		return claim, err
-	}
+// Stake claims the bucket unless it is claimed already, and returns the claim that stands. Before it
+// makes a claim it calls vacant, whose error it returns. It is safe to repeat after any error.
+func Stake(ctx context.Context, store bucket.Store, claim Claim, vacant func() error) (Claim, error) {
 	standing, etag, err := ReadClaimToReplace(ctx, store)
-	if err == nil && standing.Founder == 0 {
+	switch {
+	case errors.Is(err, bucket.ErrNotFound):
+		standing, err = claim, vacant()
+	case err == nil && standing.Founder == 0:
 		standing.Founder = claim.Founder
+	default:
+		return standing, err
+	}
+	if err == nil {
 		err = Replace(ctx, store, standing, etag)
+	}
+	if err != nil { // Another writer may have come first, and left traces since.
+		if winner, lost := ReadClaim(ctx, store); lost == nil && winner.Founder != 0 {
+			return winner, nil
+		}
 	}
 	return standing, err
 }
 
-// ReadClaimToReplace is ReadClaim with the ETag that Replace needs.
+// ReadClaimToReplace is ReadClaim with the ETag that Replace needs, also after bucket.ErrNotFound.
 func ReadClaimToReplace(ctx context.Context, store bucket.Store) (Claim, string, error) {
 	stored, etag, err := readUpTo[Claim](ctx, store, ClaimKey, int(level.Newest))
+	if err == nil && (stored.Value.ID == "" || stored.Value.Epoch == 0) {
+		return Claim{}, etag, errForeign(ClaimKey)
+	}
 	stored.Value.Level = level.Level(stored.Version)
 	return stored.Value, etag, err
 }
@@ -79,14 +98,18 @@ func Replace(ctx context.Context, store bucket.Store, claim Claim, etag string) 
 	return err
 }
 
-// RaiseClaim records that a cluster has reached a level. It leaves the claim of another cluster or
-// epoch alone, since a restore may have gone back to a lower level. It is safe to repeat.
-func RaiseClaim(ctx context.Context, store bucket.Store, cluster Cluster, to level.Level) error {
+// KeepClaim makes the claim say what a running cluster knows of itself. It raises the level, and puts
+// a lost claim back unless vacant returns an error. It leaves the claim of another cluster or epoch
+// alone, since a restore may have gone back to a lower level. It is safe to repeat.
+func KeepClaim(ctx context.Context, store bucket.Store, own Claim, vacant func() error) error {
 	claim, etag, err := ReadClaimToReplace(ctx, store)
-	if err != nil || claim.Cluster != cluster || claim.Level >= to {
+	if errors.Is(err, bucket.ErrNotFound) {
+		claim, err = Claim{Cluster: own.Cluster, Founder: longGone, ExpectWriters: own.ExpectWriters}, vacant()
+	}
+	if err != nil || claim.Cluster != own.Cluster || claim.Level >= own.Level {
 		return err
 	}
-	claim.Level = to
+	claim.Level = own.Level
 	return Replace(ctx, store, claim, etag)
 }
 
@@ -96,14 +119,21 @@ type versioned[T any] struct {
 	Value   T   `json:"value"`
 }
 
-// readUpTo reads an object of any version from 1 to newest. With ErrVersion it still returns the ETag.
+func errForeign(key string) error {
+	return fmt.Errorf("%s is not Keelson's: %w", key, bucket.ErrNotFound)
+}
+
+// readUpTo reads an object of any version from 1 to newest. It returns the ETag of any object that is there.
 func readUpTo[T any](ctx context.Context, store bucket.Store, key string, newest int) (stored versioned[T], etag string, err error) {
 	body, etag, err := store.Get(ctx, key)
 	if err != nil {
 		return stored, "", fmt.Errorf("read %s: %w", key, err)
 	}
-	if err := json.Unmarshal(body, &stored); err != nil || stored.Version < 1 || stored.Version > newest {
+	switch err := json.Unmarshal(body, &stored); {
+	case stored.Version > newest:
 		return versioned[T]{}, etag, fmt.Errorf("%s has an %w: this build reads up to version %d", key, ErrVersion, newest)
+	case err != nil || stored.Version < 1:
+		return versioned[T]{}, etag, errForeign(key)
 	}
 	return stored, etag, nil
 }
@@ -116,21 +146,29 @@ func (v versioned[T]) write(ctx context.Context, store bucket.Store, key, etag s
 	return bucket.Replace(ctx, store, key, body, etag)
 }
 
-func read[T any](ctx context.Context, store bucket.Store, key string) (value T, etag string, err error) {
-	stored, etag, err := readUpTo[T](ctx, store, key, version)
-	return stored.Value, etag, err
-}
-
 // write replaces the object that has the ETag, or with none creates it.
 func write[T any](ctx context.Context, store bucket.Store, key string, value T, etag string) (string, error) {
 	return versioned[T]{version, value}.write(ctx, store, key, etag)
 }
 
-// readOwn reads an object that the cluster can do without. One that is absent, or that Keelson did
-// not write, is the zero value, and the next write replaces it.
-func readOwn[T any](ctx context.Context, store bucket.Store, key string) (value T, etag string, err error) {
-	if value, etag, err = read[T](ctx, store, key); errors.Is(err, bucket.ErrNotFound) || errors.Is(err, ErrVersion) {
+// readOwn reads an object that the cluster can do without. One that is absent or unreadable is the zero value.
+func readOwn[T any](ctx context.Context, store bucket.Store, key string) (T, string, error) {
+	stored, etag, err := readUpTo[T](ctx, store, key, version)
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, ErrVersion) {
 		err = nil
 	}
-	return value, etag, err
+	return stored.Value, etag, err
+}
+
+// listOwn returns the keys under a prefix that have the shape and size of Keelson's.
+func listOwn(ctx context.Context, store bucket.Store, prefix string, shaped func(key string) bool) (keys []string, err error) {
+	for object, err := range bucket.Objects(ctx, store, prefix) {
+		if err != nil {
+			return nil, err
+		}
+		if object.Size <= maxObjectBytes && shaped(object.Key) {
+			keys = append(keys, object.Key)
+		}
+	}
+	return keys, nil
 }

@@ -4,15 +4,54 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
+const ledgerPrefix = "_keelson/ledger/"
+
 // ledgerKey differs for each epoch, so that no writer from before a restore can touch the new one.
 func ledgerKey(cluster Cluster) string {
-	return fmt.Sprintf("_keelson/ledger/%s/%d", cluster.ID, cluster.Epoch)
+	return fmt.Sprintf("%s%s/%d", ledgerPrefix, cluster.ID, cluster.Epoch)
+}
+
+// ledgerOwner undoes ledgerKey.
+func ledgerOwner(key string) (cluster Cluster, ok bool) {
+	id, epoch, _ := strings.Cut(strings.TrimPrefix(key, ledgerPrefix), "/")
+	number, err := strconv.ParseUint(epoch, 10, 64)
+	cluster = Cluster{id, number}
+	return cluster, err == nil && ledgerKey(cluster) == key
+}
+
+// EpochLedger is a ledger, with the cluster and epoch whose it is.
+type EpochLedger struct {
+	Cluster
+	trust.Ledger
+}
+
+// AllLedgers returns the ledgers of every cluster and epoch.
+func AllLedgers(ctx context.Context, store bucket.Store) (ledgers []EpochLedger, err error) {
+	keys, err := listOwn(ctx, store, ledgerPrefix, func(key string) bool { _, ok := ledgerOwner(key); return ok })
+	for _, key := range keys {
+		cluster, _ := ledgerOwner(key)
+		stored, err := ReadLedger(ctx, store, cluster)
+		if err != nil {
+			return nil, err
+		}
+		if stored.Term != 0 {
+			ledgers = append(ledgers, EpochLedger{cluster, stored.Ledger})
+		}
+	}
+	return ledgers, err
+}
+
+// DeleteLedger deletes the ledger of an epoch that has ended.
+func DeleteLedger(ctx context.Context, store bucket.Store, cluster Cluster) error {
+	return store.Delete(ctx, []string{ledgerKey(cluster)})
 }
 
 // ReadLedger returns the ledger, which is empty if there is none.

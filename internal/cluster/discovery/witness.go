@@ -26,6 +26,9 @@ type Witness struct {
 	Writer  uint64 `json:"id,string"`
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	// Bucket is the bucket.Place that it wrote to, which a copy of the witness still names. The first
+	// release names none.
+	Bucket string `json:"bucket,omitempty"`
 	// Boot and Count make each body differ, since an ETag may be a hash of it.
 	Boot  uint64 `json:"boot,string"`
 	Count uint64 `json:"probe"`
@@ -45,18 +48,18 @@ func (w Witness) Member() roster.Member {
 
 func witnessKey(id uint64) string { return fmt.Sprintf("%s%016x", witnessPrefix, id) }
 
-// Witnesses returns the witnesses of a cluster. Any other object among them is passed over.
+// Witnesses returns the witnesses of a cluster.
 func Witnesses(ctx context.Context, runtime machine.Runtime, store bucket.Store, cluster Cluster) ([]Witness, error) {
-	var keys []string
-	for object, err := range bucket.Objects(ctx, store, witnessPrefix) {
-		if err != nil {
-			return nil, err
-		}
-		if id, err := strconv.ParseUint(strings.TrimPrefix(object.Key, witnessPrefix), 16, 64); err == nil && witnessKey(id) == object.Key {
-			keys = append(keys, object.Key)
-		}
-	}
-	var witnesses []Witness
+	witnesses, err := AllWitnesses(ctx, runtime, store)
+	return slices.DeleteFunc(witnesses, func(w Witness) bool { return w.Cluster != cluster }), err
+}
+
+// AllWitnesses returns the witnesses of every cluster and epoch.
+func AllWitnesses(ctx context.Context, runtime machine.Runtime, store bucket.Store) (witnesses []Witness, err error) {
+	keys, err := listOwn(ctx, store, witnessPrefix, func(key string) bool {
+		id, err := strconv.ParseUint(strings.TrimPrefix(key, witnessPrefix), 16, 64)
+		return err == nil && witnessKey(id) == key
+	})
 	for keys := range slices.Chunk(keys, readWidth) {
 		found := make([]Witness, len(keys))
 		if err := machine.Each(runtime, keys, func(i int, key string) (err error) {
@@ -65,9 +68,13 @@ func Witnesses(ctx context.Context, runtime machine.Runtime, store bucket.Store,
 		}); err != nil {
 			return nil, err
 		}
-		witnesses = append(witnesses, slices.DeleteFunc(found, func(w Witness) bool { return w.Writer == 0 || w.Cluster != cluster })...)
+		for i, w := range found {
+			if w.ID != "" && witnessKey(w.Writer) == keys[i] {
+				witnesses = append(witnesses, w)
+			}
+		}
 	}
-	return witnesses, nil
+	return witnesses, err
 }
 
 // Dismiss deletes the witnesses of writers that have left for good.

@@ -94,7 +94,7 @@ func upgrade(raw net.Conn, from Identity, to roster.Member, purpose Purpose) (*b
 	}
 	request.Header = http.Header{
 		"Connection": {"Upgrade"}, "Upgrade": {protocol},
-		"Keelson-Cluster": {from.Cluster}, "Keelson-To": {hex(to.ID)},
+		"Keelson-Cluster": {from.Cluster}, "Keelson-Bucket": {from.Bucket}, "Keelson-To": {hex(to.ID)},
 		"Keelson-From": {from.Name}, "Keelson-Id": {hex(from.ID)}, "Keelson-Boot": {hex(from.Boot)},
 		"Keelson-Role": {string(from.Role)}, "Keelson-Address": {from.Address},
 	}
@@ -163,7 +163,7 @@ func (c httpCall) identify(self Identity, roles []model.Role) (Identity, error) 
 		ID: unhex(h.Get("Keelson-Id")), Name: h.Get("Keelson-From"),
 		Role: model.Role(h.Get("Keelson-Role")), Address: h.Get("Keelson-Address"),
 	}}
-	from.Certified = c.network.Credentials != nil
+	from.Bucket, from.Certified = h.Get("Keelson-Bucket"), c.network.Credentials != nil
 	if h.Get("Upgrade") != protocol {
 		return from, fmt.Errorf("%s speaks %s, not %.40q", self.Name, protocol, h.Get("Upgrade"))
 	}

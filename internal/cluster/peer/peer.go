@@ -82,6 +82,8 @@ type Identity struct {
 	Boot uint64
 	// Cluster names the cluster and its epoch.
 	Cluster string
+	// Bucket names its bucket and prefix. The first release names none.
+	Bucket string
 	// Certified is set on a caller whose certificate proved its role.
 	Certified bool
 }
@@ -91,6 +93,8 @@ func (id Identity) Admit(from Identity, to uint64, roles ...model.Role) error {
 	switch {
 	case from.Cluster != id.Cluster:
 		return fmt.Errorf("%s belongs to another cluster or epoch", id.Name)
+	case from.Bucket != "" && from.Bucket != id.Bucket:
+		return fmt.Errorf("%s uses the bucket %s; one of the two is a copy", id.Name, id.Bucket)
 	case to != id.ID:
 		return fmt.Errorf("this is %s, under another id", id.Name)
 	case from.Boot == 0:

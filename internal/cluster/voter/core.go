@@ -57,6 +57,8 @@ type Config struct {
 	Boot     uint64
 	Build    roster.Build
 	Settings state.Settings
+	// ExpectWriters, unless it is zero, replaces the roster's while this writer leads a cluster that has not formed.
+	ExpectWriters int
 	// Tail and Batches have defaults for their zero values.
 	Tail    Tail
 	Batches Batches

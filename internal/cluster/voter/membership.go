@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -25,6 +26,10 @@ func (c *Core) reconcile() {
 	}
 	if self, _ := c.roster.Member(c.Self.ID); self.Address != c.Self.Address {
 		_ = c.changeRoster(move(c.Self))
+		return
+	}
+	if r := c.roster; !r.Formed && r.Level >= level.Two && c.ExpectWriters != 0 && c.ExpectWriters != r.ExpectWriters {
+		_ = c.changeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Expect{Expect: uint32(c.ExpectWriters)}})
 		return
 	}
 	for _, p := range c.peers.all {

@@ -502,6 +502,7 @@ type RosterCommand struct {
 	//	*RosterCommand_Move
 	//	*RosterCommand_Term
 	//	*RosterCommand_Enrol
+	//	*RosterCommand_Expect
 	Change        isRosterCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -607,6 +608,15 @@ func (x *RosterCommand) GetEnrol() *Enrol {
 	return nil
 }
 
+func (x *RosterCommand) GetExpect() uint32 {
+	if x != nil {
+		if x, ok := x.Change.(*RosterCommand_Expect); ok {
+			return x.Expect
+		}
+	}
+	return 0
+}
+
 type isRosterCommand_Change interface {
 	isRosterCommand_Change()
 }
@@ -642,6 +652,11 @@ type RosterCommand_Enrol struct {
 	Enrol *Enrol `protobuf:"bytes,7,opt,name=enrol,proto3,oneof"`
 }
 
+type RosterCommand_Expect struct {
+	// Corrects the writers that a cluster waits for before it forms. From level 2.
+	Expect uint32 `protobuf:"varint,8,opt,name=expect,proto3,oneof"`
+}
+
 func (*RosterCommand_Admit) isRosterCommand_Change() {}
 
 func (*RosterCommand_Dismiss) isRosterCommand_Change() {}
@@ -655,6 +670,8 @@ func (*RosterCommand_Move) isRosterCommand_Change() {}
 func (*RosterCommand_Term) isRosterCommand_Change() {}
 
 func (*RosterCommand_Enrol) isRosterCommand_Change() {}
+
+func (*RosterCommand_Expect) isRosterCommand_Change() {}
 
 var File_keelson_log_v1_roster_proto protoreflect.FileDescriptor
 
@@ -695,7 +712,7 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x06Settle\"I\n" +
 	"\x05Enrol\x12(\n" +
 	"\x03add\x18\x01 \x03(\v2\x16.keelson.log.v1.MemberR\x03add\x12\x16\n" +
-	"\x06remove\x18\x02 \x03(\x06R\x06remove\"\xcc\x02\n" +
+	"\x06remove\x18\x02 \x03(\x06R\x06remove\"\xe6\x02\n" +
 	"\rRosterCommand\x12.\n" +
 	"\x05admit\x18\x01 \x01(\v2\x16.keelson.log.v1.MemberH\x00R\x05admit\x12\x1a\n" +
 	"\adismiss\x18\x02 \x01(\x06H\x00R\adismiss\x12*\n" +
@@ -703,7 +720,8 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x06settle\x18\x04 \x01(\v2\x16.keelson.log.v1.SettleH\x00R\x06settle\x12,\n" +
 	"\x04move\x18\x05 \x01(\v2\x16.keelson.log.v1.MemberH\x00R\x04move\x12*\n" +
 	"\x04term\x18\x06 \x01(\v2\x14.keelson.log.v1.TermH\x00R\x04term\x12-\n" +
-	"\x05enrol\x18\a \x01(\v2\x15.keelson.log.v1.EnrolH\x00R\x05enrolB\b\n" +
+	"\x05enrol\x18\a \x01(\v2\x15.keelson.log.v1.EnrolH\x00R\x05enrol\x12\x18\n" +
+	"\x06expect\x18\b \x01(\rH\x00R\x06expectB\b\n" +
 	"\x06changeB7Z5github.com/tidewell-grid/keelson/internal/state/logpbb\x06proto3"
 
 var (
@@ -760,6 +778,7 @@ func file_keelson_log_v1_roster_proto_init() {
 		(*RosterCommand_Move)(nil),
 		(*RosterCommand_Term)(nil),
 		(*RosterCommand_Enrol)(nil),
+		(*RosterCommand_Expect)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -58,6 +58,8 @@ func (r *Roster) change(cmd *logpb.RosterCommand, at model.Position, reconfigure
 		return r.enrol(c.Enrol)
 	case *logpb.RosterCommand_Move:
 		return r.move(c.Move.GetId(), c.Move.GetAddress())
+	case *logpb.RosterCommand_Expect:
+		return r.expect(int(c.Expect))
 	case *logpb.RosterCommand_Term:
 		term := termFromProto(c.Term)
 		term.Term = at.Term
@@ -138,8 +140,19 @@ func (r *Roster) settle() {
 			r.remove(i)
 		}
 	}
-	r.Formed = r.Formed || len(r.Voters().New) >= r.ExpectWriters
+	r.form()
 }
+
+func (r *Roster) expect(writers int) error {
+	if r.Formed || r.Voters().Joint() || writers < 1 || writers >= MaxWriters {
+		return fmt.Errorf("the cluster cannot now expect %d writers", writers)
+	}
+	r.ExpectWriters = writers
+	r.form()
+	return nil
+}
+
+func (r *Roster) form() { r.Formed = r.Formed || len(r.Voters().New) >= r.ExpectWriters }
 
 func (r *Roster) move(id uint64, address string) error {
 	i, ok := r.find(id)

@@ -51,3 +51,17 @@ func ParseLocation(text string) (Location, error) {
 func (l Location) String() string {
 	return "s3://" + l.Bucket + "/" + l.Prefix
 }
+
+// Place is a Location as one node reaches it. Two endpoints may lead to one store, or to two.
+type Place struct {
+	Location
+	// Endpoint is empty for Amazon S3.
+	Endpoint string
+}
+
+func (p Place) String() string {
+	if p.Endpoint == "" {
+		return p.Location.String()
+	}
+	return p.Location.String() + " at " + p.Endpoint
+}

@@ -29,6 +29,9 @@ type S3 struct {
 
 func sendOnce(o *s3.Options) { o.Retryer = aws.NopRetryer{} }
 
+// Place returns where the store is.
+func (s *S3) Place() Place { return Place{s.location, aws.ToString(s.client.Options().BaseEndpoint)} }
+
 // Get implements Store.
 func (s *S3) Get(ctx context.Context, key string) ([]byte, string, error) {
 	body, out, err := s.get(ctx, key, nil)

@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -34,6 +35,11 @@ const (
 	// loadAttempts bounds the checkpoints that one Load tries.
 	loadAttempts = 4
 )
+
+var keyShape = regexp.MustCompile("^" + jobs.CheckpointPrefix + `(packs|seeds|manifests(/[0-9a-f]{16}){2})/[0-9A-Z]{26}$`)
+
+// IsKey reports whether a key is laid out as a checkpoint's. Any other under the prefix is not Keelson's.
+func IsKey(key string) bool { return keyShape.MatchString(key) }
 
 // PackKey returns the key for a pack.
 func PackKey(id model.ID) string { return jobs.CheckpointPrefix + "packs/" + id.String() }
@@ -87,7 +93,7 @@ func Newest(ctx context.Context, store bucket.Store, epoch uint64) (*snapshot.Ma
 
 func newest(ctx context.Context, store bucket.Store, epoch uint64, except map[string]bool) (string, error) {
 	for o, err := range bucket.Objects(ctx, store, epochPrefix(epoch)) {
-		if err != nil || o.Size > 0 && !except[o.Key] {
+		if err != nil || o.Size > 0 && IsKey(o.Key) && !except[o.Key] {
 			return o.Key, err
 		}
 	}

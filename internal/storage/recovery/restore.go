@@ -59,7 +59,7 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	if err := discovery.Replace(ctx, r.store, claim, r.found.claimETag); err != nil {
 		return fmt.Errorf("write %s: %w", discovery.ClaimKey, err)
 	}
-	r.dismissWriters(ctx)
+	r.tidy(ctx)
 	return nil
 }
 
@@ -99,15 +99,32 @@ func (r *Restore) upload(ctx context.Context, seed string) error {
 		create(pack.Name(), func() ([]byte, error) { return pack.Bytes(), nil })
 	}
 	create(seed, draft.Manifest.Encode)
-	create(ReportKey(r.Start.Epoch), func() ([]byte, error) { return json.MarshalIndent(r.Report, "", "  ") })
+	group.Go(func() error { return r.writeReport(ctx) })
 	return group.Wait()
 }
 
-// dismissWriters only tidies: the new epoch ignores the old one's witnesses.
-func (r *Restore) dismissWriters(ctx context.Context) {
+// writeReport replaces any object at the report's key. The epoch is new, so that is no earlier report.
+func (r *Restore) writeReport(ctx context.Context) error {
+	key := ReportKey(r.Start.Epoch)
+	body, err := json.MarshalIndent(r.Report, "", "  ")
+	if err != nil {
+		return err
+	}
+	_, etag, _ := r.store.Get(ctx, key) // After an error there is no ETag, and the write tells what is wrong.
+	if _, err := bucket.Replace(ctx, r.store, key, body, etag); err != nil {
+		return fmt.Errorf("write %s: %w", key, err)
+	}
+	return nil
+}
+
+// tidy deletes the witnesses and ledgers of the old epochs. The new one ignores any that stay.
+func (r *Restore) tidy(ctx context.Context) {
 	var retired []roster.Retired
 	for _, id := range r.found.writers {
 		retired = append(retired, roster.Retired{ID: id})
 	}
 	_ = discovery.Dismiss(ctx, r.store, retired)
+	for _, cluster := range r.found.ledgers {
+		_ = discovery.DeleteLedger(ctx, r.store, cluster)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -50,15 +51,15 @@ func newRuin(t *testing.T) ruin {
 	for _, key := range []string{r.kept.Key, r.newer.Key, "notes.txt"} {
 		must(r.store.Create(t.Context(), key, []byte("rows")))
 	}
-	must(discovery.Stake(t.Context(), r.store, discovery.Claim{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Founder: 1, ExpectWriters: 1}))
+	must(discovery.Stake(t.Context(), r.store, discovery.Claim{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Founder: 1, ExpectWriters: 1}, func() error { return nil }))
 	must(maintenance.WriteHead(t.Context(), r.store, maintenance.Head{Cluster: "test", Epoch: 1, Term: 9, Index: 5000}, ""))
 	return r
 }
 
 // restored returns the state from which the first writer to come would start.
 func (r ruin) restored(t *testing.T) *state.State {
-	claim := must(discovery.Stake(t.Context(), r.store, discovery.Claim{Founder: 7}))
-	if second := must(discovery.Stake(t.Context(), r.store, discovery.Claim{Founder: 8})); claim.Founder != 7 || second != claim {
+	claim := must(discovery.Stake(t.Context(), r.store, discovery.Claim{Founder: 7}, nil))
+	if second := must(discovery.Stake(t.Context(), r.store, discovery.Claim{Founder: 8}, nil)); claim.Founder != 7 || second != claim {
 		t.Fatalf("two writers found the claims %+v and %+v", claim, second)
 	}
 	return must(checkpoint.LoadKey(t.Context(), machine.System(), r.store, claim.Seed))
@@ -155,6 +156,46 @@ func TestAnInterruptedRestoreCanBeRunAgain(t *testing.T) {
 			if view := r.restored(t).View(); view.Roster().Epoch != head.Epoch || !view.Jobs().HasIntent(head.Term, head.Nonce, head.Index) {
 				t.Errorf("after a failure at %s: epoch %d, and the head %+v", prefix, view.Roster().Epoch, head)
 			}
+		}
+	}
+}
+
+func TestRestoreStartsAboveTheLedgerAndClearsItAway(t *testing.T) {
+	r, old := newRuin(t), discovery.Cluster{ID: "test", Epoch: 1}
+	ledger := trust.Ledger{Term: 70_000, Saved: model.Position{Index: 9_000_000_000, Term: 69_000}}
+	must(discovery.WriteLedger(t.Context(), r.store, old, trust.Stored{Ledger: ledger}))
+	restore := must(recovery.Survey(t.Context(), r.store, r.State, 0))
+	check(t, restore.Apply(t.Context(), 0))
+	if restore.Reached != ledger.Saved.Index || restore.Start.Index <= ledger.Saved.Index || restore.Start.Term <= ledger.Term {
+		t.Errorf("the report is %+v", restore.Report)
+	}
+	if left := must(discovery.AllLedgers(t.Context(), r.store)); len(left) > 0 {
+		t.Errorf("ledgers are left: %+v", left)
+	}
+}
+
+func TestRestoreYieldsToAClusterThatHasOnlyLostItsClaim(t *testing.T) {
+	r := newRuin(t)
+	check(t, r.store.Delete(t.Context(), []string{discovery.ClaimKey}))
+	restore := must(recovery.Survey(t.Context(), r.store, r.State, 0))
+	keeper := discovery.NewKeeper(r.store, discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1})
+	check(t, keeper.Raise(t.Context(), discovery.Progress{Term: 9, Commit: model.Position{Index: 5001, Term: 9}}))
+	if err := restore.Apply(t.Context(), 0); !errors.Is(err, recovery.ErrAlive) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestRestoreReplacesForeignObjectsAtItsKeys(t *testing.T) {
+	for _, body := range []string{"", "notes", "{}"} {
+		r := newRuin(t)
+		keys := []string{discovery.ClaimKey, maintenance.HeadKey, recovery.ReportKey(2), "_keelson/ledger/test/1"}
+		check(t, r.store.Delete(t.Context(), keys))
+		for _, key := range keys {
+			must(r.store.Create(t.Context(), key, []byte(body)))
+		}
+		check(t, must(recovery.Survey(t.Context(), r.store, r.State, 0)).Apply(t.Context(), 0))
+		if epoch := r.restored(t).View().Roster().Epoch; epoch != 2 {
+			t.Errorf("over %q the restore began epoch %d", body, epoch)
 		}
 	}
 }

@@ -91,6 +91,9 @@ type traces struct {
 	head                maintenance.Head
 	claimETag, headETag string
 	writers             []uint64
+	ledgers             []discovery.Cluster
+	// epoch is the highest anywhere.
+	epoch uint64
 	// reached holds the highest index and the highest term anywhere.
 	reached model.Position
 }
@@ -99,16 +102,35 @@ func readTraces(ctx context.Context, store bucket.Store) (t traces, err error) {
 	if t.claim, t.claimETag, err = discovery.ReadClaimToReplace(ctx, store); err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return t, err
 	}
-	if t.head, t.headETag, err = maintenance.ReadHead(ctx, store); err != nil && !errors.Is(err, bucket.ErrNotFound) {
+	t.head, t.headETag, err = maintenance.ReadHead(ctx, store)
+	if err != nil && !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, maintenance.ErrHeadDamaged) {
 		return t, err
 	}
-	t.reached = model.Position{Index: t.head.Index, Term: t.head.Term}
-	witnesses, err := discovery.Witnesses(ctx, machine.System(), store, t.claim.Cluster)
+	t.note(max(t.claim.Epoch, t.head.Epoch), t.head.Term, t.head.Index)
+	// With the claim lost, any writer may be the old cluster's.
+	old := func(c discovery.Cluster) bool { return t.claim.ID == "" || c.ID == t.claim.ID }
+	witnesses, err := discovery.AllWitnesses(ctx, machine.System(), store)
+	if err != nil {
+		return t, err
+	}
 	for _, w := range witnesses {
-		t.writers = append(t.writers, w.Writer)
-		t.reached = model.Position{Index: max(t.reached.Index, w.Commit.Index), Term: max(t.reached.Term, w.Term)}
+		if old(w.Cluster) {
+			t.writers = append(t.writers, w.Writer)
+			t.note(w.Epoch, w.Term, w.Commit.Index)
+		}
+	}
+	ledgers, err := discovery.AllLedgers(ctx, store)
+	for _, l := range ledgers {
+		if old(l.Cluster) {
+			t.ledgers = append(t.ledgers, l.Cluster)
+			t.note(l.Epoch, l.Term, l.Saved.Index)
+		}
 	}
 	return t, err
+}
+
+func (t *traces) note(epoch, term, index uint64) {
+	t.epoch, t.reached = max(t.epoch, epoch), model.Position{Index: max(t.reached.Index, index), Term: max(t.reached.Term, term)}
 }
 
 // Survey works out a restore from source, which it takes over, or from the bucket's newest
@@ -137,7 +159,7 @@ func Survey(ctx context.Context, store bucket.Store, source *state.State, quiet 
 	}
 	r.Reached = max(r.Source.Index, r.found.reached.Index)
 	r.Start = Point{
-		Epoch: max(r.Source.Epoch, r.found.claim.Epoch, r.found.head.Epoch) + 1,
+		Epoch: max(r.Source.Epoch, r.found.epoch) + 1,
 		Index: (r.Reached/indexLeap + 2) * indexLeap,
 		Term:  (max(r.Source.Term, r.found.reached.Term)/termLeap + 2) * termLeap,
 	}

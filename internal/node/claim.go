@@ -1,0 +1,147 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+)
+
+const (
+	levelInterval = 100 * time.Millisecond
+	claimInterval = 2 * time.Second
+	// tracesTimeout bounds a reading of the claim and the traces, which takes several calls.
+	tracesTimeout = 30 * time.Second
+)
+
+var errNoCluster = errors.New("the bucket holds no cluster; check the bucket and its prefix")
+
+// checkClaim compares the bucket's owner with the directory's cluster, if the bucket can be reached.
+func (n *Node) checkClaim(ctx context.Context, id identity) (reached bool, err error) {
+	claim, err := discovery.ReadClaim(ctx, n.cfg.Bucket)
+	switch {
+	case errors.Is(err, bucket.ErrNotFound):
+		return n.checkTraces(ctx, id.Cluster)
+	case errors.Is(err, discovery.ErrVersion):
+		return true, err
+	case err != nil:
+		return false, nil
+	case claim.ID != id.Cluster.ID:
+		return true, fmt.Errorf("this directory belongs to cluster %s, but the bucket belongs to cluster %s", id.Cluster.ID, claim.ID)
+	case claim.Epoch > id.Epoch:
+		return true, fmt.Errorf("%w: it is from before the restore that began epoch %d", voter.ErrStartOver, claim.Epoch)
+	case claim.Epoch < id.Epoch:
+		return true, fmt.Errorf("this directory is from epoch %d, but the bucket has gone back to epoch %d", id.Epoch, claim.Epoch)
+	}
+	return true, nil
+}
+
+// checkTraces is checkClaim for a bucket that has lost its claim.
+func (n *Node) checkTraces(ctx context.Context, own discovery.Cluster) (reached bool, err error) {
+	traces, err := n.traces(ctx)
+	switch {
+	case err != nil:
+		return false, nil
+	case len(traces) == 0:
+		return true, fmt.Errorf("this directory belongs to cluster %s, but %w", own.ID, errNoCluster)
+	}
+	return true, checkLatest(own, traces)
+}
+
+// checkLatest returns an error unless the traces leave the bucket to this cluster and epoch.
+func checkLatest(own discovery.Cluster, traces []discovery.Cluster) error {
+	for _, other := range traces {
+		if other.ID == own.ID && other.Epoch > own.Epoch || !slices.ContainsFunc(traces, func(c discovery.Cluster) bool { return c.ID == own.ID }) {
+			return fmt.Errorf("this directory belongs to cluster %v, but %s is lost and the bucket holds objects of cluster %v", own, discovery.ClaimKey, other)
+		}
+	}
+	return nil
+}
+
+// checkVacant returns an error if a cluster has used the bucket. A second one would share its head,
+// and sweep its files away as orphans.
+func (n *Node) checkVacant(ctx context.Context) error {
+	traces, err := n.traces(ctx)
+	if err == nil && len(traces) > 0 {
+		return fmt.Errorf("%s is lost, but the bucket holds objects of cluster %s; its leader puts the claim back, "+
+			"and if it has no writers left, `keelson restore` does", discovery.ClaimKey, traces[0].ID)
+	}
+	return err
+}
+
+// traces returns the clusters that the witnesses, the ledgers, the head and the newest checkpoint name.
+func (n *Node) traces(ctx context.Context) (clusters []discovery.Cluster, err error) {
+	witnesses, err := discovery.AllWitnesses(ctx, n.cfg.Runtime, n.cfg.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	for _, w := range witnesses {
+		clusters = append(clusters, w.Cluster)
+	}
+	ledgers, err := discovery.AllLedgers(ctx, n.cfg.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range ledgers {
+		clusters = append(clusters, l.Cluster)
+	}
+	switch head, _, err := maintenance.ReadHead(ctx, n.cfg.Bucket); {
+	case err == nil:
+		clusters = append(clusters, discovery.Cluster{ID: head.Cluster, Epoch: head.Epoch})
+	case !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, maintenance.ErrHeadDamaged):
+		return nil, err
+	}
+	switch manifest, err := checkpoint.Newest(ctx, n.cfg.Bucket, checkpoint.AnyEpoch); {
+	case err == nil:
+		members := manifest.Summary().GetRoster()
+		clusters = append(clusters, discovery.Cluster{ID: members.GetCluster(), Epoch: members.GetEpoch()})
+	case !errors.Is(err, snapshot.ErrNone) && !errors.Is(err, snapshot.ErrDamaged):
+		return nil, err
+	}
+	return clusters, nil
+}
+
+// keepClaim has the leader put a lost claim back. It also keeps the claim's level up with the cluster's,
+// so that an older build is refused as it starts. Every writer does that, so no crash leaves it undone.
+func (w *writer) keepClaim(ctx context.Context) error {
+	runtime := w.cfg.Runtime
+	claimed, due := level.Oldest, runtime.Now()
+	for runtime.Sleep(ctx, levelInterval) == nil {
+		members := w.cfg.Replica.Roster()
+		if w.applied() == 0 || runtime.Now().Before(due) || members.Level <= claimed && !w.node.Status().Leading {
+			continue
+		}
+		attempt, cancel := runtime.WithTimeout(ctx, tracesTimeout)
+		own := discovery.Claim{Cluster: w.cluster, ExpectWriters: members.ExpectWriters, Level: max(members.Level, level.One)}
+		if discovery.KeepClaim(attempt, w.records, own, func() error { return w.checkOwnBucket(attempt) }) == nil {
+			claimed = own.Level
+		}
+		cancel()
+		due = runtime.Now().Add(claimInterval)
+	}
+	return nil
+}
+
+// checkOwnBucket returns an error unless this writer may put the claim back. One from before a restore
+// must not, or the new epoch's writers would find that the bucket has gone back, and stop.
+func (w *writer) checkOwnBucket(ctx context.Context) error {
+	traces, err := w.node.traces(ctx)
+	if err == nil {
+		err = checkLatest(w.cluster, traces)
+	}
+	if err != nil {
+		w.cfg.Logger.Error(discovery.ClaimKey+" is lost, and cannot be put back", "error", err)
+		return err
+	}
+	w.cfg.Logger.Warn(discovery.ClaimKey + " is lost; putting it back")
+	return nil
+}

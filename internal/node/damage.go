@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+)
+
+const damageInterval = 500 * time.Millisecond
+
+// damaged is a voter.ErrStartOver that a node has found by itself. Every other comes from a leader or
+// a restore, and so shows that the cluster has gone on without the directory.
+type damaged struct{ error }
+
+func (d damaged) Unwrap() error { return d.error }
+
+func asDamage(err error) error {
+	if errors.Is(err, voter.ErrStartOver) {
+		return damaged{err}
+	}
+	return err
+}
+
+// awaitDispensable returns once the cluster saves changes without this writer, or has been restored,
+// or ctx ends. Until then what is left of the directory may be the only copy of a saved change, as on a
+// sole writer or a majority that was damaged together, and it stays where an operator can repair it.
+func (n *Node) awaitDispensable(ctx context.Context, damage error) error {
+	waiting := fmt.Sprintf("%v; it may hold the only copy of a saved change, so it stays in place until the other writers "+
+		"save without it, or the cluster is restored", damage)
+	n.cfg.Logger.Error("the data directory is damaged", "dir", n.dir.path, "error", damage)
+	n.announce(waiting)
+	id, _ := n.dir.readIdentity(n.cfg.Name, n.cfg.Role) // If that is what is damaged, it names no cluster.
+	for pace := new(discovery.Pace); ; {
+		if dispensable, err := n.dispensable(ctx, id, pace); dispensable || err != nil {
+			return err
+		}
+		if n.cfg.Runtime.Sleep(ctx, damageInterval) != nil {
+			return nil
+		}
+	}
+}
+
+func (n *Node) dispensable(ctx context.Context, id identity, pace *discovery.Pace) (bool, error) {
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, tracesTimeout)
+	defer cancel()
+	if id.Epoch == 0 {
+		claim, err := discovery.ReadClaim(ctx, n.cfg.Bucket)
+		if restored := claim.Founder == 0; err != nil || restored {
+			return err == nil, nil
+		}
+		id.Cluster = claim.Cluster
+	} else if _, err := n.checkClaim(ctx, id); errors.Is(err, voter.ErrStartOver) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	witnesses, err := discovery.Witnesses(ctx, n.cfg.Runtime, n.cfg.Bucket, id.Cluster)
+	return err == nil && pace.Saving(witnesses), nil
+}
