@@ -92,6 +92,7 @@ func (c *Core) adoptVoters() {
 			c.Introduce(m)
 		}
 	}
+	c.peers.pulseSoon() // A new voter that the others do not yet rank would split the next vote.
 }
 
 // CheckVoters returns an error unless Raft's configuration is the roster's. They differ only while a
