@@ -123,3 +123,19 @@ func TestOnlyWritersVoteAfterAnyCommands(t *testing.T) {
 		}
 	})
 }
+
+func TestTheExpectedWritersChangeOnlyUntilTheClusterHasFormed(t *testing.T) {
+	expect := func(writers uint32) *logpb.RosterCommand {
+		return &logpb.RosterCommand{Change: &logpb.RosterCommand_Expect{Expect: writers}}
+	}
+	waiting := play(t, roster.Found("c", 1, member(1, model.Writer), 5), expect(3))
+	formed := play(t, waiting, expect(1))
+	if waiting.Formed || waiting.ExpectWriters != 3 || !formed.Formed {
+		t.Fatalf("the roster went from %+v to %+v", waiting, formed)
+	}
+	for writers, r := range map[uint32]roster.Roster{0: waiting, roster.MaxWriters: waiting, 3: formed} {
+		if _, err := r.Apply(expect(writers), model.Position{}, false); err == nil {
+			t.Errorf("%+v came to expect %d writers", r, writers)
+		}
+	}
+}
