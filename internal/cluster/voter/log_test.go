@@ -95,16 +95,19 @@ func TestAnEntryThatIsBeingOverwrittenCommitsNoOtherInItsPlace(t *testing.T) {
 // that it never committed. It has had one power cut between the two writes, and follows again.
 func staleTail(t *testing.T, seed uint64) (s *sim.Script, old *sim.Node) {
 	t.Parallel()
-	for after := 2 * ms; after < 10*ms; after += ms / 5 {
-		if s, old = cutPowerBehindASnapshot(t, seed, after); s.Reached["dropping a log that does not lead to the snapshot"] > 0 {
-			return s, old
+	// A cut within the record's sync may still keep the record. A slower disk gives further chances.
+	for _, sync := range []time.Duration{ms, 20 * ms} {
+		for after := 2 * sync; after < 10*sync; after += sync / 5 {
+			if s, old = cutPowerBehindASnapshot(t, seed, sync, after); s.Reached["dropping a log that does not lead to the snapshot"] > 0 {
+				return s, old
+			}
 		}
 	}
 	t.Fatal("no power cut fell between the snapshot and the log's record")
 	return nil, nil
 }
 
-func cutPowerBehindASnapshot(t *testing.T, seed uint64, after time.Duration) (*sim.Script, *sim.Node) {
+func cutPowerBehindASnapshot(t *testing.T, seed uint64, sync, after time.Duration) (*sim.Script, *sim.Node) {
 	s := sim.Start(t, sim.Config{Seed: seed, Writers: 7})
 	old, f := s.Writers()
 	partner := f[0]
@@ -128,7 +131,9 @@ func cutPowerBehindASnapshot(t *testing.T, seed uint64, after time.Duration) (*s
 	loads := s.Reached["a writer loads a snapshot"]
 	s.Heal()
 	s.Await("it fetches", 2*time.Second, func() bool { return s.Reached["a writer loads a snapshot"] > loads })
+	old.Sync = sync
 	s.Run(after)
+	old.Sync = ms
 	all := s.Select((*sim.Node).Up)
 	for _, n := range all {
 		n.PowerOff()
