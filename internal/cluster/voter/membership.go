@@ -137,6 +137,19 @@ func (c *Core) serveRemove(r *requests.Request) bool {
 	return false
 }
 
+// answerOwnRemoval runs when this node learns that it has been removed. It is about to stop, and the
+// leader's answer would come too late.
+func (c *Core) answerOwnRemoval() {
+	c.requests.Recall()
+	c.requests.Serve(func(r *requests.Request) bool {
+		own := r.Op.GetRemove() == c.Self.ID
+		if own {
+			r.Conclude(c.applied, nil)
+		}
+		return own
+	})
+}
+
 func swap(promote, remove uint64) *logpb.RosterCommand {
 	return &logpb.RosterCommand{Change: &logpb.RosterCommand_Swap{Swap: &logpb.Swap{Promote: promote, Remove: remove}}}
 }

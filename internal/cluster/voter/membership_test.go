@@ -77,6 +77,18 @@ func TestALeaderHandsOverBeforeItIsRemoved(t *testing.T) {
 	equal(t, "its seat", seat(s, leader), absent)
 }
 
+func TestAWriterAnswersTheRequestForItsOwnRemoval(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	for _, n := range s.Nodes {
+		n.Sync = 60 * ms // A pulse tells it of the removal before the next commit.
+	}
+	s.Ask(leader, &peerpb.Op{Remove: leader.ID()}).Succeeds(2 * time.Second)
+	s.Run(time.Second)
+	if leader.Exit == nil {
+		t.Fatal("it still runs")
+	}
+}
+
 func TestARemovalThatLeavesNoLiveMajorityIsRefused(t *testing.T) {
 	s, leader, followers := start(t, writers(3))
 	followers[0].Crash()

@@ -171,7 +171,7 @@ func (c *Core) objectionTo(p *peer) peerpb.Objection {
 	switch retired, gone := c.roster.Retirement(p.ID); {
 	case gone && retired.Replaced:
 		return peerpb.Objection_OBJECTION_REPLACED
-	case gone:
+	case gone && c.changes.lasts(c.roster.Reconfigured):
 		return peerpb.Objection_OBJECTION_REMOVED
 	case c.leading != nil && c.nameTaken(p) && (p.Name == c.Self.Name || slices.ContainsFunc(c.peers.all, outlives)):
 		return peerpb.Objection_OBJECTION_NAME_TAKEN

@@ -85,6 +85,9 @@ func (c *Core) receivePulse(from *peer, pulse *peerpb.Pulse) {
 	case objection == peerpb.Objection_OBJECTION_DUPLICATE && pulse.GetYourBoot() != c.Boot:
 		return // It answers the last words of an earlier process at this address.
 	case objection != peerpb.Objection_OBJECTION_NONE:
+		if objection == peerpb.Objection_OBJECTION_REMOVED {
+			c.answerOwnRemoval()
+		}
 		c.stop(c.peers.heed(from, objection, c.Self.Name))
 		return
 	}
