@@ -29,8 +29,8 @@ safe: one follower with a bad link can ask every 40 ms for ever and nothing chan
 - *The vote lease also drops real votes.* We kept that at first, and the chaos runs found the cost. A starved leader woke
   between the pre-vote and the vote, so the followers ignored the vote; the candidate's higher term unseated the leader
   anyway; and the starved writer won the next round. One episode took three terms. A real vote now always counts.
-- *Pre-vote does not bound a candidate's term*, because granting one changes nothing. Clearing a restarted disk needs that
-  bound, so a voter adopts term t before it grants a pre-vote for t+1 ([model-checking.md](model-checking.md)).
+- *Pre-vote does not bound a candidate's term*, because granting one changes nothing. Our first rule for restarted disks needed that
+  bound, and forged messages to get it. Its successor does not ([old-disks.md](old-disks.md)).
 
 ## Joint consensus
 
@@ -65,7 +65,7 @@ moment that the new one gains it. Add-then-remove would pass through an even num
 The research advised the synchronous loop, because a stalled disk then stops heartbeats and failover follows by itself.
 We chose asynchronous writes without building the other. With a 100 ms failure detector, the synchronous loop would turn
 every slow fsync into an election. Asynchronously, the loop sees the age of its oldest write, and a leader whose disk has
-stalled hands over in good order after 300 ms.
+stalled hands over in good order after about 300 ms.
 
 The price was a trap of our own: we drained every Ready in one go, so a restarted writer applied its whole log before it
 sent a pulse, and held clients' changes for 200 ms meanwhile. The rolling-restart benchmark showed it. Entries now apply
