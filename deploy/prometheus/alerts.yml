@@ -36,14 +36,14 @@ groups:
         expr: max by (job) (keelson_problems{kind="halted"} and on (job, instance) instance:keelson_witness) > 0
         labels: {severity: page}
         annotations:
-          summary: The cluster is behind the bucket's fence and refuses all changes until it is restored.
+          summary: The cluster's log lacks changes that were saved. It refuses all changes until it is restored.
 
       - alert: KeelsonNoWriterToSpare
         expr: (keelson_failure_tolerance < 1) and (keelson_is_leader == 1) and (keelson_voters > 2)
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: One more writer failure loses the majority.
+          summary: One more writer failure loses the majority. A bare majority also needs the bucket for each save.
 
       - alert: KeelsonWriterDown
         expr: sum by (job) (keelson_problems{kind=~"writer_down|writer_stalled"} and on (job, instance) (keelson_is_leader == 1)) > 0
