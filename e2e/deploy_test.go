@@ -70,7 +70,7 @@ func TestTheSystemdUnitIsValid(t *testing.T) {
 
 func TestTheGuidesNameOnlyTestsThatExist(t *testing.T) {
 	var tests strings.Builder
-	for _, text := range readFiles(t, "e2e/*_test.go") {
+	for _, text := range readFiles(t, "e2e/*_test.go", "internal/node/*_test.go") {
 		tests.WriteString(text)
 	}
 	for path, text := range readFiles(t, "README.md", "docs/operating.md") {
