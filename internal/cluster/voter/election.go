@@ -140,6 +140,8 @@ func (c *Core) receiveCandidacy(m *raftpb.Message) {
 		// A majority has given up on the leader and the candidate's term has risen, so that leader is
 		// lost even if it has just spoken again. To ignore the vote would only cost another election.
 		c.enterTerm(m.GetTerm())
+	} else if c.disk.term < c.term() {
+		return // Its last vote is not on its disk yet. A pre-vote would unseat a winner, with no vote to follow.
 	}
 	if !c.winning() && !trust.Newer(c.floor(), model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}) {
 		c.step(m)

@@ -116,6 +116,27 @@ func TestAHandoverInABareMajorityTakesOneTerm(t *testing.T) {
 				t.Fatalf("answer %v; term %d -> %d; the target leads: %v", r.Err, term, f[0].Status().Term, s.Leader() == f[0])
 			}
 		})
+		t.Run(fmt.Sprint("stalled disk/", latency), func(t *testing.T) {
+			s, leader, f := start(t, writers(3))
+			all(s, func(n *sim.Node) { n.BucketLatency = latency })
+			s.Run(3 * time.Second)
+			term := leader.Status().Term
+			leader.StallDisk(true)
+			var successor *sim.Node
+			s.Await("the handover", time.Second, func() bool {
+				for _, n := range f {
+					if n.Status().Term > term && successor == nil {
+						successor = n
+					}
+				}
+				return successor != nil
+			})
+			successor.StallDisk(true) // Its own vote takes longer than the ballot.
+			s.Run(150 * ms)
+			successor.StallDisk(false)
+			s.Run(8 * time.Second)
+			equal(t, "the term", s.Leader().Status().Term, term+1)
+		})
 		t.Run(fmt.Sprint("load/", latency), func(t *testing.T) {
 			s, leader, f := start(t, writers(3))
 			all(s, func(n *sim.Node) { n.BucketLatency = latency })
