@@ -218,11 +218,11 @@ func TestNoOldChangeOfVotersIsAppliedOverASnapshot(t *testing.T) {
 	s.Run(310 * ms)
 
 	// 3. Its disk wakes, and the reply arrives when the first admission is the next batch of the backlog.
-	s.Latency, x.Lags = 5*ms, true
+	s.Latency, x.Lag = 5*ms, 5*ms
 	x.StallDisk(false)
 	s.Until(time.Second, ms/10, func() bool { return applied(x) >= admission-1 })
 	equal(t, "what x has applied", applied(x), admission-1)
-	s.Latency, x.Lags = time.Microsecond, false
+	s.Latency, x.Lag = time.Microsecond, 0
 	s.Heal()
 	s.Run(ms)
 	s.Latency, s.Intercept = ms/2, nil

@@ -14,7 +14,10 @@ import (
 // bucketTimeout ends a request whose caller has set no limit of its own.
 const bucketTimeout = 10 * time.Second
 
-var errConnection = errors.New("the connection to the bucket failed")
+var (
+	errConnection = errors.New("the connection to the bucket failed")
+	errDenied     = errors.New("access is denied")
+)
 
 // bucketClient is one process's way to the bucket. A request that has been sent arrives whether or
 // not its sender still waits, or lives.
@@ -80,6 +83,13 @@ func (b bucketClient) do(ctx context.Context, apply func(*bucket.Memory) error) 
 	})
 }
 
+func (b bucketClient) write(ctx context.Context, key string, apply func(*bucket.Memory) error) error {
+	if denied := b.p.node.denied; denied != "" && strings.HasPrefix(key, denied) {
+		apply = func(*bucket.Memory) error { return errDenied }
+	}
+	return b.do(ctx, apply)
+}
+
 func (b bucketClient) Get(ctx context.Context, key string) (body []byte, etag string, err error) {
 	err = b.do(ctx, func(m *bucket.Memory) (err error) {
 		body, etag, err = m.Get(context.Background(), key)
@@ -108,7 +118,7 @@ func (b bucketClient) List(ctx context.Context, prefix, after string) (page []bu
 }
 
 func (b bucketClient) Create(ctx context.Context, key string, body []byte) (etag string, err error) {
-	err = b.do(ctx, func(m *bucket.Memory) (err error) {
+	err = b.write(ctx, key, func(m *bucket.Memory) (err error) {
 		etag, err = m.Create(context.Background(), key, body)
 		b.p.c.checkPut(b.p.node, key, body, err)
 		return err
@@ -120,7 +130,7 @@ func (b bucketClient) Swap(ctx context.Context, key string, body []byte, old str
 	if strings.HasPrefix(key, ledgerPrefix) {
 		b.p.c.reach(atLedgerWrite, b.p.node)
 	}
-	err = b.do(ctx, func(m *bucket.Memory) (err error) {
+	err = b.write(ctx, key, func(m *bucket.Memory) (err error) {
 		etag, err = m.Swap(context.Background(), key, body, old)
 		b.p.c.checkPut(b.p.node, key, body, err)
 		return err

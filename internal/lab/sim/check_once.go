@@ -229,6 +229,18 @@ func (c *Cluster) checkGate(from *Node, term uint64, passed bool) {
 		c.note(from.Name, "412 to an old term's gate")
 	case passed:
 		c.data.headTerm = term
+		c.checkSealed(term)
+	}
+}
+
+// checkSealed demands that the bucket would refuse each upload of an earlier term, once a term is in the head.
+func (c *Cluster) checkSealed(term uint64) {
+	for _, job := range c.View().Jobs().Open() {
+		for _, key := range job.GetOutputs() {
+			if _, _, err := c.store.Get(context.Background(), key); err != nil && job.GetKind() != jobs.Compaction && job.GetTerm() < term {
+				c.violate(Once, "term %d is in the head, and term %d could still upload %s", term, job.GetTerm(), key)
+			}
+		}
 	}
 }
 

@@ -174,6 +174,7 @@ func (e *conn) Flush() error {
 	for half := range slices.Chunk(data, len(data)/2+1) {
 		e.p.busy(took / 2)
 		if e.remote.Role == model.Writer {
+			e.remote.disk.fetching = true
 			e.p.c.reach(atSnapshotFetch, e.p.node, e.remote, e.remote)
 		}
 		if err := e.failure(); err != nil {

@@ -30,6 +30,8 @@ type drive struct {
 	stalled bool
 	blocked waiters
 	syncing int
+	// fetching is set from when a snapshot is sent to it until the next one is written.
+	fetching bool
 	// backups are the earlier states to which a fault may roll it back.
 	backups []Directory
 	// lastWrite is the first index in the last write of the log, which was synced at lastSync.
@@ -52,7 +54,11 @@ func (p *process) mount() disk.FS {
 	d.files.ReleaseLocks()
 	d.syncing, d.files.Before = 0, func(op disk.Op, name string) error {
 		if op == disk.OpRename && strings.Contains(name, "snapshot") && p.node.writer != nil {
-			p.c.reach(atSnapshotWrite, p.node)
+			point := atSnapshotWrite
+			if d.fetching {
+				point, d.fetching = atSnapshotInstall, false
+			}
+			p.c.reach(point, p.node)
 		}
 		if op == disk.OpSync || op == disk.OpSyncDir {
 			d.syncing++

@@ -108,9 +108,10 @@ func newScenario(seed uint64, trace io.Writer, traceMessages bool) *scenario {
 
 // restore ends what faults have done to a machine.
 func (s *scenario) restore(n *Node) {
-	n.Skew, n.Load, n.Sync, n.dropsData, n.ambush = 0, 0, s.sync, false, nil
+	n.Skew, n.Load, n.Lag, n.Sync, n.dropsData, n.ambush = 0, 0, 0, s.sync, false, nil
 	n.BucketLatency, n.BucketTrouble, n.BucketThrottle, n.BucketDown = s.bucketLatency, s.bucketTrouble, 0, false
 	n.ExecutorHangs, n.ReadsFail, n.OwnsNothing = false, false, false
+	n.denied = ""
 	n.StallDisk(false)
 	n.Resume()
 	if p := n.process; p != nil && p.noExecutor {

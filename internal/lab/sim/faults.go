@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -14,13 +15,13 @@ type fault func(s *scenario, n *Node)
 
 var faults = []fault{
 	crash, powerOff, terminate, blackOut, move,
-	pause, stutter, overload, ambush,
+	pause, stutter, crawl, overload, ambush, strand,
 	isolate, cutOneWay, cutOneLink, split, loseLargeMessages, narrowLinks, resetConnections,
 	slowDisk, stallDisk, wipe, flipBit, rollBack, rollBackAfterOutage, forgetAcknowledgements, forgetVote,
-	troubleBucket, throttleBucket, cutBucket, slowBucket,
+	denyWrites, troubleBucket, throttleBucket, cutBucket, slowBucket,
 	hangExecutor, failReads, ownNothing, dropExecutor,
 	skewClock, leap,
-	transfer, removeWriter, addWriter, churn,
+	transfer, removeWriter, addWriter, churn, removeReader,
 }
 
 // strike injects faults until the calm. Half of them go to the leader.
@@ -216,6 +217,25 @@ func troubleBucket(s *scenario, n *Node) {
 	}
 }
 
+// denyWrites takes away a writer's right to some keys. It may restart so, and be given the lead.
+func denyWrites(s *scenario, n *Node) {
+	if n.Role != model.Writer {
+		return
+	}
+	s.note(n.Name, "writes are denied")
+	n.denied = pick(s.Cluster, "_keelson/probe/", maintenance.HeadKey, sumsOf(keptTable))
+	s.undo(func() { n.denied = "" })
+	if n.Up() && s.chance(0.7) {
+		n.Crash()
+		n.Start()
+		s.offerLead(n)
+	}
+}
+
+func (s *scenario) offerLead(n *Node) {
+	s.After(s.around(700*time.Millisecond), func() { s.anyNode().Submit(Transfer(n.Name), func(model.Position, error) {}) })
+}
+
 func throttleBucket(s *scenario, n *Node) {
 	for _, n := range s.oneOrAll(n) {
 		s.note(n.Name, "the bucket throttles")
@@ -268,7 +288,7 @@ func dropExecutor(s *scenario, n *Node) {
 	n.NoExecutor = true
 	n.Start()
 	n.NoExecutor = false
-	s.After(s.around(700*time.Millisecond), func() { s.anyNode().Submit(Transfer(n.Name), func(model.Position, error) {}) })
+	s.offerLead(n)
 }
 
 // skewClock always picks the same writer, so that a majority of the clocks is right.
@@ -339,5 +359,18 @@ func churn(s *scenario, _ *Node) {
 	s.undo(func() {
 		s.gone = append(s.gone, gone)
 		pick(s.Cluster, gone.Terminate, gone.Terminate, gone.Crash, gone.PowerOff)()
+	})
+}
+
+// removeReader freezes one until an operator may take it for dead.
+func removeReader(s *scenario, _ *Node) {
+	const takenForDead = 3200 * time.Millisecond
+	n := pick(s.Cluster, s.Select(func(n *Node) bool { return n.Role == model.Reader })...)
+	n.Pause()
+	s.later(takenForDead, func() {
+		if id := n.ID(); id != 0 {
+			pick(s.Cluster, s.writers()...).Submit(&peerpb.Op{Remove: id}, func(_ model.Position, err error) { s.count("a reader's removal", err) })
+		}
+		s.undo(n.Resume)
 	})
 }

@@ -53,19 +53,29 @@ func (s *scenario) mayRollBack(n *Node, backup Directory) bool {
 	return s.spares(n) || alone && !sole && n.Role == model.Writer && !backup.damaged && backup.id() == n.storedID()
 }
 
-// rollBack favours recent copies, which are the hardest to tell from the real disk.
+// blindfold may keep from a writer the bucket and the peers that could tell it what it has forgotten.
+func (s *scenario) blindfold(n *Node) {
+	if s.chance(0.5) {
+		cutBucket(s, n)
+	}
+	if s.chance(0.5) {
+		pick(s.Cluster, cutOneLink, split, isolate)(s, n)
+	}
+}
+
+// rollBack favours recent copies, which are the hardest to tell from the real disk, and the first,
+// which know of other voters.
 func rollBack(s *scenario, n *Node) {
 	backups := n.disk.backups
 	if len(backups) == 0 {
 		return
 	}
-	if s.chance(0.6) {
-		backups = backups[max(0, len(backups)-3):]
-	}
+	backups = pick(s.Cluster, backups, backups[:min(2, len(backups))], backups[max(0, len(backups)-3):], backups[max(0, len(backups)-3):])
 	if backup := pick(s.Cluster, backups...); s.mayRollBack(n, backup) {
 		pick(s.Cluster, n.Crash, n.PowerOff)()
 		n.RollBack(backup)
 		s.undo(n.Start)
+		s.blindfold(n)
 	}
 }
 
@@ -126,14 +136,9 @@ func (s *scenario) restoreSoon(n *Node, delay time.Duration) {
 	backup := n.Backup()
 	s.later(delay, func() {
 		if s.mayRollBack(n, backup) {
-			if s.chance(0.5) {
-				cutBucket(s, n)
-			}
 			n.RollBack(backup)
 			s.After(s.between(time.Millisecond, 300*time.Millisecond), n.Start)
-			if s.chance(0.5) {
-				pick(s.Cluster, cutOneLink, split)(s, n)
-			}
+			s.blindfold(n)
 		}
 	})
 }

@@ -42,8 +42,8 @@ type Node struct {
 	ReadsFail, OwnsNothing, NoExecutor bool
 	// Served counts the snapshots that it has sent.
 	Served int
-	// With Lags, a writer's loop is held up after every Flush, and not only now and then.
-	Lags bool
+	// Lag, if set, is how long a writer's loop is held up after every Flush.
+	Lag time.Duration
 	// Exit is why its last process ended by itself.
 	Exit error
 
@@ -57,6 +57,8 @@ type Node struct {
 	dark bool
 	// dropsData is set while only small messages leave it.
 	dropsData bool
+	// denied, if set, begins the keys that it may not write.
+	denied string
 	// ambush, if set, is called as a task is about to call the bucket, the log or a peer.
 	ambush func()
 	// removing is set while an operator's request to remove it is open.

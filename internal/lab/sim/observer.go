@@ -103,7 +103,9 @@ func (o observer) Flushed(core *voter.Core) {
 			c.replayLandings(o.node)
 		}
 	}
-	if c.chance(lagChance) || o.node.Lags {
+	if o.node.Lag > 0 {
+		o.busy(c.around(o.node.Lag))
+	} else if c.chance(lagChance) {
 		o.busy(c.around(c.Latency))
 	}
 }

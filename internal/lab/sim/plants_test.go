@@ -84,7 +84,7 @@ var releasedBugs = []plant{
 		{"cluster/voter/ready.go", "c.log.reset(w.Snapshot.Position())\n			c.restore(w.restored)", "c.restore(w.restored)\nc.log.reset(w.Snapshot.Position())"},
 	}},
 	{"a flipped bit opens as a torn write", Disks, nil, []edit{
-		{"storage/log/segment/format.go", "if p.end < p.synced {", "if false {"},
+		{"storage/log/segment/format.go", "if p.end < p.synced {", "if p.mark.end = min(p.mark.end, p.end); false {"},
 		{"storage/log/segment/format.go", "!unwritten(segment[offset:]) && n.payload(segment, offset) == nil", "false"},
 	}},
 	{"a majority's word is enough", Saved, []string{"ARecentCopyInABareMajorityLosesNoSavedChange"}, []edit{
@@ -104,7 +104,7 @@ var releasedBugs = []plant{
 		{"cluster/voter/handover.go", "why != nil &&", `why != nil && why.Name != "disk" && !c.disk.dead(c.awake) &&`},
 	}},
 	{"a leader that cannot commit leads on", Lead, []string{"ALeaderThatCannotCommitGivesWay"}, []edit{
-		{"cluster/lead/judge.go", "r.Stuck ||", ""},
+		{"cluster/lead/judge.go", "r.Stuck || r.BatchWait >= timers.SlowLinks && quicker(r, c)", "false"},
 	}},
 	{"a writer that cannot win bars every election", Lead, []string{"AWriterThatHearsAMajorityAndCannotWinBarsNoElection"}, []edit{
 		{"cluster/trust/restart.go", "s.Now-r.clearedAt < timers.Caution", "true"},
@@ -189,7 +189,7 @@ var missingRules = []plant{
 	{"a restart counts by the voters on its own disk", Disks, nil, []edit{
 		{"cluster/trust/restart.go", "c.Index > voters.Index || ", ""},
 	}},
-	{"a sole writer vouches for itself", Disks, []string{"ACopyOfASoleFoundersDiskCannotGoOnAlone"}, []edit{
+	{"a sole writer vouches for itself", Saved, []string{"ACopyOfASoleFoundersDiskCannotGoOnAlone"}, []edit{
 		{"cluster/trust/restart.go", "Quorums{Configuration: voters}", "Quorums{Configuration: voters, Alone: s.Quorums.Alone}"},
 	}},
 	{"an old disk is set aside though the majority needs it", Lead, []string{"AnOldDiskThatTheMajorityNeedsKeepsItsIDAndCatchesUp"}, []edit{

@@ -14,7 +14,7 @@ var minorityFaults = []fault{
 	crash, powerOff, pause, overload,
 	isolate, cutOneWay, cutOneLink, cutOneLink, cutOneLink, loseLargeMessages, narrowLinks,
 	slowDisk, stallDisk, stallDisk,
-	troubleBucket, throttleBucket, cutBucket, slowBucket,
+	denyWrites, troubleBucket, throttleBucket, cutBucket, slowBucket,
 	hangExecutor, failReads, ownNothing, dropExecutor,
 }
 
@@ -36,6 +36,11 @@ func (s *scenario) demandService() {
 	if s.chance(0.1) {
 		s.demandRefusal(exiles)
 	}
+	if s.chance(0.15) { // Disks this slow still work, and are no excuse for one that hangs.
+		s.slowAllDisks(exiles)
+	} else if s.chance(0.1) {
+		s.demandPatience(exiles)
+	}
 	for _, n := range exiles {
 		if s.chance(0.7) {
 			n.Start()
@@ -47,6 +52,29 @@ func (s *scenario) demandService() {
 	if s.demandAnswer(exiles, leadWithin, s.NewChange) != nil && s.ruled {
 		s.demandMaintenance(exiles)
 	}
+}
+
+// slowAllDisks also keeps them busy for long enough that every writer knows of its strain.
+func (s *scenario) slowAllDisks(exiles []*Node) {
+	sync := s.between(60*time.Millisecond, 120*time.Millisecond)
+	s.onAll(func(n *Node) { n.Sync = sync })
+	s.reviveAll(exiles...)
+	for range 50 {
+		s.send(s.NewChange(), 1)
+		s.Run(60 * time.Millisecond)
+	}
+}
+
+// demandPatience restarts a bare majority beside a slow bucket. That may cost time, and nothing else.
+func (s *scenario) demandPatience(exiles []*Node) {
+	s.note("scenario", "a restart beside a slow bucket")
+	latency := s.between(500*time.Millisecond, 1200*time.Millisecond)
+	s.onAll(func(n *Node) { n.BucketLatency = latency })
+	for _, n := range append([]*Node{pick(s.Cluster, s.healthy(exiles)...)}, exiles...) {
+		n.Crash()
+	}
+	s.demandAnswer(exiles, 3*leadWithin, s.NewChange)
+	s.restoreAll()
 }
 
 // drawMinority mostly includes the leader, whose faults are the hardest to get past.

@@ -20,14 +20,15 @@ const (
 	atSnapshotHint
 	atSnapshotFetch
 	atSnapshotWrite
+	atSnapshotInstall
 	atLedgerWrite
 	turningPoints
 )
 
 var (
-	turningNames = [turningPoints]string{"a vote", "a change of voters", "a snapshot's hint", "a snapshot's fetch", "a snapshot's write", "a write of the ledger"}
+	turningNames = [turningPoints]string{"a vote", "a change of voters", "a snapshot's hint", "a snapshot's fetch", "a snapshot's write", "a fetched snapshot's write", "a write of the ledger"}
 	// commonness is about how often a point comes up each time that it does, so that none drowns the others.
-	commonness = [turningPoints]float64{4, 4, 10, 1, 10, 20}
+	commonness = [turningPoints]float64{4, 4, 10, 1, 10, 0.5, 20}
 )
 
 // reach tells the scenario, if there is one, that these nodes are at a turning point.
@@ -60,10 +61,13 @@ func (s *scenario) strikeAt(point turningPoint, nodes []*Node) {
 	s.backUp(n)
 	s.later(s.between(s.Latency/4, 8*max(s.Latency, s.sync)), func() {
 		s.note(n.Name, "a fault at "+turningNames[point])
-		if s.chance(0.6) {
+		switch {
+		case point == atSnapshotInstall && s.chance(0.7): // Only a loss of power comes between two writes for good.
+			blink(s, n)
+		case s.chance(0.6):
 			pick(s.Cluster, s.faults...)(s, n)
-		} else {
-			pick(s.Cluster, powerOff, stallDisk, isolate, regroup)(s, n)
+		default:
+			pick(s.Cluster, powerOff, blink, stallDisk, crawl, isolate, regroup)(s, n)
 		}
 	})
 }
