@@ -32,7 +32,8 @@ type Member struct {
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	// The latest news of the member, if there is any. A learner passes on the leader's.
 	Report *Report `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
-	// Whether a majority of the voters would be left without it. Always true of a non-voter.
+	// Whether the other voters could save changes without it. A bare majority needs the bucket too.
+	// Always true of a non-voter.
 	SafeToStop    bool `protobuf:"varint,6,opt,name=safe_to_stop,json=safeToStop,proto3" json:"safe_to_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

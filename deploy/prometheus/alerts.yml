@@ -25,6 +25,13 @@ groups:
         annotations:
           summary: No writer leads. Changes and maintenance are refused.
 
+      - alert: KeelsonNoLedger
+        expr: max by (job) (keelson_problems{kind="no_ledger"} and on (job, instance) instance:keelson_witness) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Only a bare majority of the writers is up, and the bucket fails them. Changes are refused.
+
       - alert: KeelsonMaintenanceLate
         expr: max by (job, kind, table) (keelson_maintenance_late_seconds and on (job, instance) instance:keelson_witness) > 300
         for: 5m

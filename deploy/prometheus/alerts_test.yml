@@ -66,6 +66,7 @@ tests:
       - {series: 'keelson_fenced_writes_total{job="k", instance="w1"}', values: 0x10 1x20}
       - {series: 'keelson_problems{job="k", instance="w1", kind="writer_down"}', values: 1x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="halted"}', values: 1x30}
+      - {series: 'keelson_problems{job="k", instance="w1", kind="no_ledger"}', values: 1x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="job_parked"}', values: 2x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="credentials"}', values: 1x30}
     promql_expr_test:
@@ -73,6 +74,7 @@ tests:
         eval_time: 25m
         exp_samples:
           - {labels: '{alertname="KeelsonHalted"}', value: 1}
+          - {labels: '{alertname="KeelsonNoLedger"}', value: 1}
           - {labels: '{alertname="KeelsonNoWriterToSpare"}', value: 1}
           - {labels: '{alertname="KeelsonWriterDown"}', value: 1}
           - {labels: '{alertname="KeelsonWriterSick"}', value: 1}

@@ -18,7 +18,7 @@ const statusInterval = 200 * time.Millisecond
 
 type memberCommand struct {
 	List       memberList       `cmd:"" default:"1" help:"List every member."`
-	SafeToStop memberSafeToStop `cmd:"" help:"Exit with 0 if a majority of the voters would be left without a member, and 3 if not. A bare majority also needs the bucket, which this does not check."`
+	SafeToStop memberSafeToStop `cmd:"" help:"Exit with 0 if the other voters could save changes without a member, and 3 if not. A bare majority also needs the bucket."`
 	Replace    memberReplace    `cmd:"" help:"Replace a writer with a new one that you have started."`
 	Remove     memberRemove     `cmd:"" help:"Remove a member for good, unless the majority needs it."`
 	remote
@@ -113,7 +113,7 @@ func (c *memberSafeToStop) Run(ctx context.Context, s *session) error {
 		if err != nil || m.SafeToStop {
 			return err
 		}
-		return exitError{fmt.Errorf("%s is not safe to stop: the majority needs it (%s)", c.Name, describeVoters(status)), exitAttention}
+		return exitError{fmt.Errorf("%s is not safe to stop: the others could save nothing without it (%s)", c.Name, describeVoters(status)), exitAttention}
 	})
 	if status == nil {
 		return verdict

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
 // What the cluster absorbs by itself, such as one sick writer or a reader that has gone, is no
@@ -23,6 +24,7 @@ const (
 // The kinds of problem.
 const (
 	noLeader       = "no_leader"
+	noLedger       = "no_ledger"
 	notReady       = "not_ready"
 	stale          = "stale"
 	writerDown     = "writer_down"
@@ -40,7 +42,7 @@ const (
 )
 
 var problemKinds = []string{
-	noLeader, notReady, stale, writerDown, writerStalled, writersSick,
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, writersSick,
 	halted, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, clockBehind, badCredentials, unfinished,
 }
 
@@ -59,6 +61,7 @@ func (s *Server) withProblems(status *api.GetStatusResponse) *api.GetStatusRespo
 func problemsOf(status *api.GetStatusResponse) problems {
 	var found problems
 	found.inNode(status)
+	found.inQuorum(status.Members)
 	found.inWriters(status)
 	found.inMaintenance(status)
 	found.inUpgrade(status)
@@ -74,6 +77,21 @@ func (p *problems) inNode(status *api.GetStatusResponse) {
 	}
 	if bound := status.Staleness.AsDuration(); bound > service.MaxStaleness {
 		p.add(stale, "%s may be %v behind, and so may all that it reports.", status.Name, bound.Round(time.Second))
+	}
+}
+
+// inQuorum finds a bare majority that has no bucket. It may keep its leader, and yet saves nothing.
+func (p *problems) inQuorum(members []*api.Member) {
+	var voters roster.Voters
+	for i, m := range members {
+		if m.Voter {
+			voters.New = append(voters.New, uint64(i))
+		}
+	}
+	live := func(i uint64) bool { return members[i].Report.GetLive() }
+	hasBucket := func(i uint64) bool { return live(i) && members[i].Report.Health.GetBucket() < 1 }
+	if len(voters.New) > 0 && voters.Quorum(live) && !strong(voters, live) && !slices.ContainsFunc(voters.New, hasBucket) {
+		p.add(noLedger, "Changes are refused: only a bare majority of the writers is up, and the bucket fails them. Bring back the bucket or one more writer.")
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -59,7 +60,7 @@ func membersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member 
 	for i, m := range sorted {
 		members[i] = &api.Member{
 			Name: m.Name, Role: string(m.Role), Voter: m.Votes(), Address: m.Address,
-			SafeToStop: !m.Votes() || voters.Quorum(func(id uint64) bool { return id != m.ID && keepsUp(reports[id]) }),
+			SafeToStop: !m.Votes() || savesWithout(m.ID, voters, reports),
 		}
 		if report, ok := reports[m.ID]; ok {
 			members[i].Report = reportOf(m.Role, report, furthest)
@@ -67,6 +68,16 @@ func membersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member 
 		}
 	}
 	return members
+}
+
+// savesWithout reports whether the other voters could save changes. A bare majority needs the bucket too.
+func savesWithout(absent uint64, voters roster.Voters, reports map[uint64]roster.Report) bool {
+	left := func(id uint64) bool { return id != absent && keepsUp(reports[id]) }
+	return strong(voters, left) || voters.Quorum(func(id uint64) bool { return left(id) && reports[id].Health.Bucket < 1 })
+}
+
+func strong(voters roster.Voters, in func(id uint64) bool) bool {
+	return trust.Quorums{Configuration: trust.Configuration{Voters: voters}, Alone: len(voters.New) == 1}.Strong(in)
 }
 
 // keepsUp is stricter than Live: a voter with a hung disk, or one that is still catching up, answers

@@ -71,11 +71,24 @@ func TestAWriterIsSafeToStopOnlyIfAMajorityIsLeft(t *testing.T) {
 	}
 }
 
+func TestAWriterIsNotSafeToStopIfThatLeavesABareMajorityWithNoBucket(t *testing.T) {
+	for writers, want := range map[int]bool{3: false, 5: true} {
+		members, reports := fleet(writers, 0)
+		for id, report := range reports {
+			report.Health.Bucket = 1
+			reports[id] = report
+		}
+		if got := membersOf(members, reports)[0].SafeToStop; got != want {
+			t.Errorf("one of %d is safe to stop: %v", writers, got)
+		}
+	}
+}
+
 func TestProblems(t *testing.T) {
 	hours := durationpb.New(2 * time.Hour)
 	sick := func(s *api.GetStatusResponse, writers int) {
 		for _, m := range s.Members[:writers] {
-			m.Report.Health.Sick = "bucket"
+			m.Report.Health.Sick, m.Report.Health.Bucket = "bucket", 1
 		}
 	}
 	for _, c := range []struct {
@@ -94,6 +107,8 @@ func TestProblems(t *testing.T) {
 		{writerStalled, func(s *api.GetStatusResponse) { s.Members[1].Report.Staleness = hours }},
 		{noLeader, func(s *api.GetStatusResponse) { s.Leader, s.Members[1].Report.Staleness = "", hours }},
 		{writersSick, func(s *api.GetStatusResponse) { sick(s, 3) }},
+		{noLedger + " " + writerDown + " " + writersSick, func(s *api.GetStatusResponse) { sick(s, 2); s.Members[2].Report.Live = false }},
+		{writerDown, func(s *api.GetStatusResponse) { sick(s, 1); s.Members[2].Report.Live = false }},
 		{halted, func(s *api.GetStatusResponse) { s.Work.Halted = "rolled back" }},
 		{policyLate, func(s *api.GetStatusResponse) { s.Policies = []*api.Policy{{Late: hours}, {}} }},
 		{jobParked, func(s *api.GetStatusResponse) { s.Work.Jobs = []*api.Job{{State: "parked"}} }},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -39,8 +40,11 @@ func (c *Core) Status() roster.Status {
 func (c *Core) waiting() string {
 	self, member := c.roster.Member(c.Self.ID)
 	switch {
-	case !c.restart.Cleared():
+	case !c.restart.Cleared() && (c.awake < timers.SilentBucket || c.meter.Doubts().Bucket):
 		return "too few writers have answered, and the bucket has not yet vouched for this disk"
+	case !c.restart.Cleared():
+		return "too few of the voters have answered. If every writer is up and connected, their disks are older than " +
+			"the last change of voters, and the cluster must be restored"
 	case !c.restart.Trusted() && c.leader() == nil:
 		return fmt.Sprintf("this disk lacks entry %d, which may have been saved; waiting for a writer that holds it to lead. "+
 			"If none does, the disks have been rolled back, and the cluster must be restored", c.restart.Floor().Index)
