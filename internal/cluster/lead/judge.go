@@ -25,6 +25,8 @@ type Results struct {
 	BatchBytes uint64
 	// Stuck is set if nothing has committed since the last review, and no majority is at work on it.
 	Stuck bool
+	// Unheard is set if, besides, a majority is there and could be at work, but gets no entries.
+	Unheard bool
 	// Behind is set while maintenance that is due fails on this writer.
 	Behind bool
 	// CoolingDown is set while its term is younger than CoolDown.
@@ -41,11 +43,18 @@ type Failing struct {
 	confirm time.Duration
 	// better reports whether the leader fails at this and the candidate does not.
 	better func(Results, Candidate) bool
+	// hopeless, if set, reports whether the leader should go even with no successor in sight.
+	hopeless func(Results) bool
 }
 
 // failings has the gravest first.
 var failings = [...]Failing{
-	{Name: "links", confirm: timers.ConfirmLinks, better: func(r Results, c Candidate) bool { return r.Stuck || r.BatchWait >= timers.SlowLinks && quicker(r, c) }},
+	{
+		Name: "links", confirm: timers.ConfirmLinks,
+		better: func(r Results, c Candidate) bool { return r.Stuck || r.BatchWait >= timers.SlowLinks && quicker(r, c) },
+		// Its followers may be too far behind to lead, and still bar the election of a writer that it cannot hear.
+		hopeless: func(r Results) bool { return r.Unheard },
+	},
 	{Name: "disk", confirm: timers.Confirm, better: func(r Results, c Candidate) bool { return !c.Doubts.Disk && disk.relieved(r, c) }},
 	{Name: "bucket", confirm: timers.ConfirmBucket, better: reachesBucket},
 	{Name: "maintenance", confirm: timers.ConfirmMaintenance, better: func(r Results, c Candidate) bool { return r.Behind && c.Maintains }},
@@ -96,18 +105,21 @@ type Judge struct {
 	since [len(failings)]time.Duration
 }
 
-// Review returns the successor to hand over to, and why, or nil. The successors are ranked.
+// Review returns the successor to hand over to, or zero to leave that to an election, and why, or nil.
+// The successors are ranked.
 func (j *Judge) Review(now time.Duration, own Results, successors []Candidate) (to uint64, why *Failing) {
 	for i := range failings {
 		f := &failings[i]
 		best := slices.IndexFunc(successors, func(c Candidate) bool { return f.better(own, c) })
 		switch {
-		case best < 0:
+		case best < 0 && (f.hopeless == nil || !f.hopeless(own)):
 			j.since[i] = 0
 		case j.since[i] == 0:
 			j.since[i] = now
 		case why == nil && now-j.since[i] >= f.confirm && (!f.Busy || !own.CoolingDown):
-			to, why = successors[best].ID, f
+			if why = f; best >= 0 {
+				to = successors[best].ID
+			}
 		}
 	}
 	return to, why

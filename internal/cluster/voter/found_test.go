@@ -140,3 +140,17 @@ func TestNoLogWinsThatLacksWhatAPeerHasApplied(t *testing.T) {
 	s.Intercept = nil
 	s.AwaitReady(s.Nodes...)
 }
+
+// The follower is too far behind to lead, and gives no vote while it hears heartbeats.
+func TestALeaderWhoseEntriesReachNobodyGoesThoughItSeesNoSuccessor(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	behind, unseen := followers[0], followers[1]
+	behind.Crash()
+	s.Commit(leader).Succeeds(time.Second)
+	s.Drop(raftpb.MsgApp, leader, behind)
+	behind.Start()
+	s.Await("it follows", time.Second, func() bool { return behind.Status().Leader == leader.Name })
+	s.Cut(leader, unseen)
+	s.Cut(unseen, leader)
+	s.AwaitSuccessor(leader, 5*time.Second)
+}

@@ -46,11 +46,16 @@ func (c *Core) reviewResults() {
 		Health: c.meter.Present, Behind: t.behind, CoolingDown: c.awake-t.began < lead.CoolDown(c.roster.Terms, c.wall),
 		Stuck: t.commit == c.hard.GetCommit() && !c.enough(c.atWork), LedgerWait: c.evidence.Wait(c.awake),
 	}
+	own.Unheard = own.Stuck && c.quorums.Quorum(c.live) && !c.quorums.Quorum(c.atWork)
 	own.BatchWait, own.BatchBytes = t.backlog.Review(c.awake, c.last.Index, func(index uint64) bool {
 		return c.quorums.Quorum(func(id uint64) bool { return id == c.Self.ID || c.peers.byID[id].pulse.GetLast().GetIndex() >= index })
 	})
 	t.commit, t.slowLinks = c.hard.GetCommit(), own.BatchWait >= timers.SlowLinks
-	if to, why := t.judge.Review(c.awake, own, c.successors()); why != nil && t.handover == nil && (!why.Busy || c.awake >= t.nextHandover) {
+	switch to, why := t.judge.Review(c.awake, own, c.successors()); {
+	case why == nil || t.handover != nil || why.Busy && c.awake < t.nextHandover:
+	case to == 0:
+		c.stepDown("it sees no successor", reasonSick+why.Name)
+	default:
 		c.beginHandover(handover{cause: cause{reasonSick + why.Name, true}, to: c.peers.byID[to], final: !why.Busy})
 	}
 }
@@ -83,9 +88,7 @@ func (c *Core) steerHandover() {
 			_ = c.handOver("", reasonShutdown) // With nobody to take over, it leads to the end.
 		}
 	case c.awake > h.deadline && h.final:
-		c.Logger.Warn("stepping down, since the handover timed out", "reason", h.reason)
-		c.election.GaveUp(c.awake)
-		c.enterTerm(c.term() + 1)
+		c.stepDown("the handover timed out", h.reason)
 	case c.awake > h.deadline:
 		c.Logger.Warn("the handover timed out", "to", h.to.Name)
 		c.raft.TransferLeader(c.Self.ID)
@@ -95,6 +98,12 @@ func (c *Core) steerHandover() {
 		h.started = true
 		c.raft.TransferLeader(h.to.ID)
 	}
+}
+
+func (c *Core) stepDown(since, reason string) {
+	c.Logger.Warn("stepping down, since "+since, "reason", reason)
+	c.election.GaveUp(c.awake)
+	c.enterTerm(c.term() + 1)
 }
 
 // handoverNote tells the successor why it is to lead.

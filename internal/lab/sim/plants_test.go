@@ -101,7 +101,7 @@ var releasedBugs = []plant{
 		{"cluster/lead/health.go", "Disk: max(disk, m.diskWait)", "Disk: min(max(disk, m.diskWait), maxPeak)"},
 	}},
 	{"a leader whose disk hangs leads on", Lead, []string{"AHungLeaderWithOneBadLinkGivesWay"}, []edit{
-		{"cluster/voter/handover.go", "why != nil &&", `why != nil && why.Name != "disk" && !c.disk.dead(c.awake) &&`},
+		{"cluster/voter/handover.go", "why == nil ||", `why == nil || why.Name == "disk" || c.disk.dead(c.awake) ||`},
 	}},
 	{"a leader that cannot commit leads on", Lead, []string{"ALeaderThatCannotCommitGivesWay"}, []edit{
 		{"cluster/lead/judge.go", "r.Stuck || r.BatchWait >= timers.SlowLinks && quicker(r, c)", "false"},
