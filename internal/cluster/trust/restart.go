@@ -18,6 +18,8 @@ type Answer struct {
 	Term          uint64
 	Last, Applied model.Position
 	Voters        Configuration
+	// Writing is set if Last may not be on its disk yet.
+	Writing bool
 	// Trusted is the peer's own Restart.Trusted.
 	Trusted bool
 }
@@ -51,7 +53,9 @@ type Restart struct {
 	heard, clearedAt time.Duration
 	floor            model.Position
 
-	answers  map[uint64]Answer
+	answers map[uint64]Answer
+	// synced is the newest log that each peer has had on its disk, which may be an old one by now.
+	synced   map[uint64]model.Position
 	records  *Records
 	failures int
 }
@@ -80,12 +84,16 @@ func (r *Restart) Read(records Records, err error) {
 // Hear takes a peer's answer. What a peer has said stands if it then restarts, or falls silent.
 func (r *Restart) Hear(id uint64, a Answer) {
 	if r.answers == nil {
-		r.answers = map[uint64]Answer{}
+		r.answers, r.synced = map[uint64]Answer{}, map[uint64]model.Position{}
 	}
 	before := r.answers[id]
 	a.Term, a.Applied = max(a.Term, before.Term), Newest(a.Applied, before.Applied)
-	if !a.Trusted { // It may be on an old disk by now. Only a trusted log is shorter because Raft cut it.
-		a.Last = Newest(a.Last, before.Last)
+	if !a.Trusted { // Only a trusted log is shorter because Raft cut it.
+		a.Last = Newest(a.Last, r.synced[id])
+	}
+	// A tail that was never synced may go in a power cut. A floor there would bar every election.
+	if !a.Writing || Newer(r.synced[id], a.Last) {
+		r.synced[id] = a.Last
 	}
 	r.answers[id] = a
 }

@@ -154,3 +154,24 @@ func TestALeaderWhoseEntriesReachNobodyGoesThoughItSeesNoSuccessor(t *testing.T)
 	s.Cut(unseen, leader)
 	s.AwaitSuccessor(leader, 5*time.Second)
 }
+
+// The tail was on the paused writer, and on its way to the disk of the one that lost power.
+func TestATailThatAPeerNeverSyncedBarsNoElection(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	stalled, restarted := followers[0], followers[1]
+	stalled.StallDisk(true)
+	s.Commit(leader).Succeeds(time.Second) // So the stalled one will not be trusted either.
+	restarted.Crash()
+	s.Drop(raftpb.MsgApp, leader, restarted)
+	s.Commit(leader)
+	s.Run(promptly)
+	restarted.Start()
+	s.Await("it is cleared", time.Second, func() bool { return restarted.Status().Leader == leader.Name })
+	s.Run(pulseAndAnswer)
+
+	leader.Pause()
+	stalled.PowerOff()
+	stalled.StallDisk(false)
+	stalled.Start()
+	s.Await("the other two elect", 5*time.Second, func() bool { return stalled.Status().Leading || restarted.Status().Leading })
+}
