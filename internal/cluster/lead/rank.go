@@ -14,6 +14,8 @@ type Candidate struct {
 	ID     uint64
 	Health roster.Health
 	Doubts Doubts
+	// Led is the last term that it led, or zero.
+	Led uint64
 	// Lagging is set if it lacks entries that another candidate has.
 	Lagging bool
 	// Crossing is how long its padding took to reach a majority, or zero if it has sent none.
@@ -24,6 +26,8 @@ type Candidate struct {
 
 // Rank sorts the candidates, best first. Lagging counts as much as being sick. The cost is coarse so
 // that noise does not change the order, on which the writers must agree without talking.
+// Among equals, the one that has not led for longest goes first. Otherwise two writers with faults that
+// only a leader shows would pass the lead between them for ever.
 func Rank(candidates []Candidate) {
 	cost := func(c Candidate) float64 {
 		strain := min(c.Health.Strain(), maxPeak)
@@ -32,5 +36,7 @@ func Rank(candidates []Candidate) {
 		}
 		return math.Floor(4 * strain)
 	}
-	slices.SortFunc(candidates, func(a, b Candidate) int { return cmp.Or(cmp.Compare(cost(a), cost(b)), cmp.Compare(a.ID, b.ID)) })
+	slices.SortFunc(candidates, func(a, b Candidate) int {
+		return cmp.Or(cmp.Compare(cost(a), cost(b)), cmp.Compare(a.Led, b.Led), cmp.Compare(a.ID, b.ID))
+	})
 }

@@ -82,7 +82,7 @@ func (c *Core) eligible() bool { return c.restart.Trusted() && !c.leaving && c.q
 func (c *Core) candidates() (ranked []lead.Candidate, leaderless int) {
 	longest, logs := c.last, map[uint64]model.Position{}
 	if c.eligible() {
-		ranked, logs[c.Self.ID] = append(ranked, lead.Candidate{ID: c.Self.ID, Health: c.meter.Peak()}), c.last
+		ranked, logs[c.Self.ID] = append(ranked, lead.Candidate{ID: c.Self.ID, Led: c.abandoned, Health: c.meter.Peak()}), c.last
 	}
 	for _, p := range c.peers.all {
 		if p.present() && p.pulse.GetLeader() == raft.None {
@@ -108,7 +108,7 @@ func (c *Core) standsBy(p *peer) bool {
 
 func candidate(p *peer) lead.Candidate {
 	return lead.Candidate{
-		ID: p.ID, Health: p.pulse.GetHealth().Model(), Crossing: time.Duration(p.pulse.GetCrossing()), Maintains: p.pulse.GetMaintains(),
+		ID: p.ID, Led: p.abandoned, Health: p.pulse.GetHealth().Model(), Crossing: time.Duration(p.pulse.GetCrossing()), Maintains: p.pulse.GetMaintains(),
 		Doubts: lead.Doubts{Disk: p.pulse.GetDiskInDoubt(), Bucket: p.pulse.GetBucketInDoubt()},
 	}
 }

@@ -175,3 +175,14 @@ func TestATailThatAPeerNeverSyncedBarsNoElection(t *testing.T) {
 	stalled.Start()
 	s.Await("the other two elect", 5*time.Second, func() bool { return stalled.Status().Leading || restarted.Status().Leading })
 }
+
+func TestTheLeadDoesNotComeBackToAWriterWhileOthersHaveNotHadIt(t *testing.T) {
+	s, _, _ := start(t, writers(5))
+	led := map[*sim.Node]bool{}
+	for range 4 {
+		led[s.Leader()] = true
+		s.Ask(s.Leader(), sim.Transfer("")).Succeeds(time.Second)
+		s.Run(time.Second)
+		equal(t, "it has led before", led[s.Leader()], false)
+	}
+}
