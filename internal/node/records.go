@@ -51,7 +51,7 @@ func (w *writer) keepWitness(ctx context.Context) error {
 
 		due := func() time.Time {
 			if err != nil || w.doubts.Load().Bucket {
-				return began.Add(2 * timers.Retry)
+				return began.Add(timers.Retry)
 			}
 			return began.Add(timers.Witness / 2)
 		}

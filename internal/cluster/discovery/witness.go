@@ -112,7 +112,11 @@ func (k *Keeper) Raise(ctx context.Context, now Progress) (err error) {
 	}
 	k.own.raise(now)
 	k.own.Count++
-	if k.etag, err = write(ctx, k.store, key, k.own, k.etag); errors.Is(err, bucket.ErrPrecondition) {
+	etag, err := write(ctx, k.store, key, k.own, k.etag)
+	if errors.Is(err, bucket.ErrThrottled) {
+		return err // The ETag stays. To read it again would give each retry two chances to be throttled.
+	}
+	if k.etag = etag; errors.Is(err, bucket.ErrPrecondition) {
 		return nil // The bucket works, and took another attempt of this writer's. The next raise reads that.
 	}
 	return err

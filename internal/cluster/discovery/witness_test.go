@@ -1,6 +1,8 @@
 package discovery_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -54,5 +56,37 @@ func TestOfTwoWritesOfTheLedgerOneWinsAndTheOtherLearnsOfIt(t *testing.T) {
 		if err != nil || stands.Owner != 1 || stands.ETag == "" {
 			t.Fatalf("process %d is told %+v, %v", owner, stands, err)
 		}
+	}
+}
+
+// throttling refuses reads while that is set, and so many writes.
+type throttling struct {
+	bucket.Store
+	reads  bool
+	writes int
+}
+
+func (s *throttling) Get(ctx context.Context, key string) ([]byte, string, error) {
+	if s.reads {
+		return nil, "", bucket.ErrThrottled
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func (s *throttling) Swap(ctx context.Context, key string, body []byte, etag string) (string, error) {
+	if s.writes--; s.writes >= 0 {
+		return "", bucket.ErrThrottled
+	}
+	return s.Store.Swap(ctx, key, body, etag)
+}
+
+func TestAThrottledRaiseIsRetriedWithoutARead(t *testing.T) {
+	store := &throttling{Store: bucket.NewMemory(time.Now)}
+	keeper := discovery.NewKeeper(store, discovery.Witness{Writer: 1})
+	first := keeper.Raise(t.Context(), discovery.Progress{})
+	store.reads, store.writes = true, 1
+	second, third := keeper.Raise(t.Context(), discovery.Progress{}), keeper.Raise(t.Context(), discovery.Progress{})
+	if first != nil || !errors.Is(second, bucket.ErrThrottled) || third != nil {
+		t.Fatalf("got %v, %v and %v; want only the second to fail", first, second, third)
 	}
 }
