@@ -24,8 +24,9 @@ const (
 	Retry = 100 * ms
 	// Witness is how often a writer writes its witness to the bucket.
 	Witness = time.Second
-	// Hedge is when a call for a witness or the ledger that has no answer yet is made again.
-	Hedge = 400 * ms
+	// Hedge is when a call for a witness or the ledger that has no answer yet is made again. Many
+	// must fit into SlowBucket, or a few lost requests in a row would move the lead.
+	Hedge = 150 * ms
 )
 
 // When a peer is gone.
