@@ -28,7 +28,7 @@ nothing is elected, committed, applied, fed to a reader or read without it, and 
 | Shrink a set of in-sync writers through the bucket, as Kafka does | Argued. It would make a bare majority fast again after one write, but then both disks must always be heard, and an ordinary power cut in a bare majority may not elect. |
 | Cut an acknowledgement down to the proven index | Argued. It is one more forged message. |
 | Gate pre-votes too, to reserve the term early | Built, and wrong. A pre-vote that was abandoned left the ledger a term ahead, and deposed a healthy leader whenever it next needed the ledger. With a bucket at 80 ms, a handover in a bare majority took 98 terms in 20 s. |
-| Wait out a slow call to the bucket, with a timeout that doubles | Built, and wrong. With 10% of calls failing or hanging, 9 of 40 restarts took over 10 s, and the worst 54 s. A second call now starts beside the first after 400 ms, and the first answer wins. |
+| Wait out a slow call to the bucket, with a timeout that doubles | Built, and wrong. With 10% of calls failing or hanging, 9 of 40 restarts took over 10 s, and the worst 54 s. A second call now starts beside the first after 150 ms, and the first answer wins. |
 | **Hold messages; one ledger** | Chosen. |
 
 ## What it costs

@@ -17,19 +17,35 @@ task ends by a panic where it waits.
 
 **One oracle, not a search.** The simulator sees every apply, so it keeps the one true log and its own state machine, and checks each
 answer as it is given. A read is linearizable if its index is at least what was saved when it began. No history is searched, and a run
-stops at the faulty step. "Durable on a majority" is checked at the commit itself, so a missing fsync needs no power loss to show.
+stops at the faulty step. An entry's evidence is checked at the commit itself, with arithmetic of the checker's own, so a missing fsync
+or a missing write of the ledger needs no power loss to show.
 
-**Few kinds of fault to a seed.** Each seed draws 2 to 11 kinds, and its own latencies, log tail and size. Some also strike just as a vote,
-a handover or a change of voters is on the wire. After the storm a minority stays in trouble while the rest must save a change in 10 s.
-Healing everything at once would have hidden the stall of seed 295 below.
+**Few kinds of fault to a seed.** Each seed draws 2 to 11 kinds, and its own latencies, log tail, batches and size. Healing everything at
+once would have hidden the stall of seed 295 below, so a seed has phases:
+
+| Phase | Seeds | What is demanded, besides the checks that always run |
+|---|---|---|
+| One fault that all writers share, or a follower's restart | 15% | No new term |
+| A storm, by the clock and at votes, changes of voters, snapshots and writes of the ledger | all | |
+| Within it a duel: each election draws who gets the entries, whose disk stalls, and who hears whom | 40% | |
+| No minority and no bucket | 10% | Each writer saves or refuses |
+| A minority with any mix of faults | all | A client is told of a saved change in 10 s. A due rollup lands within 10 s of the one before it |
+| Calm | all | All work is done, and every table is right |
+| A majority or all are rolled back, past what the witnesses name | 10% | A refusal. With the bucket down, a halt once it is back |
+
+**What is excused.** A saved entry may be lost only if two or more of the voters that held it are on old disks at once, and only if no
+rolled-back writer voted against what a peer or the bucket had shown it. The cluster must then halt if the bucket or any writer's state still
+names a lost entry. A leader that applied an entry, and lost power before it wrote its commit index, leaves no such trace.
 
 **Cost.** The first version took 0.37 CPU-seconds a seed and simulated 48 s, most of it waiting for rollups of windows in the future.
 Without that wait, and with a hand copy of the node, it took 0.078 on today's machine (300 seeds). With the real node it takes 0.14
-(4,000 seeds), and simulates 10 s. The profile is flat.
+(4,000 seeds), and simulates 10 s. With these phases and up to 7 writers it takes 0.25, measured at a load average of 25 to 80
+(10,000 seeds). Comparing Raft's voters with the roster at every flush was 23% of a run; it is now done when the applied index moves, since
+nothing else changes either. The rest of the profile is flat.
 
 ## The copy that it ran at first
 
-For its first 100,000 seeds the simulator ran only the Cores. The loops around them were mirrored by hand, and had drifted:
+For its first 100,000 seeds the simulator ran only the Cores. The loops around them were a copy, since deleted, which had drifted:
 
 | The copy | The node | What running the node showed |
 |---|---|---|
@@ -44,13 +60,15 @@ For its first 100,000 seeds the simulator ran only the Cores. The loops around t
 One check had to move. Messages to two peers leave on two connections in any order, so an acknowledgement seemed to follow a later vote
 (7 of 300 seeds). Votes are now checked as the Core sends them.
 
-**Why 100,000 seeds missed what a review found.** The last two reasons are judgements from reading, not experiments.
+**Why 100,000 seeds missed what a review found.** The last three reasons are judgements from reading, not experiments.
 
 - *The code was not run:* Pebble's recovery, the probe, and the wait between terms.
 - *The fault could not be said.* No bit flipped, no executor hung, no address changed, and no link had a bandwidth.
 - *The fault was excused.* An old copy that the witnesses would have passed was wiped by the simulator, and no more than a minority of the
   disks was ever old.
 - *The check asked too little.* One committed change counted as service, so a leader that answered nobody or landed nothing passed.
+- *Terms were long.* A fault came every 0.1 to 1 s and lasted for seconds. Raft's Figure 8 needs several short terms in a row, each of whose
+  leaders reaches a different few.
 - *The window was never open.* Batches had their production size, 512 KiB, so Raft's unstable log and the entries waiting to be applied were
   almost always empty when a snapshot or a change of voters came.
 
@@ -109,6 +127,37 @@ outlives a start over, an exit remembered after a wipe, an unconfirmed leap of t
 maintenance for an orphan, and withholding the witnesses from a copy that they cannot detect, which stalled elections. That copy is now treated
 as if it had been older than its witness. A review found that this also excused a copy that really was older, which now fails the run.
 
+## What the wider search found
+
+These came from about 35,000 seeds, run on the rules of [old-disks.md](old-disks.md) and [lead.md](lead.md). With one old disk, no seed lost
+a saved change. Each fix has a test that was seen to fail without it; most are in `voter/found_test.go`.
+
+| Schedule | Cause | Fix |
+|---|---|---|
+| Writers all move, and a dead process's pulse arrives late | The first word from a peer fixed its address | An absent peer's address may be corrected |
+| Two followers move | Only a writer with no leader looks in the bucket, so they never met | Pulses also go to the roster's address |
+| Two stale writers each report the other as fresh | A learner moved once a round trip, and sent its open requests again each time: 22,000 copies in 7 s | A new feed is kept for 300 ms |
+| Of two voters, one returns from a copy that knows only the other | It seemed dispensable by its own old roster, and started over. No majority was left | The leader says whether it can be replaced |
+| A leader's entries stop getting through, with the followers at different indexes | An index had its evidence and did not commit, and its acknowledgement passed for progress for ever | Progress is what is beyond the evidence |
+| Its one follower is too far behind to lead, and the third writer is cut from it | It saw no successor, and the follower refused its vote while it heard heartbeats | It steps down all the same |
+| A peer names a tail that its stalled disk never syncs, and loses power | The floor of a restarted writer stayed at that tail, and nobody led | Only a synced log is remembered |
+| One writer loses its entries, and another cannot read data | Each looks healthy as a follower, so they passed the lead between them | Among equals, the one that has not led for longest is first |
+| In a bare majority, each of the leader's writes of the ledger takes 0.7 s | No one wait reached 1 s, and a rollup took over 10 | The mean wait counts too |
+| A leader cannot read data, and a compactor replaces the files during the trial | The rehearsal read collected files, and failed on healthy followers | Each repeat reads the live files |
+| The bucket throttles 30% for everyone | A retry of the witness was two requests, and seven failed in a row | It is one, and comes after 100 ms |
+| A bare majority, and 10% of everyone's requests go wrong (a script, once the last fix had changed its dice) | Three lost requests, at 400 ms each, moved the lead | The second call starts after 150 ms |
+| All are rolled back with the bucket down, which returns after the log has been trimmed | The witnesses were compared only with entries still held, so nothing halted | The first entry of each term is remembered |
+| All five are rolled back with the bucket down, and a peer shows a longer applied log after a voter is trusted | Trust ended the floor | No log wins that lacks an entry known to be saved |
+
+The two about the bucket lower a probability, and do not make it zero.
+
+Four failures were the search's own, and were put right there:
+
+- Two entries in flight, one to a message, carry less than the load offers. A seed now gets tiny messages or a tiny window.
+- It rolled back a sole voter, whose disk is a majority. That cluster halts and says so.
+- It gave a rollup 10 s behind a backlog that was landing once a second. The time now counts from the table's last rollup.
+- A flip in the format of a snapshot's header reads as a newer build's work. The writer exits and says so, and the run replaces its directory.
+
 ## Planted bugs
 
 `planted_test.go` patches the source through `go test -overlay` and demands a failure of the right check. With the real node all 17 are caught, 11 of them
@@ -119,7 +168,7 @@ before there were faults that aim at forgotten acknowledgements and votes; they 
   So the simulator hands each new leader the old one's last landings, as a forwarded request would.
 - **Two plants were not caught by 5,000 seeds.** One lets `Testify` pass a disk that is behind its witness; the probe makes the same comparison
   sooner, so a unit test covers it. The other votes again in the term of a lost vote. It needs two candidates in one term, which ranked
-  successors make rare. Looking for why led to the P6 bug above. `TestALostVoteIsNotCastAgain` catches both, but random seeds are weak here.
+  successors make rare. Looking for why led to the P6 bug above. A script caught both. A vote may now be cast again, and elects nobody by itself ([old-disks.md](old-disks.md)).
 
 Of 18 rules taken out one at a time, four survived the scripted tests. Their scenarios were too gentle, and were rewritten or added.
 
@@ -136,12 +185,12 @@ The tests are in `internal/cluster/voter`, less the prefix `Test`. [raft-mechani
 | Partial partitions | `OneBadLinkCausesNoElection`, `AnIsolatedLeaderStepsDownAndRefuses` |
 | Heartbeats alone keep a leader; there is no call to step down | `ALeaderWhoseHeartbeatsAloneGetThroughGivesUp`, `ASickLeaderHandsOverOnceAndStaysAway` |
 | A paused leader still says that it leads; missed ticks come in a burst | `ALeaderThatWakesFromAPauseDecidesNothing`, `FollowersThatWakeFromAPauseBlameNobody` |
-| Timeouts and split votes | `TheNamedSuccessorTakesOverInOneTerm`, `WritersThatDisagreeOnTheirRanksStillElect`, `PatienceFitsTheJitterSeen` |
+| Timeouts and split votes | `TheFirstInRankTakesOverInOneTerm`, `WritersThatDisagreeOnTheirRanksStillElect`, `PatienceFitsTheJitterSeen` |
 | A change is dropped in silence; several changes go joint | `JoinsSurviveAFaultAtEachChange` |
 | A change with no type adds a voter; an invalid one panics; the veto | `AConfigurationEntryDoesOnlyWhatTheRosterAllows` |
 | The automatic leave stalls | `AJointConfigurationIsLeftAfterAFailedTransfer` |
 | A removed leader leads on; a removed node never hears | `ALeaderHandsOverBeforeItIsRemoved`, `AWriterRemovedInItsAbsenceIsToldAndDisturbsNobody` |
-| The commit index is safety state | `AReplacementThatIsReadyStaysSettledThroughARestart`, `AWriterThatMissedTheCommitOfASettlementLearnsItWithoutALeader` |
+| The commit index is safety state | `AReplacementThatIsReadyStaysSettledThroughARestart`, `TheLongestLogKnowsOfASettlement` |
 | A transfer drops proposals | `ChangesWaitOutATransfer` |
 | The call to campaign is lost, or late | `ALostCallToCampaignCostsOneTimeoutAndALateOneNothing` |
 | A transfer behind a change is lost; transfers put off the quorum check | `ATransferRightBehindAChangeOfVotersSucceeds`, `TransfersDoNotKeepAnIsolatedLeaderInOffice` |
@@ -167,6 +216,6 @@ These do not apply, or every test would show them:
 
 ## What it does not cover
 
-Damaged files, full disks, the log of level 1, the frames and the HTTP upgrade, TLS, a restore, two live processes on one directory, monotonic clocks that run at different rates, and
-large catalogs. Code takes no time, so it says nothing of speed. Faults stay within the promises: at most a minority of lost disks, one wrong
-clock, and no old copy that only the witnesses could clear.
+Full disks, the log of level 1, the frames and the HTTP upgrade, TLS, a restore, two live processes on one directory, monotonic clocks that run
+at different rates, and large catalogs. Code takes no time and tasks never overlap, so it says nothing of speed or of data races. In the storm,
+faults stay within the promises: one old disk whatever else is wrong, at most a minority of old, damaged or lost ones, and one wrong clock.
