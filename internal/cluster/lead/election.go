@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -24,58 +25,52 @@ type Election struct {
 	// gaveUp is when this writer last gave up a term of its own, or zero.
 	gaveUp time.Duration
 
-	// vacancy is nil while there is a leader.
-	vacancy *vacancy
+	vacancy
 }
 
+// vacancy is the time without a leader. It is zero while there is one.
 type vacancy struct {
-	// The candidate of rank r stands at opens + r*turn.
-	began, opens, turn time.Duration
-	// ballot is the time that the last vote was given.
-	ballot time.Duration
-	// again is when this writer asks again, and allies counts the leaderless peers when it last asked.
+	// opens is when the first candidate stands, and ballot is the time that the last vote was given.
+	opens, ballot time.Duration
+	// again is when this writer asks again, and allies is what Stand was told when it last asked.
 	again  time.Duration
 	allies int
 }
 
 // Heard reports a word from the leader, and returns the silence that it ends.
 func (e *Election) Heard(now time.Duration) (silence time.Duration) {
-	silence, e.heard, e.vacancy = now-e.heard, now, nil
+	silence, e.heard, e.vacancy = now-e.heard, now, vacancy{}
 	return silence
 }
 
 // Survived reports a silence after which the leader proved to be alive, so that the next one like it
 // costs no election. One far beyond the patience was a real fault, and teaches nothing.
 func (e *Election) Survived(now, silence time.Duration) {
-	if silence > e.recentJitter(now) && silence < 3*e.Patience(now)/2 {
+	if patience := e.Patience(now); 2*silence > patience && silence < 3*patience/2 {
 		e.jitter, e.jitterAt = silence, now
 	}
 }
 
-// Patience is how long a leader may be silent.
+// Patience is how long a leader may be silent: twice the jitter that is still remembered.
 func (e *Election) Patience(now time.Duration) time.Duration {
-	return min(max(timers.MinSilence, 2*e.recentJitter(now)), timers.MaxSilence)
-}
-
-func (e *Election) recentJitter(now time.Duration) time.Duration {
-	return time.Duration(float64(e.jitter) * math.Exp2(-ratio(now-e.jitterAt, jitterHalfLife)))
+	jitter := time.Duration(float64(e.jitter) * math.Exp2(-ratio(now-e.jitterAt, jitterHalfLife)))
+	return min(max(timers.MinSilence, 2*jitter), timers.MaxSilence)
 }
 
 // Gone reports whether the leader has been silent for too long. Where every candidate is starved of
 // CPU, the leader is probably no worse, and gets all the time that there is.
 func (e *Election) Gone(now time.Duration, allStarved func() bool) bool {
 	silence := now - e.heard
-	return silence >= timers.MaxSilence || silence >= timers.MinSilence && silence >= e.Patience(now) && !allStarved()
+	return silence >= timers.MaxSilence || silence >= e.Patience(now) && !allStarved()
 }
 
 // Voted gives a vote, for this writer or another, time to be counted. Writers that disagree on their
 // ranks could split every vote in step, so from the second vote on each also waits a random time.
 func (e *Election) Voted(now time.Duration, random uint64) {
-	v := e.vacant(now)
-	v.ballot = min(max(timers.MinBallot, 2*v.ballot), timers.MaxBallot)
-	v.opens, v.turn = now+v.ballot, v.ballot/2
-	if v.ballot > timers.MinBallot {
-		v.opens += time.Duration(random % uint64(v.turn))
+	e.ballot = min(max(timers.MinBallot, 2*e.ballot), timers.MaxBallot)
+	e.opens = now + e.ballot
+	if e.ballot > timers.MinBallot {
+		e.opens += time.Duration(random % uint64(e.ballot/2))
 	}
 }
 
@@ -84,25 +79,18 @@ func (e *Election) Voted(now time.Duration, random uint64) {
 // the only log that can win.
 func (e *Election) GaveUp(now time.Duration) { e.gaveUp = now }
 
-// Stand reports whether a writer with no leader should now ask for votes. allies counts the peers
-// that have no leader either. A peer that still had one ignored the last request, so each new ally
+// Stand reports whether a writer with no leader should now ask for votes. allies grows with the
+// peers that have no leader either. A peer that still had one ignored the last request, so each new ally
 // is asked at once.
 func (e *Election) Stand(now time.Duration, rank, allies int) bool {
-	v := e.vacant(now)
-	turn := v.opens + time.Duration(rank)*v.turn
+	e.opens = cmp.Or(e.opens, now)
+	turn := e.opens + time.Duration(rank)*max(timers.Turn, e.ballot/2)
 	if e.gaveUp != 0 { // The rest shrinks, so that of two such writers the one that failed last stands last.
-		turn += time.Duration(float64(timers.Rest) * max(0, 1-ratio(v.began-e.gaveUp, timers.Forgiven)))
+		turn += time.Duration(float64(timers.Rest) * max(0, 1-ratio(e.opens-e.gaveUp, timers.Forgiven)))
 	}
-	if now < turn || now < v.again && allies <= v.allies {
+	if now < turn || now < e.again && allies <= e.allies {
 		return false
 	}
-	v.again, v.allies = now+2*timers.Turn, allies
+	e.again, e.allies = now+2*timers.Turn, allies
 	return true
-}
-
-func (e *Election) vacant(now time.Duration) *vacancy {
-	if e.vacancy == nil {
-		e.vacancy = &vacancy{began: now, opens: now, turn: timers.Turn}
-	}
-	return e.vacancy
 }

@@ -45,15 +45,15 @@ type Meter struct {
 	lastWrite float64
 	// wrote and reached are set once a write to the disk, and a call to the bucket, have succeeded.
 	wrote, reached bool
-	// calling is set from the start of a call to the bucket until one succeeds, and called is when.
+	// calling is set from the start of a call to the bucket until one succeeds, and bucketWait is for how long.
 	calling, failed bool
-	called          time.Duration
+	bucketWait      time.Duration
 }
 
 // Sample is what a writer sees at one tick.
 type Sample struct {
-	// Elapsed is the time since the last tick, pauses included.
-	Now, Elapsed time.Duration
+	// Elapsed is the time since the last tick, and Awake is that time without the pauses.
+	Elapsed, Awake time.Duration
 	// DiskWait is how long the disk has been at its present write. LedgerWait is how long entries
 	// that a majority holds have waited for their evidence.
 	DiskWait, LedgerWait time.Duration
@@ -70,9 +70,12 @@ func (m *Meter) Tick(s Sample) {
 	m.lostTime += weight * (ratio(max(0, s.Elapsed-2*timers.Tick), s.Elapsed) - m.lostTime)
 	m.diskWait += weight * (min(disk/sickWait, maxPeak) - m.diskWait)
 	m.ledgerWait += weight * (min(ratio(s.LedgerWait, timers.SlowBucket)/sickWait, maxPeak) - m.ledgerWait)
+	if m.calling {
+		m.bucketWait += s.Awake
+	}
 	m.Present = roster.Health{
 		CPU: m.lostTime / sickLostTime, Disk: max(disk, m.diskWait),
-		Bucket: max(ratio(max(m.bucketWait(s.Now), s.LedgerWait), timers.SlowBucket), m.ledgerWait),
+		Bucket: max(ratio(max(m.bucketWait, s.LedgerWait), timers.SlowBucket), m.ledgerWait),
 	}
 	if s.Load > 0 { // false for NaN
 		m.Present.Load = min(s.Load, maxPeak)
@@ -94,16 +97,14 @@ func (m *Meter) Wrote(took time.Duration) {
 }
 
 // Calling reports the start of a call to the bucket.
-func (m *Meter) Calling(now time.Duration) {
-	if !m.calling {
-		m.calling, m.called = true, now
-	}
-}
+func (m *Meter) Calling() { m.calling = true }
 
 // Called reports its end.
 func (m *Meter) Called(err error) {
-	if m.calling, m.failed, m.reached = err != nil, err != nil, m.reached || err == nil; m.failed {
+	if m.failed = err != nil; m.failed {
 		m.peak.Bucket = max(m.peak.Bucket, failedCall)
+	} else {
+		m.reached, m.calling, m.bucketWait = true, false, 0
 	}
 }
 
@@ -117,13 +118,6 @@ type Doubts struct{ Disk, Bucket bool }
 // Doubts returns this writer's.
 func (m *Meter) Doubts() Doubts {
 	return Doubts{Disk: !m.wrote, Bucket: !m.reached || m.failed || m.Present.Bucket >= 1/bucket.margin}
-}
-
-func (m *Meter) bucketWait(now time.Duration) time.Duration {
-	if !m.calling {
-		return 0
-	}
-	return now - m.called
 }
 
 func combine(a, b roster.Health, f func(a, b float64) float64) roster.Health {

@@ -29,7 +29,7 @@ type Results struct {
 	Unheard bool
 	// Behind is set while maintenance that is due fails on this writer.
 	Behind bool
-	// CoolingDown is set while its term is younger than CoolDown.
+	// CoolingDown is set while its term is younger than CoolDown, and just after a handover that failed.
 	CoolingDown bool
 }
 

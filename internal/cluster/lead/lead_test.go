@@ -139,11 +139,9 @@ func TestPatienceLearnsFromNearMissesOnly(t *testing.T) {
 
 func TestTheMeterRemembersAPeakAndCapsOnlyThat(t *testing.T) {
 	var m Meter
-	now := time.Duration(0)
 	run := func(d time.Duration, s Sample) {
-		for end := now + d; now < end; {
-			now += timers.Tick
-			s.Now, s.Elapsed = now, timers.Tick
+		for range d / timers.Tick {
+			s.Elapsed, s.Awake = timers.Tick, timers.Tick
 			m.Tick(s)
 		}
 	}
@@ -153,7 +151,7 @@ func TestTheMeterRemembersAPeakAndCapsOnlyThat(t *testing.T) {
 			t.Fatalf("%s: got %.2f, want %.2f", what, got, want)
 		}
 	}
-	m.Calling(now)
+	m.Calling()
 	m.Called(errors.New("503"))
 	near("one failed call", m.Peak().Bucket, failedCall)
 	run(time.Minute, Sample{Load: math.NaN()})

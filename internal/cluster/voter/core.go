@@ -125,8 +125,11 @@ type Core struct {
 
 	meter    lead.Meter
 	election lead.Election
-	// cause goes into the record of terms if this node is the next to win.
-	cause cause
+	// reason goes into the record of terms if this node is the next to win.
+	reason string
+	// padded is when this node sent the other followers padding, and crossing is how long that took to
+	// reach a majority. Each is zero until then.
+	padded, crossing time.Duration
 	// leading is nil unless this node leads, and abandoned is the last term that it has stopped leading.
 	leading   *leading
 	abandoned uint64
@@ -149,7 +152,7 @@ func New(cfg Config, stored Stored, now time.Time) (*Core, error) {
 	}
 	cfg.Tail, cfg.Batches = cmp.Or(cfg.Tail, DefaultTail), cmp.Or(cfg.Batches, defaultBatches)
 	c := &Core{
-		Config: cfg, now: now, wall: now, cause: cause{reason: reasonStart},
+		Config: cfg, now: now, wall: now, reason: reasonStart,
 		evidence: trust.Evidence{Boot: cfg.Boot},
 		requests: requests.Queue{Node: cfg.Self.Name, MaxCount: maxRequests, MaxBytes: maxRequestBytes},
 	}
@@ -192,9 +195,10 @@ func New(cfg Config, stored Stored, now time.Time) (*Core, error) {
 func (c *Core) Tick(now, wall time.Time, load float64) {
 	elapsed := now.Sub(c.now)
 	c.now, c.wall = now, wall
-	c.awake += min(elapsed, maxStride)
+	stride := min(elapsed, maxStride)
+	c.awake += stride
 
-	sample := lead.Sample{Now: c.awake, Elapsed: elapsed, DiskWait: c.disk.wait(c.awake), Load: load}
+	sample := lead.Sample{Elapsed: elapsed, Awake: stride, DiskWait: c.disk.wait(c.awake), Load: load}
 	if c.leading != nil {
 		sample.LedgerWait = c.evidence.Wait(c.awake)
 	}

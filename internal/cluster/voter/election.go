@@ -3,6 +3,7 @@ package voter
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,12 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// cause is why a term began, for the record.
-type cause struct {
-	reason    string
-	forHealth bool
-}
-
+// Why a term began, for the record.
 const (
 	reasonStart = "start"
 	// The leader was gone.
@@ -33,6 +29,8 @@ const (
 	reasonShutdown = "shutdown"
 	reasonRemoval  = "removal"
 )
+
+func forHealth(reason string) bool { return strings.HasPrefix(reason, reasonSick) }
 
 // leader returns the peer that leads, or nil. Raft follows any message of the term, even one that
 // arrives after its sender has said that it no longer leads. To pass changes to that peer would leave
@@ -53,12 +51,12 @@ func (c *Core) heardLeader(m *raftpb.Message) {
 		c.election.Survived(c.awake, silence)
 		c.Logger.Info("the leader was silent", "for", silence, "patience", c.election.Patience(c.awake))
 	}
-	c.cause = cause{reason: reasonSilence}
+	c.reason = reasonSilence
 }
 
 func (c *Core) reviewLeader() {
 	allStarved := func() bool {
-		candidates, _ := c.candidates()
+		candidates := c.candidates()
 		return len(candidates) > 0 && !slices.ContainsFunc(candidates, func(x lead.Candidate) bool { return x.Health.CPU < 1 })
 	}
 	if c.lead != raft.None && c.election.Gone(c.awake, allStarved) {
@@ -71,47 +69,54 @@ func (c *Core) reviewLeader() {
 
 func (c *Core) forgetLeader(reason string) {
 	_ = c.raft.ForgetLeader() // It cannot fail.
-	c.cause = cause{reason: reason}
+	c.reason = reason
 }
 
 // eligible reports whether this node could lead the next term.
 func (c *Core) eligible() bool { return c.restart.Trusted() && !c.leaving && c.quorums.Has(c.Self.ID) }
 
-// candidates ranks the voters that could lead the next term, and counts the peers with no leader.
-// Only the logs of those are compared, since the others' are still growing.
-func (c *Core) candidates() (ranked []lead.Candidate, leaderless int) {
-	longest, logs := c.last, map[uint64]model.Position{}
-	if c.eligible() {
-		ranked, logs[c.Self.ID] = append(ranked, lead.Candidate{ID: c.Self.ID, Led: c.abandoned, Health: c.meter.Peak()}), c.last
+// candidates ranks the voters that could take over from the leader, or from none.
+func (c *Core) candidates() (ranked []lead.Candidate) {
+	if c.leading == nil && c.eligible() {
+		ranked = append(ranked, lead.Candidate{ID: c.Self.ID, Led: c.abandoned, Health: c.meter.Peak(), Lagging: c.outrun(c.last)})
 	}
 	for _, p := range c.peers.all {
-		if p.present() && p.pulse.GetLeader() == raft.None {
-			leaderless++
-			logs[p.ID] = p.pulse.GetLast().Model()
+		if c.standsBy(p) {
+			ranked = append(ranked, lead.Candidate{
+				ID: p.ID, Led: p.abandoned, Health: p.pulse.GetHealth().Model(), Lagging: c.lags(p),
+				Crossing: time.Duration(p.pulse.GetCrossing()), Maintains: p.pulse.GetMaintains(),
+				Doubts: lead.Doubts{Disk: p.pulse.GetDiskInDoubt(), Bucket: p.pulse.GetBucketInDoubt()},
+			})
 		}
-		if p.ID != c.lead && c.standsBy(p) {
-			ranked, longest = append(ranked, candidate(p)), trust.Newest(longest, logs[p.ID])
-		}
-	}
-	for i, x := range ranked {
-		log, final := logs[x.ID]
-		ranked[i].Lagging = final && trust.Newer(longest, log)
 	}
 	lead.Rank(ranked)
-	return ranked, leaderless
+	return ranked
 }
 
-// standsBy reports whether a peer could take the lead at once.
+// standsBy reports whether a peer could take the lead at once. A leader can hand over only to its own follower.
 func (c *Core) standsBy(p *peer) bool {
-	return p.live() && p.pulse.GetEligible() && !p.pulse.GetOutnumbered() && slices.Contains(c.quorums.New, p.ID)
+	able := p.live() && p.pulse.GetEligible() && !p.pulse.GetOutnumbered() && slices.Contains(c.quorums.New, p.ID)
+	return able && p.ID != c.lead && (c.leading == nil || p.pulse.GetLeader() == c.Self.ID)
 }
 
-func candidate(p *peer) lead.Candidate {
-	return lead.Candidate{
-		ID: p.ID, Led: p.abandoned, Health: p.pulse.GetHealth().Model(), Crossing: time.Duration(p.pulse.GetCrossing()), Maintains: p.pulse.GetMaintains(),
-		Doubts: lead.Doubts{Disk: p.pulse.GetDiskInDoubt(), Bucket: p.pulse.GetBucketInDoubt()},
+// lags reports whether a peer would keep changes waiting after a handover, or be refused votes in an election.
+func (c *Core) lags(p *peer) bool {
+	if c.leading != nil {
+		return !c.caughtUp(p)
 	}
+	return p.leaderless() && c.outrun(p.pulse.GetLast().Model())
 }
+
+// outrun reports whether a candidate has a newer log. Only the logs of writers with no leader are
+// compared, since the others' are still growing.
+func (c *Core) outrun(log model.Position) bool {
+	newer := func(p *peer) bool {
+		return c.standsBy(p) && p.leaderless() && trust.Newer(p.pulse.GetLast().Model(), log)
+	}
+	return trust.Newer(c.last, log) || slices.ContainsFunc(c.peers.all, newer)
+}
+
+func (p *peer) leaderless() bool { return p.present() && p.pulse.GetLeader() == raft.None }
 
 func (c *Core) standing() bool { return c.raft.BasicStatus().RaftState == raft.StateCandidate }
 
@@ -125,8 +130,9 @@ func (c *Core) stand() {
 	if c.lead != raft.None || !c.eligible() || c.disk.writing() || c.winning() || trust.Newer(c.floor(), c.last) {
 		return
 	}
-	ranked, allies := c.candidates()
-	if c.election.Stand(c.awake, slices.IndexFunc(ranked, func(x lead.Candidate) bool { return x.ID == c.Self.ID }), allies) {
+	rank := slices.IndexFunc(c.candidates(), func(x lead.Candidate) bool { return x.ID == c.Self.ID })
+	allies := c.quorums.Spare(func(id uint64) bool { return c.peers.byID[id].leaderless() })
+	if c.election.Stand(c.awake, rank, allies) {
 		c.evidence.Reset()
 		_ = c.raft.Campaign() // It cannot fail.
 	}

@@ -18,7 +18,7 @@ import (
 
 // handover is a transfer of the lead in progress.
 type handover struct {
-	cause
+	reason   string
 	to       *peer
 	deadline time.Duration
 	started  bool
@@ -26,37 +26,25 @@ type handover struct {
 	final bool
 }
 
-// successors ranks the followers that could take the lead at once.
-func (c *Core) successors() (ranked []lead.Candidate) {
-	for _, p := range c.peers.all {
-		if c.standsBy(p) && p.pulse.GetLeader() == c.Self.ID {
-			x := candidate(p)
-			x.Lagging = !c.caughtUp(p)
-			ranked = append(ranked, x)
-		}
-	}
-	lead.Rank(ranked)
-	return ranked
-}
-
 // reviewResults hands over if this leader fails where another writer would not.
 func (c *Core) reviewResults() {
 	t := c.leading
 	own := lead.Results{
-		Health: c.meter.Present, Behind: t.behind, CoolingDown: c.awake-t.began < lead.CoolDown(c.roster.Terms, c.wall),
-		Stuck: t.commit == c.hard.GetCommit() && !c.enough(c.atWork), LedgerWait: c.evidence.Wait(c.awake),
+		Health: c.meter.Present, Behind: t.behind, LedgerWait: c.evidence.Wait(c.awake),
+		Stuck:       t.commit == c.hard.GetCommit() && !c.enough(c.atWork),
+		CoolingDown: c.awake < max(t.began+lead.CoolDown(c.roster.Terms, c.wall), t.nextHandover),
 	}
 	own.Unheard = own.Stuck && c.quorums.Quorum(c.live) && !c.quorums.Quorum(c.atWork)
 	own.BatchWait, own.BatchBytes = t.backlog.Review(c.awake, c.last.Index, func(index uint64) bool {
 		return c.quorums.Quorum(func(id uint64) bool { return id == c.Self.ID || c.peers.byID[id].pulse.GetLast().GetIndex() >= index })
 	})
 	t.commit, t.slowLinks = c.hard.GetCommit(), own.BatchWait >= timers.SlowLinks
-	switch to, why := t.judge.Review(c.awake, own, c.successors()); {
-	case why == nil || t.handover != nil || why.Busy && c.awake < t.nextHandover:
+	switch to, why := t.judge.Review(c.awake, own, c.candidates()); {
+	case why == nil || t.handover != nil:
 	case to == 0:
 		c.stepDown("it sees no successor", reasonSick+why.Name)
 	default:
-		c.beginHandover(handover{cause: cause{reasonSick + why.Name, true}, to: c.peers.byID[to], final: !why.Busy})
+		c.beginHandover(handover{reason: reasonSick + why.Name, to: c.peers.byID[to], final: !why.Busy})
 	}
 }
 
@@ -85,7 +73,7 @@ func (c *Core) steerHandover() {
 	switch h := t.handover; {
 	case h == nil:
 		if c.leaving && c.awake >= t.nextHandover {
-			_ = c.handOver("", reasonShutdown) // With nobody to take over, it leads to the end.
+			c.handOver("", reasonShutdown) // With nobody to take over, it leads to the end.
 		}
 	case c.awake > h.deadline && h.final:
 		c.stepDown("the handover timed out", h.reason)
@@ -111,7 +99,7 @@ func (t *leading) handoverNote() []byte {
 	if t == nil || t.handover == nil {
 		return nil
 	}
-	note, err := proto.Marshal(&logpb.Term{Reason: t.handover.reason, ForHealth: t.handover.forHealth})
+	note, err := proto.Marshal(&logpb.Term{Reason: t.handover.reason, ForHealth: forHealth(t.handover.reason)})
 	must(err)
 	return note
 }
@@ -121,7 +109,7 @@ func (t *leading) handoverNote() []byte {
 func (c *Core) receiveHandover(m *raftpb.Message) {
 	var note logpb.Term
 	if c.eligible() && m.GetTerm() == c.term() && m.GetIndex() >= c.last.Index && proto.Unmarshal(m.GetContext(), &note) == nil {
-		c.cause = cause{note.GetReason(), note.GetForHealth()}
+		c.reason = note.GetReason()
 		c.step(m)
 	}
 }
@@ -161,40 +149,35 @@ func (c *Core) serveTransfer(r *requests.Request) bool {
 // handOverFor starts the handover that a request needs, or lets it wait for its successor. It reports
 // whether the request has been answered.
 func (c *Core) handOverFor(r *requests.Request, name, reason string) bool {
-	var err error
-	switch {
+	switch m, known := c.roster.Named(name); {
 	case c.leading.handover != nil:
 		return false
 	case r.HandedOver == c.term():
-		err = errors.New("the chosen writer did not take over in time")
+		r.Fail(errors.New("the chosen writer did not take over in time"))
+	case c.handOver(name, reason):
+		r.HandedOver, r.InDoubt = c.term(), true
+		return false
+	case c.successorExpected(name) && c.awake-r.Since < timers.NoLeader:
+		return false
+	case name == "":
+		r.Fail(model.Refuse(model.Precondition, "no other writer is able to lead"))
+	case !known:
+		r.Fail(model.Refuse(model.NotFound, "no member is named %q", name))
+	case m.Role != model.Writer:
+		r.Fail(model.Refuse(model.Precondition, "%s is a %s, and only writers lead", name, m.Role))
 	default:
-		if err = c.handOver(name, reason); err == nil {
-			r.HandedOver, r.InDoubt = c.term(), true
-			return false
-		}
-		if c.successorExpected(name) && c.awake-r.Since < timers.NoLeader {
-			return false
-		}
+		r.Fail(model.Refuse(model.Precondition, "%s is down, leaving or still catching up", name))
 	}
-	r.Fail(err)
 	return true
 }
 
-// handOver starts a handover to the named writer, or with no name to the best.
-func (c *Core) handOver(name, reason string) error {
-	for _, x := range c.successors() {
+// handOver starts a handover to the named candidate, or with no name to the best, if there is one.
+func (c *Core) handOver(name, reason string) bool {
+	for _, x := range c.candidates() {
 		if p := c.peers.byID[x.ID]; name == "" || p.Name == name {
-			c.beginHandover(handover{cause: cause{reason: reason}, to: p})
-			return nil
+			c.beginHandover(handover{reason: reason, to: p})
+			return true
 		}
 	}
-	switch m, known := c.roster.Named(name); {
-	case name == "":
-		return model.Refuse(model.Precondition, "no other writer is able to lead")
-	case !known:
-		return model.Refuse(model.NotFound, "no member is named %q", name)
-	case m.Role != model.Writer:
-		return model.Refuse(model.Precondition, "%s is a %s, and only writers lead", name, m.Role)
-	}
-	return model.Refuse(model.Precondition, "%s is down, leaving or still catching up", name)
+	return false
 }

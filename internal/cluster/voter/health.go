@@ -1,8 +1,6 @@
 package voter
 
 import (
-	"time"
-
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
@@ -18,7 +16,7 @@ func (c *Core) Overloaded() bool {
 }
 
 // CallingBucket reports the start of one of the calls by which a writer knows how the bucket treats it.
-func (c *Core) CallingBucket() { c.meter.Calling(c.awake) }
+func (c *Core) CallingBucket() { c.meter.Calling() }
 
 // CalledBucket reports its end, with the ledger if that is what it read.
 func (c *Core) CalledBucket(ledger trust.Stored, err error) {
@@ -60,28 +58,23 @@ func (c *Core) Tried(term uint64, passed bool) {
 	}
 }
 
-// timeLinks sends each other follower padding, once, when the leader's entries are slow to arrive.
+// timeLinks sends the other followers padding, once, when the leader's entries are slow to arrive,
+// and notes when a majority that lacks the leader has it.
 func (c *Core) timeLinks() {
-	leader := c.leader()
-	for _, p := range c.peers.all {
-		if leader == nil || !leader.pulse.GetLinksInDoubt() {
-			p.padded, p.crossing = 0, 0
-		} else if p != leader && p.padded == 0 {
-			p.padded = c.awake
-			c.World.Send(p.Member, &peerpb.Answers{Padding: make([]byte, lead.PaddingBytes), PaddedAt: int64(c.awake)})
-		}
+	reached := func(id uint64) bool {
+		return id == c.Self.ID || c.peers.byID[id].pulse.GetYourPadding() == int64(c.padded)
 	}
-}
-
-// crossing returns how long the padding took to reach a majority that lacks the leader, or zero.
-func (c *Core) crossing() (quickest time.Duration) {
-	for _, p := range c.peers.all {
-		within := func(id uint64) bool {
-			return id == c.Self.ID || c.peers.byID[id].crossing != 0 && c.peers.byID[id].crossing <= p.crossing
+	switch leader := c.leader(); {
+	case leader == nil || !leader.pulse.GetLinksInDoubt():
+		c.padded, c.crossing = 0, 0
+	case c.padded == 0:
+		c.padded = c.awake
+		for _, p := range c.peers.all {
+			if p != leader {
+				c.World.Send(p.Member, &peerpb.Answers{Padding: make([]byte, lead.PaddingBytes), PaddedAt: int64(c.padded)})
+			}
 		}
-		if p.crossing != 0 && (quickest == 0 || p.crossing < quickest) && c.quorums.Quorum(within) {
-			quickest = p.crossing
-		}
+	case c.crossing == 0 && c.quorums.Quorum(reached):
+		c.crossing = c.awake - c.padded
 	}
-	return quickest
 }

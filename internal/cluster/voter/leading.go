@@ -45,12 +45,12 @@ type leading struct {
 
 func (c *Core) beginTerm() {
 	c.leading = &leading{term: c.term(), began: c.awake, clockedAt: c.awake, rosterIndex: c.last.Index}
-	c.leading.record = roster.Term{Leader: c.Self.Name, Reason: c.cause.reason, ForHealth: c.cause.forHealth, Since: c.wall}
+	c.leading.record = roster.Term{Leader: c.Self.Name, Reason: c.reason, ForHealth: forHealth(c.reason), Since: c.wall}
 	c.changes.last = min(c.changes.last, c.last.Index)
 	c.evidence.Lead(c.term(), c.last.Index)
-	c.Logger.Info("leading", "term", c.term(), "reason", c.cause.reason)
+	c.Logger.Info("leading", "term", c.term(), "reason", c.reason)
 	c.election.Heard(c.awake)
-	c.cause = cause{reason: reasonStepDown}
+	c.reason = reasonStepDown
 }
 
 func (c *Core) endTerm() {

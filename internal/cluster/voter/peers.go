@@ -38,8 +38,6 @@ type peer struct {
 	longAfter model.Position
 	longSent  time.Duration
 
-	// padded is when it was last sent padding, and crossing how long that took, or zero.
-	padded, crossing time.Duration
 	// padding is the time in the last padding from it.
 	padding int64
 

@@ -52,7 +52,7 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 		BucketInDoubt: doubts.Bucket,
 		Writing:       c.disk.writing(),
 		Stalled:       c.disk.dead(c.awake),
-		Crossing:      int64(c.crossing()),
+		Crossing:      int64(c.crossing),
 		Maintains:     c.maintains != 0 && c.maintains == c.term(),
 
 		YourPadding: to.padding,
@@ -92,9 +92,6 @@ func (c *Core) receivePulse(from *peer, pulse *peerpb.Pulse) {
 		return
 	}
 	from.pulse, from.abandoned = pulse, max(from.abandoned, pulse.GetAbandoned())
-	if from.padded != 0 && from.crossing == 0 && pulse.GetYourPadding() == int64(from.padded) {
-		from.crossing = c.awake - from.padded + timers.Tick
-	}
 	if status := c.raft.BasicStatus(); status.Lead == from.ID {
 		if pulse.GetLeader() == raft.None && pulse.GetTerm() > status.GetTerm() || from.abandoned >= status.GetTerm() {
 			c.forgetLeader(reasonStepDown)
