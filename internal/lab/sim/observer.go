@@ -88,10 +88,10 @@ func (o observer) Flushed(core *voter.Core) {
 	}
 	// Raft's voters and the roster change only with an entry or a snapshot, and either moves this index.
 	if _, applied := core.Progress(); applied.Index > w.checked {
+		c.checkApplied(w, applied)
 		if err := core.CheckVoters(); err != nil {
 			c.violate(Saved, "Raft's voters on %s are not the roster's: %v", o.node.Name, err)
 		}
-		c.checkApplied(w, applied)
 	}
 	term, leader := core.Leader()
 	if leader != 0 {

@@ -19,7 +19,7 @@ var essentialPlants = []plant{
 	{"an understated staleness", Reads, nil, []edit{
 		{"cluster/learner/news.go", ".Add(-bound)", ""},
 	}},
-	{"a rolled-back disk allowed to vote", Disks, nil, []edit{
+	{"a rolled-back disk allowed to vote", Saved, nil, []edit{
 		{"cluster/voter/core.go", "if stored.Fresh {", "if true {"},
 	}},
 }
@@ -91,7 +91,7 @@ var releasedBugs = []plant{
 		{"cluster/trust/quorum.go", "if q.Alone {", "if true {"},
 		{"cluster/trust/restart.go", "case voters.Strong(answered) &&", "case false &&"},
 	}},
-	{"writers that restart together vouch for each other", Disks, []string{"WritersRolledBackTogetherAcceptNoChange"}, []edit{
+	{"writers that restart together vouch for each other", Saved, []string{"WritersRolledBackTogetherAcceptNoChange"}, []edit{
 		{"cluster/trust/restart.go", "(r.failures >= failedReads && waited >= timers.LastAnswer || waited >= timers.SilentBucket)", "true"},
 	}},
 	{"the seals race the swap of the head", Once, nil, []edit{
