@@ -21,6 +21,9 @@ import (
 // siege outlasts the promised time and the slack, so that a fault's end cannot hide a stuck leader.
 const siege = record.LeadWithin + 5*time.Second
 
+// longSiege also leaves time for the lead to return to a stuck writer, and for that gap to be judged.
+const longSiege = 3 * record.LeadWithin
+
 // One follower's disk hangs, and the leader loses its links to two others. Three writers are healthy and connected.
 func TestALeaderThatCannotCommitGivesWay(t *testing.T) {
 	needDiskFaults(t)
@@ -30,7 +33,7 @@ func TestALeaderThatCannotCommitGivesWay(t *testing.T) {
 		s.Sleep(3 * time.Second)
 		defer s.Announce("two links cut", record.Kept, leader)()
 		defer s.Rig.Network.Cut(fault.Between(leader.Name, f[2].Name, f[3].Name)...)()
-		s.Sleep(siege)
+		s.Sleep(longSiege)
 	})
 }
 
@@ -40,7 +43,7 @@ func TestAHungLeaderAmongSlowDisksGivesWay(t *testing.T) {
 		defer slowEveryDisk(s, 100*time.Millisecond)()
 		s.Sleep(8 * time.Second)
 		defer s.Inflict(chaos.StalledDisk, s.AwaitLeader())()
-		s.Sleep(siege)
+		s.Sleep(longSiege)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -170,7 +171,11 @@ func TestSlowDisksAreNotTakenForABadLink(t *testing.T) {
 		n.Sync = 1200 * ms
 	}
 	s.Run(time.Minute)
-	equal(t, "leaders that blamed their links", s.Reached["handing over: sick: links"], 0)
+	for event := range s.Reached { // A leader may hand over, or step down with no successor.
+		if strings.HasSuffix(event, "sick: links") {
+			t.Errorf("a leader blamed its links: %s", event)
+		}
+	}
 }
 
 func TestALeaderThatWakesFromAPauseDecidesNothing(t *testing.T) {

@@ -123,10 +123,10 @@ func (h *history) step(mayUpgrade bool) error {
 	}
 	h.inDoubt = h.drawBatch()
 	err := h.store.Append(h.inDoubt...)
-	// Pebble may finish a sync that was under way when another goroutine met the power cut.
+	// At level 1, Pebble may finish a sync that was under way when another goroutine met the power cut.
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err == nil && h.frozen != nil {
+	if err == nil && h.frozen != nil && !h.upgraded {
 		return syscall.EIO
 	}
 	if err == nil {

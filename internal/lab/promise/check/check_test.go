@@ -99,6 +99,7 @@ var plants = map[string]map[string]func(script){
 		"it is read lower":   func(o script) { o["head again"].Term = 1 },
 		"it vanishes":        func(o script) { o["head again"].Term, o["head again"].Fail = 0, missing() },
 		"an old gate passes": func(o script) { o["output"].Call = put(HeadKey, 1, 6) },
+		"a trial empties it": func(o script) { o["output"].Call = put(HeadKey, 0, 6); o["output"].Call.Size = 0 },
 	},
 	"is conditional": {
 		"one is not":          func(o script) { o["output"].Call.Conditional = false },
