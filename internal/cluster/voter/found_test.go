@@ -186,3 +186,14 @@ func TestTheLeadDoesNotComeBackToAWriterWhileOthersHaveNotHadIt(t *testing.T) {
 		equal(t, "it has led before", led[s.Leader()], false)
 	}
 }
+
+func TestALeaderThatGaveWayDoesNotWinBackAFailedElection(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	for _, n := range followers {
+		s.Drop(raftpb.MsgVoteResp, nil, n)
+		s.Drop(raftpb.MsgPreVote, n, nil)
+	}
+	leader.BucketDown = true
+	s.Await("it gives way", 5*time.Second, func() bool { return !leader.Status().Leading })
+	s.Hold("it does not lead", 2*time.Second, func() bool { return !leader.Status().Leading })
+}

@@ -64,6 +64,9 @@ func (c *Core) atWork(id uint64) bool {
 
 func (c *Core) beginHandover(h handover) {
 	h.deadline, c.leading.handover = c.awake+timers.Handover, &h
+	if h.final { // If the successor's election fails, another writer must get the next try.
+		c.election.GaveUp(c.awake)
+	}
 	c.Logger.Info("handing over", "to", h.to.Name, "reason", h.reason)
 	c.steerHandover()
 }
