@@ -98,6 +98,19 @@ func (c *Cluster) oldHolders(at model.Position) (count int) {
 	return count
 }
 
+// forgotElection reports whether several voters are on old disks, and a term's winner is gone. The term
+// may then be won again. What that costs in saved entries is judged by lose.
+func (c *Cluster) forgotElection(won ballot) bool {
+	old := 0
+	for id := range c.votes.forgotten {
+		if c.history.voters.Has(id) {
+			old++
+		}
+	}
+	stood, found := c.votes.candidacies[won]
+	return old > 1 && found && stood.by.over()
+}
+
 // lose reports that a writer has applied another entry in the place of a saved one. That is excused
 // only if several disks had forgotten it at once. The history then ends, and so do the checks.
 func (c *Cluster) lose(saved model.Position, w *writer, term uint64) {
