@@ -129,7 +129,7 @@ as if it had been older than its witness. A review found that this also excused 
 
 ## What the wider search found
 
-These came from about 35,000 seeds, run on the rules of [old-disks.md](old-disks.md) and [lead.md](lead.md). With one old disk, no seed lost
+These came from about 45,000 seeds, run on the rules of [old-disks.md](old-disks.md) and [lead.md](lead.md). With one old disk, no seed lost
 a saved change. Each fix has a test that was seen to fail without it; most are in `voter/found_test.go`.
 
 | Schedule | Cause | Fix |
@@ -142,6 +142,7 @@ a saved change. Each fix has a test that was seen to fail without it; most are i
 | Its one follower is too far behind to lead, and the third writer is cut from it | It saw no successor, and the follower refused its vote while it heard heartbeats | It steps down all the same |
 | A peer names a tail that its stalled disk never syncs, and loses power | The floor of a restarted writer stayed at that tail, and nobody led | Only a synced log is remembered |
 | One writer loses its entries, and another cannot read data | Each looks healthy as a follower, so they passed the lead between them | Among equals, the one that has not led for longest is first |
+| A handover for maintenance, and the successor's election fails | The old leader won the next, and took 5 s to give way again | It stands last from the start of the handover |
 | In a bare majority, each of the leader's writes of the ledger takes 0.7 s | No one wait reached 1 s, and a rollup took over 10 | The mean wait counts too |
 | A leader cannot read data, and a compactor replaces the files during the trial | The rehearsal read collected files, and failed on healthy followers | Each repeat reads the live files |
 | The bucket throttles 30% for everyone | A retry of the witness was two requests, and seven failed in a row | It is one, and comes after 100 ms |
@@ -150,6 +151,14 @@ a saved change. Each fix has a test that was seen to fail without it; most are i
 | All five are rolled back with the bucket down, and a peer shows a longer applied log after a voter is trusted | Trust ended the floor | No log wins that lacks an entry known to be saved |
 
 The two about the bucket lower a probability, and do not make it zero.
+
+Two finds are open, each from one seed in 12,000:
+
+- **A term is won twice.** All writers are rolled back past an election while the bucket is down, and elect that term again. Histories are
+  compared by index and term, so if the bucket names only entries of that term, nothing may show the loss. The search allows the second
+  winner, and still demands the halt. Entering a far higher term when cleared by peers alone might close it; that was not tried.
+- **A slow bucket moves the lead.** With a grace of 200 ms, the inputs of the leader's rollups were collected before it had read them.
+  That counts as its failure, and a follower's trial on newer files passed. It needs a job that outlasts the grace.
 
 Four failures were the search's own, and were put right there:
 
