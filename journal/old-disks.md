@@ -65,6 +65,8 @@ one of the three. We have not built that. Five writers, the customer's size, pay
 - The same review: a leader of the first release writes no ledger, so a restarted writer also enters the highest term of any witness.
 - The same review: an old disk was set aside when *it* could hear a majority of the others. With the bucket down, that turned a strong
   quorum into a bare one that could never admit it again. Now the leader says whether it can be spared.
+- The same review: if the writer with the longest log had lost the bucket, a bare majority never elected, though its peer had the bucket. We first
+  wrote that down as a limit. A conditional write does not care who sends it, so such a writer now asks its peers to.
 - A case on real processes, with a bucket slower than the client's patience: each retry went through the log again, and the client never
   learned that its change was saved. A retry of an applied change is now answered from memory.
 
@@ -79,8 +81,6 @@ snapshot that was fetched from a follower. Each is argued where it is made.
 
 ## What is left
 
-- The writer with the longest log must reach the ledger itself. If only its peer can, a bare majority refuses changes. A peer could make
-  the call for it.
 - Two old disks are survived where a peer, a witness or the ledger shows them, and otherwise not noticed.
 
 ## Wrong guesses

@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"fmt"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -50,6 +51,19 @@ func TestARestartedWriterCompletesAMajorityOnASlowBucket(t *testing.T) {
 		defer allowance()
 		s.Inflict(chaos.Kill, f[2])()
 		defer time.AfterFunc(10*time.Second, allowance).Stop()
+		s.AwaitSaves()
+	})
+}
+
+func TestARestartedWriterCompletesAMajorityThroughItsPeersBucket(t *testing.T) {
+	playOnHealthyDisks(t, func(s *chaos.Stage) {
+		f := followers(s)
+		defer s.Inflict(chaos.Kill, f[0])()
+		defer s.Rig.Bucket.Inject(fault.BucketFault{Node: f[1].Name, Status: http.StatusForbidden}).Lift()
+		allowance := s.Announce("restart in a bare majority", record.Doubtful, f[1])
+		s.Inflict(chaos.Kill, f[1])()
+		allowance()
+		s.Sleep(siege)
 		s.AwaitSaves()
 	})
 }

@@ -25,6 +25,8 @@ func (n *Node) Serve(call peer.Call) {
 		w.serveFeed(call)
 	case kind == peer.Snapshot:
 		w.serveSnapshot(call)
+	case kind == peer.Errand:
+		w.serveErrand(call)
 	default:
 		call.Decline(n.cfg.Name + " knows no such kind of connection")
 	}

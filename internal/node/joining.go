@@ -58,7 +58,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 }
 
 // resume checks the bucket of a directory that has joined before. A bucket that cannot be reached
-// proves nothing and is no error: voters do not need it.
+// proves nothing and is no error: a strong quorum does not need it.
 func (n *Node) resume(ctx context.Context, id identity) error {
 	moved, patience := id.Bucket != n.cfg.Place.String(), claimPatience
 	if moved {

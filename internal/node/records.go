@@ -13,19 +13,18 @@ import (
 // WriteLedger implements voter.World.
 func (w *writer) WriteLedger(next trust.Stored) {
 	w.group.Go(func() {
-		stands, err := discovery.WriteLedger(w.ctx, w.records, w.cluster, next)
-		w.tell(func(c *voter.Core) { c.LedgerWritten(stands, err) })
+		result, err := w.runErrand(w.ctx, errand{Write: &next})
+		w.tell(func(c *voter.Core) { c.LedgerWritten(result.Stands, err) })
 	})
 }
 
 // readRecords tells the Core, once, what the bucket knows to have been saved.
 func (w *writer) readRecords(ctx context.Context) error {
-	// Each object gets a few tries of its own, or a bucket that fails now and then would never give all.
-	store := newHedgedStore(w.cfg, 3)
-	for pause := timers.Retry; ; pause = min(pause*5/4, timers.Presence) {
-		records, err := discovery.ReadRecords(ctx, w.cfg.Runtime, store, w.cluster)
+	// The first tries come quickly, so that a bucket which is down is known to be by timers.LastAnswer.
+	for pause := timers.Retry / 2; ; pause = min(pause*5/4, timers.Presence) {
+		result, err := w.runErrand(ctx, errand{})
 		w.recordsRead.Store(err == nil)
-		if !w.tell(func(c *voter.Core) { c.RecordsRead(records, err) }) || err == nil || w.cfg.Runtime.Sleep(ctx, pause) != nil {
+		if !w.tell(func(c *voter.Core) { c.RecordsRead(result.Records, err) }) || err == nil || w.cfg.Runtime.Sleep(ctx, pause) != nil {
 			return nil
 		}
 	}
@@ -47,6 +46,7 @@ func (w *writer) keepWitness(ctx context.Context) error {
 			ledger, err = discovery.ReadLedger(ctx, w.records, w.cluster)
 		}
 		result := err
+		w.bucketFails.Store(err != nil)
 		w.tell(func(c *voter.Core) { c.CalledBucket(ledger, result) })
 
 		due := func() time.Time {

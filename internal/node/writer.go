@@ -33,6 +33,8 @@ type writer struct {
 	// records is the bucket, for the witness and the ledger.
 	records     bucket.Store
 	recordsRead atomic.Bool
+	// bucketFails is set while the last call of keepWitness has failed.
+	bucketFails atomic.Bool
 	// Each is raised when the doubts change: one for keepWitness, and one for the trials of maintenance.
 	doubted, behind machine.Signal
 	// Only the loop uses these.

@@ -75,6 +75,9 @@ const (
 	Snapshot Kind = "snapshot"
 )
 
+// Errand has another writer make one call to the bucket.
+const Errand Kind = "errand"
+
 // Identity is who is at one end of a connection.
 type Identity struct {
 	roster.Member

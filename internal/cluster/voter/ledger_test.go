@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestWithoutTheBucketTheLeadGoesToAWriterThatHearsAStrongQuorum(t *testing.T) {
@@ -230,19 +229,6 @@ func TestTheFloorStandsWhenThePeerThatSetItRestarts(t *testing.T) {
 	s.Hold("it waits for the saved entry", time.Second, func() bool { return strings.Contains(old.Status().Waiting, "lacks entry") })
 }
 
-// The writer that must win, or be cleared, needs the bucket itself. Its peer's does not stand in.
-func TestABareMajorityOfWhichOneLacksTheBucketRefusesUntilItIsBack(t *testing.T) {
-	s, leader, f := start(t, writers(3))
-	f[1].PowerOff()
-	f[0].Crash()
-	f[0].BucketDown = true
-	f[0].Start()
-	s.Run(3 * time.Second)
-	s.Commit(leader).IsRefused(model.NoMajority)
-	f[0].BucketDown = false
-	mustSave(t, s)
-}
-
 func TestAPreVoteThatIsAbandonedLeavesNoTraceInTheLedger(t *testing.T) {
 	s, leader, f := start(t, writers(5))
 	lost := s.Drop(raftpb.MsgPreVoteResp, nil, nil)
@@ -255,4 +241,32 @@ func TestAPreVoteThatIsAbandonedLeavesNoTraceInTheLedger(t *testing.T) {
 	f[1].Crash()
 	s.HoldTerm(5 * time.Second)
 	s.Commit(leader).Succeeds(2 * promptly)
+}
+
+func TestABareMajorityNeedsTheBucketFromOnlyOneOfItsWriters(t *testing.T) {
+	for name, lose := range map[string]func(*sim.Node){
+		"refused": func(n *sim.Node) { n.BucketDown = true },
+		"silent":  func(n *sim.Node) { n.BucketLatency = time.Hour },
+	} {
+		t.Run("the longest log/"+name, func(t *testing.T) {
+			s, leader, f := start(t, writers(3))
+			f[1].PowerOff()
+			s.Run(time.Second)
+			s.Isolate(leader)
+			lose(leader)
+			s.Commit(leader)
+			s.Run(2 * time.Second)
+			s.Heal()
+			mustSave(t, s)
+		})
+		t.Run("a restart/"+name, func(t *testing.T) {
+			s, _, f := start(t, writers(3))
+			f[1].PowerOff()
+			f[0].Crash()
+			lose(f[0])
+			f[0].Start()
+			s.Run(time.Second)
+			mustSave(t, s)
+		})
+	}
 }

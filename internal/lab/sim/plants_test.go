@@ -113,7 +113,7 @@ var releasedBugs = []plant{
 		{"cluster/voter/membership.go", "!c.changes.lasts(c.roster.Reconfigured)", "false"},
 	}},
 	{"a slow bucket never vouches", Lead, []string{"ASlowBucketVouchesForARestartedWriter"}, []edit{
-		{"node/records.go", "records, err := discovery.ReadRecords(ctx,", "brief, cancel := w.cfg.Runtime.WithTimeout(ctx, timers.Witness)\ndefer cancel()\nrecords, err := discovery.ReadRecords(brief,"},
+		{"node/records.go", "result, err := w.runErrand(ctx,", "brief, cancel := w.cfg.Runtime.WithTimeout(ctx, timers.Witness)\ndefer cancel()\nresult, err := w.runErrand(brief,"},
 	}},
 	{"a leader that lands no maintenance leads on", Lead, nil, []edit{
 		{"cluster/lead/judge.go", "r.Behind && c.Maintains", "false"},
