@@ -81,7 +81,14 @@ snapshot that was fetched from a follower. Each is argued where it is made.
 
 ## What is left
 
-- Two old disks are survived where a peer, a witness or the ledger shows them, and otherwise not noticed.
+Two old disks are survived where a peer, a witness or the ledger shows them in time. One schedule is worse than in the first release: two of
+five roll back, the only other holder of a change is down, and so is the bucket. Four writers are a strong quorum, so they go on, and halt
+when the bucket returns. The first release waited, and so also refused service to four sound disks. We chose service, since a change
+may be refused only in a bare majority. An independent check of the tests found that the holder then let its copy be overwritten, as its
+commit index on disk was one behind. It now stops, if the bucket names that entry.
+
+A leader of the first release appends commands behind a change of voters. If it is lost for good just as one commits, during an upgrade, the
+others may disagree on the voters and elect nobody.
 
 ## Wrong guesses
 

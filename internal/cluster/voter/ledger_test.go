@@ -270,3 +270,33 @@ func TestABareMajorityNeedsTheBucketFromOnlyOneOfItsWriters(t *testing.T) {
 		})
 	}
 }
+
+// The leader loses power before its disk says that the change committed. Only the ledger knows.
+func TestTheOnlyCopyOfASavedChangeIsNotOverwritten(t *testing.T) {
+	s, leader, f := start(t, writers(5))
+	s.Drop(raftpb.MsgApp, leader, f[2])
+	s.Drop(raftpb.MsgApp, leader, f[3])
+	s.Run(5 * ms)
+	backups := []sim.Directory{f[0].Backup(), f[1].Backup()}
+	s.Commit(leader).Succeeds(time.Second)
+
+	s.ExceedPromises()
+	leader.PowerOff()
+	setBucket(false, s.Nodes...)
+	for i, backup := range backups {
+		f[i].RollBack(backup)
+		f[i].Start()
+	}
+	s.Intercept = nil
+	s.AwaitSuccessor(leader, 10*time.Second)
+	s.Run(time.Second)
+
+	setBucket(true, s.Nodes...)
+	leader.Start()
+	s.Await("the writer that holds the change stops", 2*time.Second, func() bool { return leader.Exit != nil })
+	equal(t, "it says to keep it", strings.Contains(leader.Exit.Error(), "keep this directory"), true)
+	s.Await("the cluster halts", 2*time.Second, func() bool {
+		view, _ := f[0].Read()
+		return view.Jobs().Halt() != ""
+	})
+}

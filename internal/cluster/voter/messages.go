@@ -46,8 +46,9 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 		c.heardLeader(m)
 		c.step(c.withinAcknowledged(m))
 	case raftpb.MsgApp:
-		c.heardLeader(m)
-		c.step(m)
+		if c.heardLeader(m); !c.keepsSaved(from, m) {
+			c.step(m)
+		}
 	case raftpb.MsgSnap:
 		c.receiveSnapshot(from, m)
 	case raftpb.MsgPreVote, raftpb.MsgVote:

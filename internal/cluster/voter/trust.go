@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
@@ -51,6 +53,7 @@ func (c *Core) LedgerWritten(stands trust.Stored, err error) {
 func (c *Core) RecordsRead(records trust.Records, err error) {
 	if c.restart.Read(records, err); err == nil {
 		c.history.witnessed = []model.Position{records.Witnessed, records.Ledger.Saved}
+		c.history.term = max(records.Term, records.Ledger.Term)
 	}
 }
 
@@ -126,6 +129,8 @@ type history struct {
 	// witnessed holds the entries that the witnesses and the ledger called saved when this process first
 	// read them. Either may already be of the new history, so the newer does not speak for both.
 	witnessed []model.Position
+	// term is the highest that they named.
+	term uint64
 	// firsts holds the first entry that this process has applied in each term. The log may have been
 	// trimmed past an entry by the time that something names it.
 	firsts []model.Position
@@ -164,10 +169,31 @@ func (c *Core) compareHistory(p *peer) {
 	switch theirs := appliedBy(p); {
 	case !c.contradicts(theirs):
 	case theirs.Term > c.applied.Term:
-		c.stop(fmt.Errorf("%s has gone on without changes that were saved here, so several disks must have been rolled back; keep this directory, which holds them", p.Name))
+		c.stop(errGoneOn(p))
 	default:
 		c.history.lost = fmt.Sprintf("%s holds saved entry %d of term %d, which this log lacks", p.Name, theirs.Index, theirs.Term)
 	}
+}
+
+// keepsSaved reports whether an append must not reach Raft, since it may replace the only copy of a saved
+// entry. The commit index on disk lags, so a writer can hold such an entry and not know, while old disks
+// have gone on without it. Only the bucket can tell, so it gets a moment to answer.
+func (c *Core) keepsSaved(from *peer, m *raftpb.Message) bool {
+	i := slices.IndexFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return e.GetIndex() <= c.log.last().Index && c.log.lacks(positionOf(e)) })
+	if i < 0 || m.GetTerm() < max(c.term(), c.history.term) {
+		return false
+	}
+	for _, saved := range c.history.witnessed {
+		if saved.Index >= m.GetEntries()[i].GetIndex() && !c.log.lacks(saved) {
+			c.stop(errGoneOn(from))
+			return true
+		}
+	}
+	return c.history.witnessed == nil && c.awake < timers.SlowBucket && !c.meter.BucketFails()
+}
+
+func errGoneOn(p *peer) error {
+	return fmt.Errorf("%s has gone on without changes that were saved here, so several disks must have been rolled back; keep this directory, which holds them", p.Name)
 }
 
 func (c *Core) reviewHistory() {
