@@ -152,11 +152,13 @@ a saved change. Each fix has a test that was seen to fail without it; most are i
 
 The two about the bucket lower a probability, and do not make it zero.
 
-Two finds are open, each from one seed in 12,000:
+Three finds are open, each from one seed in 16,500:
 
 - **A term is won twice.** All writers are rolled back past an election while the bucket is down, and elect that term again. Histories are
   compared by index and term, so if the bucket names only entries of that term, nothing may show the loss. The search allows the second
   winner, and still demands the halt. Entering a far higher term when cleared by peers alone might close it; that was not tried.
+- **The quickest disk has no executor.** Every other disk takes about 100 ms. That writer gives the lead away for maintenance, and gets it
+  back for its disk, again and again. Changes are saved, and no rollup lands.
 - **A slow bucket moves the lead.** With a grace of 200 ms, the inputs of the leader's rollups were collected before it had read them.
   That counts as its failure, and a follower's trial on newer files passed. It needs a job that outlasts the grace.
 
