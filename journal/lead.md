@@ -45,7 +45,10 @@ It passed every scripted test and the simulator's seeds. A second review by read
 | A follower that has acknowledged more is at work | Half a batch was acknowledged, nothing could commit, and the leader stayed for ever. | Progress counts from what has its evidence. |
 | A writer that gave up should rest for a fixed time | The fault moved to its only peer, and the gap was 10.9 s. | The rest only orders the candidates, and it shrinks. |
 
-The simulator had missed these for two reasons. It counted a change only if it applied within 100 ms, so it could not draw a bucket as
+The wider search then found a loop between two failings. Every disk but one was slow, and that writer could not maintain. It got the lead for
+its disk and lost it for its maintenance, every 3 s, and no rollup landed. The record of terms now tells the others to pass it over.
+
+The simulator had missed the rest for two reasons. It counted a change only if it applied within 100 ms, so it could not draw a bucket as
 slow as S3. And no check counted terms, so a storm passed. See [simulator.md](simulator.md).
 
 ## Maintenance

@@ -113,7 +113,7 @@ func (m *Meter) BucketFails() bool { return m.failed }
 
 // Doubts names what a writer cannot show to work. A low strain alone does not: a writer that has just
 // started has one, because it has not been failing for long.
-type Doubts struct{ Disk, Bucket bool }
+type Doubts struct{ Disk, Bucket, Maintenance bool }
 
 // Doubts returns this writer's.
 func (m *Meter) Doubts() Doubts {

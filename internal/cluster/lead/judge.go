@@ -2,6 +2,7 @@ package lead
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
@@ -47,6 +48,8 @@ type Failing struct {
 	hopeless func(Results) bool
 }
 
+const maintenance = "maintenance"
+
 // failings has the gravest first.
 var failings = [...]Failing{
 	{
@@ -57,7 +60,7 @@ var failings = [...]Failing{
 	},
 	{Name: "disk", confirm: timers.Confirm, better: func(r Results, c Candidate) bool { return !c.Doubts.Disk && disk.relieved(r, c) }},
 	{Name: "bucket", confirm: timers.ConfirmBucket, better: reachesBucket},
-	{Name: "maintenance", confirm: timers.ConfirmMaintenance, better: func(r Results, c Candidate) bool { return r.Behind && c.Maintains }},
+	{Name: maintenance, confirm: timers.ConfirmMaintenance, better: func(r Results, c Candidate) bool { return r.Behind && c.Maintains }},
 	{Name: "cpu", confirm: timers.Confirm, better: cpu.relieved, Busy: true},
 	{Name: "load", confirm: timers.Confirm, better: load.relieved, Busy: true},
 }
@@ -88,8 +91,12 @@ var (
 func (s strain) exceeds(a, b roster.Health) bool { return s.of(a) >= 1 && s.of(a) >= s.margin*s.of(b) }
 
 // relieved reports whether the candidate would relieve the leader of this strain, and not bring a
-// greater one of its own, for which it would hand the lead back.
+// greater one of its own, for which it would hand the lead back. One that could not maintain would do
+// that too, so it relieves only a leader that has lost its bucket or its disk.
 func (s strain) relieved(r Results, c Candidate) bool {
+	if c.Doubts.Maintenance && r.Health.Bucket < 1 && r.Health.Disk < ratio(timers.DeadDisk, timers.SlowDisk) {
+		return false
+	}
 	return s.exceeds(r.Health, c.Health) && !slices.ContainsFunc([]strain{disk, bucket, cpu, load}, func(other strain) bool {
 		return other.exceeds(c.Health, r.Health) && other.of(c.Health) >= s.of(r.Health)
 	})
@@ -133,4 +140,13 @@ func CoolDown(terms []roster.Term, wall time.Time) (wait time.Duration) {
 		}
 	}
 	return wait
+}
+
+// CouldNotMaintain returns the writers whose last term lately ended for its maintenance.
+func CouldNotMaintain(terms []roster.Term, wall time.Time) map[string]bool {
+	failed := map[string]bool{}
+	for i, next := range terms[1:] {
+		failed[terms[i].Leader] = strings.HasSuffix(next.Reason, maintenance) && wall.Sub(next.Since) < coolDownMemory
+	}
+	return failed
 }

@@ -85,7 +85,9 @@ func (c *Core) candidates() (ranked []lead.Candidate) {
 			ranked = append(ranked, lead.Candidate{
 				ID: p.ID, Led: p.abandoned, Health: p.pulse.GetHealth().Model(), Lagging: c.lags(p),
 				Crossing: time.Duration(p.pulse.GetCrossing()), Maintains: p.pulse.GetMaintains(),
-				Doubts: lead.Doubts{Disk: p.pulse.GetDiskInDoubt(), Bucket: p.pulse.GetBucketInDoubt()},
+				Doubts: lead.Doubts{
+					Disk: p.pulse.GetDiskInDoubt(), Bucket: p.pulse.GetBucketInDoubt(), Maintenance: c.leading != nil && c.leading.passOver[p.Name],
+				},
 			})
 		}
 	}
