@@ -35,7 +35,13 @@ func (n *Node) doubtBucket(doubted bool) {
 
 func (n *Node) mayTalkTo(m roster.Member) bool {
 	d := n.doubt.Load()
-	return d == nil || d.users.Has(m)
+	return d == nil || d.users.Has(m) || n.led()
+}
+
+// led reports whether this node has reached a leader and a majority, which ends any doubt.
+func (n *Node) led() bool {
+	status := n.status.Load()
+	return status.Leader != "" && status.Tolerance >= 0
 }
 
 // search looks in the bucket for writers while this node has no leader, and checks that the bucket
@@ -43,9 +49,8 @@ func (n *Node) mayTalkTo(m roster.Member) bool {
 func (n *Node) search(ctx context.Context, id identity, introduce func(roster.Member)) error {
 	// The first search comes at once. A later one waits a round, which a mere election does not last.
 	for wait, lost := timers.MinSearch, true; ; {
-		status := n.Status()
 		switch {
-		case status.Leader != "" && status.Tolerance >= 0:
+		case n.led():
 			wait, lost = timers.MinSearch, false
 			n.endDoubt()
 		case lost:

@@ -133,7 +133,8 @@ func (c *Core) Resign() (done bool) {
 // after an election or a restart it is not a successor yet, and will be in a moment.
 func (c *Core) successorExpected(name string) bool {
 	return slices.ContainsFunc(c.peers.all, func(p *peer) bool {
-		return (name == "" || p.Name == name) && c.quorums.Has(p.ID) && p.present() && !p.pulse.GetLeaving()
+		there := p.present() && (name == "" || p.Name == name) || p.boot == 0 && p.Name == name // or not yet met
+		return there && c.quorums.Has(p.ID) && !p.pulse.GetLeaving()
 	})
 }
 
