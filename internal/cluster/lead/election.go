@@ -2,10 +2,14 @@ package lead
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 )
+
+// jitterHalfLife is how fast a follower forgets a leader's pauses.
+const jitterHalfLife = 5 * time.Minute
 
 // Election decides when a follower gives up on its leader, and when it stands.
 //
@@ -16,6 +20,8 @@ import (
 type Election struct {
 	// heard is when the leader last spoke.
 	heard time.Duration
+	// jitter is the longest recent silence of a leader that proved to be alive, as of jitterAt.
+	jitter, jitterAt time.Duration
 	// gaveUp is when this writer last gave up a term of its own, or zero.
 	gaveUp time.Duration
 
@@ -31,11 +37,32 @@ type vacancy struct {
 	allies int
 }
 
-// Heard reports a word from the leader.
-func (e *Election) Heard(now time.Duration) { e.heard, e.vacancy = now, vacancy{} }
+// Heard reports a word from the leader, and returns the silence that it ends.
+func (e *Election) Heard(now time.Duration) (silence time.Duration) {
+	silence, e.heard, e.vacancy = now-e.heard, now, vacancy{}
+	return silence
+}
 
-// Gone reports whether the leader has been silent for too long.
-func (e *Election) Gone(now time.Duration) bool { return now-e.heard >= timers.MinSilence }
+// Survived reports a silence after which the leader proved to be alive, so that the next one like it
+// costs no election. One far beyond the patience was a real fault, and teaches nothing.
+func (e *Election) Survived(now, silence time.Duration) {
+	if patience := e.Patience(now); 2*silence > patience && silence < 3*patience/2 {
+		e.jitter, e.jitterAt = silence, now
+	}
+}
+
+// Patience is how long a leader may be silent: twice the jitter that is still remembered.
+func (e *Election) Patience(now time.Duration) time.Duration {
+	jitter := time.Duration(float64(e.jitter) * math.Exp2(-ratio(now-e.jitterAt, jitterHalfLife)))
+	return min(max(timers.MinSilence, 2*jitter), timers.MaxSilence)
+}
+
+// Gone reports whether the leader has been silent for too long. Where every candidate is starved of
+// CPU, the leader is probably no worse, and gets all the time that there is.
+func (e *Election) Gone(now time.Duration, allStarved func() bool) bool {
+	silence := now - e.heard
+	return silence >= timers.MaxSilence || silence >= e.Patience(now) && !allStarved()
+}
 
 // Voted gives a vote, for this writer or another, time to be counted. Writers that disagree on their
 // ranks could split every vote in step, so from the second vote on each also waits a random time.

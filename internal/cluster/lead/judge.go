@@ -9,18 +9,28 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
+// Each recent handover for health doubles the time for which the next leader bears its load.
+const (
+	firstCoolDown  = 2 * time.Second
+	maxCoolDown    = 2 * time.Minute
+	coolDownMemory = 10 * time.Minute
+)
+
 // Results is how a leader fares.
 type Results struct {
 	Health roster.Health
 	// LedgerWait is how long entries that a majority holds have waited for their evidence.
 	LedgerWait time.Duration
+	// A batch of BatchBytes has been on its way to a majority for BatchWait.
+	BatchWait  time.Duration
+	BatchBytes uint64
 	// Stuck is set if nothing has committed since the last review, and no majority is at work on it.
 	Stuck bool
 	// Unheard is set if, besides, a majority is there and could be at work, but gets no entries.
 	Unheard bool
 	// Behind is set while maintenance that is due fails on this writer.
 	Behind bool
-	// CoolingDown is set just after a handover that failed.
+	// CoolingDown is set while its term is younger than CoolDown, and just after a handover that failed.
 	CoolingDown bool
 }
 
@@ -44,7 +54,7 @@ const maintenance = "maintenance"
 var failings = [...]Failing{
 	{
 		Name: "links", confirm: timers.ConfirmLinks,
-		better: func(r Results, _ Candidate) bool { return r.Stuck },
+		better: func(r Results, c Candidate) bool { return r.Stuck || r.BatchWait >= timers.SlowLinks && quicker(r, c) },
 		// Its followers may be too far behind to lead, and still bar the election of a writer that it cannot hear.
 		hopeless: func(r Results) bool { return r.Unheard },
 	},
@@ -122,11 +132,21 @@ func (j *Judge) Review(now time.Duration, own Results, successors []Candidate) (
 	return to, why
 }
 
+// CoolDown reads the replicated record of terms, so it survives the handovers that it limits.
+func CoolDown(terms []roster.Term, wall time.Time) (wait time.Duration) {
+	for _, term := range terms {
+		if term.ForHealth && wall.Sub(term.Since) < coolDownMemory {
+			wait = min(max(firstCoolDown, 2*wait), maxCoolDown)
+		}
+	}
+	return wait
+}
+
 // CouldNotMaintain returns the writers whose last term lately ended for its maintenance.
 func CouldNotMaintain(terms []roster.Term, wall time.Time) map[string]bool {
 	failed := map[string]bool{}
 	for i, next := range terms[1:] {
-		failed[terms[i].Leader] = strings.HasSuffix(next.Reason, maintenance) && wall.Sub(next.Since) < 10*time.Minute
+		failed[terms[i].Leader] = strings.HasSuffix(next.Reason, maintenance) && wall.Sub(next.Since) < coolDownMemory
 	}
 	return failed
 }

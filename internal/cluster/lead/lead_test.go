@@ -46,6 +46,8 @@ func TestTheLeadMovesOnlyToAWriterThatDoesBetter(t *testing.T) {
 		"it was only unlucky":            {Results{Health: health{Bucket: 60}}, Candidate{Health: health{Bucket: failedCall}}, "", 0},
 		"changes wait for its bucket":    {Results{Health: health{Bucket: 8}, LedgerWait: 8 * time.Second}, Candidate{Health: health{Bucket: 2}}, "bucket", timers.ConfirmBucket},
 		"its entries are stuck":          {Results{Stuck: true}, Candidate{Health: health{Load: 4}}, "links", timers.ConfirmLinks},
+		"its links are narrow":           {Results{BatchWait: time.Second, BatchBytes: 5 << 20}, Candidate{Crossing: 10 * ms}, "links", timers.ConfirmLinks},
+		"all links are narrow":           {Results{BatchWait: 4 * time.Second, BatchBytes: 5 << 20}, Candidate{Crossing: 200 * ms}, "", 0},
 		"the other has not yet tried":    {Results{Health: health{Disk: 9, Bucket: 9}}, Candidate{Doubts: Doubts{Disk: true, Bucket: true}}, "", 0},
 		"only a slow one has the bucket": {Results{Health: health{Bucket: 9}}, Candidate{Health: health{Disk: 2}}, "bucket", timers.ConfirmBucket},
 		"its maintenance fails":          {Results{Behind: true, CoolingDown: true}, Candidate{Maintains: true}, "maintenance", timers.ConfirmMaintenance},
@@ -82,6 +84,17 @@ func TestAMomentOfResultsStartsTheWaitAgain(t *testing.T) {
 	}
 }
 
+func TestTheCoolDownDoublesAndIsForgotten(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	terms := []roster.Term{{ForHealth: true, Since: now.Add(-time.Hour)}, {Since: now}}
+	for _, want := range []time.Duration{0, 2, 4, 8, 16, 32, 64, 120, 120} {
+		if got := CoolDown(terms, now); got != want*time.Second {
+			t.Fatalf("after %d terms: got %v, want %d s", len(terms), got, want)
+		}
+		terms = append(terms, roster.Term{ForHealth: true, Since: now})
+	}
+}
+
 func TestCandidatesStandInTurnAndAskEachNewAlly(t *testing.T) {
 	var e Election
 	for _, step := range []struct {
@@ -109,6 +122,20 @@ func TestALeaderThatGaveUpStandsLateAndThenAsBefore(t *testing.T) {
 	}
 	if e.Heard(time.Minute); !e.Stand(time.Minute, 0, 0) {
 		t.Fatal("it still waits a minute later")
+	}
+}
+
+func TestPatienceLearnsFromNearMissesOnly(t *testing.T) {
+	var e Election
+	never := func() bool { return false }
+	if e.Survived(0, 5*time.Second); !e.Gone(timers.MinSilence, never) {
+		t.Fatal("a real fault taught patience")
+	}
+	if e.Survived(0, 120*ms); e.Gone(230*ms, never) || !e.Gone(240*ms, never) {
+		t.Fatalf("its patience is %v after a silence of 120 ms", e.Patience(0))
+	}
+	if always := func() bool { return true }; e.Gone(timers.MaxSilence-ms, always) || !e.Gone(timers.MaxSilence, always) {
+		t.Fatal("among starved writers it does not wait the longest")
 	}
 }
 

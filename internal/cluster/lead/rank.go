@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
@@ -17,6 +18,8 @@ type Candidate struct {
 	Led uint64
 	// Lagging is set if it lacks entries that another candidate has.
 	Lagging bool
+	// Crossing is how long its padding took to reach a majority, or zero if it has sent none.
+	Crossing time.Duration
 	// Maintains is set if it has passed a trial of the maintenance that its leader fails at.
 	Maintains bool
 }

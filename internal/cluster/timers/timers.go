@@ -61,6 +61,8 @@ const (
 const (
 	SlowDisk   = 220 * ms
 	SlowBucket = time.Second
+	// SlowLinks is how long entries may be on their way before the followers time their own links.
+	SlowLinks = 500 * ms
 
 	Confirm            = 80 * ms
 	ConfirmBucket      = 300 * ms

@@ -127,6 +127,9 @@ type Core struct {
 	election lead.Election
 	// reason goes into the record of terms if this node is the next to win.
 	reason string
+	// padded is when this node sent the other followers padding, and crossing is how long that took to
+	// reach a majority. Each is zero until then.
+	padded, crossing time.Duration
 	// leading is nil unless this node leads, and abandoned is the last term that it has stopped leading.
 	leading   *leading
 	abandoned uint64
@@ -210,6 +213,7 @@ func (c *Core) Tick(now, wall time.Time, load float64) {
 		c.reviewResults()
 	} else {
 		c.reviewLeader()
+		c.timeLinks()
 	}
 	c.reportFleet()
 	c.expireRequests()

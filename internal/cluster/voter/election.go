@@ -4,11 +4,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -44,12 +46,20 @@ func (c *Core) heardLeader(m *raftpb.Message) {
 	if m.GetTerm() < c.raft.BasicStatus().GetTerm() {
 		return
 	}
-	c.election.Heard(c.awake)
+	// One lost heartbeat is no silence worth learning from.
+	if silence := c.election.Heard(c.awake); c.lead == m.GetFrom() && silence > 2*timers.Heartbeat+timers.Tick {
+		c.election.Survived(c.awake, silence)
+		c.Logger.Info("the leader was silent", "for", silence, "patience", c.election.Patience(c.awake))
+	}
 	c.reason = reasonSilence
 }
 
 func (c *Core) reviewLeader() {
-	if c.lead != raft.None && c.election.Gone(c.awake) {
+	allStarved := func() bool {
+		candidates := c.candidates()
+		return len(candidates) > 0 && !slices.ContainsFunc(candidates, func(x lead.Candidate) bool { return x.Health.CPU < 1 })
+	}
+	if c.lead != raft.None && c.election.Gone(c.awake, allStarved) {
 		if p := c.peers.byID[c.lead]; p != nil {
 			p.givenUp = true
 		}
@@ -74,7 +84,7 @@ func (c *Core) candidates() (ranked []lead.Candidate) {
 		if c.standsBy(p) {
 			ranked = append(ranked, lead.Candidate{
 				ID: p.ID, Led: p.abandoned, Health: p.pulse.GetHealth().Model(), Lagging: c.lags(p),
-				Maintains: p.pulse.GetMaintains(),
+				Crossing: time.Duration(p.pulse.GetCrossing()), Maintains: p.pulse.GetMaintains(),
 				Doubts: lead.Doubts{
 					Disk: p.pulse.GetDiskInDoubt(), Bucket: p.pulse.GetBucketInDoubt(), Maintenance: c.leading != nil && c.leading.passOver[p.Name],
 				},

@@ -32,10 +32,13 @@ func (c *Core) reviewResults() {
 	own := lead.Results{
 		Health: c.meter.Present, Behind: t.behind, LedgerWait: c.evidence.Wait(c.awake),
 		Stuck:       t.commit == c.hard.GetCommit() && !c.enough(c.atWork),
-		CoolingDown: c.awake < t.nextHandover,
+		CoolingDown: c.awake < max(t.began+lead.CoolDown(c.roster.Terms, c.wall), t.nextHandover),
 	}
 	own.Unheard = own.Stuck && c.quorums.Quorum(c.live) && !c.quorums.Quorum(c.atWork)
-	t.commit = c.hard.GetCommit()
+	own.BatchWait, own.BatchBytes = t.backlog.Review(c.awake, c.last.Index, func(index uint64) bool {
+		return c.quorums.Quorum(func(id uint64) bool { return id == c.Self.ID || c.peers.byID[id].pulse.GetLast().GetIndex() >= index })
+	})
+	t.commit, t.slowLinks = c.hard.GetCommit(), own.BatchWait >= timers.SlowLinks
 	switch to, why := t.judge.Review(c.awake, own, c.candidates()); {
 	case why == nil || t.handover != nil:
 	case to == 0:

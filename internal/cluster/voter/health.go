@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 )
 
@@ -53,5 +55,26 @@ func (c *Core) Doubts() (d Doubts) {
 func (c *Core) Tried(term uint64, passed bool) {
 	if c.maintains = 0; passed {
 		c.maintains = term
+	}
+}
+
+// timeLinks sends the other followers padding, once, when the leader's entries are slow to arrive,
+// and notes when a majority that lacks the leader has it.
+func (c *Core) timeLinks() {
+	reached := func(id uint64) bool {
+		return id == c.Self.ID || c.peers.byID[id].pulse.GetYourPadding() == int64(c.padded)
+	}
+	switch leader := c.leader(); {
+	case leader == nil || !leader.pulse.GetLinksInDoubt():
+		c.padded, c.crossing = 0, 0
+	case c.padded == 0:
+		c.padded = c.awake
+		for _, p := range c.peers.all {
+			if p != leader {
+				c.World.Send(p.Member, &peerpb.Answers{Padding: make([]byte, lead.PaddingBytes), PaddedAt: int64(c.padded)})
+			}
+		}
+	case c.crossing == 0 && c.quorums.Quorum(reached):
+		c.crossing = c.awake - c.padded
 	}
 }

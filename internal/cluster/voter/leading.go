@@ -35,10 +35,11 @@ type leading struct {
 	// passOver holds the writers that have lately given up a term for their maintenance.
 	passOver map[string]bool
 	judge    lead.Judge
+	backlog  lead.Backlog
 	// commit is the commit index at the last review.
 	commit uint64
-	// behind is set while maintenance fails.
-	behind bool
+	// behind is set while maintenance fails, and slowLinks while entries are slow to arrive.
+	behind, slowLinks bool
 
 	handover     *handover
 	nextHandover time.Duration
@@ -75,6 +76,7 @@ func (c *Core) propose(entries ...*raftpb.Entry) bool {
 	if c.applied.Index < c.changes.last || c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.Self.ID, Entries: entries}) != nil {
 		return false
 	}
+	c.leading.backlog.Appended(payload(entries))
 	if c.last.Index += uint64(len(entries)); entries[0].GetType() != raftpb.EntryNormal {
 		c.changes.last = c.last.Index
 	}

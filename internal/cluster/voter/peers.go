@@ -38,6 +38,9 @@ type peer struct {
 	longAfter model.Position
 	longSent  time.Duration
 
+	// padding is the time in the last padding from it.
+	padding int64
+
 	// rival is the last other process to use its id, and rivalSince is when that began.
 	rival      uint64
 	rivalSince time.Duration
@@ -145,6 +148,9 @@ func (c *Core) admit(from Sender) *peer {
 	default:
 		*p = peer{Member: from.Member, now: &c.awake, boot: from.Boot, met: c.awake}
 		c.peers.pulseSoon()
+	}
+	if p.givenUp {
+		c.election.Survived(c.awake, c.awake-p.heard)
 	}
 	p.Address, p.connected, p.heard, p.givenUp = from.Address, true, c.awake, false
 	return p

@@ -52,13 +52,15 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 		BucketInDoubt: doubts.Bucket,
 		Writing:       c.disk.writing(),
 		Stalled:       c.disk.dead(c.awake),
+		Crossing:      int64(c.crossing),
 		Maintains:     c.maintains != 0 && c.maintains == c.term(),
 
-		YourBoot:  to.boot,
-		Receiving: to.arriving(),
-		Objection: c.objectionTo(to),
-		Sent:      int64(c.awake),
-		Echo:      to.pulse.GetSent(),
+		YourPadding: to.padding,
+		YourBoot:    to.boot,
+		Receiving:   to.arriving(),
+		Objection:   c.objectionTo(to),
+		Sent:        int64(c.awake),
+		Echo:        to.pulse.GetSent(),
 	}
 	if c.disk.term == c.term() { // Otherwise the leader would be named beside an earlier term.
 		pulse.Leader = c.lead
@@ -72,6 +74,7 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 		}
 		others := func(id uint64) bool { return id != to.ID && c.live(id) }
 		pulse.Replaceable, pulse.LeavesBare = c.rosterIdle() && c.enough(others), !c.quorums.Strong(others)
+		pulse.LinksInDoubt = c.leading.slowLinks
 		pulse.YourMatch, pulse.Behind = peerpb.NewPosition(match), c.leading.behind
 	}
 	return pulse

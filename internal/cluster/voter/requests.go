@@ -179,6 +179,10 @@ func (c *Core) sendAnswers() {
 }
 
 func (c *Core) receiveAnswers(from *peer, m *peerpb.Answers) {
+	if m.GetPaddedAt() != 0 {
+		from.padding = m.GetPaddedAt()
+		c.peers.pulseSoon()
+	}
 	if m.GetBoot() != c.Boot || c.leading != nil { // A leader files requests by index, which a late answer could match.
 		return
 	}

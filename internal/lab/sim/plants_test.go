@@ -54,7 +54,7 @@ var basicPlants = []plant{
 		{"cluster/voter/leading.go", "state.EncodeClock(c.majorityClock(),", "state.EncodeClock(c.wall,"},
 	}},
 	{"a follower that never gives up on its leader", Lead, nil, []edit{
-		{"cluster/voter/election.go", "c.election.Gone(c.awake)", "false"},
+		{"cluster/voter/election.go", "c.election.Gone(c.awake, allStarved)", "allStarved == nil"},
 	}},
 	{"a learner that ignores a gap", Liveness, nil, []edit{
 		{"cluster/learner/core.go", "c.loading.held = false", ""},
