@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -27,8 +28,9 @@ func (l *leader) collect(ctx context.Context, _ string, _ *lane) time.Duration {
 	}
 	job := l.newJob(jobs.Collection, "", model.Span{}, 0)
 	var keys []string
+	reading := readingSince(view)
 	for tombstone := range view.Jobs().Tombstones() {
-		if len(keys) == l.collectRate || !tombstone.Due(clockOf(view)) {
+		if len(keys) == l.collectRate || !tombstone.Due(clockOf(view)) || tombstone.At >= reading {
 			break
 		}
 		keys, job.CollectBelow = append(keys, tombstone.Key), tombstone.Number+1
@@ -46,4 +48,17 @@ func (l *leader) collect(ctx context.Context, _ string, _ *lane) time.Duration {
 		l.collectRate = min(l.collectRate+l.collectRate/4, jobs.MaxCollect)
 	}
 	return max(0, time.Second-l.Runtime.Now().Sub(start))
+}
+
+// readingSince returns when the oldest rollup that is still getting on began, by the clock of tombstones.
+// It may read any file that was live then. Without this, one that outlasts the grace loses its inputs to
+// each compaction, and never lands.
+func readingSince(view *state.View) int64 {
+	since, clock := int64(math.MaxInt64), view.Clock()
+	for _, job := range view.Jobs().Open() {
+		if job.Kind == jobs.Rollup && job.Term == view.Position().Term && setbackOf(view, job) == nil {
+			since = min(since, job.At-(clock.Wall-clock.Now))
+		}
+	}
+	return since
 }

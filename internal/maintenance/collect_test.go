@@ -212,3 +212,26 @@ func TestTheSweepSparesTheOutputOfALongJob(t *testing.T) {
 		c.equal("sums", c.values("sums"), []int{3})
 	})
 }
+
+func TestARollupThatOutlastsTheGraceKeepsItsInputs(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		for i := range 40 {
+			c.write("raw", point(-10*time.Minute+time.Duration(i), "a", 1))
+		}
+		inputs := c.files("raw")
+		c.elect(func(n *node) {
+			n.around = func(_ context.Context, op, _ string, call func() error) error {
+				if op == "range" {
+					time.Sleep(time.Second)
+				}
+				return call()
+			}
+		})
+		time.Sleep(time.Second)
+		c.compactor("compactor")
+		c.until("the window lands", 10*time.Minute, func() bool { return len(c.runs(jobs.Rollup)) > 0 || len(c.setbacks()) > 0 })
+		c.equal("setbacks", len(c.setbacks()), 0)
+		c.until("the merged files go", time.Minute, func() bool { return c.size(inputs[0].Key) < 0 })
+	})
+}

@@ -41,7 +41,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 	}
 	// An identity with no cluster may be an early copy of one that went on to vote, so it is not fresh.
 	for {
-		claim, err := n.join(ctx, id)
+		claim, err := n.join(ctx, id, fresh)
 		if err == nil {
 			id, err = n.bind(id, claim)
 			n.doubtBucket(id.Bucket == "")
@@ -113,7 +113,7 @@ func (n *Node) bind(id identity, claim discovery.Claim) (identity, error) {
 }
 
 // join finds the cluster, which the first writer to come founds. It is safe to repeat.
-func (n *Node) join(ctx context.Context, id identity) (discovery.Claim, error) {
+func (n *Node) join(ctx context.Context, id identity, fresh bool) (discovery.Claim, error) {
 	if id.Role != model.Writer {
 		return discovery.ReadClaim(ctx, n.cfg.Bucket)
 	}
@@ -124,18 +124,28 @@ func (n *Node) join(ctx context.Context, id identity) (discovery.Claim, error) {
 	if err != nil {
 		return claim, err
 	}
-	self := n.cfg.member(id.ID)
 	if claim.Founder == id.ID {
-		genesis, err := n.genesisOf(ctx, claim, self)
-		if err != nil {
-			return claim, err
-		}
-		if err := n.dir.snapshots().Save(genesis.View()); err != nil {
+		if err := n.found(ctx, claim, n.cfg.member(id.ID), fresh); err != nil {
 			return claim, err
 		}
 	}
 	// Every id has a witness from before its first promise.
 	return claim, discovery.NewKeeper(n.cfg.Bucket, n.cfg.witness(claim.Cluster, id.ID, 0)).Raise(ctx, discovery.Progress{})
+}
+
+// found saves the first state, unless the cluster has already run: this directory is then an early copy of
+// the founder's. A state made now could differ from the real one, by this node's address or the claim's level.
+func (n *Node) found(ctx context.Context, claim discovery.Claim, self roster.Member, fresh bool) error {
+	if !fresh {
+		if records, err := discovery.ReadRecords(ctx, n.cfg.Runtime, n.cfg.Bucket, claim.Cluster); err != nil || records.Saved().Index > 0 {
+			return err
+		}
+	}
+	genesis, err := n.genesisOf(ctx, claim, self)
+	if err != nil {
+		return err
+	}
+	return n.dir.snapshots().Save(genesis.View())
 }
 
 // genesisOf returns the first state of an epoch: an empty one, or the one that a restore left.

@@ -268,3 +268,25 @@ func (c *cluster) restore(from *state.State, expectWriters int) {
 	c.must(err)
 	c.must(restore.Apply(c.Context(), expectWriters))
 }
+
+// A first state that was made now would have this process's address, and so differ from the real one.
+func TestAnEarlyCopyOfTheFounderMakesNoSecondFirstState(t *testing.T) {
+	c := newSite(t, bucket.NewMemory(time.Now), 1)
+	c.bucket.down.Store(true)
+	c.start("w1", model.Writer)
+	c.awaitWaiting("w1", "looking for the cluster")
+	c.copyDir("w1", "early")
+	c.bucket.down.Store(false)
+	c.await("the witness names a saved entry", func() bool {
+		witnesses, err := discovery.AllWitnesses(c.Context(), machine.System(), c.bucket)
+		return err == nil && len(witnesses) > 0 && witnesses[0].Commit.Index > 0
+	})
+	c.stop("w1")
+	c.copyDir("early", "w1")
+
+	n := c.start("w1", model.Writer)
+	c.awaitWaiting("w1", "too few")
+	if members := n.replica.Roster().Members; len(members) > 0 {
+		t.Fatalf("it has founded the cluster again, with %v", members)
+	}
+}
