@@ -101,6 +101,9 @@ func (r *rehearsal) repeat(ctx context.Context, do func(context.Context) error) 
 // bucket accepts, and a full bucket may refuse a write only after it has checked the condition.
 func (r *rehearsal) probe(ctx context.Context) error {
 	defer r.progress.begin(nil, "the probe", probeTime).end()
+	if stop := r.runner.stopProbe.Load(); stop != nil {
+		(*stop)() // One lost request of the probe at start-up would otherwise fail every trial until it timed out.
+	}
 	return r.runner.probe(ctx)
 }
 

@@ -24,8 +24,10 @@ type Runner struct {
 	deps    Deps
 	probed  atomic.Bool
 	probing machine.Semaphore
-	calls   *calls
-	trials  trials
+	// stopProbe ends the probe that has the turn.
+	stopProbe atomic.Pointer[context.CancelFunc]
+	calls     *calls
+	trials    trials
 }
 
 // NewRunner starts nothing.
@@ -94,6 +96,7 @@ func (w *Runner) probe(ctx context.Context) error {
 	defer w.probing.Release()
 	ctx, cancel := w.deps.Runtime.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	w.stopProbe.Store(&cancel)
 	err := bucket.Probe(ctx, w.deps.Bucket, w.deps.Node)
 	if err == nil {
 		w.probed.Store(true)

@@ -368,3 +368,25 @@ func TestATrialFailsWhileTheLeaderKeepsUp(t *testing.T) {
 		c.equal("requests", len(follower.answers("")), 1)
 	})
 }
+
+func TestALostRequestOfTheFirstProbeFailsNoTrial(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		c.elect(on("range data", denied))
+		var lost atomic.Bool
+		follower := c.newNode("follower", unprobed, func(n *node) {
+			n.around = func(ctx context.Context, _, _ string, call func() error) error {
+				if !lost.Swap(true) {
+					<-ctx.Done()
+					return ctx.Err()
+				}
+				return call()
+			}
+		})
+		follower.start(follower.runner.Probe)
+		time.Sleep(3 * time.Second)
+		passed, err := follower.runner.Trial(c.ctx)
+		c.check(err)
+		c.equal("it passes", passed, true)
+	})
+}

@@ -64,8 +64,9 @@ func (w *writer) keepWitness(ctx context.Context) error {
 
 // witnessable is nothing until the records have been read. Writers that went on from old disks while
 // the bucket was down would otherwise overwrite the proof of that, before any of them had seen it.
+// It is also nothing while the log is applied again, whose steps would look like changes being saved.
 func (w *writer) witnessable() discovery.Progress {
-	if !w.recordsRead.Load() {
+	if !w.recordsRead.Load() || w.replaying.Load() {
 		return discovery.Progress{}
 	}
 	return *w.progress.Load()

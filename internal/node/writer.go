@@ -31,8 +31,8 @@ type writer struct {
 	feeds   feeds
 	cluster discovery.Cluster
 	// records is the bucket, for the witness and the ledger.
-	records     bucket.Store
-	recordsRead atomic.Bool
+	records                bucket.Store
+	recordsRead, replaying atomic.Bool
 	// bucketFails is set while the last call of keepWitness has failed.
 	bucketFails atomic.Bool
 	// Each is raised when the doubts change: one for keepWitness, and one for the trials of maintenance.
@@ -155,6 +155,7 @@ func (w *writer) publish(core *voter.Core) {
 	w.node.status.Store(new(core.Status()))
 	term, applied := core.Progress()
 	w.progress.Store(&discovery.Progress{Term: term, Commit: applied})
+	w.replaying.Store(core.Replaying())
 	if doubts, before := core.Doubts(), w.doubts.Load(); before == nil || doubts != *before {
 		w.doubts.Store(&doubts)
 		w.doubted.Raise()

@@ -67,9 +67,12 @@ func (c *Core) hear(p *peer) {
 	}
 }
 
+// Replaying reports whether a restarted writer is still applying what its own disk calls committed.
+func (c *Core) Replaying() bool { return !c.restart.Cleared() && c.applied.Index < c.hard.GetCommit() }
+
 // reviewRestart waits until the log has been applied again, since that shows the voters.
 func (c *Core) reviewRestart() {
-	if c.restart.Trusted() || !c.restart.Cleared() && c.applied.Index < c.hard.GetCommit() {
+	if c.restart.Trusted() || c.Replaying() {
 		return
 	}
 	by, term := c.restart.Review(c.situation(), c.Self.ID)
