@@ -54,10 +54,11 @@ type Restart struct {
 	floor            model.Position
 
 	answers map[uint64]Answer
-	// synced is the newest log that each peer has had on its disk, which may be an old one by now.
-	synced   map[uint64]model.Position
-	records  *Records
-	failures int
+	// synced is the newest log that each peer has had on its disk, which may be an old one by now, and
+	// held is the log that it last reported.
+	synced, held map[uint64]model.Position
+	records      *Records
+	failures     int
 }
 
 // Fresh returns the Restart of a writer whose id is new, and so has forgotten nothing.
@@ -84,8 +85,9 @@ func (r *Restart) Read(records Records, err error) {
 // Hear takes a peer's answer. What a peer has said stands if it then restarts, or falls silent.
 func (r *Restart) Hear(id uint64, a Answer) {
 	if r.answers == nil {
-		r.answers, r.synced = map[uint64]Answer{}, map[uint64]model.Position{}
+		r.answers, r.synced, r.held = map[uint64]Answer{}, map[uint64]model.Position{}, map[uint64]model.Position{}
 	}
+	r.held[id] = a.Last
 	before := r.answers[id]
 	a.Term, a.Applied = max(a.Term, before.Term), Newest(a.Applied, before.Applied)
 	if !a.Trusted { // Only a trusted log is shorter because Raft cut it.
@@ -185,10 +187,23 @@ func (r *Restart) floorOf(s Situation, self uint64) (floor model.Position) {
 		})
 		// A saved entry is in at least this many of the logs, if all the other voters had it too.
 		if sure := holders(len(half)) - (len(half) - len(logs)); sure > 0 && sure <= len(logs) {
-			floor = Newest(floor, logs[sure-1])
+			floor = Newest(floor, r.obtainable(logs[sure-1], half, self))
 		}
 	}
 	return floor
+}
+
+// obtainable lowers a log to the newest that another voter may still hold. Otherwise, of two voters,
+// one that reported an unsaved tail and was then rolled back would bar every election for good.
+func (r *Restart) obtainable(log model.Position, voters []uint64, self uint64) (newest model.Position) {
+	for _, id := range voters {
+		held, answered := r.held[id]
+		if id != self && (!answered || !Newer(log, held)) {
+			return log
+		}
+		newest = Newest(newest, held)
+	}
+	return newest
 }
 
 func count(ids []uint64, in func(id uint64) bool) (n int) {

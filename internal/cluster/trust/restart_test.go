@@ -81,3 +81,18 @@ func TestTheFloorFallsToWhatCanHaveBeenSaved(t *testing.T) {
 	s.Last = at(25, 2)
 	expect("once it has caught up", 0)
 }
+
+func TestATailThatNoVoterHoldsAnyMoreBarsNoElection(t *testing.T) {
+	var r Restart
+	r.Hear(2, Answer{Trusted: true, Last: at(24, 6), Applied: at(22, 4)})
+	s := Situation{Now: time.Second, Quorums: voters(2), Last: at(23, 4)}
+	r.Review(s, 1)
+	r.Hear(2, Answer{Last: at(12, 2)}) // It is back from an old copy.
+	if r.Review(s, 1); r.Trusted() {
+		t.Fatal("it is trusted while the newest log of all is still the floor")
+	}
+	s.Now += timers.Caution
+	if r.Review(s, 1); !r.Trusted() {
+		t.Fatalf("the floor stays at %v, which no log reaches", r.Floor())
+	}
+}
