@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -129,6 +130,8 @@ func (b bucketClient) Create(ctx context.Context, key string, body []byte) (etag
 func (b bucketClient) Swap(ctx context.Context, key string, body []byte, old string) (etag string, err error) {
 	if strings.HasPrefix(key, ledgerPrefix) {
 		b.p.c.reach(atLedgerWrite, b.p.node)
+	} else if key == maintenance.HeadKey {
+		b.p.c.reach(atGate, b.p.node)
 	}
 	err = b.write(ctx, key, func(m *bucket.Memory) (err error) {
 		etag, err = m.Swap(context.Background(), key, body, old)

@@ -28,11 +28,16 @@ func (c *Cluster) NewChange() *Change { return c.write(looseTable, 0, 0) }
 // NewLargeChange uploads many files, and returns the one change that adds them.
 func (c *Cluster) NewLargeChange(files int) *Change { return c.writeFiles(files, looseTable, 0, 0) }
 
+// A bulk change has this many files.
+const smallBulk, largeBulk = 50, 400
+
+func (c *Cluster) anyBulkChange() *Change { return c.newBulkChange(pick(c, smallBulk, largeBulk)) }
+
 // newBulkChange returns a change that is long on the wire and costs the checks little: its files have
 // no objects, and no maintenance looks at their table.
-func (c *Cluster) newBulkChange() *Change {
+func (c *Cluster) newBulkChange(files int) *Change {
 	var change model.Change
-	for range pick(c, 50, 400) {
+	for range files {
 		id := c.newID()
 		key := executor{}.Key(bulkTable, "", id) + strings.Repeat("-long", 40)
 		change.Add = append(change.Add, encodeRows([]row{{Time: c.trueTime().UnixNano()}}).File(id, key, bulkTable))

@@ -78,6 +78,7 @@ func (c *Cluster) checkMessage(w *writer, message proto.Message) {
 		case m.GetReject():
 		case m.GetType() == raftpb.MsgApp:
 			c.checkAppend(w, m)
+			c.checkRepeats(w, m)
 		case m.GetType() == raftpb.MsgVote:
 			c.votes.candidacies[ballot{m.GetFrom(), m.GetTerm()}] = candidacy{w, model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}}
 			c.checkFloor(w, ballot{m.GetFrom(), m.GetTerm()})
@@ -85,6 +86,7 @@ func (c *Cluster) checkMessage(w *writer, message proto.Message) {
 			c.checkVote(m.GetFrom(), m.GetTerm(), m.GetTo())
 			c.checkFloor(w, ballot{m.GetTo(), m.GetTerm()})
 		case m.GetType() == raftpb.MsgAppResp:
+			w.grounds.acknowledged = max(w.grounds.acknowledged, m.GetIndex())
 			if voted := c.votes.latest[m.GetFrom()]; m.GetTerm() < voted.term && c.votes.binds(voted) {
 				c.violate(Disks, "%s acknowledged an entry in term %d after it had voted in term %d", w.node.Name, m.GetTerm(), voted.term)
 			}
@@ -126,6 +128,7 @@ func (w *writer) noteReceipt(message proto.Message) {
 			w.shown = newest(w.shown, model.Position{Index: m.GetApplied(), Term: m.GetAppliedTerm()})
 		}
 	case *raftpb.Message:
+		w.grounds.received(m)
 		b := ballot{m.GetFrom(), m.GetTerm()}
 		if _, asked := w.shownAtVote[b]; m.GetType() == raftpb.MsgVote && !asked {
 			w.shownAtVote[b] = w.shown

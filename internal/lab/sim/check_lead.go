@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -52,4 +54,27 @@ func (c *Cluster) checkServing(l *reader) {
 		c.violate(Lead, "%s has stopped serving: %s", l.node.Name, waiting)
 	}
 	l.ready = waiting == ""
+}
+
+// repeat counts the copies of one append since a time.
+type repeat struct {
+	after  model.Position
+	since  time.Duration
+	copies int
+}
+
+// checkRepeats demands that copies of a long append do not pile up. A narrow link would take minutes over them.
+func (c *Cluster) checkRepeats(w *writer, m *raftpb.Message) {
+	const long, mostInASecond = 64 << 10, 4
+	if !slices.ContainsFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return len(e.GetData()) >= long }) {
+		return
+	}
+	r, after := w.repeats[m.GetTo()], model.Position{Index: m.GetIndex(), Term: m.GetTerm()}
+	if r.after != after || c.now-r.since > time.Second {
+		r = repeat{after: after, since: c.now}
+	}
+	r.copies++
+	if w.repeats[m.GetTo()] = r; r.copies > mostInASecond {
+		c.violate(Lead, "%s has sent %x one long append %d times in %v", w.node.Name, m.GetTo(), r.copies, c.now-r.since)
+	}
 }

@@ -25,8 +25,8 @@ type data struct {
 	rows map[string]map[row]bool
 	// landed is the input index of each window's latest rollup.
 	landed map[tableWindow]uint64
-	// rolledUp is when each table's last rollup landed.
-	rolledUp map[string]time.Duration
+	// rolledUp is when each of a table's rollups landed.
+	rolledUp map[string][]time.Duration
 	// buried holds the key of each file: zero while it is live, and then the destructive time.
 	buried map[string]int64
 	// closed holds the keys that were reserved by a job that has ended, and filled those that have
@@ -46,7 +46,7 @@ type tableWindow struct {
 
 func newData() data {
 	d := data{
-		rows: map[string]map[row]bool{}, landed: map[tableWindow]uint64{}, rolledUp: map[string]time.Duration{}, buried: map[string]int64{},
+		rows: map[string]map[row]bool{}, landed: map[tableWindow]uint64{}, rolledUp: map[string][]time.Duration{}, buried: map[string]int64{},
 		closed: map[string]bool{}, filled: map[string]bool{}, reservedIn: map[string]uint64{},
 	}
 	for _, table := range writtenTables {
@@ -127,7 +127,7 @@ func (c *Cluster) checkLanding(view *state.View, job *logpb.Job, result *logpb.J
 			}
 			c.data.landed[w] = result.GetInputIndex()
 		}
-		c.data.rolledUp[table], table = c.now, sumsOf(table)
+		c.data.rolledUp[table], table = append(c.data.rolledUp[table], c.now), sumsOf(table)
 	}
 	if table != "" {
 		c.checkTable(view, table)

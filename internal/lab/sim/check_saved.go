@@ -101,6 +101,7 @@ func (c *Cluster) checkApplied(w *writer, applied model.Position) {
 		return
 	}
 	for _, e := range entries {
+		c.checkGrounds(w, e)
 		entry := voter.StateEntry(e)
 		if entry.Index > h.last() {
 			c.save(entry)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,6 +31,8 @@ type drive struct {
 	stalled bool
 	blocked waiters
 	syncing int
+	// synced, if set, is called as each sync ends.
+	synced func()
 	// fetching is set from when a snapshot is sent to it until the next one is written.
 	fetching bool
 	// backups are the earlier states to which a fault may roll it back.
@@ -66,6 +69,9 @@ func (p *process) mount() disk.FS {
 			p.busy(p.c.around(p.node.Sync))
 		}
 		p.c.wait(&d.blocked, func() bool { return !d.stalled && !p.dead })
+		if d.synced != nil && (op == disk.OpSync || op == disk.OpSyncDir) {
+			d.synced()
+		}
 		return nil
 	}
 	return d.files
@@ -120,10 +126,11 @@ func (n *Node) FlipBit() {
 	if len(paths) == 0 {
 		return
 	}
-	victim := pick(n.c, paths...)
+	// Only the newest file can hold a torn write, so only there can damage pass for one.
+	victim := pick(n.c, pick(n.c, paths...), slices.Max(paths), slices.Max(paths))
 	content := must(disk.ReadFile(files, victim))
 	written := max(1, len(bytes.TrimRight(content, "\x00")))
-	at := n.c.dice.IntN(written)
+	at := max(n.c.dice.IntN(written), pick(n.c, 0, n.c.dice.IntN(written), n.c.dice.IntN(written)))
 	content[at] ^= 1 << n.c.dice.IntN(8)
 	must(0, disk.WriteFile(files, victim, bytes.NewReader(content)))
 	n.c.note(n.Name, "a bit flips")

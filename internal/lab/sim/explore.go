@@ -55,11 +55,15 @@ func Explore(seed uint64, trace io.Writer, traceMessages bool) Result {
 	s.setPolicies()
 	s.offerLoad()
 	s.operate()
-	if s.chance(0.15) {
+	timed := s.Batches.MessageBytes != cramped.MessageBytes || s.Batches.InFlight != cramped.InFlight
+	if timed && s.chance(0.2) {
 		s.demandSteadyLead()
 	}
 	s.storm()
-	s.demandService()
+	s.demandFounding()
+	if timed {
+		s.demandService()
+	}
 	s.demandRest()
 	if s.chance(0.1) {
 		s.rollBackMajority()
@@ -68,8 +72,11 @@ func Explore(seed uint64, trace io.Writer, traceMessages bool) Result {
 	return Result{Err: s.Err(), Reached: maps.Clone(s.Reached), Digest: s.digest, Ran: s.now}
 }
 
-// flows have tiny messages or few in flight, but not both: two entries to a round trip is less than
-// the load offers.
+// cramped carries two entries in a round trip, which can be less than the load offers. So it is held
+// to every check but the time limits of the steady and the minority's phases.
+var cramped = voter.Batches{MessageBytes: 1, InFlight: 2}
+
+// flows have tiny messages or few in flight.
 var flows = []voter.Batches{
 	{MessageBytes: 1, InFlight: 512}, {MessageBytes: 300, InFlight: 64},
 	{MessageBytes: 512 << 10, InFlight: 2}, {MessageBytes: 512 << 10, InFlight: 512},
@@ -79,6 +86,9 @@ func newScenario(seed uint64, trace io.Writer, traceMessages bool) *scenario {
 	dice := rand.New(rand.NewPCG(seed, 0))
 	oneOf := func(choices ...int) int { return choices[dice.IntN(len(choices))] }
 	flow := flows[dice.IntN(len(flows))]
+	if dice.IntN(12) == 0 {
+		flow = cramped
+	}
 	c := New(Config{
 		Seed: seed, Trace: trace, TraceMessages: traceMessages,
 		Writers: oneOf(1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 5, 5, oneOf(6, 7, 7)),
@@ -111,7 +121,7 @@ func (s *scenario) restore(n *Node) {
 	n.Skew, n.Load, n.Lag, n.Sync, n.dropsData, n.ambush = 0, 0, 0, s.sync, false, nil
 	n.BucketLatency, n.BucketTrouble, n.BucketThrottle, n.BucketDown = s.bucketLatency, s.bucketTrouble, 0, false
 	n.ExecutorHangs, n.ReadsFail, n.OwnsNothing = false, false, false
-	n.denied = ""
+	n.denied, n.hold, n.disk.synced = "", 0, nil
 	n.StallDisk(false)
 	n.Resume()
 	if p := n.process; p != nil && p.noExecutor {
@@ -138,6 +148,11 @@ func (s *scenario) storm() {
 		s.beginDuel()
 	}
 	s.Intercept, s.turning = s.watchMessages, s.strikeAt
+	// A backlog meets a snapshot only where both limits are tiny, and other faults would mostly clear it.
+	if s.Tail.Entries <= 8 && s.Batches.ApplyBytes < 1<<10 && s.Writers > 2 && s.duel == nil && s.chance(0.6) {
+		swamp(s, nil)
+		s.Run(s.around(2 * time.Second))
+	}
 	s.strike()
 	s.Run(s.between(3*time.Second, 10*time.Second))
 	s.stopFaults()

@@ -15,9 +15,9 @@ type fault func(s *scenario, n *Node)
 
 var faults = []fault{
 	crash, powerOff, terminate, blackOut, move,
-	pause, stutter, crawl, overload, ambush, strand,
+	pause, stutter, crawl, overload, ambush, strand, strand, swamp,
 	isolate, cutOneWay, cutOneLink, split, loseLargeMessages, narrowLinks, resetConnections,
-	slowDisk, stallDisk, wipe, flipBit, rollBack, rollBackAfterOutage, forgetAcknowledgements, forgetVote,
+	slowDisk, stallDisk, wipe, flipBit, flipBit, rollBack, rollBackAfterOutage, forgetAcknowledgements, forgetVote,
 	denyWrites, troubleBucket, throttleBucket, cutBucket, slowBucket,
 	hangExecutor, failReads, ownNothing, dropExecutor,
 	skewClock, leap,
@@ -48,7 +48,9 @@ func (s *scenario) later(delay time.Duration, do func()) {
 	})
 }
 
-func (s *scenario) undo(end func()) { s.later(s.between(20*time.Millisecond, s.longestFault), end) }
+func (s *scenario) undo(end func()) { s.later(s.aWhile(), end) }
+
+func (s *scenario) aWhile() time.Duration { return s.between(20*time.Millisecond, s.longestFault) }
 
 func (s *scenario) writers() []*Node {
 	return s.Select(func(n *Node) bool { return n.Role == model.Writer })
@@ -131,8 +133,23 @@ func ambush(s *scenario, n *Node) {
 	}
 }
 
+// maroon freezes a node at its next step, and wakes it while it is still cut off. It then acts on what it knew before.
+func maroon(s *scenario, n *Node) {
+	n.ambush = func() {
+		n.ambush = nil
+		asleep := s.between(200*time.Millisecond, 1500*time.Millisecond)
+		n.Pause()
+		s.later(asleep, n.Resume)
+		s.severFor(asleep+s.around(500*time.Millisecond), "marooning", func(from, to *Node) bool { return from == n || to == n })
+	}
+}
+
 // sever cuts the links that match, and each loses or holds what is sent meanwhile.
 func (s *scenario) sever(what string, match func(from, to *Node) bool) {
+	s.severFor(s.aWhile(), what, match)
+}
+
+func (s *scenario) severFor(d time.Duration, what string, match func(from, to *Node) bool) {
 	s.note("fault", what)
 	var mends []func()
 	for _, from := range s.Nodes {
@@ -145,7 +162,7 @@ func (s *scenario) sever(what string, match func(from, to *Node) bool) {
 			}
 		}
 	}
-	s.undo(func() {
+	s.later(d, func() {
 		s.tracef("fault", "%s ends", what)
 		for _, mend := range mends {
 			mend()
@@ -196,7 +213,7 @@ func narrowLinks(s *scenario, n *Node) {
 		s.throttleLinks(n, bandwidth)
 		s.undo(func() { s.throttleLinks(n, 0) })
 	}
-	s.send(s.newBulkChange(), maxAttempts)
+	s.send(s.anyBulkChange(), maxAttempts)
 }
 
 func resetConnections(s *scenario, n *Node) {

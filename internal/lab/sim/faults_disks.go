@@ -49,7 +49,10 @@ func (s *scenario) backUp(n *Node) { n.disk.backups = append(n.disk.backups, n.B
 // one disk; rollBackMajority is for that.
 func (s *scenario) mayRollBack(n *Node, backup Directory) bool {
 	alone := !slices.ContainsFunc(s.Nodes, func(other *Node) bool { return other != n && other.disk.struck })
-	sole := len(s.history.voters.New) < 2 || len(s.history.former.Voters().New) < 2 || len(s.history.former.Voters().Old) == 1
+	now, former := s.history.voters, s.history.former.Voters()
+	sole := slices.ContainsFunc([][]uint64{now.New, now.Old, former.New, former.Old}, func(half []uint64) bool {
+		return slices.Equal(half, []uint64{n.storedID()})
+	}) || len(now.New) == 0
 	return s.spares(n) || alone && !sole && n.Role == model.Writer && !backup.damaged && backup.id() == n.storedID()
 }
 

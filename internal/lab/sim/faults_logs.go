@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/model"
@@ -19,11 +20,9 @@ func strand(s *scenario, _ *Node) {
 		return
 	}
 	s.note(leader.Name, "a leader is stranded")
-	isolate(s, leader)
-	for range 1 + s.dice.IntN(longestTail) {
-		leader.Attempt(s.NewChange(), func(model.Position, error) {})
-	}
-	if s.chance(0.5) {
+	s.severFor(s.between(400*time.Millisecond, 2*time.Second), "isolation", func(from, to *Node) bool { return from == leader || to == leader })
+	s.burst(leader, 1+s.dice.IntN(longestTail))
+	if s.chance(0.3) {
 		s.later(10*s.sync, func() { s.restoreSoon(leader, s.between(500*time.Millisecond, 4*time.Second)) })
 	}
 }
@@ -43,4 +42,61 @@ func crawl(s *scenario, n *Node) {
 func blink(s *scenario, n *Node) {
 	n.PowerOff()
 	s.later(s.between(time.Millisecond, 100*time.Millisecond), n.Start)
+}
+
+// blinkAtSync does so as one of its next few syncs ends, which is between two writes that belong together.
+func blinkAtSync(s *scenario, n *Node) {
+	left := 1 + s.dice.IntN(2)
+	n.disk.synced = func() {
+		if left--; left == 0 {
+			n.disk.synced = nil
+			s.later(0, func() { blink(s, n) })
+		}
+	}
+}
+
+// swamp stalls a follower's disk while entries pile up, with a change of voters among them, and lets it
+// miss some more. Its loop then crawls through that backlog, and may need a snapshot before the end.
+func swamp(s *scenario, _ *Node) {
+	leader, n := s.Leader(), pick(s.Cluster, s.writers()...)
+	if leader == nil || n == leader {
+		return
+	}
+	s.note(n.Name, "a follower is swamped")
+	n.StallDisk(true)
+	s.burst(leader, 20+s.dice.IntN(40))
+	voters := len(s.history.voters.New)
+	if voters > 3 { // Fewer could not go on without the stalled one.
+		removeWriter(s, pick(s.Cluster, slices.DeleteFunc(s.writers(), func(other *Node) bool { return other == n || other == leader })...))
+	} else {
+		addWriter(s, n)
+	}
+	s.once(func() bool { return len(s.history.voters.New) != voters }, 1500*time.Millisecond, func() {
+		gap := s.around(150 * time.Millisecond)
+		s.severFor(gap, "a gap", func(from, to *Node) bool { return from == leader && to == n })
+		s.link(leader, n).patient = false
+		s.burst(leader, 50+s.dice.IntN(30))
+		s.later(gap, func() {
+			n.Lag = s.around(50 * time.Millisecond)
+			n.StallDisk(false)
+			s.later(s.around(3*time.Second), func() { n.Lag = 0 })
+		})
+	})
+}
+
+// once does something soon after a condition has come to hold, or after a limit.
+func (s *scenario) once(holds func() bool, limit time.Duration, do func()) {
+	const step = 100 * time.Millisecond
+	if limit <= 0 || holds() {
+		s.later(step, do)
+	} else {
+		s.later(step, func() { s.once(holds, limit-step, do) })
+	}
+}
+
+// burst gives a node many changes at once.
+func (s *scenario) burst(n *Node, changes int) {
+	for range changes {
+		n.Attempt(s.NewChange(), func(model.Position, error) {})
+	}
 }

@@ -24,7 +24,7 @@ func (s *scenario) offerLoad() {
 	s.After(time.Duration(s.dice.ExpFloat64()*float64(s.pace)), s.offerLoad)
 	switch die := s.dice.IntN(100); {
 	case s.chance(s.large):
-		s.send(s.newBulkChange(), maxAttempts)
+		s.send(s.anyBulkChange(), maxAttempts)
 	case die < 35:
 		s.anyNode().ReadIndex(func(_ model.Position, err error) { s.count("read", err) })
 	case die < 55:

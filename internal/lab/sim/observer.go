@@ -31,12 +31,26 @@ type writer struct {
 	// change is the last change of voters that it has sent, with the term in which it did.
 	change model.Position
 	campaign
+	grounds grounds
+	// fetching is set from when it asks for a snapshot, for as long as it has a backlog.
+	fetching bool
+	// repeats holds the last long append to each peer.
+	repeats map[uint64]repeat
 }
 
 // term returns its durable term.
 func (w *writer) term() uint64 {
 	term, _ := w.core.Progress()
 	return term
+}
+
+// aboutToChangeVoters reports whether a change of voters is next in its backlog.
+func (w *writer) aboutToChangeVoters() bool {
+	if !w.core.Busy() || w.checked >= must(w.core.Log().LastIndex()) { // One that is stopping stays busy.
+		return false
+	}
+	next, err := w.core.Log().Entries(w.checked+1, w.checked+2, 0)
+	return err == nil && next[0].GetType() != raftpb.EntryNormal
 }
 
 // over reports whether the run has ended.
@@ -56,10 +70,12 @@ func (o observer) Started(core *voter.Core) {
 	o.c.tracef(o.node.Name, "runs as %x", core.Self.ID)
 	o.node.writer = &writer{
 		process: o.process, core: core, recorded: o.c.history.recorded(),
-		shownAtVote: map[ballot]model.Position{}, sides: map[voter.Sender]*conn{},
+		shownAtVote: map[ballot]model.Position{}, sides: map[voter.Sender]*conn{}, repeats: map[uint64]repeat{},
 	}
 	o.c.votes.writers = append(o.c.votes.writers, core.Self.ID)
 	w := o.node.writer
+	hard, _, _ := core.Log().InitialState() // A log in memory does not fail.
+	w.grounds.matched = hard.GetCommit()
 	o.c.noteStart(w)
 	o.c.After(diskAuditAfter, func() { o.c.checkDisk(w) })
 	if view := o.node.replica.View(); view != nil {
@@ -86,6 +102,11 @@ func (o observer) Flushed(core *voter.Core) {
 	if o.dead || c.history.forked() {
 		return
 	}
+	term, leader := core.Leader()
+	if leader != 0 {
+		c.checkLeader(term, leader)
+	}
+	c.checkElection(w, term, leader)
 	// Raft's voters and the roster change only with an entry or a snapshot, and either moves this index.
 	if _, applied := core.Progress(); applied.Index > w.checked {
 		c.checkApplied(w, applied)
@@ -93,17 +114,20 @@ func (o observer) Flushed(core *voter.Core) {
 			c.violate(Saved, "Raft's voters on %s are not the roster's: %v", o.node.Name, err)
 		}
 	}
-	term, leader := core.Leader()
-	if leader != 0 {
-		c.checkLeader(term, leader)
-	}
-	c.checkElection(w, term, leader)
 	if term := core.LeadingTerm(); term != w.leading {
 		if w.leading = term; term != 0 {
 			c.replayLandings(o.node)
 		}
 	}
-	if o.node.Lag > 0 {
+	// A fetch takes far longer than a step, so the loop waits for it where the two could clash.
+	if w.fetching = w.fetching && core.Busy(); w.fetching && w.aboutToChangeVoters() {
+		w.fetching = false
+		c.reach(atApplyingVoters, o.node)
+	}
+	if hold := o.node.hold; hold > 0 {
+		o.node.hold = 0
+		o.busy(hold)
+	} else if o.node.Lag > 0 && !w.fetching {
 		o.busy(c.around(o.node.Lag))
 	} else if c.chance(lagChance) {
 		o.busy(c.around(c.Latency))

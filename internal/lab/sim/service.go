@@ -18,13 +18,17 @@ var minorityFaults = []fault{
 	hangExecutor, failReads, ownNothing, dropExecutor,
 }
 
+// demandFounding lets a cluster form that the storm has kept from it.
+func (s *scenario) demandFounding() {
+	if view := s.View(); s.Err() == nil && (view == nil || !view.Started()) {
+		s.demandAnswer(nil, settleWithin, s.NewChange)
+	}
+}
+
 // demandService leaves a minority of the writers in any state, and holds the rest to the time limits.
 func (s *scenario) demandService() {
 	if s.Err() != nil {
 		return
-	}
-	if view := s.View(); view == nil || !view.Started() {
-		s.demandAnswer(nil, settleWithin, s.NewChange)
 	}
 	exiles := s.drawMinority()
 	// A call that still hangs makes its writer faulty for as long as the call's term lasts.
@@ -36,8 +40,9 @@ func (s *scenario) demandService() {
 	if s.chance(0.1) {
 		s.demandRefusal(exiles)
 	}
+	drawn, endLoad := minorityFaults, func() {}
 	if s.chance(0.15) { // Disks this slow still work, and are no excuse for one that hangs.
-		s.slowAllDisks(exiles)
+		drawn, endLoad = pick(s.Cluster, drawn, []fault{stallDisk}), s.slowAllDisks(exiles)
 	} else if s.chance(0.1) {
 		s.demandPatience(exiles)
 	}
@@ -46,23 +51,37 @@ func (s *scenario) demandService() {
 			n.Start()
 		}
 		for range 1 + s.dice.IntN(3) {
-			s.After(0, func() { pick(s.Cluster, minorityFaults...)(s, n) })
+			s.After(0, func() { pick(s.Cluster, drawn...)(s, n) })
 		}
 	}
-	if s.demandAnswer(exiles, leadWithin, s.NewChange) != nil && s.ruled {
+	s.demandAnswer(exiles, leadWithin, s.NewChange)
+	endLoad()
+	// Some faults take a restart and a transfer to reach the lead, and the first answer comes before that.
+	if len(exiles) > 0 && s.chance(0.5) {
+		s.offerLead(pick(s.Cluster, exiles...))
+		s.Run(1200 * time.Millisecond)
+	}
+	if s.Err() == nil && s.ruled {
 		s.demandMaintenance(exiles)
 	}
 }
 
-// slowAllDisks also keeps them busy for long enough that every writer knows of its strain.
-func (s *scenario) slowAllDisks(exiles []*Node) {
+// slowAllDisks also keeps them busy until endLoad. The strain of an idle disk fades, and any leader then looks worse.
+func (s *scenario) slowAllDisks(exiles []*Node) (endLoad func()) {
 	sync := s.between(60*time.Millisecond, 120*time.Millisecond)
 	s.onAll(func(n *Node) { n.Sync = sync })
 	s.reviveAll(exiles...)
-	for range 50 {
-		s.send(s.NewChange(), 1)
-		s.Run(60 * time.Millisecond)
+	over := false
+	var offer func()
+	offer = func() {
+		if !over {
+			s.burst(pick(s.Cluster, s.healthy(exiles)...), 1)
+			s.After(40*time.Millisecond, offer)
+		}
 	}
+	offer()
+	s.Run(3 * time.Second)
+	return func() { over = true }
 }
 
 // demandPatience restarts a bare majority beside a slow bucket. That may cost time, and nothing else.
@@ -122,8 +141,8 @@ func (s *scenario) demandAnswer(exiles []*Node, limit time.Duration, newChange f
 	return saved
 }
 
-// demandMaintenance writes to a window that has closed, and waits for its rollup to land. The limit
-// counts from the last rollup of that table to land, since the storm may have left others to go first.
+// demandMaintenance writes to a window that has closed, and waits for its rollup to land. The storm
+// may have left others of that table to go first, so each of them that lands adds a little to the limit.
 func (s *scenario) demandMaintenance(exiles []*Node) {
 	closed := time.Unix(0, s.View().Clock().Now).Add(-2 * window)
 	late := s.demandAnswer(exiles, leadWithin, func() *Change { return s.write(keptTable, s.trueTime().Sub(closed), 0) })
@@ -131,10 +150,15 @@ func (s *scenario) demandMaintenance(exiles []*Node) {
 	if late == nil {
 		return
 	}
-	since := s.now
+	const perRollup = 2 * time.Second
+	since, before := s.now, len(s.data.rolledUp[keptTable])
 	if !s.Until(settleWithin, clientPause, func() bool {
 		s.reviveAll(exiles...)
-		return s.data.landed[due] >= late.Applied.Index || s.now-max(since, s.data.rolledUp[keptTable]) >= leadWithin
+		deadline := since + leadWithin
+		for _, at := range s.data.rolledUp[keptTable][before:] {
+			deadline = min(deadline+perRollup, at+leadWithin)
+		}
+		return s.data.landed[due] >= late.Applied.Index || s.now >= deadline
 	}) || s.data.landed[due] < late.Applied.Index {
 		s.violate(Lead, "a majority is healthy, and a rollup that has been due for %v has not landed", (s.now - since).Round(time.Second))
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	"github.com/tidewell-grid/keelson/model"
@@ -19,8 +20,9 @@ var harmlessFaults = []harmless{
 		s.onAll(func(n *Node) { n.Sync = sync })
 	}},
 	{"a throttling bucket", func(s *scenario) {
-		share := pick(s.Cluster, 0.3, 0.6, 0.9)
+		share := 0.3 + 0.65*max(s.dice.Float64(), s.dice.Float64())
 		s.onAll(func(n *Node) { n.BucketThrottle = share })
+		s.idle(s.around(40 * time.Second)) // One writer's run of bad luck takes time to come.
 	}},
 	{"a slow bucket", func(s *scenario) {
 		latency := s.between(200*time.Millisecond, 2*time.Second)
@@ -34,13 +36,39 @@ var harmlessFaults = []harmless{
 	{"narrow links", func(s *scenario) {
 		bandwidth := s.narrowBandwidth()
 		s.onAll(func(n *Node) { s.throttleLinks(n, bandwidth) })
-		s.send(s.newBulkChange(), maxAttempts)
+		s.send(s.anyBulkChange(), maxAttempts)
 	}},
+	{"one large change", (*scenario).demandCrossing},
 	{"a follower's restart", func(s *scenario) {
 		leader := s.Leader()
 		n := pick(s.Cluster, s.Select(func(n *Node) bool { return n.Role == model.Writer && n != leader })...)
 		pick(s.Cluster, crash, powerOff, terminate)(s, n)
 	}},
+}
+
+// idle lets time pass with little load, which costs the search little.
+func (s *scenario) idle(d time.Duration) {
+	pace, large := s.pace, s.large
+	s.pace, s.large = 500*time.Millisecond, 0
+	s.Run(d)
+	s.pace, s.large = pace, large
+}
+
+// demandCrossing sends one change that takes seconds over each link. Its first attempt must get the log's answer.
+func (s *scenario) demandCrossing() {
+	change, seconds := s.newBulkChange(largeBulk), 1+s.dice.IntN(6)
+	s.idle(time.Second)
+	s.onAll(func(n *Node) { s.throttleLinks(n, len(change.Command)/seconds) })
+	answered := false
+	pick(s.Cluster, s.writers()...).Attempt(change, func(_ model.Position, err error) {
+		if answered = true; err != nil && !errors.Is(err, model.ErrOutcomeExpired) { // The horizon may be shorter than the crossing.
+			s.violate(Lead, "a change that takes %d s over each link got: %v", seconds, err)
+		}
+	})
+	for !answered && s.Err() == nil { // checkAnswered bounds this.
+		s.idle(500 * time.Millisecond)
+	}
+	s.restoreAll()
 }
 
 func (s *scenario) onAll(do func(*Node)) {

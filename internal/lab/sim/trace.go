@@ -53,6 +53,9 @@ func (r recorder) Handle(_ context.Context, record slog.Record) error {
 	if w := r.node.writer; w != nil && strings.HasPrefix(what, "cleared to take part") {
 		w.cleared = true
 	}
+	if w := r.node.writer; w != nil && what == "fetching a snapshot" {
+		w.fetching = true
+	}
 	if what == node.AnsweredTwice {
 		c.violate(Lead, "%s answered one request twice", r.node.Name)
 	}

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state/roster"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // turningPoint is a moment that random times would seldom hit.
@@ -22,13 +21,18 @@ const (
 	atSnapshotWrite
 	atSnapshotInstall
 	atLedgerWrite
+	atApplyingVoters
+	atGate
 	turningPoints
 )
 
 var (
-	turningNames = [turningPoints]string{"a vote", "a change of voters", "a snapshot's hint", "a snapshot's fetch", "a snapshot's write", "a fetched snapshot's write", "a write of the ledger"}
+	turningNames = [turningPoints]string{
+		"a vote", "a change of voters", "a snapshot's hint", "a snapshot's fetch", "a snapshot's write", "a fetched snapshot's write",
+		"a write of the ledger", "a change of voters during a fetch", "the gate",
+	}
 	// commonness is about how often a point comes up each time that it does, so that none drowns the others.
-	commonness = [turningPoints]float64{4, 4, 10, 1, 10, 0.5, 20}
+	commonness = [turningPoints]float64{4, 4, 10, 1, 10, 0.2, 20, 1, 10}
 )
 
 // reach tells the scenario, if there is one, that these nodes are at a turning point.
@@ -54,22 +58,38 @@ func (s *scenario) watchMessages(from, to *Node, message proto.Message) (drop bo
 
 // strikeAt may strike one of the nodes within the next few messages or syncs.
 func (s *scenario) strikeAt(point turningPoint, nodes []*Node) {
-	if !s.chance(s.aim[point]) {
+	if point != atApplyingVoters && !s.chance(s.aim[point]) { // That one is too rare to pass up.
 		return
 	}
 	n := pick(s.Cluster, nodes...)
 	s.backUp(n)
+	if s.strikeAtOnce(point, n) {
+		s.note(n.Name, "a fault at "+turningNames[point])
+		return
+	}
 	s.later(s.between(s.Latency/4, 8*max(s.Latency, s.sync)), func() {
 		s.note(n.Name, "a fault at "+turningNames[point])
-		switch {
-		case point == atSnapshotInstall && s.chance(0.7): // Only a loss of power comes between two writes for good.
-			blink(s, n)
-		case s.chance(0.6):
+		if s.chance(0.6) {
 			pick(s.Cluster, s.faults...)(s, n)
-		default:
+		} else {
 			pick(s.Cluster, powerOff, blink, stallDisk, crawl, isolate, regroup)(s, n)
 		}
 	})
+}
+
+// strikeAtOnce serves the points that are over within a step or two, which a delay would miss.
+func (s *scenario) strikeAtOnce(point turningPoint, n *Node) bool {
+	switch {
+	case point == atApplyingVoters:
+		n.hold = longestSnapshot
+	case point == atGate:
+		maroon(s, n)
+	case point == atSnapshotInstall && s.chance(0.8):
+		blinkAtSync(s, n)
+	default:
+		return false
+	}
+	return true
 }
 
 // duel draws, at each election, who gets the new leader's entries and whose disk stalls, and soon
@@ -78,9 +98,9 @@ type duel struct {
 	*scenario
 	// stall and outage are the chances, in each round, of a stall for each disk and of one power cut.
 	stall, outage float64
-	// burst is the most changes that a new leader is given at once, and joins the chance of a new writer then.
-	burst int
-	joins float64
+	// mostChanges is how many a new leader is given at once, and joins the chance of a new writer then.
+	mostChanges int
+	joins       float64
 
 	term   uint64
 	leader *Node
@@ -95,7 +115,7 @@ func (s *scenario) beginDuel() {
 	s.faultGap *= 3
 	s.duel = &duel{
 		scenario: s, stall: pick(s.Cluster, 0, 0.1, 0.25), outage: pick(s.Cluster, 0, 0, 0.1),
-		burst: pick(s.Cluster, 1, 1, 5, 20), joins: pick(s.Cluster, 0, 0, 0.3),
+		mostChanges: pick(s.Cluster, 1, 1, 5, 20), joins: pick(s.Cluster, 0, 0, 0.3),
 	}
 }
 
@@ -119,9 +139,7 @@ func (d *duel) elected() {
 				n.StallDisk(!n.disk.stalled)
 			}
 		}
-		for range 1 + d.dice.IntN(d.burst) {
-			leader.Attempt(d.NewChange(), func(model.Position, error) {})
-		}
+		d.burst(leader, 1+d.dice.IntN(d.mostChanges))
 		if d.chance(d.joins) {
 			addWriter(d.scenario, leader)
 		}
