@@ -42,11 +42,7 @@ func porcupineFindsAnOrder(h *history, v *Verdict) {
 	for _, table := range h.Catalogs {
 		state := digest(nil)
 		for steps := range slices.Chunk(h.steps(table), segment) {
-			initial := state
-			model := porcupine.Model{
-				Init: func() any { return initial },
-				Step: func(state, input, _ any) (bool, any) { return state == input.(step).before, input.(step).after },
-			}
+			model := modelOf(state, steps)
 			var ops []porcupine.Operation
 			for _, s := range steps {
 				ops = append(ops, porcupine.Operation{Input: s, Call: int64(s.op.Sent), Return: int64(s.until)})
@@ -58,6 +54,32 @@ func porcupineFindsAnOrder(h *history, v *Verdict) {
 			v.observe(result == porcupine.Ok, steps[0].op, "porcupine says %q from index %d to %d", result, steps[0].index, steps[len(steps)-1].index)
 			v.Observations += len(steps) - 1
 		}
+	}
+}
+
+// modelOf lets a change follow a state only once every listing of that state has its place. Each change
+// adds a file of its own, so no state recurs and this rules out no order. Without it, a search that
+// passes over one listing tries every subset of the later ones before it turns back.
+func modelOf(initial uint64, steps []step) porcupine.Model {
+	type state struct {
+		digest uint64
+		listed int
+	}
+	listings := map[uint64]int{}
+	for _, s := range steps {
+		if s.op.Kind == record.List {
+			listings[s.before]++
+		}
+	}
+	return porcupine.Model{
+		Init: func() any { return state{digest: initial} },
+		Step: func(current, input, _ any) (bool, any) {
+			at, s := current.(state), input.(step)
+			if s.op.Kind == record.List {
+				return at.digest == s.before, state{at.digest, at.listed + 1}
+			}
+			return at.digest == s.before && at.listed == listings[at.digest], state{digest: s.after}
+		},
 	}
 }
 
