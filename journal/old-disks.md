@@ -61,7 +61,8 @@ one of the three. We have not built that. Five writers, the customer's size, pay
 - Spin: a vote must go to the process that asked for it. A writer that stands, restarts from a copy, and stands again in the same term
   could otherwise count a vote that was given to its longer log.
 - Spin: a restarted writer must count its answers by the newest voters that anybody names. Its own disk may list voters that are long gone.
-- A review by reading: the floor of a restarted writer fell when the peer that had set it restarted too. A peer's answer now stands.
+- A review by reading: the floor of a restarted writer fell when the peer that had set it restarted too. A peer's answer now stands. We overdid
+  that: seed 40,498 had the peer come back on an old copy, and the floor then named an entry that nobody held. It now stops at the longest log that is left.
 - The same review: a leader of the first release writes no ledger, so a restarted writer also enters the highest term of any witness.
 - The same review: an old disk was set aside when *it* could hear a majority of the others. With the bucket down, that turned a strong
   quorum into a bare one that could never admit it again. Now the leader says whether it can be spared.
