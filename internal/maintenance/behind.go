@@ -27,7 +27,9 @@ func (l *leader) watch(ctx context.Context) {
 		view, holdups := l.Replica.View(), l.progress.holdups()
 		l.recordStalls(ctx, view, holdups)
 		if reason := l.whyBehind(view, holdups); reason != told {
-			told = reason
+			if told = reason; reason != "" {
+				l.runner.trials.fellBehind(l.Runtime.Now())
+			}
 			l.term.Behind(reason)
 		}
 	}

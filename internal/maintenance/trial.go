@@ -143,7 +143,9 @@ type trialRecord struct {
 	// failed and passed are when it last did either, and zero if the other came later.
 	failed, passed time.Time
 
-	// owed counts the terms that followed a pass, since the work of one was last done.
+	// promised is set in a term that followed a pass.
+	promised bool
+	// owed counts such terms that fell behind, since the work of one was last done.
 	owed        int
 	barredUntil time.Time
 }
@@ -204,17 +206,25 @@ func (t *trials) record(u undone, err error, began, now time.Time, index uint64)
 	return passed
 }
 
-// tookLead bars each lane that has just passed, until done lifts the bar. A fault that no rehearsal
-// shows would otherwise send the lead round the writers for ever.
+// tookLead notes each lane whose pass may have earned this term.
 func (t *trials) tookLead(now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, r := range t.lanes {
-		if now.Sub(r.passed) < passLife {
-			r.barredUntil = now.Add(firstBar << min(r.owed, 10))
+		r.promised, r.passed = now.Sub(r.passed) < passLife, time.Time{}
+	}
+}
+
+// fellBehind bars those lanes, until done lifts the bar. A fault that no rehearsal shows would otherwise
+// send the lead round the writers for ever. A term that ends for another reason proves nothing.
+func (t *trials) fellBehind(now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, r := range t.lanes {
+		if r.promised {
+			r.promised, r.barredUntil = false, now.Add(firstBar<<min(r.owed, 10))
 			r.owed++
 		}
-		r.passed = time.Time{}
 	}
 }
 

@@ -390,3 +390,16 @@ func TestALostRequestOfTheFirstProbeFailsNoTrial(t *testing.T) {
 		c.equal("it passes", passed, true)
 	})
 }
+
+func TestATermThatEndsForAnotherReasonBarsNoTrial(t *testing.T) {
+	for _, behind := range []bool{false, true} {
+		record, now := trials{lanes: map[laneKey]*trialRecord{}}, time.Now()
+		record.record(undone{job: theGate}, nil, now, now, 1)
+		if record.tookLead(now); behind {
+			record.fellBehind(now)
+		}
+		if record.worthTrying(undone{job: theGate}, now.Add(time.Minute)) == behind {
+			t.Errorf("after a term that fell behind: %v; it may try: %[1]v", behind)
+		}
+	}
+}

@@ -73,6 +73,11 @@ func openDirectory(files disk.FS, path string) (directory, error) {
 	if err != nil {
 		return directory{}, fmt.Errorf("another process is using %s: %w", path, err)
 	}
+	// A process may have died between the identity's rename and its sync. Were this one to vote under that
+	// identity, a power cut would bring back the unbound one, and the log would be taken for a failed attempt.
+	if err := files.SyncDir(path); err != nil {
+		return directory{}, errors.Join(err, lock.Close())
+	}
 	return directory{files, path, lock}, nil
 }
 
