@@ -207,7 +207,7 @@ func TestAVoteCountsOnlyForTheProcessThatAsked(t *testing.T) {
 	}
 
 	// 1. Only w gets the entry, which so waits for its evidence. w stands, and its request is delayed.
-	leader.BucketDown = true
+	leader.BucketDown, w.BucketDown = true, true
 	s.Cut(leader, voter)
 	change := s.Commit(leader)
 	s.Run(timers.Clock + promptly) // The log grows no more behind a reading of the clock.
@@ -221,6 +221,7 @@ func TestAVoteCountsOnlyForTheProcessThatAsked(t *testing.T) {
 	// 2. Its copy hears only the voter, whose pre-vote is delayed too. Then the entry commits.
 	sever(s, leader, w)
 	w.RollBack(backup)
+	w.BucketDown = false
 	w.Start()
 	s.Await("the copy is granted a pre-vote", time.Second, func() bool { return held[raftpb.MsgPreVoteResp] != nil })
 	s.Heal()

@@ -116,20 +116,19 @@ func TestAHandoverInABareMajorityTakesOneTerm(t *testing.T) {
 			}
 		})
 		t.Run(fmt.Sprint("stalled disk/", latency), func(t *testing.T) {
-			s, leader, f := start(t, writers(3))
+			s, leader, _ := start(t, writers(3))
 			all(s, func(n *sim.Node) { n.BucketLatency = latency })
 			s.Run(3 * time.Second)
 			term := leader.Status().Term
 			leader.StallDisk(true)
 			var successor *sim.Node
-			s.Await("the handover", time.Second, func() bool {
-				for _, n := range f {
-					if n.Status().Term > term && successor == nil {
-						successor = n
-					}
+			s.Watch(func(_, to *sim.Node, m *raftpb.Message) bool {
+				if m.GetType() == raftpb.MsgTimeoutNow {
+					successor = to
 				}
-				return successor != nil
+				return false
 			})
+			s.Await("the handover", time.Second, func() bool { return successor != nil })
 			successor.StallDisk(true) // Its own vote takes longer than the ballot.
 			s.Run(150 * ms)
 			successor.StallDisk(false)
