@@ -49,6 +49,8 @@ three runs each. Each cell is the range of the runs, in milliseconds. The bucket
 | 3 writers | 44–49 | 183–265, worst 567 | 150–202 | 739, 905, 3,461 |
 | 5 writers | 46.5–49.5 | 47.3–50.2 | 154–199 | 156–198 |
 
+Three more runs at 9d09664, after calls were repeated sooner, gave 96–121 for a bare majority, and 131–189 (worst 393) for the crash among 3.
+
 A healthy cluster waits for one more disk, which costs about a millisecond. A bare majority writes the ledger one batch
 after another, so a change waits for the write under way and then its own. That is 23 bucket writes a second in all, against 8.
 

@@ -152,15 +152,25 @@ a saved change. Each fix has a test that was seen to fail without it; most are i
 
 The two about the bucket lower a probability, and do not make it zero.
 
-Three finds are open, each from one seed in 16,500:
+Two longer runs followed: 50,000 seeds with 8 failures and, after their fixes, about 70,000 with 6.
+
+| Schedule | What went wrong | Now |
+|---|---|---|
+| A founder dies between its identity's rename and the sync, runs on, and loses power | The unbound identity came back, and **the log was moved aside as a failed attempt**. No disk was old. | The directory is synced before it is used |
+| The founder returns on a copy from before it founded, at a new address | It made a second first state, which differed | It makes none if the bucket shows saved entries |
+| Of two voters, one restarts, and the other then returns on an old copy | The floor named an entry that nobody held, for ever | It stops at the longest log that is left |
+| The only quick disk is on a writer that cannot maintain | The lead went to and fro, and no rollup landed | That writer is passed over |
+| A rollup outlasts the grace | Its inputs were collected, and the leader was blamed | Collection waits for it |
+| One request of a follower's first probe is lost | Every trial waited 10 s behind it | A trial ends that probe |
+| A writer gets the lead for its trial, and an operator moves it on at once | The pass counted as not made good, which barred it for 5 minutes | Only a term that falls behind bars |
+
+These are open:
 
 - **A term is won twice.** All writers are rolled back past an election while the bucket is down, and elect that term again. Histories are
   compared by index and term, so if the bucket names only entries of that term, nothing may show the loss. The search allows the second
   winner, and still demands the halt. Entering a far higher term when cleared by peers alone might close it; that was not tried.
-- **The quickest disk has no executor.** Every other disk takes about 100 ms. That writer gives the lead away for maintenance, and gets it
-  back for its disk, again and again. Changes are saved, and no rollup lands.
-- **A slow bucket moves the lead.** With a grace of 200 ms, the inputs of the leader's rollups were collected before it had read them.
-  That counts as its failure, and a follower's trial on newer files passed. It needs a job that outlasts the grace.
+- **A leader with narrow links has the only long log.** Of seven writers, three are faulty, and the rest lag. The leader gives way, wins again,
+  and gives way again before its successor has caught up. A change was saved after just over 10 s.
 
 Four failures were the search's own, and were put right there:
 
