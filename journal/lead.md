@@ -46,7 +46,8 @@ It passed every scripted test and the simulator's seeds. A second review by read
 | A writer that gave up should rest for a fixed time | The fault moved to its only peer, and the gap was 10.9 s. | The rest only orders the candidates, and it shrinks. |
 
 The wider search then found a loop between two failings. Every disk but one was slow, and that writer could not maintain. It got the lead for
-its disk and lost it for its maintenance, every 3 s, and no rollup landed. The record of terms now tells the others to pass it over.
+its disk and lost it for its maintenance, every 3 s, and no rollup landed. The others now pass it over. They first learned that from the record of terms, which lacks
+the reason when a handover's election fails. Now they remember its last pulse as leader.
 
 The simulator had missed the rest for two reasons. It counted a change only if it applied within 100 ms, so it could not draw a bucket as
 slow as S3. And no check counted terms, so a storm passed. See [simulator.md](simulator.md).

@@ -2,7 +2,6 @@ package lead
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
@@ -48,8 +47,6 @@ type Failing struct {
 	hopeless func(Results) bool
 }
 
-const maintenance = "maintenance"
-
 // failings has the gravest first.
 var failings = [...]Failing{
 	{
@@ -60,7 +57,7 @@ var failings = [...]Failing{
 	},
 	{Name: "disk", confirm: timers.Confirm, better: func(r Results, c Candidate) bool { return !c.Doubts.Disk && disk.relieved(r, c) }},
 	{Name: "bucket", confirm: timers.ConfirmBucket, better: reachesBucket},
-	{Name: maintenance, confirm: timers.ConfirmMaintenance, better: func(r Results, c Candidate) bool { return r.Behind && c.Maintains }},
+	{Name: "maintenance", confirm: timers.ConfirmMaintenance, better: func(r Results, c Candidate) bool { return r.Behind && c.Maintains }},
 	{Name: "cpu", confirm: timers.Confirm, better: cpu.relieved, Busy: true},
 	{Name: "load", confirm: timers.Confirm, better: load.relieved, Busy: true},
 }
@@ -140,13 +137,4 @@ func CoolDown(terms []roster.Term, wall time.Time) (wait time.Duration) {
 		}
 	}
 	return wait
-}
-
-// CouldNotMaintain returns the writers whose last term lately ended for its maintenance.
-func CouldNotMaintain(terms []roster.Term, wall time.Time) map[string]bool {
-	failed := map[string]bool{}
-	for i, next := range terms[1:] {
-		failed[terms[i].Leader] = strings.HasSuffix(next.Reason, maintenance) && wall.Sub(next.Since) < coolDownMemory
-	}
-	return failed
 }

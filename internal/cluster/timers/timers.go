@@ -68,6 +68,9 @@ const (
 	ConfirmBucket      = 300 * ms
 	ConfirmMaintenance = time.Second
 	ConfirmLinks       = 1500 * ms
+
+	// PassOver is how long a writer that could not maintain is no relief for a leader that can.
+	PassOver = 10 * time.Minute
 )
 
 // Trust in disks.

@@ -86,7 +86,7 @@ func (c *Core) candidates() (ranked []lead.Candidate) {
 				ID: p.ID, Led: p.abandoned, Health: p.pulse.GetHealth().Model(), Lagging: c.lags(p),
 				Crossing: time.Duration(p.pulse.GetCrossing()), Maintains: p.pulse.GetMaintains(),
 				Doubts: lead.Doubts{
-					Disk: p.pulse.GetDiskInDoubt(), Bucket: p.pulse.GetBucketInDoubt(), Maintenance: c.leading != nil && c.leading.passOver[p.Name],
+					Disk: p.pulse.GetDiskInDoubt(), Bucket: p.pulse.GetBucketInDoubt(), Maintenance: c.awake < p.passOverUntil,
 				},
 			})
 		}

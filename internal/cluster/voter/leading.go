@@ -32,10 +32,8 @@ type leading struct {
 	enrolIndex uint64
 	nextEnrol  time.Duration
 
-	// passOver holds the writers that have lately given up a term for their maintenance.
-	passOver map[string]bool
-	judge    lead.Judge
-	backlog  lead.Backlog
+	judge   lead.Judge
+	backlog lead.Backlog
 	// commit is the commit index at the last review.
 	commit uint64
 	// behind is set while maintenance fails, and slowLinks while entries are slow to arrive.
@@ -48,7 +46,6 @@ type leading struct {
 func (c *Core) beginTerm() {
 	c.leading = &leading{term: c.term(), began: c.awake, clockedAt: c.awake, rosterIndex: c.last.Index}
 	c.leading.record = roster.Term{Leader: c.Self.Name, Reason: c.reason, ForHealth: forHealth(c.reason), Since: c.wall}
-	c.leading.passOver = lead.CouldNotMaintain(append(slices.Clip(c.roster.Terms), c.leading.record), c.wall)
 	c.changes.last = min(c.changes.last, c.last.Index)
 	c.evidence.Lead(c.term(), c.last.Index)
 	c.Logger.Info("leading", "term", c.term(), "reason", c.reason)

@@ -30,6 +30,8 @@ type peer struct {
 	// abandoned is the last term that it has stopped leading.
 	abandoned uint64
 
+	// passOverUntil is in the future if its maintenance was behind when it was last heard leading.
+	passOverUntil time.Duration
 	// arrivingUntil is in the future while the bytes of a long message from it arrive.
 	arrivingUntil time.Duration
 	// loadingUntil is in the future while this node, as its leader, tells it to fetch a snapshot.

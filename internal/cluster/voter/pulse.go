@@ -92,6 +92,11 @@ func (c *Core) receivePulse(from *peer, pulse *peerpb.Pulse) {
 		return
 	}
 	from.pulse, from.abandoned = pulse, max(from.abandoned, pulse.GetAbandoned())
+	if pulse.GetBehind() {
+		from.passOverUntil = c.awake + timers.PassOver
+	} else if pulse.GetLeader() == from.ID {
+		from.passOverUntil = 0
+	}
 	if status := c.raft.BasicStatus(); status.Lead == from.ID {
 		if pulse.GetLeader() == raft.None && pulse.GetTerm() > status.GetTerm() || from.abandoned >= status.GetTerm() {
 			c.forgetLeader(reasonStepDown)
