@@ -57,7 +57,7 @@ On two clusters that shared four cores, `keelson chaos --duration 200s` with see
 promise. The worst gaps in saves were 2.5 s and 2.6 s. Seeds 3 and 4 ran likewise under the rule that trusts no single disk, and
 broke none, with 1.4 s and 1.9 s.
 
-The rest of this page is about the first `verify`.
+The rest of this page, but for [its last section](#the-check-at-9d09664), is about the first `verify`.
 
 ## How it decides
 
@@ -182,3 +182,43 @@ All were in code that these runs had passed. Some hundreds of faults on real pro
 
 Seen and left: a query waits over 40 s on a bucket that hangs (a bucket call is bounded at 2 minutes), and the later pages of a
 linearizable listing keep that label while their staleness grows.
+
+## The check at 9d09664
+
+The promises are P1 to P6 in the design, the README and `docs/promises.md`, and the design's rules 1 (the lead is held by results),
+2 (no single disk is trusted) and 9 (a credential does its role's work and no more). Two clusters at a time shared six cores.
+
+| Commit | Run | Writers | Seed | Load | Terms | Longest gap in saves | Broken |
+|---|---|---|---|---|---|---|---|
+| 9d09664 | `verify local` | 3 | 101 | 180 s | 22 | 0.6 s | 0 |
+| 9d09664 | `verify local` | 5 | 102 | 180 s | 44 | 0.8 s | 0 |
+| 9d09664 | `verify local` | 3 | 105 | 180 s | 41 | 1.5 s | 0 |
+| 9d09664 | `chaos` | 5 | 103 | 150 s | 27 | 0.7 s | 1, the checker's (finding 5) |
+| 9d09664 | `chaos` | 3 | 104 | 150 s | 17 | 0.8 s | 0 |
+| 9d09664 | `chaos stale-leader` | 3 | 106 | 40 s | 4 | 1.6 s | 1, the checker's (finding 5) |
+| 9d09664 | `chaos overload` | 5 | 107 | 50 s | 2 | 0.2 s | 0 |
+| 9d09664 | `chaos reader-churn` | 5 | 108 | 40 s | 3 | 0.1 s | 0 |
+| 766aa2f | `verify local` | 3 | 109 | 150 s | 27 | 0.5 s | 0 |
+| 766aa2f | `verify local` | 5 | 110 | 150 s | 28 | 0.9 s | 0 |
+
+Each run of `verify` bore on all 38 checks. A bare majority met an old disk twice, an empty one 4 times, and a failing bucket 3 times.
+No run observed credentials, level 1, wrong clocks, a restore, the loss of several disks, a foreign bucket, the 30 days of a seal, or
+rule 1's times for a handover. These were tried by hand:
+
+| Tried | Result |
+|---|---|
+| Roll from the first release, back, forward again, and finish, under writes | 720 writes saved, each counted once, and none of 13 refused. The longest gap was 0.12 s. An early finish named who was in its way, and the old program refused the directory afterwards. |
+| 2 of 3 writers with the bucket killed or frozen, three times | 17 of 18 commits were refused, in about 1.5 s, and never applied. One, sent as the writer died, was unknown after 2.7 s. `status` said `no_ledger`. Saves resumed within 0.2 s of the bucket. |
+| `member safe-to-stop` with 3 writers | It said no within 1.5 s of the bucket's failure. Its message does not name the bucket. |
+| A reader's and a compactor's certificate, on a writer and on a reader | Retention, delete, removal, transfer and ingest were refused. The link between peers was not tried. |
+
+5. **The search for an order timed out on two sound records**, which was reported as a broken promise. It tried every subset of the
+   listings that waited together: 589,843 tries for 18 operations. A change now waits for every listing of the state before it. The same records
+   pass, and checking the larger takes 5 s in place of 71.
+6. **A dead compactor's claim can stop all compaction of its shard's hour for the 2 minutes of its lease.** If late files lie on both sides of
+   the claim, the executor picks them, `compactor.pick` drops the choice because its hull meets the claim, and nothing else is tried.
+   That failed `TestCountsHoldIfACompactorDiesAfterItsUpload` once. It costs only time. Open at 766aa2f.
+7. **`no_ledger` outlasts its cause.** For 6.1 to 6.3 s after the bucket returned, `status` said that changes are refused while they were saved.
+   Open at 766aa2f.
+8. **Line protocol is not refused within 2 s** by a bare majority whose bucket is frozen, if it still has a leader. It waits 15 s for its upload,
+   and then says that nothing was written. Open at 766aa2f.
