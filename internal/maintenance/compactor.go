@@ -150,12 +150,22 @@ func (c *compactor) pick(view *state.View, table string, hour shardHour) (inputs
 			candidates = append(candidates, file)
 		}
 	}
-	inputs = c.Executor.Pick(time.Unix(0, view.Clock().Wall), candidates)
-	inputs = inputs[:min(len(inputs), jobs.MaxFiles)]
-	if len(inputs) < 2 || !free(jobs.HullOf(inputs)) {
-		inputs = nil
+	// A merge may not reach across an obstacle, so each stretch between them is offered by itself.
+	for len(candidates) > 0 {
+		var stretch, rest []model.File
+		for _, file := range candidates {
+			if free(jobs.HullOf([]model.File{candidates[0], file})) {
+				stretch = append(stretch, file)
+			} else {
+				rest = append(rest, file)
+			}
+		}
+		if inputs = c.Executor.Pick(time.Unix(0, view.Clock().Wall), stretch); len(inputs) >= 2 {
+			return inputs[:min(len(inputs), jobs.MaxFiles)], obstructed
+		}
+		candidates = rest
 	}
-	return inputs, obstructed
+	return nil, obstructed
 }
 
 // claim starts a merge, which takes over the caller's permit, unless the claim is refused.

@@ -128,3 +128,27 @@ func TestARestartedCompactorGivesUpItsClaims(t *testing.T) {
 		c.until("the merge", 5*time.Second, func() bool { return len(c.files("raw")) == 1 })
 	})
 }
+
+func TestADeadClaimHoldsUpOnlyItsOwnSpan(t *testing.T) {
+	for name, times := range map[string][]int{"one side": {20, 21, 22}, "both sides": {0, 20, 21, 22}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.write("raw", point(10, "a", 1))
+				c.write("raw", point(11, "a", 2))
+				freezer := c.newFreezer()
+				c.compactor("first", freezer.after("create"))
+				freezer.await()
+				c.elect()
+				for _, at := range times {
+					c.write("raw", point(time.Duration(at), "a", 3))
+				}
+				c.compactor("second")
+				time.Sleep(time.Minute)
+				if got := len(c.files("raw")); got == 2+len(times) {
+					t.Errorf("none of %d files was merged", got)
+				}
+				freezer.thaw()
+			})
+		})
+	}
+}
