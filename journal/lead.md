@@ -49,6 +49,10 @@ The wider search then found a loop between two failings. Every disk but one was 
 its disk and lost it for its maintenance, every 3 s, and no rollup landed. The others now pass it over. They first learned that from the record of terms, which lacks
 the reason when a handover's election fails. Now they remember its last pulse as leader.
 
+A ballot began when a vote was cast, so on disks that take 100 ms it had ended before the vote was sent, and a handover cost a second
+term. It now begins again at the sync. If only the voter's disk is that slow, the candidate still stands again, which costs a term. To wait
+for every peer that is writing would also wait for a stalled leader, for up to 2 s.
+
 The simulator had missed the rest for two reasons. It counted a change only if it applied within 100 ms, so it could not draw a bucket as
 slow as S3. And no check counted terms, so a storm passed. See [simulator.md](simulator.md).
 

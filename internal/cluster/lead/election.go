@@ -74,6 +74,9 @@ func (e *Election) Voted(now time.Duration, random uint64) {
 	}
 }
 
+// Synced reports that the vote has reached the disk. Only now is it sent, so a slow disk has not used up its ballot.
+func (e *Election) Synced(now time.Duration) { e.opens = max(e.opens, now+e.ballot) }
+
 // GaveUp reports that this writer has stepped down for lack of results. Its log is likely the
 // longest, so it would win again if it did not wait. It still stands in the end, since it may hold
 // the only log that can win.

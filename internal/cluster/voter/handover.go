@@ -158,6 +158,8 @@ func (c *Core) handOverFor(r *requests.Request, name, reason string) bool {
 		return false
 	case r.HandedOver == c.term():
 		r.Fail(errors.New("the chosen writer did not take over in time"))
+	case c.awake < c.leading.nextHandover: // No change is taken during a handover, so a run of failed ones must leave gaps.
+		return false
 	case c.handOver(name, reason):
 		r.HandedOver, r.InDoubt = c.term(), true
 		return false

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -153,4 +154,14 @@ func TestTheCoolDownDoublesWhileTheLoadFollowsTheLead(t *testing.T) {
 
 	leader.StallDisk(true) // This cannot be the load, and waits for no cool-down.
 	s.AwaitSuccessor(leader, 600*ms)
+}
+
+func TestRepeatedTransfersThatFailLeaveTimeForChanges(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	s.Drop(raftpb.MsgTimeoutNow, nil, nil)
+	for range 8 {
+		s.Ask(leader, sim.Transfer(followers[0].Name))
+	}
+	s.Run(promptly)
+	s.Commit(leader).Succeeds(timers.Handover + promptly)
 }

@@ -115,26 +115,34 @@ func TestAHandoverInABareMajorityTakesOneTerm(t *testing.T) {
 				t.Fatalf("answer %v; term %d -> %d; the target leads: %v", r.Err, term, f[0].Status().Term, s.Leader() == f[0])
 			}
 		})
-		t.Run(fmt.Sprint("stalled disk/", latency), func(t *testing.T) {
-			s, leader, _ := start(t, writers(3))
-			all(s, func(n *sim.Node) { n.BucketLatency = latency })
-			s.Run(3 * time.Second)
-			term := leader.Status().Term
-			leader.StallDisk(true)
-			var successor *sim.Node
-			s.Watch(func(_, to *sim.Node, m *raftpb.Message) bool {
-				if m.GetType() == raftpb.MsgTimeoutNow {
-					successor = to
+		for _, slow := range []string{"successor", "followers"} {
+			t.Run(fmt.Sprint("stalled disk/slow ", slow, "/", latency), func(t *testing.T) {
+				s, leader, f := start(t, writers(3))
+				all(s, func(n *sim.Node) { n.BucketLatency = latency })
+				s.Run(3 * time.Second)
+				term := leader.Status().Term
+				leader.StallDisk(true)
+				var successor *sim.Node
+				s.Watch(func(_, to *sim.Node, m *raftpb.Message) bool {
+					if m.GetType() == raftpb.MsgTimeoutNow {
+						successor = to
+					}
+					return false
+				})
+				s.Await("the handover", time.Second, func() bool { return successor != nil })
+				if slow == "successor" {
+					f = []*sim.Node{successor}
 				}
-				return false
+				for _, stalled := range []bool{true, false} { // The votes take longer than the ballot.
+					for _, n := range f {
+						n.StallDisk(stalled)
+					}
+					s.Run(150 * ms)
+				}
+				s.Run(8 * time.Second)
+				equal(t, "the term", s.Leader().Status().Term, term+1)
 			})
-			s.Await("the handover", time.Second, func() bool { return successor != nil })
-			successor.StallDisk(true) // Its own vote takes longer than the ballot.
-			s.Run(150 * ms)
-			successor.StallDisk(false)
-			s.Run(8 * time.Second)
-			equal(t, "the term", s.Leader().Status().Term, term+1)
-		})
+		}
 		t.Run(fmt.Sprint("load/", latency), func(t *testing.T) {
 			s, leader, f := start(t, writers(3))
 			all(s, func(n *sim.Node) { n.BucketLatency = latency })

@@ -167,6 +167,9 @@ func (c *Core) Written(n int) {
 			c.catchUp.busy = false
 		}
 		c.log.append(w.Entries)
+		if c.lead == raft.None && w.HardState.GetTerm() > c.disk.term && w.HardState.GetVote() != raft.None {
+			c.election.Synced(c.awake)
+		}
 		c.disk.term = w.HardState.GetTerm()
 		c.deliver(w.responses)
 	}
