@@ -148,14 +148,27 @@ func (s *scenario) storm() {
 		s.beginDuel()
 	}
 	s.Intercept, s.turning = s.watchMessages, s.strikeAt
-	// A backlog meets a snapshot only where both limits are tiny, and other faults would mostly clear it.
-	if s.Tail.Entries <= 8 && s.Batches.ApplyBytes < 1<<10 && s.Writers > 2 && s.duel == nil && s.chance(0.6) {
-		swamp(s, nil)
-		s.Run(s.around(2 * time.Second))
-	}
+	s.openStorm()
 	s.strike()
 	s.Run(s.between(3*time.Second, 10*time.Second))
 	s.stopFaults()
+}
+
+// openStorm may give one fault a moment to itself. These two lead to a snapshot only where the log is
+// short, and other faults would mostly clear the backlog or the tail before it came.
+func (s *scenario) openStorm() {
+	switch {
+	case s.Tail.Entries > 8 || s.Writers < 3 || s.duel != nil:
+		return
+	case s.Batches.ApplyBytes < 1<<10 && s.chance(0.6):
+		swamp(s, nil)
+	case s.chance(0.6):
+		s.aim[atSnapshotInstall] = 1
+		strand(s, nil)
+	default:
+		return
+	}
+	s.Run(s.around(2 * time.Second))
 }
 
 func (s *scenario) stopFaults() {
