@@ -25,11 +25,11 @@ once would have hidden the stall of seed 295 below, so a seed has phases:
 
 | Phase | Seeds | What is demanded, besides the checks that always run |
 |---|---|---|
-| One fault that all writers share, or a follower's restart | 15% | No new term |
+| One fault that all writers share, or a follower's restart | 20% | No new term |
 | A storm, by the clock and at votes, changes of voters, snapshots and writes of the ledger | all | |
 | Within it a duel: each election draws who gets the entries, whose disk stalls, and who hears whom | 40% | |
 | No minority and no bucket | 10% | Each writer saves or refuses |
-| A minority with any mix of faults | all | A client is told of a saved change in 10 s. A due rollup lands within 10 s of the one before it |
+| A minority with any mix of faults | all | A client is told of a saved change in 10 s. A due rollup lands within 10 s of the one before it, and each of those adds at most 2 s |
 | Calm | all | All work is done, and every table is right |
 | A majority or all are rolled back, past what the witnesses name | 10% | A refusal. With the bucket down, a halt once it is back |
 
@@ -168,30 +168,20 @@ These are open:
 
 - **A term is won twice.** All writers are rolled back past an election while the bucket is down, and elect that term again. Histories are
   compared by index and term, so if the bucket names only entries of that term, nothing may show the loss. The search allows the second
-  winner, and still demands the halt. Entering a far higher term when cleared by peers alone might close it; that was not tried.
+  winner if two that elected the first are on old disks, and still demands the halt. Entering a far higher term when cleared by peers alone might close it; that was not tried.
 - **A leader with narrow links has the only long log.** Of seven writers, three are faulty, and the rest lag. The leader gives way, wins again,
   and gives way again before its successor has caught up. A change was saved after just over 10 s.
 
 Four failures were the search's own, and were put right there:
 
-- Two entries in flight, one to a message, carry less than the load offers. A seed now gets tiny messages or a tiny window.
-- It rolled back a sole voter, whose disk is a majority. That cluster halts and says so.
-- It gave a rollup 10 s behind a backlog that was landing once a second. The time now counts from the table's last rollup.
+- Two entries in flight, one to a message, carry less than the load offers. One seed in 12 still gets both, and skips the two timed phases.
+- It rolled back a sole voter, whose disk is a majority. That cluster halts and says so. Only that one disk is spared.
+- It gave a rollup 10 s behind a backlog that was landing once a second. Each rollup of that table now adds 2 s, up to 10 s from its landing.
 - A flip in the format of a snapshot's header reads as a newer build's work. The writer exits and says so, and the run replaces its directory.
 
 ## Planted bugs
 
-`planted_test.go` patches the source through `go test -overlay` and demands a failure of the right check. With the real node all 17 are caught, 11 of them
-within the first 20 seeds. The slowest is a gate that ignores the head (seed 523). The two about rolled-back votes once took 196 and 538,
-before there were faults that aim at forgotten acknowledgements and votes; they now take 17 and 112.
-
-- Taking out the term check on landing should change nothing by itself, since a writer appends a leader's command only in its own term.
-  So the simulator hands each new leader the old one's last landings, as a forwarded request would.
-- **Two plants were not caught by 5,000 seeds.** One lets `Testify` pass a disk that is behind its witness; the probe makes the same comparison
-  sooner, so a unit test covers it. The other votes again in the term of a lost vote. It needs two candidates in one term, which ranked
-  successors make rare. Looking for why led to the P6 bug above. A script caught both. A vote may now be cast again, and elects nobody by itself ([old-disks.md](old-disks.md)).
-
-Of 18 rules taken out one at a time, four survived the scripted tests. Their scenarios were too gentle, and were rewritten or added.
+[planted-bugs.md](planted-bugs.md) lists each, and whether seeds alone find it.
 
 ## The library's traps
 
