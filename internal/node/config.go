@@ -68,6 +68,8 @@ type Observer interface {
 	Sending(proto.Message)
 	// Stored is given the entries that a writer has found in its log, or has just made durable.
 	Stored([]*raftpb.Entry)
+	// Fetched is given the position of each snapshot that a writer has fetched.
+	Fetched(model.Position)
 	// Ticked is given a learner's Core after each tick.
 	Ticked(*learner.Core)
 	// Proposing is given each command of maintenance before it is proposed.
@@ -82,6 +84,7 @@ func (unobserved) Started(*voter.Core)    {}
 func (unobserved) Flushed(*voter.Core)    {}
 func (unobserved) Sending(proto.Message)  {}
 func (unobserved) Stored([]*raftpb.Entry) {}
+func (unobserved) Fetched(model.Position) {}
 func (unobserved) Ticked(*learner.Core)   {}
 func (unobserved) Proposing([]byte)       {}
 func (unobserved) Ended(error)            {}

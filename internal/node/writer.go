@@ -172,6 +172,9 @@ func (w *writer) applied() uint64 { return w.progress.Load().Commit.Index }
 func (w *writer) Fetch(from roster.Member, minIndex uint64) {
 	w.group.Go(func() {
 		fetched, err := w.node.fetchSnapshot(w.ctx, w.self, from, minIndex)
+		if err == nil {
+			w.cfg.Observer.Fetched(fetched.View().Position())
+		}
 		w.tell(func(c *voter.Core) { c.Fetched(fetched, err) })
 	})
 }

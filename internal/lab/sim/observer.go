@@ -134,6 +134,13 @@ func (o observer) Flushed(core *voter.Core) {
 	}
 }
 
+// Fetched counts a snapshot that is newer than the leader asked for. Raft commits up to it, if its log matches.
+func (o observer) Fetched(at model.Position) {
+	if w := o.node.writer; w != nil && w.process == o.process {
+		w.grounds.matched = max(w.grounds.matched, at.Index)
+	}
+}
+
 func (o observer) Ticked(core *learner.Core) {
 	if o.node.learner == nil {
 		o.node.learner = &reader{process: o.process, core: core}
