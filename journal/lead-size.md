@@ -2,7 +2,7 @@
 
 ## The problem
 
-The [redesign](lead.md) was to leave less of this code than the first release had. **It has more: 557 lines against 471.**
+The [redesign](lead.md) was to leave less of this code than the first release had. **It has more: about 555 lines against 471.**
 
 ## The count
 

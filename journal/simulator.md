@@ -152,7 +152,8 @@ a saved change. Each fix has a test that was seen to fail without it; most are i
 
 The two about the bucket lower a probability, and do not make it zero.
 
-Two longer runs followed: 50,000 seeds with 8 failures and, after their fixes, about 70,000 with 6.
+Four longer runs followed, each after the fixes of the one before: 50,000 seeds with 8 failures, about 70,000 with 6, about 25,000 with 9
+(5 of them a new check's own), and 31,750 with 1. No run of 200,000 has been clean yet.
 
 | Schedule | What went wrong | Now |
 |---|---|---|
@@ -163,6 +164,7 @@ Two longer runs followed: 50,000 seeds with 8 failures and, after their fixes, a
 | A rollup outlasts the grace | Its inputs were collected, and the leader was blamed | Collection waits for it |
 | One request of a follower's first probe is lost | Every trial waited 10 s behind it | A trial ends that probe |
 | A writer gets the lead for its trial, and an operator moves it on at once | The pass counted as not made good, which barred it for 5 minutes | Only a term that falls behind bars |
+| An operator's requests queue up for a successor that cannot take over | Handovers followed each other, and no change was taken | A failed one is followed by a rest |
 
 These are open:
 
@@ -170,7 +172,10 @@ These are open:
   compared by index and term, so if the bucket names only entries of that term, nothing may show the loss. The search allows the second
   winner if two that elected the first are on old disks, and still demands the halt. Entering a far higher term when cleared by peers alone might close it; that was not tried.
 - **A leader with narrow links has the only long log.** Of seven writers, three are faulty, and the rest lag. The leader gives way, wins again,
-  and gives way again before its successor has caught up. A change was saved after just over 10 s.
+  and gives way again before its successor has caught up. No change was saved within 10 s. Seed 22,755 at 2cc980f, with three writers
+  and a cut link, misses the same limit.
+- **Only the leader's bucket is slow**, and it never counts as behind. A rollup was due for 16 s (seed 21,307 at 2cc980f; also 14,747).
+- **A loss by several old disks that the bucket shows, with no halt** (seed 18,324 at 9abeb18).
 
 Four failures were the search's own, and were put right there:
 
