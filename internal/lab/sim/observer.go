@@ -136,7 +136,7 @@ func (o observer) Flushed(core *voter.Core) {
 
 // Fetched counts a snapshot that is newer than the leader asked for. Raft commits up to it, if its log matches.
 func (o observer) Fetched(at model.Position) {
-	if w := o.node.writer; w != nil && w.process == o.process {
+	if w := o.node.writer; w != nil && w.process == o.process && at.Term <= w.term() {
 		w.grounds.matched = max(w.grounds.matched, at.Index)
 	}
 }

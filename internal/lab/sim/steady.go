@@ -56,12 +56,13 @@ func (s *scenario) idle(d time.Duration) {
 
 // demandCrossing sends one change that takes seconds over each link. Its first attempt must get the log's answer.
 func (s *scenario) demandCrossing() {
-	change, seconds := s.newBulkChange(largeBulk), 1+s.dice.IntN(6)
+	change, seconds, made := s.newBulkChange(largeBulk), 1+s.dice.IntN(6), s.now
 	s.idle(time.Second)
 	s.onAll(func(n *Node) { s.throttleLinks(n, len(change.Command)/seconds) })
 	answered := false
 	pick(s.Cluster, s.writers()...).Attempt(change, func(_ model.Position, err error) {
-		if answered = true; err != nil && !errors.Is(err, model.ErrOutcomeExpired) { // The horizon may be shorter than the crossing.
+		outlived := errors.Is(err, model.ErrOutcomeExpired) && s.now-made > s.Settings.Horizon-time.Second // The clocks may differ.
+		if answered = true; err != nil && !outlived {
 			s.violate(Lead, "a change that takes %d s over each link got: %v", seconds, err)
 		}
 	})
