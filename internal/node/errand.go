@@ -11,7 +11,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 const maxErrandBytes = 4 << 10
@@ -69,13 +68,13 @@ func (w *writer) sendErrand(ctx context.Context, to roster.Member, e errand) (r 
 
 // serveErrand answers only with a result. The sender sees any failure as a closed connection.
 func (w *writer) serveErrand(call peer.Call) {
-	conn, from, err := w.accept(call, model.Writer)
+	conn, _, err := w.acceptWriter(call)
 	if err != nil {
 		return
 	}
 	conn.converse(w.ctx, func(ctx context.Context) {
 		var e errand
-		if !w.node.mayTalkTo(from.Member) || w.bucketFails.Load() || conn.readJSON(&e) != nil {
+		if w.bucketFails.Load() || conn.readJSON(&e) != nil {
 			return
 		}
 		if r, err := w.doErrand(ctx, e); err == nil {

@@ -3,12 +3,11 @@ package node
 import (
 	"context"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -40,13 +39,19 @@ func (w *writer) accept(call peer.Call, roles ...model.Role) (*connection, peer.
 	return w.node.newConnection(conn), from, nil
 }
 
-func (w *writer) serveRoute(call peer.Call) {
+// acceptWriter takes a call only from a writer that this node may talk to.
+func (w *writer) acceptWriter(call peer.Call) (*connection, peer.Identity, error) {
 	conn, from, err := w.accept(call, model.Writer)
-	if err != nil {
-		return
-	}
-	if !w.node.mayTalkTo(from.Member) {
+	if err == nil && !w.node.mayTalkTo(from.Member) {
 		conn.Close()
+		return nil, from, errNotShown
+	}
+	return conn, from, err
+}
+
+func (w *writer) serveRoute(call peer.Call) {
+	conn, from, err := w.acceptWriter(call)
+	if err != nil {
 		return
 	}
 	w.tell(func(*voter.Core) { w.hurry(from.Member) })

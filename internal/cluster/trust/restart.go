@@ -36,6 +36,9 @@ type Records struct {
 // Saved returns the newest entry that the bucket knows to be saved.
 func (r Records) Saved() model.Position { return Newest(r.Ledger.Saved, r.Witnessed) }
 
+// HighestTerm returns the highest term that the bucket names.
+func (r Records) HighestTerm() uint64 { return max(r.Ledger.Term, r.Term) }
+
 // Restart decides when a writer that has restarted may take part again. Its disk may be an old copy,
 // so it first hears from a strong quorum, or from a majority and the bucket. It learns two things:
 //
@@ -124,7 +127,7 @@ func (r *Restart) Review(s Situation, self uint64) (by string, term uint64) {
 		}
 		r.cleared, r.clearedAt = true, s.Now
 		if r.records != nil {
-			term = max(r.records.Ledger.Term, r.records.Term)
+			term = r.records.HighestTerm()
 		}
 		for _, a := range r.answers {
 			term = max(term, a.Term)

@@ -53,7 +53,7 @@ func (c *Core) LedgerWritten(stands trust.Stored, err error) {
 func (c *Core) RecordsRead(records trust.Records, err error) {
 	if c.restart.Read(records, err); err == nil {
 		c.history.witnessed = []model.Position{records.Witnessed, records.Ledger.Saved}
-		c.history.term = max(records.Term, records.Ledger.Term)
+		c.history.term = records.HighestTerm()
 	}
 }
 
