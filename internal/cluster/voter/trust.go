@@ -127,7 +127,7 @@ func (c *Core) lostEntry(leader *peer, term, index uint64) {
 }
 
 // history notices when saved changes have been lost after all, as when several disks were rolled back
-// while the bucket was down. The cluster then halts. It never goes on as if nothing had happened.
+// while the bucket was down. The cluster then halts.
 type history struct {
 	// witnessed holds the entries that the witnesses and the ledger called saved when this process first
 	// read them. Either may already be of the new history, so the newer does not speak for both.
