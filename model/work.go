@@ -56,6 +56,31 @@ type RollupTask struct {
 	// Inputs are the files of every shard that overlap Span. They may reach beyond it, and are
 	// themselves rollups if Table is the target of another policy.
 	Inputs []File
+
+	// StripeTag and Stripes pick the series to aggregate. Only a Streamer is given less than all.
+	StripeTag string
+	Stripes   Stripes
+	Budget    Budget
+}
+
+// RewriteTask asks for a copy of the visible rows of some files, all of one table and shard.
+type RewriteTask struct {
+	Inputs []File
+	// StripeTag, if set, asks that the outputs share the series out by its stripes.
+	StripeTag string
+	// OnlyIfHidden allows the answer Unchanged, if no row of the inputs is hidden.
+	OnlyIfHidden bool
+	Budget       Budget
+}
+
+// Budget is what a Streamer may use for one task.
+type Budget struct {
+	// Memory is in bytes, or zero to leave it to the executor.
+	Memory int64
+	// Files is how many outputs the sink takes. Zero counts as one.
+	Files int
+	// Splittable says that Keelson can offer the task again in halves, and so allows ErrTooLarge.
+	Splittable bool
 }
 
 // Output is a file to upload. One without a Body says that no row is left.
@@ -64,6 +89,8 @@ type Output struct {
 	Span Span
 	Rows uint64
 	Meta []byte
+	// Stripes holds those of all of its rows, by the task's StripeTag.
+	Stripes Stripes
 }
 
 // File describes the output once it has been uploaded.

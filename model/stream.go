@@ -1,0 +1,138 @@
+package model
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// Streamer is an Executor that works within a budget, on some of a table's stripes, and hands over
+// its outputs as it makes them. Keelson then calls neither Rollup nor Rewrite. The rules of Executor
+// still hold, and after an error nothing that the sink was given is used.
+type Streamer interface {
+	Executor
+	// Abilities never changes.
+	Abilities() Abilities
+	// StreamRollup is Rollup. No series may be in two outputs for the same window.
+	StreamRollup(ctx context.Context, objects Objects, task RollupTask, sink Sink) error
+	// StreamRewrite is Rewrite. No series may be in two outputs at the same time.
+	StreamRewrite(ctx context.Context, objects Objects, task RewriteTask, sink Sink) (Rewritten, error)
+}
+
+// Abilities is what Keelson may rely on in a Streamer.
+type Abilities struct {
+	// KeepsTags says that a rollup's rows carry the tags of the rows that they count. Only then can
+	// a delete by tag reach a rollup whose raw data has expired.
+	KeepsTags bool
+	// Stripes says that it heeds a task's StripeTag and Stripes.
+	Stripes bool
+}
+
+// ErrTooLarge asks for a task in smaller parts. It is allowed only if the Budget is Splittable.
+var ErrTooLarge = errors.New("the task is too large for its budget")
+
+// Sink takes a task's outputs. Several may be under way at once.
+type Sink interface {
+	// Create begins an output. Call it only once there is a row to write.
+	Create() (OutputWriter, error)
+}
+
+// OutputWriter takes the bytes of one output. Write may wait for the bucket.
+type OutputWriter interface {
+	io.Writer
+	// Finish appends the output's Body, which may be empty, and ends it.
+	Finish(Output) error
+}
+
+// Rewritten accounts for the rows that a rewrite read and did not write.
+type Rewritten struct {
+	// Unchanged says that no row was hidden, and that the inputs are to stay as they are.
+	Unchanged bool
+	// Deleted rows were hidden by a pending delete, and Expired ones only by an expiry.
+	Deleted, Expired uint64
+	// Merged rows were overridden by others, or became part of them.
+	Merged uint64
+	// Uncounted says that the executor keeps no such account.
+	Uncounted bool
+}
+
+// Check returns an error unless the account explains why the outputs have so many rows. Without an
+// account, it can only tell that rows which nothing hides have not all vanished.
+func (r Rewritten) Check(inputs []File, outputs []Output) error {
+	var read, written uint64
+	var hiding bool
+	for i := range outputs {
+		written += outputs[i].Rows
+	}
+	for i := range inputs {
+		read += inputs[i].Rows
+		hiding = hiding || len(inputs[i].PendingDeletes)+len(inputs[i].Expired) > 0
+	}
+	hidden := r.Deleted + r.Expired
+	switch {
+	case r.Unchanged:
+		return nil
+	case !hiding && (hidden > 0 || read > 0 && len(outputs) == 0):
+		return fmt.Errorf("a rewrite kept %d of %d rows, of which no delete or expiry hides any", written, read)
+	case !r.Uncounted && read != written+hidden+r.Merged:
+		return fmt.Errorf("a rewrite's rows do not add up: its inputs have %d, but it wrote %d, hid %d and merged %d", read, written, hidden, r.Merged)
+	}
+	return nil
+}
+
+// Matcher is an Executor that can tell what a delete would take, before it is ordered.
+type Matcher interface {
+	// Match counts the visible rows of the files that the delete would hide.
+	Match(ctx context.Context, objects Objects, files []File, d Delete) (Match, error)
+}
+
+// Match is what a delete would take from some files.
+type Match struct {
+	Rows uint64
+	// Fields holds those of the delete's tags that are fields in the files, and tags in none.
+	Fields []string
+}
+
+// StreamerOf returns the executor itself if it is a Streamer, and otherwise one with no Abilities
+// that passes each whole output on. It returns nil for nil.
+func StreamerOf(executor Executor) Streamer {
+	if streamer, ok := executor.(Streamer); ok || executor == nil {
+		return streamer
+	}
+	return wholeOutputs{executor}
+}
+
+type wholeOutputs struct{ Executor }
+
+func (wholeOutputs) Abilities() Abilities { return Abilities{} }
+
+func (w wholeOutputs) StreamRollup(ctx context.Context, objects Objects, task RollupTask, sink Sink) error {
+	if !task.Stripes.All() {
+		return errors.New("this executor cannot roll up a part of the stripes")
+	}
+	output, err := w.Rollup(ctx, objects, task)
+	if err != nil {
+		return err
+	}
+	return put(sink, output)
+}
+
+func (w wholeOutputs) StreamRewrite(ctx context.Context, objects Objects, task RewriteTask, sink Sink) (Rewritten, error) {
+	output, err := w.Rewrite(ctx, objects, task.Inputs)
+	if err != nil {
+		return Rewritten{}, err
+	}
+	return Rewritten{Uncounted: true}, put(sink, output)
+}
+
+func put(sink Sink, output Output) error {
+	if len(output.Body) == 0 {
+		return nil
+	}
+	writer, err := sink.Create()
+	if err != nil {
+		return err
+	}
+	return writer.Finish(output)
+}
