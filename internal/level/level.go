@@ -12,11 +12,11 @@
 //
 //  1. Use Newest if it has not been released. Otherwise add a constant, and move Newest to it.
 //  2. Decide by the cluster's level, from View.Level, Roster.Level or jobs.Env.Level, and never by
-//     the build's. Write "if l < level.Two", and keep the old code in a file named level1.go.
+//     the build's. Write "if l < level.Three", and keep the old code in a file or package named level2.
 //  3. Add a new kind of command, field or enum value to its .proto file, and use it only from its
-//     level on. Package state sees that level 1 lacks it, writes a command that uses it in the newer
-//     format, and refuses that until the cluster is there. For a level after Two, first record the
-//     released schema as state/level1.go does.
+//     level on. Package state sees that the released levels lack it, writes a command that uses it in
+//     the newer format, and refuses that until the cluster is there. Before adding a level, record
+//     what the last one added in state/schema.go.
 //  4. Leave a new field of the stored state unset below its level, so that the bytes and the hash
 //     stay the same. State that must be converted is converted in State.raise.
 //  5. Add the case to the workload in e2e/upgrade_work_test.go, which runs beside the released program.
@@ -32,11 +32,13 @@ const (
 	One Level = 1
 	// Two is the first level that records itself in the log, the snapshots and the bucket.
 	Two Level = 2
+	// Three has today's rules of maintenance and of time, and keeps the cluster's settings in the log.
+	Three Level = 3
 
 	// Oldest is the lowest level that this build supports.
 	Oldest = One
 	// Newest is the highest, and that of a cluster which this build founds.
-	Newest = Two
+	Newest = Three
 )
 
 // FromStored reads a level from a message or an object, in which the first release left none.

@@ -32,7 +32,7 @@ const (
 
 // identity binds a directory to one name, role and cluster, and a writer's to one Raft id.
 type identity struct {
-	// Version is the level that the log has, or is being raised to.
+	// Version is a level that the cluster has reached. The log has its form, or is being given it.
 	Version level.Level `json:"version"`
 	Name    string      `json:"name"`
 	Role    model.Role  `json:"role"`

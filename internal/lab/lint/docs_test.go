@@ -36,7 +36,7 @@ func TestTheTableOfFormatsIsCurrent(t *testing.T) {
 	page := read(t, "docs/architecture.md")
 	for what, file := range map[string]string{
 		"Snapshots, checkpoints and backups": "internal/storage/snapshot/manifest.go",
-		"Commands":                           "internal/state/level1.go",
+		"Commands":                           "internal/state/schema.go",
 		"`_keelson/writers/`":                "internal/cluster/discovery/claim.go",
 		"`_keelson/head`":                    "internal/maintenance/head.go",
 		"The engine's Parquet files":         "engine/internal/parquetfile/schema.go",

@@ -192,12 +192,12 @@ func FuzzLoad(f *testing.F) {
 }
 
 func TestTheHeaderGivesTheLevel(t *testing.T) {
-	for at, want := range map[level.Level]byte{level.One: 4, level.Two: 5} {
+	for at, want := range map[level.Level]byte{level.One: 4, level.Two: 5, level.Three: 6} {
 		stream := streamOf(t, statetest.GenesisAt(at).View())
 		if format := stream[len(magic)]; format != want {
 			t.Errorf("level %d has format %d, want %d", at, format, want)
 		}
-		stream[len(magic)] ^= 1 // the other level's
+		stream[len(magic)] = 4 + (want-3)%3 // another level's
 		if _, err := Read(bytes.NewReader(stream)); !errors.Is(err, ErrDamaged) {
 			t.Errorf("level %d under the other format gave %v", at, err)
 		}

@@ -11,9 +11,12 @@ import (
 // level1Format is the format of the first release's commands.
 const level1Format = 3
 
-// level1Schema holds the numbers of the fields and enum values that a command of the first release
-// can have. It never changes: whatever is added to the .proto files is of a later level.
-var level1Schema = map[protoreflect.Name][]int32{
+// schema holds numbers of fields and enum values, by the name of their message or enum.
+type schema map[protoreflect.Name][]int32
+
+// level1Schema is what a command of the first release can have. A released level's schema never
+// changes: whatever is added to the .proto files is of a later level.
+var level1Schema = schema{
 	"Command": {1, 2, 4, 6, 7, 8}, "Tick": upTo(4), "Mark": upTo(3),
 
 	"RosterCommand": upTo(7), "Member": upTo(5), "Term": upTo(5), "Swap": upTo(2), "Enrol": upTo(2),
@@ -24,6 +27,9 @@ var level1Schema = map[protoreflect.Name][]int32{
 	"JobResult": append(upTo(10), 15), "Input": upTo(3), "Output": upTo(7), "Checkpoint": upTo(4),
 }
 
+// level2Schema is what level 2 added.
+var level2Schema = schema{"Command": {9}, "Raise": {1}, "RosterCommand": {8}}
+
 func upTo(last int32) (numbers []int32) {
 	for n := range last {
 		numbers = append(numbers, n+1)
@@ -33,8 +39,11 @@ func upTo(last int32) (numbers []int32) {
 
 // introduced returns the level that added a number to a message or an enum.
 func introduced(parent protoreflect.Descriptor, number int32) level.Level {
-	if slices.Contains(level1Schema[parent.Name()], number) {
+	switch name := parent.Name(); {
+	case slices.Contains(level1Schema[name], number):
 		return level.One
+	case slices.Contains(level2Schema[name], number):
+		return level.Two
 	}
-	return level.Two
+	return level.Three
 }

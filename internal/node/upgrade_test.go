@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"log/slog"
 	"maps"
 	"os"
@@ -19,26 +20,34 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-func TestALogOfLevelOneIsUpgradedWithItsCluster(t *testing.T) {
+func TestADirectoryIsUpgradedWithItsCluster(t *testing.T) {
+	for from := level.Oldest; from < level.Newest; from++ {
+		t.Run(fmt.Sprint("from level ", from), func(t *testing.T) {
+			testUpgradeFrom(t, from)
+		})
+	}
+}
+
+func testUpgradeFrom(t *testing.T, from level.Level) {
 	store := bucket.NewMemory(time.Now)
-	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "old", Epoch: 1}, ExpectWriters: 3, Level: level.One}
+	claim := discovery.Claim{Cluster: discovery.Cluster{ID: "old", Epoch: 1}, ExpectWriters: 3, Level: from}
 	if err := discovery.Replace(t.Context(), store, claim, ""); err != nil {
 		t.Fatal(err)
 	}
 	c := newClusterIn(t, store, 3)
 	names := slices.Collect(maps.Keys(c.nodes))
 	c.save(c.leader())
-	_, err := c.nodes[c.leader()].Propose(t.Context(), state.EncodeRaise(level.Two))
+	_, err := c.nodes[c.leader()].Propose(t.Context(), state.EncodeRaise(level.Newest))
 	c.must(err)
 	c.await("the claim is raised", func() bool {
 		claim, err := discovery.ReadClaim(t.Context(), store)
-		return err == nil && claim.Level == level.Two
+		return err == nil && claim.Level == level.Newest
 	})
 	for _, name := range names {
 		c.await(name+" has marked its directory", func() bool {
 			c.save(name)
 			identity, err := os.ReadFile(filepath.Join(c.dir, name, "identity.json"))
-			return err == nil && strings.Contains(string(identity), `"version":2`)
+			return err == nil && strings.Contains(string(identity), fmt.Sprint(`"version":`, level.Newest))
 		})
 	}
 	for _, name := range names {
