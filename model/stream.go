@@ -49,8 +49,10 @@ type OutputWriter interface {
 type Rewritten struct {
 	// Unchanged says that no row was hidden, and that the inputs are to stay as they are.
 	Unchanged bool
-	// Deleted rows were hidden by a pending delete, and Expired ones only by an expiry.
-	Deleted, Expired uint64
+	// Deleted counts rows under the Index of the first pending delete that hides them.
+	Deleted map[uint64]uint64
+	// Expired rows were hidden only by an expiry.
+	Expired uint64
 	// Merged rows were overridden by others, or became part of them.
 	Merged uint64
 	// Uncounted says that the executor keeps no such account.
@@ -69,7 +71,10 @@ func (r Rewritten) Check(inputs []File, outputs []Output) error {
 		read += inputs[i].Rows
 		hiding = hiding || len(inputs[i].PendingDeletes)+len(inputs[i].Expired) > 0
 	}
-	hidden := r.Deleted + r.Expired
+	hidden := r.Expired
+	for _, rows := range r.Deleted {
+		hidden += rows
+	}
 	switch {
 	case r.Unchanged:
 		return nil

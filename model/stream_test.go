@@ -35,8 +35,8 @@ func TestARewriteMustAccountForItsRows(t *testing.T) {
 		"overwrites":             {plain, Rewritten{Merged: 3}, 7, true},
 		"a row lost":             {plain, Rewritten{Merged: 3}, 6, false},
 		"a row invented":         {plain, Rewritten{}, 11, false},
-		"hidden by nothing":      {plain, Rewritten{Deleted: 1}, 9, false},
-		"hidden by a delete":     {hiding, Rewritten{Deleted: 10}, 0, true},
+		"hidden by nothing":      {plain, Rewritten{Expired: 1}, 9, false},
+		"hidden by a delete":     {hiding, Rewritten{Deleted: map[uint64]uint64{3: 4, 5: 6}}, 0, true},
 		"uncounted":              {plain, Rewritten{Uncounted: true}, 7, true},
 		"uncounted and all lost": {plain, Rewritten{Uncounted: true}, 0, false},
 	} {
