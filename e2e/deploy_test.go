@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 // readFiles returns the text of the repository's files that match the patterns, by path.
@@ -56,7 +57,7 @@ func TestANodeRunsOnVariablesAlone(t *testing.T) {
 }
 
 func TestTheSystemdUnitIsValid(t *testing.T) {
-	analyze, unit := needProgram(t, "systemd-analyze"), filepath.Join(t.TempDir(), "keelson.service")
+	analyze, unit := need.Program(t, "systemd-analyze"), filepath.Join(t.TempDir(), "keelson.service")
 	for _, text := range readFiles(t, "deploy/systemd/keelson.service") {
 		if err := os.WriteFile(unit, []byte(strings.Replace(text, "/usr/local/bin/keelson", analyze, 1)), 0o644); err != nil {
 			t.Fatal(err)

@@ -235,13 +235,3 @@ func (c cluster) checkRunsOnce() {
 		c.t.Error("no maintenance landed")
 	}
 }
-
-// needProgram skips the test if an outside program is not installed.
-func needProgram(t *testing.T, name string) string {
-	t.Helper()
-	path, err := exec.LookPath(name)
-	if err != nil {
-		t.Skipf("%s is not installed", name)
-	}
-	return path
-}

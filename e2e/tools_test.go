@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -25,7 +26,7 @@ func TestOutsideToolsWork(t *testing.T) {
 
 	t.Run("curl", func(t *testing.T) {
 		curl := func(path string, args ...string) outcome {
-			return run(t, nil, append([]string{needProgram(t, "curl"), "-sS", "--fail-with-body", n.URL() + path}, args...)...)
+			return run(t, nil, append([]string{need.Program(t, "curl"), "-sS", "--fail-with-body", n.URL() + path}, args...)...)
 		}
 		rpc := func(method, body string) outcome { return curl("/keelson.v1."+method, "--json", body) }
 		curl("/api/v2/write?precision=s", "--data-binary", "solar,panel=a power=1.5\r\nsolar,panel=b power=2").expect(t, 0)
@@ -38,7 +39,7 @@ func TestOutsideToolsWork(t *testing.T) {
 	})
 
 	t.Run("grpcurl", func(t *testing.T) {
-		grpcurl := needProgram(t, "grpcurl")
+		grpcurl := need.Program(t, "grpcurl")
 		rpc := func(method, body string) outcome {
 			return run(t, nil, grpcurl, "-plaintext", "-d", body, n.Listen, "keelson.v1."+method)
 		}
@@ -51,7 +52,7 @@ func TestOutsideToolsWork(t *testing.T) {
 
 	t.Run("rclone", func(t *testing.T) {
 		rclone := func(args ...string) outcome {
-			flags := []string{needProgram(t, "rclone"), "--config", os.DevNull, "--s3-provider", "Other", "--s3-endpoint", c.Store.URL,
+			flags := []string{need.Program(t, "rclone"), "--config", os.DevNull, "--s3-provider", "Other", "--s3-endpoint", c.Store.URL,
 				"--s3-access-key-id", c.Store.AccessKey, "--s3-secret-access-key", c.Store.SecretKey}
 			return run(t, c.Environ(), append(flags, args...)...)
 		}
@@ -62,7 +63,7 @@ func TestOutsideToolsWork(t *testing.T) {
 	})
 
 	t.Run("duckdb", func(t *testing.T) {
-		duckdb := needProgram(t, "duckdb")
+		duckdb := need.Program(t, "duckdb")
 		body, _, err := c.objects().Get(t.Context(), file.Key)
 		download := filepath.Join(t.TempDir(), "wind.parquet")
 		if err != nil || os.WriteFile(download, body, 0o644) != nil {

@@ -7,13 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestDuckDBReadsTheFiles(t *testing.T) {
-	if _, err := exec.LookPath("duckdb"); err != nil {
-		t.Skip("duckdb is not installed")
-	}
+	need.Program(t, "duckdb")
 	n := newFakeNode()
 	expect := func(table, want string) {
 		t.Helper()

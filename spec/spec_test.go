@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 var wide = flag.Bool("wide", false, "also check the widest bounds, which takes minutes and gigabytes")
@@ -121,11 +123,9 @@ var (
 
 // check searches a model once for each set of definitions, and expects the named violation.
 func check(t *testing.T, model, optimization string, cases map[string]string) {
-	for _, program := range []string{"spin", "gcc"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(program, " is not on PATH")
-		}
-	}
+	need.Long(t)
+	need.Program(t, "spin")
+	need.Program(t, "gcc")
 	for definitions, want := range cases {
 		t.Run(strings.TrimSpace(definitions), func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/chaos"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 // The tests mostly wait. Two at a time, as on two cores, would come close to go test's time limit.
@@ -48,9 +49,7 @@ func playWith(t *testing.T, config chaos.Config, script func(*chaos.Stage)) {
 // stage starts a cluster under load. Its directory is kept if the test fails.
 func stage(t *testing.T, config chaos.Config) *chaos.Stage {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("faults take time")
-	}
+	need.Long(t)
 	t.Parallel()
 	dir, err := os.MkdirTemp("", "keelson-chaos-")
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -19,10 +20,7 @@ import (
 // render returns a page's DOM once Chromium has run its scripts. The only name that resolves is
 // rebound.example, to loopback.
 func (r *rig) render(url string) string {
-	chromium, err := exec.LookPath("chromium")
-	if err != nil {
-		r.t.Skip("chromium is not on PATH")
-	}
+	chromium := need.Program(r.t, "chromium")
 	args := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP rebound.example 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",

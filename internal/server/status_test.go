@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -213,9 +214,7 @@ func TestTheAlertsUseMetricsThatExist(t *testing.T) {
 }
 
 func TestPromtoolAcceptsTheMetricsAndTheAlerts(t *testing.T) {
-	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("promtool is not on PATH")
-	}
+	need.Program(t, "promtool")
 	r := start(t)
 	r.setRollup(`wind "north"`)
 	lint := exec.Command("promtool", "check", "metrics")

@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 // The AWS CLI sends checksums in headers over HTTP, and in aws-chunked trailers over HTTPS.
@@ -71,9 +73,7 @@ type outsideClient struct {
 var clientFiles = map[string]int{"empty": 0, "dir/a b+c&é": 100, "dir/in-parts": 18 << 20}
 
 func newOutsideClient(t *testing.T, program string, start func(*httptest.Server)) outsideClient {
-	if _, err := exec.LookPath(program); err != nil {
-		t.Skip(program, " is not on PATH")
-	}
+	need.Program(t, program)
 	t.Parallel()
 	c := outsideClient{harness: newHarness(t), program: program, dir: t.TempDir()}
 	listener := httptest.NewUnstartedServer(c.Server)

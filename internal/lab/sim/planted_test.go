@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 var (
@@ -37,7 +39,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for i, p := range slices.Concat(essentialPlants, basicPlants, releasedBugs, missingRules) {
 		t.Run(p.name, func(t *testing.T) {
 			overlay := p.overlay(t) // Even a plant that is skipped must still fit the code.
-			if testing.Short() || i >= len(essentialPlants) && !*everyPlant {
+			need.Long(t)
+			if i >= len(essentialPlants) && !*everyPlant {
 				t.Skip("run with -plants")
 			}
 			if p.promise != "" {

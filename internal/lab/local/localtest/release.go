@@ -8,25 +8,20 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
-const (
-	// releaseCommit is the last release, from which a cluster must be able to roll.
-	releaseCommit = "fdb667862151"
-	// needsRelease names the variable that makes a missing release a failure.
-	needsRelease = "KEELSON_TEST_NEEDS_RELEASE"
-)
+// releaseCommit is the last release, from which a cluster must be able to roll.
+const releaseCommit = "fdb667862151"
 
 // Release returns the path of the last release's keelson program, which it builds from the git
 // history once and keeps in the user's cache. It skips the test if that cannot be done.
 func Release(t testing.TB) string {
 	t.Helper()
 	path, err := release()
-	if err != nil && os.Getenv(needsRelease) == "" {
-		t.Skipf("this test needs the git history back to %s, and that commit's modules: %v", releaseCommit, err)
-	}
 	if err != nil {
-		t.Fatal(err)
+		need.Missing(t, fmt.Sprintf("the git history back to %s, and that commit's modules (%v)", releaseCommit, err))
 	}
 	return path
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
@@ -24,10 +25,7 @@ const seaweedStartTimeout = 2 * time.Minute
 // PATH. Racing writes to one key stall it for seconds, so use it to check answers and not timing.
 func SeaweedFS(t testing.TB) bucket.Config {
 	t.Helper()
-	weed, err := exec.LookPath("weed")
-	if err != nil {
-		t.Skip("SeaweedFS (weed) is not on PATH")
-	}
+	weed := need.Program(t, "weed")
 	dir := t.TempDir()
 	args := []string{
 		"server", "-s3", "-dir=" + dir, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
