@@ -12,16 +12,13 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"math"
 	"net/http"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/internal/retry"
 	"github.com/tidewell-grid/keelson/internal/server"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -107,18 +104,8 @@ func (n *Node) Watch(ctx context.Context, table string, afterIndex uint64) iter.
 	}
 }
 
-// policyStaleness is how far behind a node may be and still vouch for the policies.
-const policyStaleness = 10 * time.Second
-
 // Policy returns what a write to the table must respect, by the node's own copy of the state.
-func (n *Node) Policy(table string) model.Policy {
-	view, read := n.replica.Read(time.Now())
-	policy := model.Policy{Cutoff: math.MinInt64, Stale: read.Staleness > policyStaleness}
-	if view != nil {
-		policy.Cutoff, policy.Window = view.Jobs().Bounds(table, jobs.Clock(view.Clock()))
-	}
-	return policy
-}
+func (n *Node) Policy(table string) model.Policy { return n.service.Policy(table) }
 
 // Level returns the cluster's level, or zero until the node has its state. A database can hold a
 // change of its own formats back by it, so that an upgrade can still be rolled back.

@@ -1,0 +1,22 @@
+package service
+
+import (
+	"math"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// policyStaleness is how far behind a node may be and still vouch for the policies.
+const policyStaleness = 10 * time.Second
+
+// Policy returns what a write to the table must respect, by the node's own copy of the state.
+func (s *Service) Policy(table string) model.Policy {
+	view, read := s.replica.Read(time.Now())
+	policy := model.Policy{Cutoff: math.MinInt64, Stale: read.Staleness > policyStaleness}
+	if view != nil {
+		policy.Cutoff, policy.Window = view.Jobs().Bounds(table, jobs.Clock(view.Clock()))
+	}
+	return policy
+}
