@@ -13,6 +13,8 @@ type grounds struct {
 	matched uint64
 	// A heartbeat's commit index says nothing of this log, so it counts only as far as the process has acknowledged.
 	heartbeat, acknowledged uint64
+	// hinted is the highest term whose leader has told it to fetch a snapshot.
+	hinted uint64
 }
 
 func (g *grounds) received(m *raftpb.Message) {
@@ -20,7 +22,7 @@ func (g *grounds) received(m *raftpb.Message) {
 	case raftpb.MsgApp:
 		g.matched = max(g.matched, min(m.GetCommit(), m.GetIndex()+uint64(len(m.GetEntries()))))
 	case raftpb.MsgSnap:
-		g.matched = max(g.matched, m.GetSnapshot().GetMetadata().GetIndex())
+		g.matched, g.hinted = max(g.matched, m.GetSnapshot().GetMetadata().GetIndex()), max(g.hinted, m.GetTerm())
 	case raftpb.MsgHeartbeat:
 		g.heartbeat = max(g.heartbeat, m.GetCommit())
 	}

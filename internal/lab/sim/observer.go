@@ -135,8 +135,9 @@ func (o observer) Flushed(core *voter.Core) {
 }
 
 // Fetched counts a snapshot that is newer than the leader asked for. Raft commits up to it, if its log matches.
+// A leader vouches only for a snapshot of its own term or an earlier one.
 func (o observer) Fetched(at model.Position) {
-	if w := o.node.writer; w != nil && w.process == o.process && at.Term <= w.term() {
+	if w := o.node.writer; w != nil && w.process == o.process && at.Term <= w.grounds.hinted {
 		w.grounds.matched = max(w.grounds.matched, at.Index)
 	}
 }
