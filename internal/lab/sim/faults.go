@@ -15,7 +15,7 @@ type fault func(s *scenario, n *Node)
 
 var faults = []fault{
 	crash, powerOff, terminate, blackOut, move,
-	pause, stutter, crawl, overload, ambush, strand, strand, swamp,
+	pause, suspend, stutter, crawl, overload, ambush, strand, strand, swamp,
 	isolate, cutOneWay, cutOneLink, split, loseLargeMessages, narrowLinks, resetConnections,
 	slowDisk, stallDisk, wipe, flipBit, flipBit, rollBack, rollBackAfterOutage, forgetAcknowledgements, forgetVote,
 	denyWrites, troubleBucket, throttleBucket, cutBucket, slowBucket,
@@ -99,6 +99,14 @@ func move(s *scenario, n *Node) {
 func pause(s *scenario, n *Node) {
 	n.Pause()
 	s.undo(n.Resume)
+}
+
+// suspend spares the writer whose clock may be set back meanwhile. Neither of its clocks would have seen the time pass.
+func suspend(s *scenario, n *Node) {
+	if n != s.skewable() {
+		n.Suspend()
+		s.undo(n.Resume)
+	}
 }
 
 // stutter starves a process of CPU.
@@ -308,12 +316,14 @@ func dropExecutor(s *scenario, n *Node) {
 	s.offerLead(n)
 }
 
-// skewClock always picks the same writer, so that a majority of the clocks is right.
+// skewable is the one writer whose clock may be wrong, so that a majority of the clocks is right.
+func (s *scenario) skewable() *Node { return s.Nodes[s.Seed%uint64(s.Writers)] }
+
 func skewClock(s *scenario, _ *Node) {
 	if s.Writers < 3 {
 		return
 	}
-	n := s.Nodes[s.Seed%uint64(s.Writers)]
+	n := s.skewable()
 	n.Skew = pick[time.Duration](s.Cluster, 1, -1) * s.between(time.Second, 1000*time.Hour)
 	s.note(n.Name, "clock jump")
 	s.undo(func() { n.Skew = 0 })

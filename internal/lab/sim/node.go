@@ -136,7 +136,7 @@ func (n *Node) Start() {
 	}
 	c := n.c
 	c.tracef(n.Name, "start")
-	p := &process{c: c, node: n, noExecutor: n.NoExecutor, origin: epoch.Add(c.between(time.Hour, 1000*time.Hour))}
+	p := &process{c: c, node: n, noExecutor: n.NoExecutor, origin: c.between(time.Hour, 1000*time.Hour)}
 	n.process, n.dark, n.Exit, n.replica, c.processes = p, false, nil, replica.New(), append(c.processes, p)
 	p.after(0, func() {
 		p.spawn(func() {
@@ -225,6 +225,15 @@ func (n *Node) Pause() {
 	if n.Up() {
 		n.c.note(n.Name, "pause")
 		n.process.paused = true
+	}
+}
+
+// Suspend is a pause of the whole machine, which its monotonic clock does not count.
+func (n *Node) Suspend() {
+	if p := n.process; p != nil && !p.paused {
+		n.c.note(n.Name, "suspension")
+		since := n.c.now
+		p.paused, p.backlog = true, []func(){func() { p.suspended += n.c.now - since }}
 	}
 }
 

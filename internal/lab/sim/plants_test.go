@@ -56,6 +56,9 @@ var basicPlants = []plant{
 	{"a follower that never gives up on its leader", Lead, nil, []edit{
 		{"cluster/voter/election.go", "c.election.Gone(c.awake, allStarved)", "allStarved == nil"},
 	}},
+	{"a staleness that misses a suspension", Reads, nil, []edit{
+		{"state/replica/freshness.go", "max(to.Sub(from), to.Round(0).Sub(from.Round(0)))", "to.Sub(from)"},
+	}},
 	{"a learner that ignores a gap", Liveness, nil, []edit{
 		{"cluster/learner/core.go", "c.loading.held = false", ""},
 	}},

@@ -16,9 +16,9 @@ type process struct {
 	// member is nil until the node has opened its directory, and stop ends its Run.
 	member *node.Node
 	stop   context.CancelFunc
-	// origin is that of the monotonic clock.
-	origin time.Time
-	conns  []*conn
+	// The monotonic clock begins at origin, and has stood still for the time suspended.
+	origin, suspended time.Duration
+	conns             []*conn
 
 	noExecutor bool
 	// hung are the executor's calls that wait for freeHung.

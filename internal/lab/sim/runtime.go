@@ -5,13 +5,28 @@ import (
 	"context"
 	"errors"
 	"time"
+	"unsafe"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 // A process is the machine.Runtime of its node.
 
-func (p *process) Now() time.Time             { return p.origin.Add(p.c.now) }
+// Now has both readings, as time.Now does. The monotonic one has missed the machine's suspensions.
+func (p *process) Now() time.Time {
+	now := clockBase.Add(p.Wall().Sub(clockBase.Round(0)))
+	(*timeLayout)(unsafe.Pointer(&now)).monotonic = p.origin + p.c.now - p.suspended //nolint:gosec // Package time has no other way to set it.
+	return now
+}
+
+// clockBase is any time that has a monotonic reading, and timeLayout is how such a time begins.
+var clockBase = time.Now()
+
+type timeLayout struct {
+	_         uint64
+	monotonic time.Duration
+}
+
 func (p *process) Wall() time.Time            { return p.c.trueTime().Add(p.node.Skew) }
 func (p *process) Read(b []byte) (int, error) { return p.c.Read(b) }
 
@@ -134,7 +149,7 @@ func (s *signal) WaitWhile(ctx, alive context.Context) (err error) {
 }
 
 func (s *signal) WaitUntil(ctx context.Context, deadline time.Time) error {
-	c, end := s.p.c, deadline.Sub(s.p.origin)
+	c, end := s.p.c, s.p.c.now+deadline.Sub(s.p.Now())
 	return c.await(ctx, &s.waiters, nil, func() bool {
 		if s.take() || c.now >= end {
 			return true

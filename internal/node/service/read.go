@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -33,7 +34,7 @@ func (s *Service) Read(ctx context.Context, fresh model.Freshness) (*state.View,
 		}
 		view, read = s.replica.Read(time.Now())
 		if err == nil {
-			read.Linearizable, read.Staleness = true, min(read.Staleness, time.Since(asked))
+			read.Linearizable, read.Staleness = true, min(read.Staleness, replica.Elapsed(asked, time.Now()))
 		}
 	}
 	switch {

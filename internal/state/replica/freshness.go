@@ -20,7 +20,9 @@ type confirmation struct {
 // freshness turns confirmations into a bound on staleness.
 type freshness struct {
 	// asOf is the latest time that an applied confirmation vouches for, or zero.
-	asOf    time.Time
+	asOf time.Time
+	// age is the greatest that asOf has been seen to have. It stands if the wall clock is then set back.
+	age     time.Duration
 	pending []confirmation
 }
 
@@ -32,7 +34,7 @@ func (f *freshness) add(c confirmation) {
 func (f *freshness) advance(applied uint64) {
 	f.pending = slices.DeleteFunc(f.pending, func(c confirmation) bool {
 		if c.index <= applied && c.asked.After(f.asOf) {
-			f.asOf = c.asked
+			f.asOf, f.age = c.asked, 0
 		}
 		return c.index <= applied
 	})
@@ -42,5 +44,13 @@ func (f *freshness) staleness(now time.Time) time.Duration {
 	if f.asOf.IsZero() {
 		return model.UnknownStaleness
 	}
-	return max(0, now.Sub(f.asOf))
+	f.age = max(f.age, Elapsed(f.asOf, now))
+	return f.age
+}
+
+// Elapsed returns the time between two readings of time.Now, by whichever of its two clocks has moved
+// further. The monotonic one stands still while the machine is suspended, and the wall clock may be
+// set back. A wall clock that is set forward overstates the time, which is the safe side for a bound.
+func Elapsed(from, to time.Time) time.Duration {
+	return max(to.Sub(from), to.Round(0).Sub(from.Round(0)))
 }
