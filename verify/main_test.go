@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }
@@ -20,6 +21,7 @@ func verify(t *testing.T, args ...string) {
 }
 
 func TestAShortRunWithFaultsKeepsEveryPromise(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	self, err := os.Executable()
 	if err != nil {

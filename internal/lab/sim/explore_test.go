@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 const defaultSeeds = 300
@@ -71,6 +73,7 @@ func (s *sweep) add(r Result) (failed int) {
 
 // TestSeeds runs a range of seeds on every core.
 func TestSeeds(t *testing.T) {
+	need.Long(t)
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	s := &sweep{reached: map[string]int{}}
 	var taken atomic.Uint64

@@ -19,6 +19,7 @@ const releaseCommit = "fdb667862151"
 // history once and keeps in the user's cache. It skips the test if that cannot be done.
 func Release(t testing.TB) string {
 	t.Helper()
+	need.Long(t) // The first build takes a minute on two cores.
 	path, err := release()
 	if err != nil {
 		need.Missing(t, fmt.Sprintf("the git history back to %s, and that commit's modules (%v)", releaseCommit, err))
