@@ -27,9 +27,7 @@ func (l *leader) watch(ctx context.Context) {
 		view, holdups := l.Replica.View(), l.progress.holdups()
 		l.recordStalls(ctx, view, holdups)
 		if reason := l.whyBehind(view, holdups); reason != told {
-			if told = reason; reason != "" {
-				l.runner.trials.fellBehind(l.Runtime.Now())
-			}
+			told = reason
 			l.term.Behind(reason)
 		}
 	}

@@ -131,10 +131,7 @@ func (l *leader) carryOut(ctx context.Context, view *state.View, id []byte, prep
 	if err != nil {
 		return err
 	}
-	if err = l.finish(ctx, job, prepared); err == nil && prepared.failure == nil {
-		l.runner.trials.done(job)
-	}
-	return err
+	return l.finish(ctx, job, prepared)
 }
 
 func (l *leader) gate(ctx context.Context, index uint64) error {

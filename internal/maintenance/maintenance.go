@@ -13,8 +13,8 @@
 // before it swaps the head, and the late write gets 412. A late delete needs no fence: its keys can
 // never be live again.
 //
-// A leader that does not get due work done says so (Term.Behind), and a follower finds out whether it
-// would do better (Runner.Trial). Whether the lead then moves is not decided here.
+// A leader that does not get due work done says so (Term.Behind), and a trial shows whether a follower
+// would do better (Runner.Trial and Runner.Match). Whether the lead then moves is not decided here.
 //
 // The code is blocking and straight-line, and reaches time, concurrency and randomness only through
 // machine.Runtime, so that a simulator can run it deterministically.

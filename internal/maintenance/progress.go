@@ -31,14 +31,12 @@ func timeFor(size int64) time.Duration {
 // It ends none of them: a bucket or an executor that is slow for every writer must still get done.
 type progress struct {
 	runtime machine.Runtime
-	// haste divides the time that each step is allowed.
-	haste time.Duration
 
 	mu    sync.Mutex
 	steps []*step
 }
 
-func newProgress(runtime machine.Runtime) *progress { return &progress{runtime: runtime, haste: 1} }
+func newProgress(runtime machine.Runtime) *progress { return &progress{runtime: runtime} }
 
 // A step is something that maintenance waits for, with all of its attempts.
 type step struct {
@@ -65,7 +63,7 @@ func (p *progress) beginCall(job *logpb.Job) *step {
 
 func (p *progress) add(s *step, extra time.Duration) *step {
 	now := p.runtime.Now()
-	s.progress, s.began, s.alive, s.deadline = p, now, now, now.Add((stallAfter+extra)/p.haste)
+	s.progress, s.began, s.alive, s.deadline = p, now, now, now.Add(stallAfter+extra)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.steps = append(p.steps, s)
@@ -89,7 +87,7 @@ func (s *step) allow(extra time.Duration) {
 	p := s.progress
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	deadline := s.alive.Add((stallAfter + extra) / p.haste)
+	deadline := s.alive.Add(stallAfter + extra)
 	for _, other := range p.steps {
 		queued := s.executes && other.executes && other.began.Add(startSlack).After(s.began)
 		if (other == s || queued) && other.deadline.Before(deadline) {

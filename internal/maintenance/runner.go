@@ -18,7 +18,8 @@ const (
 )
 
 // Runner is a node's maintenance for as long as its process lives. A writer calls Lead for each term
-// that it leads, and Trial while its leader is behind. A compactor calls Compact. The only error of
+// that it leads, Trial while its leader is behind, and Match when a follower has passed one.
+// A compactor calls Compact. The only error of
 // any method wraps bucket.ErrUnfit, and must stop the node.
 type Runner struct {
 	deps    Deps
@@ -32,7 +33,7 @@ type Runner struct {
 
 // NewRunner starts nothing.
 func NewRunner(deps Deps) *Runner {
-	w := &Runner{deps: deps, probing: deps.Runtime.NewSemaphore(1), calls: newCalls(), trials: trials{lanes: make(map[laneKey]*trialRecord)}}
+	w := &Runner{deps: deps, probing: deps.Runtime.NewSemaphore(1), calls: newCalls()}
 	w.probed.Store(deps.Probed)
 	return w
 }
@@ -40,7 +41,6 @@ func NewRunner(deps Deps) *Runner {
 // Lead runs the maintenance of one term. It returns when ctx ends or the cluster is halted, and waits
 // for no call to the executor.
 func (w *Runner) Lead(ctx context.Context, term Term) error {
-	w.trials.tookLead(w.deps.Runtime.Now())
 	for ctx.Err() == nil {
 		view, err := awaitStart(ctx, w.deps.Replica)
 		if err != nil {
@@ -64,10 +64,26 @@ func (w *Runner) Lead(ctx context.Context, term Term) error {
 // Probe tries the store until it passes or ctx ends. The other methods do that for themselves, but a
 // node on an unfit store may never get as far as calling them.
 func (w *Runner) Probe(ctx context.Context) error {
-	if err := w.awaitProbe(ctx, newProgress(w.deps.Runtime)); errors.Is(err, bucket.ErrUnfit) {
+	return onlyUnfit(w.awaitProbe(ctx, newProgress(w.deps.Runtime)))
+}
+
+func onlyUnfit(err error) error {
+	if errors.Is(err, bucket.ErrUnfit) {
 		return err
 	}
 	return nil
+}
+
+// probeAtOnce returns nil if the store has passed, or passes now. It ends a probe that is under way,
+// whose one lost request would otherwise hold it up for probeTimeout.
+func (w *Runner) probeAtOnce(ctx context.Context) error {
+	if w.probed.Load() {
+		return nil
+	}
+	if stop := w.stopProbe.Load(); stop != nil {
+		(*stop)()
+	}
+	return w.probe(ctx)
 }
 
 // awaitProbe returns nil once the store has been seen to honour conditional writes, without which

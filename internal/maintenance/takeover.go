@@ -64,9 +64,7 @@ func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) error {
 func (l *leader) ensureGate(ctx context.Context) {
 	for l.Runtime.Sleep(ctx, firstGateWait) == nil {
 		if index, found := l.Replica.View().Jobs().LatestIntent(l.term.Term(), l.fence.nonce); found {
-			if l.gate(ctx, index) == nil { // fails only when this leader stops
-				l.runner.trials.done(theGate)
-			}
+			_ = l.gate(ctx, index) // fails only when this leader stops
 			return
 		}
 		_, _ = l.intend(ctx) // tried again if it is not found

@@ -6,114 +6,169 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
+// A trial asks whether another writer would get done what the leader does not. A follower rehearses
+// the work until it has succeeded several times. The leader then rehearses the same work in the same
+// way, for twice as long, and needs one success. So nothing moves for a fault that all share, that has
+// ended, or that no rehearsal shows, and no limit has to guess how fast the bucket should be.
 const (
-	// trialTime is how long a trial goes on to further work after it has failed at some.
-	trialTime = time.Second
-	// A lane rests after a rehearsal, for minTrialRest or trialRestRatio times as long as that took.
-	// The rest doubles each time that the same job fails again, up to maxTrialRest.
-	minTrialRest   = 2 * time.Second
-	maxTrialRest   = 16 * time.Second
-	trialRestRatio = 2
-	// doubtLife is how long after a failed rehearsal one success is not enough.
-	doubtLife = 2 * maxTrialRest
+	// passingRuns is the successes that pass a trial. Fewer do, down to two, once it has taken trialTime.
+	// It fails when the failures are ahead by two.
+	passingRuns = 5
+	trialTime   = time.Second
+	runPause    = 20 * time.Millisecond
 
-	// A term that begins within passLife of a pass may be owed to it.
-	passLife = 10 * time.Second
-	// firstBar doubles with each pass that is not made good.
-	firstBar = 5 * time.Minute
-	// recordLife is how long a lane is remembered after its rest and its bar.
-	recordLife = time.Hour
+	// Work rests after its trial. The rest doubles until the leader has failed at it anew.
+	minTrialRest = 2 * time.Second
+	maxTrialRest = 16 * time.Second
 )
 
-// theGate stands for all that comes before any job: the probe, the seals and the head.
-var theGate = &logpb.Job{}
+// theGate names the work that comes before any job: the probe, the seals and the head.
+const theGate = "gate"
 
-// Trial reports whether this node could do some work that its leader is failing at. It finds that
-// work in the replicated state and rehearses it, which stores no data and leaves the head as it is.
-// With nothing new to try it sends no request. It must not be called twice at once.
-func (w *Runner) Trial(ctx context.Context) (passed bool, err error) {
-	runtime, view := w.deps.Runtime, w.deps.Replica.View()
-	if view == nil || !view.Started() || view.Jobs().Halt() != "" {
-		return false, nil
-	}
-	start := runtime.Now()
-	undone := undoneWork(view, w.trials.lastHead())
-	if w.trials.stillPasses(undone, start) {
-		return true, nil
-	}
-	for _, u := range undone {
-		began := runtime.Now()
-		if began.Sub(start) > trialTime {
-			break
-		}
-		if !w.trials.worthTrying(u, began) {
-			continue
-		}
-		err := w.rehearse(ctx, view, u.job)
-		after := w.deps.Replica.View()
-		switch {
-		case errors.Is(err, bucket.ErrUnfit):
-			return false, err
-		case ctx.Err() != nil || after.Position().Term != view.Position().Term:
-			return false, nil
-		case errors.Is(err, errGateIsOpen):
-			continue
-		case err == nil && !slices.ContainsFunc(undoneWork(after, w.trials.lastHead()), u.same):
-			continue // the leader has got on with it meanwhile
-		}
-		if w.trials.record(u, err, began, runtime.Now(), after.Position().Index) {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// undone is work that the leader may be failing at.
+// undone is work that the leader may be failing at. The gate has no job.
 type undone struct {
-	job *logpb.Job
-	// closed is set if the job has failed and ended. Otherwise the leader is still at it.
-	closed bool
-	// files counts what a delete has got done.
-	files uint64
+	name string
+	job  *logpb.Job
 }
 
-func (u undone) same(other undone) bool {
-	return jobs.Collide(u.job, other.job) && u.files == other.files
-}
-
-func laneOf(job *logpb.Job) laneKey { return laneKey{kind: job.Kind, table: job.Table} }
-
-// undoneWork lists the gate, unless it is known to be open; then failed jobs, the latest first; then
-// the deletes that wait for files which the leader cannot read.
-func undoneWork(view *state.View, head Head) (found []undone) {
-	if !gateIsOpen(head, view) {
-		found = append(found, undone{job: theGate})
-	}
-	setbacks := slices.SortedStableFunc(failures(view), func(a, b *logpb.Setback) int { return cmp.Compare(b.Job.Index, a.Job.Index) })
-	for _, setback := range setbacks {
-		if !strings.HasPrefix(setback.Failure, errResultRefused.Error()) { // no rehearsal could show that
-			found = append(found, undone{job: setback.Job, closed: view.Jobs().Job(setback.Job.Id) == nil})
+// undoneWork lists the latest failure of each kind of work on each table, the latest first; then the
+// deletes that wait for files which the leader cannot read.
+func undoneWork(view *state.View) (found []undone) {
+	add := func(job *logpb.Job) {
+		name := jobs.KindName(job.Kind) + " " + job.Table
+		if !slices.ContainsFunc(found, func(u undone) bool { return u.name == name }) {
+			found = append(found, undone{name, job})
 		}
+	}
+	for _, setback := range slices.SortedStableFunc(failures(view), func(a, b *logpb.Setback) int { return cmp.Compare(b.Job.Index, a.Job.Index) }) {
+		add(setback.Job)
 	}
 	for t := range view.Jobs().Tables() {
 		for _, d := range t.Deletes {
-			job := jobOfDelete(t.Name, &d)
-			if waitsForForeign(&d) && !slices.ContainsFunc(view.Jobs().Open(), func(open *logpb.Job) bool { return jobs.Collide(open, job) }) {
-				found = append(found, undone{job: job, files: d.Record.Files})
+			if waitsForForeign(&d) {
+				add(jobOfDelete(t.Name, &d))
 			}
 		}
 	}
 	return found
+}
+
+// trials is what a follower remembers, to bound the cost of its trials.
+type trials struct {
+	term  uint64
+	rests map[string]trialRest
+	// head is the last that was read.
+	head Head
+}
+
+type trialRest struct {
+	// index is that of the job that was tried.
+	index  uint64
+	began  time.Time
+	length time.Duration
+}
+
+// Trial tries one piece of work that this node's leader may be failing at, if any has rested enough,
+// and reports a pass. It changes nothing in the bucket. It must not be called twice at once.
+func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
+	runtime, view, t := w.deps.Runtime, w.deps.Replica.View(), &w.trials
+	if view == nil || !view.Started() || view.Jobs().Halt() != "" {
+		return lead.Pass{}, nil
+	}
+	if term := view.Position().Term; t.term != term {
+		*t = trials{term: term, rests: map[string]trialRest{}}
+	}
+	began, work := runtime.Now(), undoneWork(view)
+	maps.DeleteFunc(t.rests, func(_ string, r trialRest) bool { return began.Sub(r.began) > 2*maxTrialRest })
+	if !gateIsOpen(t.head, view) {
+		work = slices.Insert(work, 0, undone{name: theGate})
+	}
+	for _, u := range work {
+		rest, index := t.rests[u.name], u.job.GetIndex()
+		if u.job == nil || rest.index != index {
+			rest.length = minTrialRest / 2
+		}
+		if rest.length = min(max(minTrialRest, 2*rest.length), maxTrialRest); began.Sub(rest.began) < rest.length {
+			continue
+		}
+		err := w.try(ctx, u)
+		t.rests[u.name] = trialRest{index, runtime.Now(), rest.length}
+		if err == nil {
+			return lead.Pass{Work: u.name, Took: runtime.Now().Sub(began)}, nil
+		}
+		return lead.Pass{}, onlyUnfit(err)
+	}
+	return lead.Pass{}, nil
+}
+
+var errGateIsOpen = errors.New("the leader has passed the gate")
+
+// try gives up when a step stalls, as the leader's own would be said to have.
+func (w *Runner) try(ctx context.Context, u undone) error {
+	r := w.newRehearsal()
+	ctx, stop := context.WithCancel(ctx)
+	tasks := r.Runtime.NewGroup()
+	defer tasks.Wait()
+	defer stop()
+	tasks.Go(func() {
+		defer stop()
+		for r.Runtime.Sleep(ctx, watchInterval) == nil && len(r.progress.holdups()) == 0 {
+			continue
+		}
+	})
+	if u.job == nil {
+		step := r.progress.begin(nil, "the read of the head", 0)
+		w.trials.head, _, _ = ReadHead(ctx, r.Bucket) // If that fails, so does the rehearsal.
+		if step.end(); gateIsOpen(w.trials.head, r.Replica.View()) {
+			return errGateIsOpen
+		}
+	}
+	for began, passed, failed := r.Runtime.Now(), 0, 0; ; {
+		switch err := r.run(ctx, u.job); {
+		case err == nil:
+			passed++
+		case failed > passed || errors.Is(err, bucket.ErrUnfit):
+			return err
+		default:
+			failed++
+		}
+		if passed == passingRuns || passed >= 2 && failed == 0 && r.Runtime.Now().Sub(began) >= trialTime {
+			return nil
+		}
+		if err := r.Runtime.Sleep(ctx, runPause); err != nil {
+			return err
+		}
+	}
+}
+
+// Match reports whether this leader can do the work with which a follower has passed a trial. A
+// follower of an earlier release does not name the work, and is taken to mean the first.
+func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err error) {
+	work := append(undoneWork(w.deps.Replica.View()), undone{name: theGate})
+	i := slices.IndexFunc(work, func(u undone) bool { return u.name == pass.Work || pass.Work == "" })
+	if i < 0 {
+		return true, nil // It has got on with it.
+	}
+	r, patience := w.newRehearsal(), max(trialTime, 2*pass.Took)
+	ctx, cancel := r.Runtime.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		// One call that hangs must not decide it.
+		_, err := machine.Hedge(ctx, r.Runtime, patience/4, func(ctx context.Context) (any, error) { return nil, r.run(ctx, work[i].job) })
+		if err == nil || errors.Is(err, bucket.ErrUnfit) || r.Runtime.Sleep(ctx, runPause) != nil {
+			return err == nil, onlyUnfit(err)
+		}
+	}
 }
 
 // gateIsOpen reports whether a head is the leader's, and names each job that has had time to pass.
@@ -122,133 +177,4 @@ func gateIsOpen(head Head, view *state.View) bool {
 		!slices.ContainsFunc(view.Jobs().Open(), func(job *logpb.Job) bool {
 			return job.Kind != jobs.Compaction && job.Index > head.Index && settled(view, job)
 		})
-}
-
-// trials is what a writer remembers of its trials. It decides which are worth their cost, and which
-// count as passed.
-type trials struct {
-	mu    sync.Mutex
-	lanes map[laneKey]*trialRecord
-	// head is the last that showed an open gate.
-	head Head
-}
-
-// trialRecord is the last rehearsal in one lane.
-type trialRecord struct {
-	job *logpb.Job
-	// index is what had been applied when it ended.
-	index     uint64
-	rest      time.Duration
-	notBefore time.Time
-	// failed and passed are when it last did either, and zero if the other came later.
-	failed, passed time.Time
-
-	// promised is set in a term that followed a pass.
-	promised bool
-	// owed counts such terms that fell behind, since the work of one was last done.
-	owed        int
-	barredUntil time.Time
-}
-
-// stillPasses reports whether a recent pass is for work that is still undone.
-func (t *trials) stillPasses(work []undone, now time.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	maps.DeleteFunc(t.lanes, func(_ laneKey, r *trialRecord) bool {
-		return now.Sub(r.notBefore) > recordLife && now.Sub(r.barredUntil) > recordLife
-	})
-	for _, u := range work {
-		if r := t.lanes[laneOf(u.job)]; r != nil && !r.passed.IsZero() && now.Before(r.notBefore) && jobs.Collide(r.job, u.job) {
-			r.passed = now
-			return true
-		}
-	}
-	return false
-}
-
-// worthTrying lets a follower that has not passed try a failed job only after the leader has tried
-// it again. So it follows the leader's back-off, and when a shared fault ends, the leader finds
-// that out before a follower can pass.
-func (t *trials) worthTrying(u undone, now time.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	r := t.lanes[laneOf(u.job)]
-	switch {
-	case r == nil:
-		return true
-	case now.Before(r.notBefore) || now.Before(r.barredUntil):
-		return false
-	}
-	return !u.closed || u.job.Index > r.index || !r.passed.IsZero()
-}
-
-// record reports whether a rehearsal passes. The first success after a failure does not: this node
-// shared the fault, so the success may be luck, or the fault may have ended for the leader too.
-func (t *trials) record(u undone, err error, began, now time.Time, index uint64) (passed bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	r := t.lanes[laneOf(u.job)]
-	if r == nil {
-		r = new(trialRecord)
-		t.lanes[laneOf(u.job)] = r
-	}
-	passed = err == nil && now.Sub(r.failed) > doubtLife
-	if r.rest = min(2*r.rest, maxTrialRest); err == nil || u.job == theGate || r.job == nil || r.job.Index != u.job.Index {
-		r.rest = minTrialRest
-	}
-	r.job, r.index, r.notBefore = u.job, index, now.Add(max(r.rest, trialRestRatio*now.Sub(began)))
-	r.failed, r.passed = time.Time{}, time.Time{}
-	if err != nil {
-		r.failed = now
-	} else if passed {
-		r.passed = now
-	}
-	return passed
-}
-
-// tookLead notes each lane whose pass may have earned this term.
-func (t *trials) tookLead(now time.Time) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, r := range t.lanes {
-		r.promised, r.passed = now.Sub(r.passed) < passLife, time.Time{}
-	}
-}
-
-// fellBehind bars those lanes, until done lifts the bar. A fault that no rehearsal shows would otherwise
-// send the lead round the writers for ever. A term that ends for another reason proves nothing.
-func (t *trials) fellBehind(now time.Time) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, r := range t.lanes {
-		if r.promised {
-			r.promised, r.barredUntil = false, now.Add(firstBar<<min(r.owed, 10))
-			r.owed++
-		}
-	}
-}
-
-// done hears of each piece of work that this node has got done as leader.
-func (t *trials) done(job *logpb.Job) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if r := t.lanes[laneOf(job)]; r != nil && jobs.Collide(r.job, job) {
-		delete(t.lanes, laneOf(job))
-	}
-}
-
-func (t *trials) lastHead() Head {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.head
-}
-
-// sawOpenGate ends any pass for the gate.
-func (t *trials) sawOpenGate(head Head) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.head = head
-	if r := t.lanes[laneOf(theGate)]; r != nil {
-		r.passed = time.Time{}
-	}
 }

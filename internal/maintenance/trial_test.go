@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -108,12 +109,11 @@ var faults = []fault{
 	{"listing hangs", "no sign of life", aSweep, always(on("list", hang))},
 }
 
-// writers plays the part of consensus: followers run trials while the leader is behind, and once it
-// has been for 2 s, one that has just passed takes the lead.
+// writers plays the part of consensus: followers run trials while the leader is behind, and one
+// whose pass the leader cannot match takes the lead.
 type writers struct {
 	mu     sync.Mutex
 	leader *node
-	since  time.Time
 	moves  int
 }
 
@@ -128,8 +128,8 @@ func (c *cluster) newWriters(options ...option) (*writers, []*node) {
 		c.running.Go(func() {
 			for machine.System().Sleep(c.ctx, 100*time.Millisecond) == nil {
 				if w.wantTrial(n) {
-					if passed, _ := n.runner.Trial(c.ctx); passed {
-						w.offer(n)
+					if pass, _ := n.runner.Trial(c.ctx); pass != (lead.Pass{}) {
+						w.offer(n, pass)
 					}
 				}
 			}
@@ -141,21 +141,23 @@ func (c *cluster) newWriters(options ...option) (*writers, []*node) {
 func (w *writers) wantTrial(n *node) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.leader.whyBehind() == "" {
-		w.since = time.Time{}
-	} else if w.since.IsZero() {
-		w.since = time.Now()
-	}
-	return n != w.leader && !w.since.IsZero()
+	return n != w.leader && w.leader.whyBehind() != ""
 }
 
-func (w *writers) offer(n *node) {
+func (w *writers) offer(n *node, pass lead.Pass) {
+	w.mu.Lock()
+	leader := w.leader
+	w.mu.Unlock()
+	time.Sleep(100 * time.Millisecond)
+	matched, _ := leader.runner.Match(n.c.ctx, pass)
+	time.Sleep(100 * time.Millisecond)
+
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.since.IsZero() && time.Since(w.since) >= 2*time.Second {
-		w.leader.stop()
-		<-w.leader.done
-		w.leader, w.since = n.lead(), time.Time{}
+	if !matched && leader == w.leader && leader.whyBehind() != "" && n.c.ctx.Err() == nil {
+		leader.stop()
+		<-leader.done
+		w.leader = n.lead()
 		w.moves++
 	}
 }
@@ -307,11 +309,10 @@ func TestAFaultThatNoTrialShowsDoesNotSendTheLeadRound(t *testing.T) {
 			_ = call()
 			return bucket.ErrPrecondition // as if each key had been sealed
 		})
-		w, _ := c.newWriters(hidden, hidden, hidden)
-		time.Sleep(firstBar)
-		if moves := w.moved(); moves == 0 || moves > 3 {
-			t.Errorf("the lead moved %d times; want each writer to take it at most once", moves)
-		}
+		w, nodes := c.newWriters(hidden, hidden, hidden)
+		time.Sleep(15 * time.Minute)
+		c.equal("the leader is behind", nodes[0].whyBehind() != "", true)
+		c.equal("moves", w.moved(), 0)
 	})
 }
 
@@ -339,9 +340,13 @@ func TestATrialChangesOnlyItsProbe(t *testing.T) {
 				time.Sleep(2 * time.Second)
 				follower := c.newNode("follower", latency(40*time.Millisecond))
 				start := time.Now()
-				passed, err := follower.runner.Trial(c.ctx)
-				c.check(err)
-				c.equal("passed", passed, true)
+				before := c.keys()
+				c.equal("passed", c.passes(follower), true)
+				for _, key := range before {
+					if c.size(key) < 0 && !strings.HasPrefix(key, "_keelson/probe/") {
+						t.Errorf("%s is gone", key)
+					}
+				}
 				t.Log("it took", time.Since(start), "and", len(follower.answers("")), "requests")
 				for _, a := range follower.calls {
 					op, key, _ := strings.Cut(a.call, " ")
@@ -354,6 +359,25 @@ func TestATrialChangesOnlyItsProbe(t *testing.T) {
 	}
 }
 
+// passes gives a follower a trial of the gate, and one of a job.
+func (c *cluster) passes(follower *node) bool {
+	for range 2 {
+		pass, err := follower.runner.Trial(c.ctx)
+		if c.check(err); pass != (lead.Pass{}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *cluster) keys() (keys []string) {
+	for o, err := range bucket.Objects(c.ctx, c.store, "") {
+		c.check(err)
+		keys = append(keys, o.Key)
+	}
+	return keys
+}
+
 func TestATrialFailsWhileTheLeaderKeepsUp(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.dueWindow()
@@ -361,8 +385,7 @@ func TestATrialFailsWhileTheLeaderKeepsUp(t *testing.T) {
 		c.await("sums", 3)
 		follower := c.newNode("follower")
 		for range 10 {
-			passed, err := follower.runner.Trial(c.ctx)
-			c.equal("result", []any{passed, err}, []any{false, nil})
+			c.equal("it passes", c.passes(follower), false)
 			time.Sleep(time.Second)
 		}
 		c.equal("requests", len(follower.answers("")), 1)
@@ -385,21 +408,34 @@ func TestALostRequestOfTheFirstProbeFailsNoTrial(t *testing.T) {
 		})
 		follower.start(follower.runner.Probe)
 		time.Sleep(3 * time.Second)
-		passed, err := follower.runner.Trial(c.ctx)
-		c.check(err)
-		c.equal("it passes", passed, true)
+		c.equal("it passes", c.passes(follower), true)
 	})
 }
 
-func TestATermThatEndsForAnotherReasonBarsNoTrial(t *testing.T) {
-	for _, behind := range []bool{false, true} {
-		record, now := trials{lanes: map[laneKey]*trialRecord{}}, time.Now()
-		record.record(undone{job: theGate}, nil, now, now, 1)
-		if record.tookLead(now); behind {
-			record.fellBehind(now)
+// The leader backs off, and has not found out that the fault has ended. A new follower never saw it.
+func TestAFollowerThatStartsAfterASharedFaultTakesNoLead(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		leader := c.elect(on("range data", denied))
+		time.Sleep(time.Minute)
+		leader.set(healthy)
+		follower := c.newNode("follower")
+		for range 2 {
+			pass, err := follower.runner.Trial(c.ctx)
+			c.check(err)
+			matched, err := leader.runner.Match(c.ctx, pass)
+			c.equal("the leader's answer", []any{matched, err}, []any{true, nil})
 		}
-		if record.worthTrying(undone{job: theGate}, now.Add(time.Minute)) == behind {
-			t.Errorf("after a term that fell behind: %v; it may try: %[1]v", behind)
-		}
-	}
+	})
+}
+
+func TestALeaderThatCannotMaintainGivesWayOnASlowBucket(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		slow := latency(900 * time.Millisecond)
+		w, _ := c.newWriters(always(slow, onWrite(HeadKey, denied))(c), slow, slow)
+		c.until("the rollup", 30*time.Second, func() bool { return aRollup.done(c) })
+		time.Sleep(time.Minute)
+		c.equal("moves", w.moved(), 1)
+	})
 }

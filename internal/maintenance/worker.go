@@ -71,7 +71,7 @@ func (e *effects) addOutput(key, shard string, output model.Output) {
 // errNotLanded ends a job that has no result and has not failed: its plan is out of date.
 var errNotLanded = errors.New("the job is no longer needed as it was planned")
 
-// errResultRefused begins the failure of a job that did all of its work. Followers know it by that text.
+// errResultRefused begins the failure of a job that did all of its work.
 var errResultRefused = errors.New("the log refused the result")
 
 // finish acts and lands, or else closes the job. It returns nil if the result has landed.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/model"
@@ -52,19 +53,32 @@ func (t *term) Behind(reason string) {
 // trialPause only spaces the looks at the state. A trial bounds its own requests.
 const trialPause = 100 * time.Millisecond
 
-// runTrials tries the leader's maintenance for as long as the leader says that it is behind.
+// runTrials tries the leader's maintenance for as long as the leader says that it is behind. On the
+// leader, it tries to match each follower's pass.
 func (w *writer) runTrials(ctx context.Context) error {
 	for w.behind.Wait(ctx) == nil {
-		for term := w.doubts.Load().Maintenance; term != 0; term = w.doubts.Load().Maintenance {
-			passed, err := w.node.maintainer.runner.Trial(ctx)
-			if err != nil {
+		for d := w.doubts.Load(); d.Maintenance != 0 || d.Challenge != (lead.Pass{}); d = w.doubts.Load() {
+			if err := w.runTrial(ctx, *d); err != nil {
 				return fmt.Errorf("cannot use the bucket: %w", err)
 			}
-			w.tell(func(c *voter.Core) { c.Tried(term, passed) })
 			if w.cfg.Runtime.Sleep(ctx, trialPause) != nil {
 				return nil
 			}
 		}
 	}
 	return nil
+}
+
+func (w *writer) runTrial(ctx context.Context, d voter.Doubts) error {
+	runner := w.node.maintainer.runner
+	if d.Maintenance == 0 {
+		matched, err := runner.Match(ctx, d.Challenge)
+		w.tell(func(c *voter.Core) { c.Matched(d.Challenge, matched) })
+		return err
+	}
+	pass, err := runner.Trial(ctx)
+	if pass != (lead.Pass{}) {
+		w.tell(func(c *voter.Core) { c.Passed(d.Maintenance, pass) })
+	}
+	return err
 }

@@ -57,7 +57,7 @@ var failings = [...]Failing{
 	},
 	{Name: "disk", confirm: timers.Confirm, better: func(r Results, c Candidate) bool { return !c.Doubts.Disk && disk.relieved(r, c) }},
 	{Name: "bucket", confirm: timers.ConfirmBucket, better: reachesBucket},
-	{Name: "maintenance", confirm: timers.ConfirmMaintenance, better: func(r Results, c Candidate) bool { return r.Behind && c.Maintains }},
+	{Name: "maintenance", confirm: timers.Confirm, better: func(r Results, c Candidate) bool { return r.Behind && c.Maintains }},
 	{Name: "cpu", confirm: timers.Confirm, better: cpu.relieved, Busy: true},
 	{Name: "load", confirm: timers.Confirm, better: load.relieved, Busy: true},
 }

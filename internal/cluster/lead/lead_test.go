@@ -50,7 +50,7 @@ func TestTheLeadMovesOnlyToAWriterThatDoesBetter(t *testing.T) {
 		"all links are narrow":           {Results{BatchWait: 4 * time.Second, BatchBytes: 5 << 20}, Candidate{Crossing: 200 * ms}, "", 0},
 		"the other has not yet tried":    {Results{Health: health{Disk: 9, Bucket: 9}}, Candidate{Doubts: Doubts{Disk: true, Bucket: true}}, "", 0},
 		"only a slow one has the bucket": {Results{Health: health{Bucket: 9}}, Candidate{Health: health{Disk: 2}}, "bucket", timers.ConfirmBucket},
-		"its maintenance fails":          {Results{Behind: true, CoolingDown: true}, Candidate{Maintains: true}, "maintenance", timers.ConfirmMaintenance},
+		"its maintenance fails":          {Results{Behind: true, CoolingDown: true}, Candidate{Maintains: true}, "maintenance", timers.Confirm},
 		"it would fail for anyone":       {Results{Behind: true}, Candidate{}, "", 0},
 		"the other could not maintain":   {Results{Health: health{Disk: 4}}, Candidate{Doubts: Doubts{Maintenance: true}}, "", 0},
 		"that beats a dead disk":         {Results{Health: health{Disk: 10}}, Candidate{Doubts: Doubts{Maintenance: true}}, "disk", timers.Confirm},

@@ -297,8 +297,10 @@ type Pulse struct {
 	Crossing int64 `protobuf:"varint,38,opt,name=crossing,proto3" json:"crossing,omitempty"`
 	// From a leader: maintenance that is due fails. Its followers try that maintenance.
 	Behind bool `protobuf:"varint,31,opt,name=behind,proto3" json:"behind,omitempty"`
-	// From a follower: it has passed a trial of that maintenance.
-	Maintains bool `protobuf:"varint,32,opt,name=maintains,proto3" json:"maintains,omitempty"`
+	// From a follower: it has passed a trial of that maintenance; of which work, and in how many nanoseconds.
+	Maintains  bool   `protobuf:"varint,32,opt,name=maintains,proto3" json:"maintains,omitempty"`
+	PassedWork string `protobuf:"bytes,41,opt,name=passed_work,json=passedWork,proto3" json:"passed_work,omitempty"`
+	PassedIn   int64  `protobuf:"varint,42,opt,name=passed_in,json=passedIn,proto3" json:"passed_in,omitempty"`
 	// The receiver's process, as the sender knows it.
 	YourBoot uint64 `protobuf:"fixed64,16,opt,name=your_boot,json=yourBoot,proto3" json:"your_boot,omitempty"`
 	// From a leader: the last entry that the receiver has acknowledged.
@@ -529,6 +531,20 @@ func (x *Pulse) GetMaintains() bool {
 		return x.Maintains
 	}
 	return false
+}
+
+func (x *Pulse) GetPassedWork() string {
+	if x != nil {
+		return x.PassedWork
+	}
+	return ""
+}
+
+func (x *Pulse) GetPassedIn() int64 {
+	if x != nil {
+		return x.PassedIn
+	}
+	return 0
 }
 
 func (x *Pulse) GetYourBoot() uint64 {
@@ -990,7 +1006,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\x95\t\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\xd3\t\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
@@ -1019,7 +1035,10 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x0elinks_in_doubt\x18% \x01(\bR\flinksInDoubt\x12\x1a\n" +
 	"\bcrossing\x18& \x01(\x03R\bcrossing\x12\x16\n" +
 	"\x06behind\x18\x1f \x01(\bR\x06behind\x12\x1c\n" +
-	"\tmaintains\x18  \x01(\bR\tmaintains\x12\x1b\n" +
+	"\tmaintains\x18  \x01(\bR\tmaintains\x12\x1f\n" +
+	"\vpassed_work\x18) \x01(\tR\n" +
+	"passedWork\x12\x1b\n" +
+	"\tpassed_in\x18* \x01(\x03R\bpassedIn\x12\x1b\n" +
 	"\tyour_boot\x18\x10 \x01(\x06R\byourBoot\x128\n" +
 	"\n" +
 	"your_match\x18\x11 \x01(\v2\x19.keelson.peer.v1.PositionR\tyourMatch\x12 \n" +

@@ -64,10 +64,9 @@ const (
 	// SlowLinks is how long entries may be on their way before the followers time their own links.
 	SlowLinks = 500 * ms
 
-	Confirm            = 80 * ms
-	ConfirmBucket      = 300 * ms
-	ConfirmMaintenance = time.Second
-	ConfirmLinks       = 1500 * ms
+	Confirm       = 80 * ms
+	ConfirmBucket = 300 * ms
+	ConfirmLinks  = 1500 * ms
 
 	// PassOver is how long a writer that could not maintain is no relief for a leader that can.
 	PassOver = 10 * time.Minute

@@ -84,7 +84,7 @@ func (c *Core) candidates() (ranked []lead.Candidate) {
 		if c.standsBy(p) {
 			ranked = append(ranked, lead.Candidate{
 				ID: p.ID, Led: p.abandoned, Health: p.pulse.GetHealth().Model(), Lagging: c.lags(p),
-				Crossing: time.Duration(p.pulse.GetCrossing()), Maintains: p.pulse.GetMaintains(),
+				Crossing: time.Duration(p.pulse.GetCrossing()), Maintains: c.awake < p.outdidUntil,
 				Doubts: lead.Doubts{
 					Disk: p.pulse.GetDiskInDoubt(), Bucket: p.pulse.GetBucketInDoubt(), Maintenance: c.awake < p.passOverUntil,
 				},

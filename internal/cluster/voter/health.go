@@ -1,8 +1,11 @@
 package voter
 
 import (
+	"time"
+
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 )
 
@@ -39,6 +42,8 @@ type Doubts struct {
 	Bucket bool
 	// Maintenance is the leader's term if that is behind, and otherwise zero.
 	Maintenance uint64
+	// Challenge, if this node leads and is behind, is a follower's pass that it has yet to match.
+	Challenge lead.Pass
 }
 
 // Doubts returns what the leader last said.
@@ -48,13 +53,39 @@ func (c *Core) Doubts() (d Doubts) {
 			d.Maintenance = c.term()
 		}
 	}
+	for _, p := range c.peers.all {
+		if pass := p.pass(); pass == (lead.Pass{}) {
+			p.answered = pass
+		} else if c.leading != nil && c.leading.behind && c.standsBy(p) && pass != p.answered && d.Challenge == (lead.Pass{}) {
+			d.Challenge = pass
+		}
+	}
 	return d
 }
 
-// Tried takes the result of a trial of the maintenance of a term.
-func (c *Core) Tried(term uint64, passed bool) {
-	if c.maintains = 0; passed {
-		c.maintains = term
+func (p *peer) pass() lead.Pass {
+	if !p.pulse.GetMaintains() {
+		return lead.Pass{}
+	}
+	return lead.Pass{Work: p.pulse.GetPassedWork(), Took: max(1, time.Duration(p.pulse.GetPassedIn()))}
+}
+
+// Passed takes a pass of a trial of the maintenance of a term.
+func (c *Core) Passed(term uint64, pass lead.Pass) {
+	if term == c.term() {
+		c.pass = pass
+		c.peers.pulseSoon()
+	}
+}
+
+// Matched takes this leader's answer to a challenge.
+func (c *Core) Matched(pass lead.Pass, matched bool) {
+	for _, p := range c.peers.all {
+		if p.pass() == pass {
+			if p.answered = pass; !matched {
+				p.outdidUntil = c.awake + timers.Presence
+			}
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -32,6 +33,10 @@ type peer struct {
 
 	// passOverUntil is in the future if its maintenance was behind when it was last heard leading.
 	passOverUntil time.Duration
+	// answered is the last of its passes that this node, as leader, has tried to match. outdidUntil is
+	// in the future if it has just failed to.
+	answered    lead.Pass
+	outdidUntil time.Duration
 	// arrivingUntil is in the future while the bytes of a long message from it arrive.
 	arrivingUntil time.Duration
 	// loadingUntil is in the future while this node, as its leader, tells it to fetch a snapshot.

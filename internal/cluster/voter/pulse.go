@@ -3,6 +3,7 @@ package voter
 import (
 	"go.etcd.io/raft/v3"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/model"
@@ -53,7 +54,9 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 		Writing:       c.disk.writing(),
 		Stalled:       c.disk.dead(c.awake),
 		Crossing:      int64(c.crossing),
-		Maintains:     c.maintains != 0 && c.maintains == c.term(),
+		Maintains:     c.pass != lead.Pass{},
+		PassedWork:    c.pass.Work,
+		PassedIn:      int64(c.pass.Took),
 
 		YourPadding: to.padding,
 		YourBoot:    to.boot,
@@ -102,7 +105,7 @@ func (c *Core) receivePulse(from *peer, pulse *peerpb.Pulse) {
 			c.forgetLeader(reasonStepDown)
 		}
 		if !pulse.GetBehind() {
-			c.maintains = 0
+			c.pass = lead.Pass{}
 		}
 	}
 	c.compareHistory(from)
