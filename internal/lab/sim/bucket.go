@@ -51,10 +51,19 @@ var (
 	unreachable = mishap{name: "unreachable", dropped: true, answer: errConnection}
 )
 
+// serving is the bucket's work on a request that has arrived. It calls reply once, at any time.
+type serving func(reply func(error))
+
+// do makes a request that the bucket serves at once.
 func (b bucketClient) do(ctx context.Context, apply func(*bucket.Memory) error) error {
+	return b.request(ctx, func(reply func(error)) { reply(apply(b.p.c.store)) })
+}
+
+func (b bucketClient) request(ctx context.Context, serve serving) error {
 	p, c, n := b.p, b.p.c, b.p.node
 	p.step()
 	return p.answer(ctx, func(done func(error)) {
+		n.Requests++
 		var m mishap
 		switch {
 		case n.BucketDown:
@@ -66,9 +75,12 @@ func (b bucketClient) do(ctx context.Context, apply func(*bucket.Memory) error) 
 			c.note(n.Name, "bucket: "+m.name)
 		}
 		there, back := c.around(n.BucketLatency/2), c.around(n.BucketLatency/2)
-		if m.answer != nil {
+		switch {
+		case m.answer != nil && m.dropped && c.Manners.QuickErrors:
+			p.after(min(there+back, quickError), func() { done(m.answer) })
+		case m.answer != nil:
 			p.after(there+back, func() { done(m.answer) })
-		} else if m.silent {
+		case m.silent:
 			p.after(bucketTimeout, func() { done(errConnection) })
 		}
 		if m.held {
@@ -76,19 +88,29 @@ func (b bucketClient) do(ctx context.Context, apply func(*bucket.Memory) error) 
 		}
 		if !m.dropped {
 			c.After(there, func() {
-				if err := apply(c.store); !m.silent && m.answer == nil {
-					p.after(back, func() { done(err) })
-				}
+				serve(func(err error) {
+					if !m.silent && m.answer == nil {
+						p.after(back, func() { done(err) })
+					}
+				})
 			})
 		}
 	})
 }
 
-func (b bucketClient) write(ctx context.Context, key string, apply func(*bucket.Memory) error) error {
-	if denied := b.p.node.denied; denied != "" && strings.HasPrefix(key, denied) {
-		apply = func(*bucket.Memory) error { return errDenied }
+// write replaces the object that has the ETag, or with none creates it.
+func (b bucketClient) write(ctx context.Context, key string, body []byte, old string) (etag string, err error) {
+	c, n := b.p.c, b.p.node
+	serve := c.serveWrite(key, old, func() (err error) {
+		etag, err = bucket.Replace(context.Background(), c.store, key, body, old)
+		c.checkPut(n, key, body, err)
+		return err
+	})
+	if n.denied != "" && strings.HasPrefix(key, n.denied) {
+		serve = func(reply func(error)) { reply(errDenied) }
 	}
-	return b.do(ctx, apply)
+	err = b.request(ctx, serve)
+	return unlessFailed(etag, err), err
 }
 
 func (b bucketClient) Get(ctx context.Context, key string) (body []byte, etag string, err error) {
@@ -111,34 +133,24 @@ func (b bucketClient) GetRange(ctx context.Context, key string, offset, length i
 }
 
 func (b bucketClient) List(ctx context.Context, prefix, after string) (page []bucket.Object, more bool, err error) {
-	err = b.do(ctx, func(m *bucket.Memory) (err error) {
-		page, more, err = m.List(context.Background(), prefix, after)
+	err = b.request(ctx, b.p.c.serveSlowly(b.p.c.Manners.Listing, func() (err error) {
+		page, more, err = b.p.c.store.List(context.Background(), prefix, after)
 		return err
-	})
+	}))
 	return unlessFailed(page, err), unlessFailed(more, err), err
 }
 
-func (b bucketClient) Create(ctx context.Context, key string, body []byte) (etag string, err error) {
-	err = b.write(ctx, key, func(m *bucket.Memory) (err error) {
-		etag, err = m.Create(context.Background(), key, body)
-		b.p.c.checkPut(b.p.node, key, body, err)
-		return err
-	})
-	return unlessFailed(etag, err), err
+func (b bucketClient) Create(ctx context.Context, key string, body []byte) (string, error) {
+	return b.write(ctx, key, body, "")
 }
 
-func (b bucketClient) Swap(ctx context.Context, key string, body []byte, old string) (etag string, err error) {
+func (b bucketClient) Swap(ctx context.Context, key string, body []byte, old string) (string, error) {
 	if strings.HasPrefix(key, ledgerPrefix) {
 		b.p.c.reach(atLedgerWrite, b.p.node)
 	} else if key == maintenance.HeadKey {
 		b.p.c.reach(atGate, b.p.node)
 	}
-	err = b.write(ctx, key, func(m *bucket.Memory) (err error) {
-		etag, err = m.Swap(context.Background(), key, body, old)
-		b.p.c.checkPut(b.p.node, key, body, err)
-		return err
-	})
-	return unlessFailed(etag, err), err
+	return b.write(ctx, key, body, old)
 }
 
 func (b bucketClient) Delete(ctx context.Context, keys []string) error {

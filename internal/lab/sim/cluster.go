@@ -40,6 +40,7 @@ type Config struct {
 type Cluster struct {
 	Config
 	Network
+	Manners Manners
 	// Nodes holds every machine, running or not. The first writers come first.
 	Nodes []*Node
 	// Reached counts how often each notable thing has happened.
@@ -55,6 +56,7 @@ type Cluster struct {
 	digest uint64
 
 	store     *bucket.Memory
+	keys      map[string]*keyWrites
 	processes []*process
 	running   *task
 	history   history
@@ -72,7 +74,7 @@ type Cluster struct {
 func New(cfg Config) *Cluster {
 	c := &Cluster{Config: cfg, Reached: map[string]int{}, dice: rand.New(rand.NewPCG(cfg.Seed, 0x6b65656c736f6e))}
 	c.Network = Network{Latency: 500 * time.Microsecond}
-	c.store = bucket.NewMemory(c.trueTime)
+	c.store, c.keys = bucket.NewMemory(c.trueTime), map[string]*keyWrites{}
 	c.history, c.data, c.votes, c.elections = newHistory(), newData(), newVotes(), newElections()
 	c.After(auditInterval, c.checkAnswered)
 	for range cfg.Writers {

@@ -110,7 +110,7 @@ func (e *conn) Send(m proto.Message) error {
 		return nil
 	}
 	size := 0
-	if e.link().bandwidth > 0 {
+	if l := e.link(); l.bandwidth > 0 || l.bottleneck != nil {
 		size = proto.Size(m)
 	}
 	return e.transmit(packet{message: m}, size)
@@ -144,6 +144,9 @@ func (e *conn) meddle(m proto.Message) (lost bool) {
 
 // transmit takes as long as the link's bandwidth demands, and sends a long packet in parts.
 func (e *conn) transmit(p packet, size int) error {
+	if shared := e.link().bottleneck; shared != nil {
+		return e.queue(shared, p, size)
+	}
 	for l := e.link(); size > 0 && l.bandwidth > 0; {
 		part := min(size, max(1, l.bandwidth/int(time.Second/peer.ProgressInterval)))
 		e.p.busy(time.Duration(part) * time.Second / time.Duration(l.bandwidth))
@@ -156,6 +159,22 @@ func (e *conn) transmit(p packet, size int) error {
 	}
 	e.post(p)
 	return nil
+}
+
+// queue is transmit through a bottleneck.
+func (e *conn) queue(shared *bottleneck, p packet, size int) error {
+	for c := e.p.c; ; size -= packetBytes {
+		crossed := shared.enter(c.now, min(size, packetBytes))
+		e.p.busy(crossed - bottleneckQueue - c.now)
+		if err := e.failure(); err != nil {
+			return err
+		}
+		if e.last = max(e.last, crossed+c.Delay+c.Latency); size <= packetBytes {
+			e.post(p)
+			return nil
+		}
+		e.post(packet{})
+	}
 }
 
 func (e *conn) Write(p []byte) (int, error) {

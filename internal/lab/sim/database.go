@@ -55,6 +55,7 @@ func (e executor) read(ctx context.Context, objects model.Objects, files []model
 		freed := p.freed
 		n.c.wait(&p.hung, func() bool { return p.freed > freed })
 	}
+	e.node.c.running.p.compute(ctx)
 	if e.node.ReadsFail {
 		return nil, errors.New("access to the data is denied")
 	}

@@ -39,11 +39,17 @@ type scenario struct {
 	// These hold on a node that no fault has struck.
 	sync, bucketLatency time.Duration
 	bucketTrouble       float64
+	manners             Manners
 	// thorough runs also wait for what takes long: vanished readers to expire, orphans to be swept.
 	thorough bool
 
 	// ruled is set once the policies are, and calm once the faults have stopped.
 	ruled, calm bool
+	// era counts the times that all has been restored, which ends the faults that come and go.
+	era int
+	// served is when a client of the lasting phase was last told of a saved change, and starved is the writer that lacks CPU.
+	served  time.Duration
+	starved *Node
 	// gone holds the readers that have been stopped for good.
 	gone []*Node
 }
@@ -65,6 +71,10 @@ func Explore(seed uint64, trace io.Writer, traceMessages bool) Result {
 		s.demandService()
 	}
 	s.demandRest()
+	if timed && endures(seed) {
+		s.demandEndurance()
+		s.demandRest()
+	}
 	if s.chance(0.1) {
 		s.rollBackMajority()
 	}
@@ -89,14 +99,18 @@ func newScenario(seed uint64, trace io.Writer, traceMessages bool) *scenario {
 	if dice.IntN(12) == 0 {
 		flow = cramped
 	}
-	c := New(Config{
+	cfg := Config{
 		Seed: seed, Trace: trace, TraceMessages: traceMessages,
 		Writers: oneOf(1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 5, 5, oneOf(6, 7, 7)),
 		Readers: oneOf(1, 1, 2), Compactors: oneOf(0, 1, 1, 2),
 		Settings: state.Settings{Horizon: time.Duration(oneOf(2, 5, 60)) * time.Second, Grace: time.Duration(oneOf(200, 1000)) * time.Millisecond},
 		Tail:     voter.Tail{Entries: uint64(oneOf(2, 8, 40, 1000)), Bytes: uint64(oneOf(4<<10, 1<<20, 1<<20))},
 		Batches:  voter.Batches{MessageBytes: flow.MessageBytes, InFlight: flow.InFlight, ApplyBytes: uint64(oneOf(1, 1, 300, 512<<10))},
-	})
+	}
+	if endures(seed) && dice.IntN(2) == 0 {
+		cfg.Settings.Horizon, cfg.Tail, cfg.Batches = roomyHorizon, voter.DefaultTail, voter.Batches{}
+	}
+	c := New(cfg)
 	c.Latency, c.Disorder = c.between(100*time.Microsecond, 8*time.Millisecond), pick(c, 0, 0, 0.002, 0.02, 0.1)
 	s := &scenario{
 		Cluster: c, faultGap: c.between(100*time.Millisecond, time.Second), longestFault: c.between(500*time.Millisecond, 6*time.Second),
@@ -104,6 +118,7 @@ func newScenario(seed uint64, trace io.Writer, traceMessages bool) *scenario {
 		sync: c.between(200*time.Microsecond, 15*time.Millisecond), bucketLatency: c.between(2*time.Millisecond, 60*time.Millisecond),
 		bucketTrouble: pick(c, 0, 0, 0.005, 0.03), thorough: c.chance(0.03),
 	}
+	s.manners = Manners{Overlaps: c.chance(0.5), QuickErrors: c.chance(0.5), Writing: pick(c, 0, s.bucketLatency/2), Listing: pick(c, 0, 3*s.bucketLatency)}
 	for point := range s.aim {
 		s.aim[point] = pick(c, 0, 0.1, 0.5) / commonness[point]
 	}
@@ -111,8 +126,8 @@ func newScenario(seed uint64, trace io.Writer, traceMessages bool) *scenario {
 		s.faults = append(s.faults, pick(c, faults...))
 	}
 	s.restoreAll()
-	c.tracef("scenario", "%d writers, %+v, %+v, %+v, latency %v, disorder %v, sync %v, bucket %v",
-		c.Writers, c.Settings, c.Tail, c.Batches, c.Latency, c.Disorder, s.sync, s.bucketLatency)
+	c.tracef("scenario", "%d writers, %+v, %+v, %+v, latency %v, disorder %v, sync %v, bucket %v %+v",
+		c.Writers, c.Settings, c.Tail, c.Batches, c.Latency, c.Disorder, s.sync, s.bucketLatency, s.manners)
 	return s
 }
 
@@ -121,7 +136,7 @@ func (s *scenario) restore(n *Node) {
 	n.Skew, n.Load, n.Lag, n.Sync, n.dropsData, n.ambush = 0, 0, 0, s.sync, false, nil
 	n.BucketLatency, n.BucketTrouble, n.BucketThrottle, n.BucketDown = s.bucketLatency, s.bucketTrouble, 0, false
 	n.ExecutorHangs, n.ReadsFail, n.OwnsNothing = false, false, false
-	n.denied, n.hold, n.disk.synced = "", 0, nil
+	n.denied, n.hold, n.Computing, n.disk.synced = "", 0, 0, nil
 	n.StallDisk(false)
 	n.Resume()
 	if p := n.process; p != nil && p.noExecutor {
@@ -132,6 +147,7 @@ func (s *scenario) restore(n *Node) {
 
 // restoreAll does so for every machine and link.
 func (s *scenario) restoreAll() {
+	s.era, s.Manners, s.Delay = s.era+1, s.manners, 0
 	s.Heal()
 	for _, n := range s.Nodes {
 		s.restore(n)

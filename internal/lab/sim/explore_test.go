@@ -45,6 +45,7 @@ var (
 	failures = flag.Int("failures", 20, "stop after this many seeds have failed")
 	promise  = flag.String("promise", "", "count only the failures of this check")
 	replay   = flag.Uint64("seed", 0, "the seed whose trace TestReplay prints")
+	enduring = flag.Bool("enduring", false, "run only the seeds that have the lasting phase")
 	messages = flag.Bool("messages", false, "trace every message too")
 )
 
@@ -75,13 +76,14 @@ func (s *sweep) add(r Result) (failed int) {
 func TestSeeds(t *testing.T) {
 	need.Long(t)
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	enduranceIsOn = *enduring
 	s := &sweep{reached: map[string]int{}}
 	var taken atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := taken.Add(1) - 1; i < *seeds; i = taken.Add(1) - 1 {
-				if s.add(Explore(*first+i, nil, false)) >= *failures {
+				if (!*enduring || endures(*first+i)) && s.add(Explore(*first+i, nil, false)) >= *failures {
 					return
 				}
 			}
@@ -94,7 +96,7 @@ func TestSeeds(t *testing.T) {
 		fmt.Fprintf(&report, "%7d %s\n", s.reached[path], path)
 	}
 	t.Logf("%d seeds from %d, %v simulated, %d failed; seeds that reached each path:\n%s", s.seeds, *first, s.ran.Round(time.Second), len(s.violations), &report)
-	if s.seeds >= defaultSeeds {
+	if s.seeds >= defaultSeeds && !*enduring {
 		for _, path := range rarePaths {
 			if s.reached[path] == 0 {
 				t.Errorf("no seed reached %q", path)
@@ -110,6 +112,7 @@ func TestReplay(t *testing.T) {
 	if *replay == 0 {
 		t.Skip("name a seed with -seed")
 	}
+	enduranceIsOn = *enduring
 	if err := Explore(*replay, os.Stdout, *messages).Err; err != nil {
 		t.Fatal(err)
 	}

@@ -16,7 +16,7 @@ type fault func(s *scenario, n *Node)
 var faults = []fault{
 	crash, powerOff, terminate, blackOut, move,
 	pause, suspend, stutter, crawl, overload, ambush, strand, strand, swamp,
-	isolate, cutOneWay, cutOneLink, split, loseLargeMessages, narrowLinks, resetConnections,
+	isolate, cutOneWay, cutOneLink, split, loseLargeMessages, narrowLinks, narrowUplink, resetConnections,
 	slowDisk, stallDisk, wipe, flipBit, flipBit, rollBack, rollBackAfterOutage, forgetAcknowledgements, forgetVote,
 	denyWrites, troubleBucket, throttleBucket, cutBucket, slowBucket,
 	hangExecutor, failReads, ownNothing, dropExecutor,

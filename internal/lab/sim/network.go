@@ -17,6 +17,8 @@ const maxNodes = 32
 type Network struct {
 	// Latency is one way.
 	Latency time.Duration
+	// Delay is added to it, on every link and with no jitter.
+	Delay time.Duration
 	// Disorder is the share of the messages between writers that is lost, repeated or held back.
 	Disorder float64
 	// Intercept, if set, sees each message that a writer puts on a connection to another, and drops
@@ -34,6 +36,37 @@ type link struct {
 	held    []func()
 	// bandwidth is in bytes a second, or zero for no limit.
 	bandwidth int
+	// bottleneck, if set, is shared with other connections and links.
+	bottleneck *bottleneck
+}
+
+// bottleneck carries packets one after another, whichever connection they are of. So a heartbeat
+// waits behind the entries that others have queued.
+type bottleneck struct {
+	bytesPerSecond int
+	freeAt         time.Duration
+}
+
+const (
+	// A sender whose packet would be queued for longer than bottleneckQueue waits for room, as TCP would.
+	bottleneckQueue = 100 * time.Millisecond
+	packetBytes     = 4 << 10
+)
+
+// enter returns when a packet will have crossed.
+func (b *bottleneck) enter(now time.Duration, size int) time.Duration {
+	b.freeAt = max(b.freeAt, now) + time.Duration(size)*time.Second/time.Duration(b.bytesPerSecond)
+	return b.freeAt
+}
+
+// Share sends all that some nodes send to some others through one link of so many bytes a second.
+func (c *Cluster) Share(senders, receivers []*Node, bytesPerSecond int) {
+	shared := &bottleneck{bytesPerSecond: bytesPerSecond}
+	for _, from := range senders {
+		for _, to := range receivers {
+			c.link(from, to).bottleneck = shared
+		}
+	}
 }
 
 func (c *Cluster) link(from, to *Node) *link {
@@ -45,8 +78,10 @@ func (c *Cluster) link(from, to *Node) *link {
 }
 
 // Throttle limits each connection from one node to another to so many bytes a second. Zero lifts the limit.
+// It undoes Share.
 func (c *Cluster) Throttle(from, to *Node, bytesPerSecond int) {
-	c.link(from, to).bandwidth = bytesPerSecond
+	l := c.link(from, to)
+	l.bandwidth, l.bottleneck = bytesPerSecond, nil
 }
 
 // Cut stops what one node sends to another.
@@ -84,7 +119,7 @@ func (c *Cluster) carry(l *link, last *time.Duration, arrive func()) {
 		l.held = append(l.held, func() { c.carry(l, last, arrive) })
 		return
 	}
-	*last = max(*last, c.now+c.around(c.Latency))
+	*last = max(*last, c.now+c.Delay+c.around(c.Latency))
 	c.After(*last-c.now, arrive)
 }
 

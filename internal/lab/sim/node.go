@@ -40,8 +40,10 @@ type Node struct {
 	// With ReadsFail such a call fails, and with OwnsNothing the executor knows no file. A process
 	// that starts with NoExecutor has none.
 	ReadsFail, OwnsNothing, NoExecutor bool
-	// Served counts the snapshots that it has sent.
-	Served int
+	// Computing, if set, is how long an executor call keeps the machine's one core busy.
+	Computing time.Duration
+	// Served counts the snapshots that it has sent, and Requests its calls to the bucket.
+	Served, Requests int
 	// Lag, if set, is how long a writer's loop is held up after every Flush.
 	Lag time.Duration
 	// Exit is why its last process ended by itself.

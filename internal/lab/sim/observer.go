@@ -124,12 +124,15 @@ func (o observer) Flushed(core *voter.Core) {
 		w.fetching = false
 		c.reach(atApplyingVoters, o.node)
 	}
-	if hold := o.node.hold; hold > 0 {
+	switch hold := o.node.hold; {
+	case hold > 0:
 		o.node.hold = 0
 		o.busy(hold)
-	} else if o.node.Lag > 0 && !w.fetching {
+	case o.node.Lag > 0 && !w.fetching:
 		o.busy(c.around(o.node.Lag))
-	} else if c.chance(lagChance) {
+	case o.computing > 0:
+		o.busy(c.around(timeSlices))
+	case c.chance(lagChance):
 		o.busy(c.around(c.Latency))
 	}
 }

@@ -24,6 +24,8 @@ type process struct {
 	// hung are the executor's calls that wait for freeHung.
 	hung  waiters
 	freed int
+	// computing counts the executor's calls that share the core with the loop.
+	computing int
 
 	dead, paused bool
 	// backlog holds what happened during a pause.

@@ -161,3 +161,15 @@ func (s *signal) WaitUntil(ctx context.Context, deadline time.Time) error {
 		return false
 	})
 }
+
+// timeSlices is about how long a loop waits for a core that executor calls keep busy.
+const timeSlices = 50 * time.Millisecond
+
+// compute is an executor call's use of the core, if the machine has only one.
+func (p *process) compute(ctx context.Context) {
+	if p.node.Computing > 0 {
+		p.computing++
+		_ = p.Sleep(ctx, p.c.around(p.node.Computing)) // The call's next read sees ctx end.
+		p.computing--
+	}
+}

@@ -72,11 +72,7 @@ func (s *scenario) demandCrossing() {
 	s.restoreAll()
 }
 
-func (s *scenario) onAll(do func(*Node)) {
-	for _, n := range s.Nodes {
-		do(n)
-	}
-}
+func (s *scenario) onAll(do func(*Node)) { onEach(s.Nodes, do) }
 
 // demandSteadyLead holds a cluster at rest to its term, through one harmless fault and its end.
 func (s *scenario) demandSteadyLead() {
