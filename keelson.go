@@ -65,7 +65,8 @@ func (n *Node) commit(ctx context.Context, change model.Change) (model.Position,
 }
 
 // List returns the live files of a selection from the node's own copy of the catalog, by their
-// first instant. Without demands in fresh it answers even when there is no leader.
+// first instant. Without demands in fresh it answers even when there is no leader. A selection with no
+// span is of all time.
 func (n *Node) List(ctx context.Context, selection model.Selection, fresh model.Freshness) (model.Listing, error) {
 	files, read, err := n.Scan(ctx, selection, fresh)
 	if err != nil {
@@ -77,6 +78,7 @@ func (n *Node) List(ctx context.Context, selection model.Selection, fresh model.
 // Scan is List for a selection that may be too large to hold. It yields the files of one index,
 // however long the caller takes.
 func (n *Node) Scan(ctx context.Context, selection model.Selection, fresh model.Freshness) (iter.Seq[model.File], model.Read, error) {
+	selection = selection.OrAllTime()
 	view, read, err := n.service.Select(ctx, selection, fresh)
 	if err != nil {
 		return nil, model.Read{}, err
@@ -90,7 +92,7 @@ func (n *Node) Scan(ctx context.Context, selection model.Selection, fresh model.
 func (n *Node) Watch(ctx context.Context, table string, afterIndex uint64) iter.Seq2[model.Event, error] {
 	return func(yield func(model.Event, error) bool) {
 		enough := errors.New("the caller has stopped")
-		err := n.service.Watch(ctx, table, afterIndex, func(events []model.Event) error {
+		err := n.service.Watch(ctx, table, afterIndex, func(int) bool { return true }, func(events []model.Event) error {
 			for _, event := range events {
 				if !yield(event, nil) {
 					return enough

@@ -810,10 +810,14 @@ func (x *ListFilesRequest) GetPageSize() uint32 {
 }
 
 type ListFilesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         []*File                `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	Read          *Read                  `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Files []*File                `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	// Empty on the last page. An earlier one may be short, but has at least one file.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Read          *Read  `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
+	// Only of a rollup's table: the time before which the asked range counts every point that was saved
+	// below it, as of read.index.
+	WholeUntil    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=whole_until,json=wholeUntil,proto3" json:"whole_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +869,13 @@ func (x *ListFilesResponse) GetNextPageToken() string {
 func (x *ListFilesResponse) GetRead() *Read {
 	if x != nil {
 		return x.Read
+	}
+	return nil
+}
+
+func (x *ListFilesResponse) GetWholeUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.WholeUntil
 	}
 	return nil
 }
@@ -1137,11 +1148,13 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\b \x01(\tR\tpageToken\x12\x1b\n" +
 	"\tpage_size\x18\t \x01(\rR\bpageSizeB\b\n" +
-	"\x06_shard\"\x89\x01\n" +
+	"\x06_shard\"\xc6\x01\n" +
 	"\x11ListFilesResponse\x12&\n" +
 	"\x05files\x18\x01 \x03(\v2\x10.keelson.v1.FileR\x05files\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12$\n" +
-	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\x13\n" +
+	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\x12;\n" +
+	"\vwhole_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"wholeUntil\"\x13\n" +
 	"\x11ListTablesRequest\"R\n" +
 	"\x12ListTablesResponse\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12$\n" +
@@ -1217,24 +1230,25 @@ var file_keelson_v1_catalog_proto_depIdxs = []int32{
 	18, // 17: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
 	0,  // 18: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
 	3,  // 19: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
-	3,  // 20: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
-	0,  // 21: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
-	0,  // 22: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
-	5,  // 23: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
-	7,  // 24: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
-	10, // 25: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
-	12, // 26: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	14, // 27: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
-	6,  // 28: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
-	8,  // 29: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
-	11, // 30: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
-	13, // 31: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 32: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
-	28, // [28:33] is the sub-list for method output_type
-	23, // [23:28] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 20: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
+	3,  // 21: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
+	0,  // 22: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
+	0,  // 23: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
+	5,  // 24: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
+	7,  // 25: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
+	10, // 26: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
+	12, // 27: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	14, // 28: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
+	6,  // 29: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
+	8,  // 30: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
+	11, // 31: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
+	13, // 32: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 33: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
+	29, // [29:34] is the sub-list for method output_type
+	24, // [24:29] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_catalog_proto_init() }

@@ -29,6 +29,14 @@ func ParseID(field, text string) (model.ID, error) {
 // TimeOf converts Unix nanoseconds.
 func TimeOf(nanos int64) *timestamppb.Timestamp { return timestamppb.New(time.Unix(0, nanos)) }
 
+// OptionalTimeOf converts a time. The zero time is nil.
+func OptionalTimeOf(t time.Time) *timestamppb.Timestamp {
+	if t.IsZero() {
+		return nil
+	}
+	return timestamppb.New(t)
+}
+
 // ParseTime converts the named field, which is required, to Unix nanoseconds.
 func ParseTime(field string, t *timestamppb.Timestamp) (int64, error) {
 	if t == nil {
@@ -107,6 +115,15 @@ func (r *Read) Model() model.Read {
 	}
 	if r.GetStaleness() != nil {
 		read.Staleness = r.Staleness.AsDuration()
+	}
+	return read
+}
+
+// Label converts the label of a page.
+func (r *ListFilesResponse) Label() model.Read {
+	read := r.GetRead().Model()
+	if r.GetWholeUntil() != nil {
+		read.WholeUntil = r.WholeUntil.AsTime()
 	}
 	return read
 }

@@ -4,23 +4,48 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// FilesOf converts files.
+// FilesOf converts files. They share the message of a delete that they have in common.
 func FilesOf(files []model.File) []*File {
 	out := make([]*File, len(files))
+	deletes := map[model.ID]*PendingDelete{}
 	for i, f := range files {
 		out[i] = &File{
 			Id: f.ID.String(), Key: f.Key, Table: f.Table, Shard: f.Shard,
 			MinTime: TimeOf(f.Span.Min), MaxTime: TimeOf(f.Span.Max),
-			Rows: f.Rows, Bytes: f.Bytes, Meta: f.Meta, Index: f.Index,
+			Rows: f.Rows, Bytes: f.Bytes, Meta: f.Meta, Index: f.Index, Expired: SpansOf(f.Expired),
 		}
 		for _, d := range f.PendingDeletes {
-			out[i].PendingDeletes = append(out[i].PendingDeletes, &PendingDelete{
-				Id: d.ID.String(), MinTime: TimeOf(d.Span.Min), MaxTime: TimeOf(d.Span.Max), Tags: d.Tags, Index: d.Index,
-			})
+			if deletes[d.ID] == nil {
+				deletes[d.ID] = PendingDeleteOf(d)
+			}
+			out[i].PendingDeletes = append(out[i].PendingDeletes, deletes[d.ID])
 		}
-		for _, span := range f.Expired {
-			out[i].Expired = append(out[i].Expired, &Span{MinTime: TimeOf(span.Min), MaxTime: TimeOf(span.Max)})
+	}
+	return out
+}
+
+// SizeOf returns no less than the bytes that a file takes in a message, without converting it.
+func SizeOf(f *model.File) int {
+	// The most that the ids, times, numbers, tags and lengths of each kind of message take.
+	const file, pendingDelete, tag, span = 120, 80, 9, 40
+	size := file + len(f.Key) + len(f.Table) + len(f.Shard) + len(f.Meta) + pendingDelete*len(f.PendingDeletes) + span*len(f.Expired)
+	for _, d := range f.PendingDeletes {
+		for key, value := range d.Tags {
+			size += tag + len(key) + len(value)
 		}
+	}
+	return size
+}
+
+// PendingDeleteOf converts a pending delete.
+func PendingDeleteOf(d model.Delete) *PendingDelete {
+	return &PendingDelete{Id: d.ID.String(), MinTime: TimeOf(d.Span.Min), MaxTime: TimeOf(d.Span.Max), Tags: d.Tags, Index: d.Index}
+}
+
+// SpansOf converts spans.
+func SpansOf(spans []model.Span) (out []*Span) {
+	for _, span := range spans {
+		out = append(out, &Span{MinTime: TimeOf(span.Min), MaxTime: TimeOf(span.Max)})
 	}
 	return out
 }

@@ -15,8 +15,9 @@ import (
 const pageSize = 10_000
 
 // List returns the live files of a selection, all as of one index. If a node fails between pages,
-// the listing starts again on another.
+// the listing starts again on another. A selection with no span is of all time.
 func (c *Client) List(ctx context.Context, sel model.Selection, fresh model.Freshness) (listing model.Listing, err error) {
+	sel = sel.OrAllTime()
 	err = c.try(ctx, true, func(ctx context.Context) (err error) {
 		listing, err = c.listPages(ctx, api.ListFilesRequestOf(sel, fresh))
 		return err
@@ -26,6 +27,7 @@ func (c *Client) List(ctx context.Context, sel model.Selection, fresh model.Fres
 
 func (c *Client) listPages(ctx context.Context, request *api.ListFilesRequest) (model.Listing, error) {
 	var files []model.File
+	var shared model.DeleteLists
 	for request.PageSize = pageSize; ; {
 		res, err := c.catalog.ListFiles(ctx, connect.NewRequest(request))
 		if err != nil {
@@ -35,9 +37,12 @@ func (c *Client) listPages(ctx context.Context, request *api.ListFilesRequest) (
 		if err != nil {
 			return model.Listing{}, err
 		}
+		for i := range page {
+			shared.Share(&page[i])
+		}
 		files = append(files, page...)
 		if request.PageToken = res.Msg.NextPageToken; request.PageToken == "" {
-			return model.Listing{Files: files, Read: res.Msg.Read.Model()}, nil
+			return model.Listing{Files: files, Read: res.Msg.Label()}, nil
 		}
 	}
 }

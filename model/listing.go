@@ -1,5 +1,7 @@
 package model
 
+import "slices"
+
 // Listing is the live files of a selection, all as of the state that Read names.
 type Listing struct {
 	Files []File
@@ -11,3 +13,41 @@ type Event struct {
 	Index       uint64
 	Add, Remove []File
 }
+
+// OrAllTime gives a selection whose span was left out all of time, where it would pick only the first
+// instant of 1970.
+func (s Selection) OrAllTime() Selection {
+	if s.Span == (Span{}) {
+		s.Span = AllTime()
+	}
+	return s
+}
+
+// DeleteLists lets the files of one listing share their lists of pending deletes. A thousand deletes on
+// ten thousand files would otherwise be held ten million times. The zero value is ready.
+type DeleteLists struct {
+	byHash map[uint64][]Delete
+}
+
+// Share gives a file the list of an earlier one, if they are the same.
+func (l *DeleteLists) Share(f *File) {
+	if len(f.PendingDeletes) == 0 {
+		return
+	}
+	var hash uint64
+	for i := range f.PendingDeletes {
+		hash = hash*1_000_003 + f.PendingDeletes[i].Index
+	}
+	if known := l.byHash[hash]; slices.EqualFunc(known, f.PendingDeletes, func(a, b Delete) bool { return a.ID == b.ID }) {
+		f.PendingDeletes = known
+		return
+	}
+	// A scan that keeps no file must not keep every list either.
+	if l.byHash == nil || len(l.byHash) == maxDeleteLists {
+		l.byHash = map[uint64][]Delete{}
+	}
+	l.byHash[hash] = slices.Clip(f.PendingDeletes)
+	f.PendingDeletes = l.byHash[hash]
+}
+
+const maxDeleteLists = 64

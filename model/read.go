@@ -23,4 +23,7 @@ type Read struct {
 	// Staleness is an upper bound: the answer holds every change saved this long before it.
 	Staleness    time.Duration
 	Linearizable bool
+	// WholeUntil is set in the listing of a rollup's table. Before it, the selected span counts every point
+	// that was saved below that table, through the whole chain, as of Index.
+	WholeUntil time.Time
 }

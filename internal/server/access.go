@@ -25,11 +25,29 @@ type (
 	connKey   struct{}
 )
 
+// recheckEvery is how often a request or a link that lasts is held against its credential again.
+const recheckEvery = time.Second
+
+// caller is who sent a request.
+type caller struct {
+	identity.Holder
+	// recheck refuses once the credential has expired or was withdrawn.
+	recheck func() error
+}
+
 func callerOf(ctx context.Context) identity.Holder {
-	if caller, ok := ctx.Value(callerKey{}).(identity.Holder); ok {
-		return caller
+	if c, ok := ctx.Value(callerKey{}).(caller); ok {
+		return c.Holder
 	}
 	return localCaller
+}
+
+// checkStillAllowed refuses to tell a caller anything new after its credential has ended.
+func checkStillAllowed(ctx context.Context) error {
+	if c, ok := ctx.Value(callerKey{}).(caller); ok {
+		return c.recheck()
+	}
+	return nil
 }
 
 // callerName names who made a request, for the record of changes.
@@ -55,50 +73,86 @@ func rightOfMethod(r *http.Request) model.Right {
 	}
 }
 
-// authorize turns a request away before its body is read, unless its sender has the right.
+// authorize turns a request away before its body is read, unless its sender has the right. It ends the
+// context of one that outlasts its credential.
 func (s *Server) authorize(right func(*http.Request) model.Right, next http.Handler) http.Handler {
 	next = s.track(next)
 	if s.credentials == nil {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		caller, err := s.credentials.Authenticate(r)
+		// The handler may change the request's header while the credential is checked again.
+		proof := &http.Request{TLS: r.TLS, Header: http.Header{"Authorization": r.Header["Authorization"]}}
+		holder, err := s.authenticate(proof)
 		if err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Keelson: any user name, and a token as the password"`)
-			writeError(w, r, model.Refuse(model.Unauthenticated, "%v", err))
-			return
+		} else {
+			err = demand(holder, right(r), r.URL.EscapedPath())
 		}
-		if err := demand(caller, right(r), r.URL.EscapedPath()); err != nil {
+		if err != nil {
 			writeError(w, r, err)
 			return
 		}
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
+		c := caller{holder, func() error {
+			_, err := s.authenticate(proof)
+			if err != nil && proof.Header.Get("Authorization") == "" {
+				closeConn(r) // only a new connection can show a renewed certificate
+			}
+			return err
+		}}
+		ctx, end := context.WithCancelCause(context.WithValue(r.Context(), callerKey{}, c))
+		defer end(nil)
+		defer repeat(func() {
+			if err := c.recheck(); err != nil {
+				end(err)
+			}
+		})()
+		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 
-// cutDisowned closes a peer's link once its certificate is withdrawn. A client's is checked on every
-// request, but a link is one request that lasts for months.
+func (s *Server) authenticate(r *http.Request) (identity.Holder, error) {
+	holder, err := s.credentials.Authenticate(r)
+	if err != nil {
+		return holder, model.Refuse(model.Unauthenticated, "%v", err)
+	}
+	return holder, nil
+}
+
+// cutDisowned closes a peer's link once its certificate is withdrawn.
 func (s *Server) cutDisowned(next http.Handler) http.Handler {
 	if s.credentials == nil {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ended := make(chan struct{})
-		defer close(ended)
-		go func() {
-			for recheck := time.Tick(time.Second); ; {
-				select {
-				case <-ended:
-					return
-				case <-recheck:
-					if s.credentials.Disowns(r.TLS) {
-						r.Context().Value(connKey{}).(net.Conn).Close()
-					}
-				}
+		defer repeat(func() {
+			if s.credentials.Disowns(r.TLS) {
+				closeConn(r)
 			}
-		}()
+		})()
 		next.ServeHTTP(w, r)
 	})
+}
+
+func closeConn(r *http.Request) { r.Context().Value(connKey{}).(net.Conn).Close() }
+
+// repeat calls check each recheckEvery until it is stopped. A request that ends sooner starts no goroutine.
+func repeat(check func()) (stop func()) {
+	stopped := make(chan struct{})
+	first := time.AfterFunc(recheckEvery, func() {
+		for again := time.Tick(recheckEvery); ; {
+			check()
+			select {
+			case <-stopped:
+				return
+			case <-again:
+			}
+		}
+	})
+	return func() {
+		first.Stop()
+		close(stopped)
+	}
 }
 
 // guardBrowsers keeps a web page from acting with its visitor's access, which is the loopback

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -152,4 +154,34 @@ func TestAClientThatForgotTLSIsTold(t *testing.T) {
 			t.Errorf("%s: got %v", url, err)
 		}
 	}
+}
+
+func TestAWatchEndsWithItsCredential(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t)
+	brief, err := s.authority.Token(identity.Holder{Name: "brief", Rights: []model.Right{model.ReadRight}}, 3*time.Second)
+	s.check(err)
+	trusting := s.plain.Transport.(*http.Transport).TLSClientConfig
+	s.add("wind", 1)
+	var began, ended sync.WaitGroup
+	for cause, config := range map[string]client.Config{
+		`"brief" expired`:       {TLS: trusting, Token: brief},
+		`"has-read" is revoked`: {TLS: trusting, Token: s.token(model.ReadRight)},
+		`"admin" is revoked`:    {Credentials: filepath.Join(s.dir, identity.AdminDir)},
+	} {
+		began.Add(1)
+		ended.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			accepted := sync.OnceFunc(began.Done)
+			for _, err := range s.client(config).Watch(ctx, "wind", 0) {
+				if accepted(); err != nil && !strings.Contains(err.Error(), cause) {
+					t.Errorf("the watch ended with %v, want %s", err, cause)
+				}
+			}
+		})
+	}
+	began.Wait()
+	s.check(os.WriteFile(filepath.Join(s.dir, "writer", identity.RevokedFile), []byte("admin\nhas-read\n"), 0o600))
+	ended.Wait()
 }

@@ -75,14 +75,14 @@ func TestAFullNodeRefusesAndRecovers(t *testing.T) {
 		_, err := r.catalog().Commit(t.Context(), connect.NewRequest(api.CommitRequestOf(adding("wind", 100))))
 		return err
 	}
-	for held, limit := range map[*atomic.Int64]int64{&r.heldBytes: maxHeldBytes, &r.inFlight: maxInFlight} {
+	for held, limit := range map[*atomic.Int64]int64{&r.requests.held: maxHeldBytes, &r.inFlight: maxInFlight} {
 		held.Add(limit)
 		r.expectRefusal(commit(), model.Overloaded)
 		held.Add(-limit)
 		r.check(commit())
 	}
-	if r.halt(); r.heldBytes.Load() != 0 || r.inFlight.Load() != 0 {
-		t.Errorf("%d requests and %d bytes are still counted", r.inFlight.Load(), r.heldBytes.Load())
+	if r.halt(); r.requests.held.Load() != 0 || r.inFlight.Load() != 0 {
+		t.Errorf("%d requests and %d bytes are still counted", r.inFlight.Load(), r.requests.held.Load())
 	}
 }
 

@@ -17,6 +17,9 @@ import (
 // hundred in memory, so the limit on bytes alone would allow gigabytes.
 const maxMessages = 500_000
 
+// largeRequestBytes is well above a batch of ordinary changes, which never waits for a core.
+const largeRequestBytes = 256 << 10
+
 var errTooManyMessages = fmt.Errorf("it has over %d nested objects", maxMessages)
 
 // unmarshalJSON refuses a field that it does not know: a delete with "tag" for "tags" must not
@@ -63,6 +66,9 @@ type codec struct {
 	name      string
 	marshal   func(proto.Message) ([]byte, error)
 	unmarshal func([]byte, proto.Message) error
+	// decoding has a place for each core. A large request can decode to a hundred times its size, and
+	// is refused only then, so those that are half decoded must be few.
+	decoding chan struct{}
 }
 
 const decodeErrorField = protowire.MaxValidNumber
@@ -71,6 +77,10 @@ func (c codec) Name() string                        { return c.name }
 func (c codec) Marshal(message any) ([]byte, error) { return c.marshal(message.(proto.Message)) }
 
 func (c codec) Unmarshal(data []byte, message any) error {
+	if len(data) > largeRequestBytes {
+		c.decoding <- struct{}{}
+		defer func() { <-c.decoding }()
+	}
 	m := message.(proto.Message)
 	if err := c.unmarshal(data, m); err != nil {
 		tag := protowire.AppendTag(nil, decodeErrorField, protowire.BytesType)

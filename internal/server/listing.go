@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -21,6 +22,8 @@ import (
 const (
 	defaultPageSize = 1000
 	maxPageSize     = 10_000
+	// maxPageBytes is within the 4 MiB that gRPC clients take by default.
+	maxPageBytes = 4_000_000
 
 	// A view shares all but what has changed since, so an open listing costs little, briefly.
 	maxListings     = 1024
@@ -36,11 +39,10 @@ type listing struct {
 	readAt    time.Time // no later than when read was true
 }
 
-// label ages the first page's label.
-func (l listing) label() model.Read {
-	read := l.read
+// aged makes a label that was true at some time since readAt true now.
+func aged(read model.Read, readAt time.Time) model.Read {
 	if read.Staleness != model.UnknownStaleness {
-		read.Staleness += time.Since(l.readAt)
+		read.Staleness += time.Since(readAt)
 	}
 	return read
 }
@@ -54,17 +56,34 @@ func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.
 	if req.Msg.PageSize != 0 {
 		size = int(min(req.Msg.PageSize, maxPageSize))
 	}
-	files, next, more := l.view.List(l.selection, after, size)
-	page := &api.ListFilesResponse{Files: api.FilesOf(files), Read: api.ReadOf(l.read)}
+	files, more := fillPage(l.view.FilesAfter(l.selection, after), size, replyTo(ctx))
+	if more && len(files) == 0 {
+		return nil, errNoRoomToReply
+	}
+	page := &api.ListFilesResponse{Files: api.FilesOf(files), Read: api.ReadOf(l.read), WholeUntil: api.OptionalTimeOf(l.read.WholeUntil)}
 	if req.Msg.PageToken != "" {
-		page.Read = api.ReadOf(l.label())
+		page.Read = api.ReadOf(aged(l.read, l.readAt))
 	}
 	if more {
+		next := catalog.CursorAt(files[len(files)-1])
 		page.NextPageToken = c.s.listings.keep(l) + "." + base64.RawURLEncoding.EncodeToString(next[:])
 	} else {
 		c.s.listings.finish(l.id)
 	}
 	return connect.NewResponse(page), nil
+}
+
+// fillPage takes files until the page is full by count or by bytes, or the node has no room for more.
+func fillPage(files iter.Seq[model.File], size int, out *reply) (page []model.File, more bool) {
+	total := 0
+	for file := range files {
+		bytes := api.SizeOf(&file)
+		if total += bytes; len(page) == size || total > maxPageBytes && len(page) > 0 || !out.hasRoom(bytes) {
+			return page, true
+		}
+		page = append(page, file)
+	}
+	return page, false
 }
 
 // findListing starts a listing, or resumes the one that the page token names. The cursor is in the
@@ -106,11 +125,9 @@ func continues(later, first model.Selection) bool {
 }
 
 func (c catalogService) ListTables(ctx context.Context, _ *connect.Request[api.ListTablesRequest]) (*connect.Response[api.ListTablesResponse], error) {
-	view, read, err := c.s.node.Read(ctx, model.Freshness{})
-	if err != nil {
-		return nil, err
-	}
-	return connect.NewResponse(&api.ListTablesResponse{Tables: slices.Collect(view.Tables()), Read: api.ReadOf(read)}), nil
+	return list(ctx, c.s, func(view *state.View, read *api.Read) *api.ListTablesResponse {
+		return &api.ListTablesResponse{Tables: slices.Collect(view.Tables()), Read: read}
+	})
 }
 
 // listings holds the listings that have further pages. When it is full, a finished one goes first,

@@ -13,6 +13,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// maxScrapes bounds the copies of the metrics that wait for their clients.
+const maxScrapes = 16
+
 func newRegistry(s *Server) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),

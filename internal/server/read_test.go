@@ -183,3 +183,14 @@ func TestAWatchOnACutOffNodeSendsWhatItHasAndEnds(t *testing.T) {
 		t.Errorf("got %d events, want 1", events)
 	}
 }
+
+func TestASelectionWithNoSpanIsOfAllTime(t *testing.T) {
+	r := start(t)
+	r.add("wind", 3)
+	listing, err := r.client(client.Config{}).List(t.Context(), model.Selection{Table: "wind"}, model.Freshness{})
+	if err != nil || len(listing.Files) != 3 {
+		t.Errorf("listed %d of 3 files: %v", len(listing.Files), err)
+	}
+	_, _, err = r.node.Select(t.Context(), model.Selection{Table: "wind", Span: model.Span{Min: 1}}, model.Freshness{})
+	r.expectRefusal(err, model.Invalid)
+}

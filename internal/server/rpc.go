@@ -2,12 +2,10 @@ package server
 
 import (
 	"context"
-	"io"
 	"math"
 	"net/http"
+	"runtime"
 	"strings"
-	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -19,29 +17,18 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	maxRequestBytes = 32 << 20
-	// Large bodies share a budget, so each must arrive in time. Small ones always pass, so that the
-	// status can still be asked of a node that is full.
-	smallBodyBytes   = 4 << 10
-	maxHeldBytes     = 256 << 20
-	largeBodyTimeout = time.Minute
-)
-
-var (
-	readLimit   = connect.WithReadMaxBytes(maxRequestBytes) // also after decompression
-	errTooLarge = model.Refuse(model.Invalid, "the request is larger than %d MiB", maxRequestBytes>>20)
-)
+var readLimit = connect.WithReadMaxBytes(maxRequestBytes)
 
 // HandlerOptions makes a Connect handler behave as Keelson's do: its requests are bounded and read
 // strictly, and its errors pass through api.ErrorOf.
 func HandlerOptions() connect.HandlerOption {
+	decoding := make(chan struct{}, runtime.GOMAXPROCS(0))
 	return connect.WithHandlerOptions(
 		readLimit,
 		connect.WithCompressMinBytes(math.MaxInt), // near clients lose more time to gzip than they save
-		connect.WithCodec(codec{"proto", proto.Marshal, unmarshalProto}),
-		connect.WithCodec(codec{"json", protojson.Marshal, unmarshalJSON}),
-		connect.WithCodec(codec{"json; charset=utf-8", protojson.Marshal, unmarshalJSON}),
+		connect.WithCodec(codec{"proto", proto.Marshal, unmarshalProto, decoding}),
+		connect.WithCodec(codec{"json", protojson.Marshal, unmarshalJSON, decoding}),
+		connect.WithCodec(codec{"json; charset=utf-8", protojson.Marshal, unmarshalJSON, decoding}),
 		connect.WithInterceptors(refusals{}),
 	)
 }
@@ -54,8 +41,9 @@ func serviceAt(pattern string) (string, bool) {
 	return name, ok
 }
 
-// guardRPC bounds a request's body, and refuses with the cause what Connect would reject without one.
+// guardRPC bounds a request's body and its reply, and refuses with the cause what Connect would reject without one.
 func (s *Server) guardRPC(next http.Handler) http.Handler {
+	next = s.boundReply(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch contentType := r.Header.Get("Content-Type"); {
 		case r.Method == http.MethodPost && (contentType == "" || contentType == "application/x-www-form-urlencoded"): // curl's default
@@ -64,37 +52,12 @@ func (s *Server) guardRPC(next http.Handler) http.Handler {
 		case r.ContentLength > maxRequestBytes:
 			writeError(w, r, errTooLarge)
 		default:
-			body := &chargedBody{ReadCloser: r.Body, w: w, held: &s.heldBytes}
-			defer func() { s.heldBytes.Add(-body.read) }()
-			r.Body = body
+			held := share{budget: &s.requests}
+			defer held.release()
+			chargeBody(w, r, &held)
 			next.ServeHTTP(w, r)
 		}
 	})
-}
-
-// chargedBody counts a body as it arrives, until its request is answered. Its errors are ones that
-// Connect sends on as they are.
-type chargedBody struct {
-	io.ReadCloser
-	w    http.ResponseWriter
-	read int64
-	held *atomic.Int64 // by all requests
-}
-
-func (b *chargedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	wasSmall := b.read <= smallBodyBytes
-	b.read += int64(n)
-	switch held := b.held.Add(int64(n)); {
-	case b.read > maxRequestBytes:
-		return 0, api.ErrorOf(errTooLarge)
-	case n == 0 || b.read <= smallBodyBytes:
-	case held > maxHeldBytes:
-		return 0, api.ErrorOf(model.Refuse(model.Overloaded, "this node holds %d MiB of unanswered requests", maxHeldBytes>>20))
-	case wasSmall:
-		_ = http.NewResponseController(b.w).SetReadDeadline(time.Now().Add(largeBodyTimeout)) // fails only on a closed connection
-	}
-	return n, err
 }
 
 // refusals is the interceptor that lets handlers take well-formed requests and return plain errors.
@@ -104,6 +67,9 @@ func (refusals) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (res connect.AnyResponse, err error) {
 		if err = checkDecoded(req.Any()); err == nil {
 			res, err = next(ctx, req)
+		}
+		if err == nil {
+			err = replyTo(ctx).admit(req.Spec().Procedure, res)
 		}
 		if err != nil {
 			return nil, api.ErrorOf(err)

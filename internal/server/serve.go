@@ -40,7 +40,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) err
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreams, SendPingTimeout: deadClientTimeout,
+			MaxConcurrentStreams: maxStreams, SendPingTimeout: deadClientTimeout, WriteByteTimeout: stallTimeout,
 		},
 	}
 	httpServer.Protocols.SetHTTP1(true)

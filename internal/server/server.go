@@ -5,11 +5,13 @@ package server
 import (
 	"log/slog"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
@@ -44,8 +46,11 @@ type Server struct {
 	listings listings
 	leader   *leaderStatus
 
-	inFlight  atomic.Int64
-	heldBytes atomic.Int64 // of RPC bodies
+	inFlight          atomic.Int64
+	requests, replies budget
+	// building has a place for each core. A list counts against the budget only once it is built, so
+	// those that are half built must be few.
+	building *semaphore.Weighted
 }
 
 // New returns a server with Keelson's own routes.
@@ -54,11 +59,14 @@ func New(cfg Config) *Server {
 		version: cfg.Version, node: cfg.Node, relay: cfg.Relay,
 		credentials: cfg.Credentials, logger: cfg.Logger, leader: newLeaderStatus(cfg.Credentials),
 		mux: http.NewServeMux(), listings: listings{open: map[string]*openListing{}},
+		requests: budget{limit: maxHeldBytes, small: smallBodyBytes},
+		replies:  budget{limit: maxReplyMemory, small: smallReplyBytes * memoryPerByte},
+		building: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 	}
 
 	s.mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { answerProbe(w, "") })
 	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { answerProbe(w, s.node.Waiting()) })
-	s.Handle("GET /metrics", model.ReadRight, promhttp.HandlerFor(newRegistry(s), promhttp.HandlerOpts{}))
+	s.Handle("GET /metrics", model.ReadRight, s.boundReply(promhttp.HandlerFor(newRegistry(s), promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})))
 	s.handlePage()
 
 	options := HandlerOptions()

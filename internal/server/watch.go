@@ -10,8 +10,12 @@ import (
 )
 
 func (c catalogService) Watch(ctx context.Context, req *connect.Request[api.WatchRequest], stream *connect.ServerStream[api.WatchResponse]) error {
-	accepted := false
-	return c.s.node.Watch(ctx, req.Msg.Table, req.Msg.AfterIndex, func(events []model.Event) error {
+	accepted, out := false, replyTo(ctx)
+	return c.s.node.Watch(ctx, req.Msg.Table, req.Msg.AfterIndex, out.hasRoom, func(events []model.Event) error {
+		defer out.held.release()
+		if err := checkStillAllowed(ctx); err != nil {
+			return err
+		}
 		if !accepted {
 			accepted = true
 			stream.ResponseHeader().Set(api.WatchingHeader, "true")

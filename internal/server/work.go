@@ -20,44 +20,50 @@ import (
 var policyKinds = []jobs.Kind{jobs.Retention, jobs.Rollup}
 
 func (s maintenanceService) ListPolicies(ctx context.Context, req *connect.Request[api.ListPoliciesRequest]) (*connect.Response[api.ListPoliciesResponse], error) {
-	view, read, err := s.node.Read(ctx, model.Freshness{})
-	if err != nil {
-		return nil, err
-	}
-	return connect.NewResponse(&api.ListPoliciesResponse{Policies: policiesOf(view, req.Msg.Table, time.Now()), Read: api.ReadOf(read)}), nil
+	return list(ctx, s.Server, func(view *state.View, read *api.Read) *api.ListPoliciesResponse {
+		return &api.ListPoliciesResponse{Policies: policiesOf(view, req.Msg.Table, time.Now()), Read: read}
+	})
 }
 
 func (s maintenanceService) ListJobs(ctx context.Context, req *connect.Request[api.ListJobsRequest]) (*connect.Response[api.ListJobsResponse], error) {
-	view, read, err := s.node.Read(ctx, model.Freshness{})
-	if err != nil {
-		return nil, err
-	}
-	res := jobsOf(view, req.Msg.Table, time.Now())
-	res.Read = api.ReadOf(read)
-	return connect.NewResponse(res), nil
+	return list(ctx, s.Server, func(view *state.View, read *api.Read) *api.ListJobsResponse {
+		res := jobsOf(view, req.Msg.Table, time.Now())
+		res.Read = read
+		return res
+	})
 }
 
 func (s maintenanceService) ListRuns(ctx context.Context, req *connect.Request[api.ListRunsRequest]) (*connect.Response[api.ListRunsResponse], error) {
-	view, read, err := s.node.Read(ctx, model.Freshness{})
-	if err != nil {
-		return nil, err
-	}
-	return connect.NewResponse(&api.ListRunsResponse{Runs: runsOf(view, req.Msg), Forgotten: view.Jobs().ForgottenRuns(), Read: api.ReadOf(read)}), nil
+	return list(ctx, s.Server, func(view *state.View, read *api.Read) *api.ListRunsResponse {
+		return &api.ListRunsResponse{Runs: runsOf(view, req.Msg), Forgotten: view.Jobs().ForgottenRuns(), Read: read}
+	})
 }
 
 func (s maintenanceService) ListOrders(ctx context.Context, req *connect.Request[api.ListOrdersRequest]) (*connect.Response[api.ListOrdersResponse], error) {
+	return list(ctx, s.Server, func(view *state.View, read *api.Read) *api.ListOrdersResponse {
+		res := &api.ListOrdersResponse{Read: read}
+		for o := range view.Jobs().Orders() {
+			if wanted(req.Msg.Table, o.Table) {
+				res.Orders = append(res.Orders, &api.Order{Index: o.Index, Time: api.TimeOf(o.At), By: o.By, Table: o.Table, Action: describeOrder(o)})
+			}
+		}
+		slices.Reverse(res.Orders)
+		return res
+	})
+}
+
+// list answers with what build makes of the node's own state.
+func list[T any](ctx context.Context, s *Server, build func(*state.View, *api.Read) *T) (*connect.Response[T], error) {
+	asked := time.Now()
 	view, read, err := s.node.Read(ctx, model.Freshness{})
+	if err == nil {
+		err = s.building.Acquire(ctx, 1)
+	}
 	if err != nil {
 		return nil, err
 	}
-	res := &api.ListOrdersResponse{Read: api.ReadOf(read)}
-	for o := range view.Jobs().Orders() {
-		if wanted(req.Msg.Table, o.Table) {
-			res.Orders = append(res.Orders, &api.Order{Index: o.Index, Time: api.TimeOf(o.At), By: o.By, Table: o.Table, Action: describeOrder(o)})
-		}
-	}
-	slices.Reverse(res.Orders)
-	return connect.NewResponse(res), nil
+	defer s.building.Release(1)
+	return connect.NewResponse(build(view, api.ReadOf(aged(read, asked)))), nil
 }
 
 // wanted reports whether a table passes a filter, which is empty for all.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
@@ -80,10 +79,11 @@ func benchmarkApply(b *testing.B, l *statetest.Log) {
 // benchmarkSwap replaces 20,000 files of the largest table by 20, and puts as many back untimed.
 func benchmarkSwap(b *testing.B, l *statetest.Log) {
 	measure(b, func() func() {
-		inputs, _, _ := l.State.View().List(model.Selection{Table: "table-000", Span: model.AllTime()}, catalog.Cursor{}, model.MaxChangeFiles)
-		var again []model.File
-		for _, f := range inputs {
-			again = append(again, l.File(f.Table, f.Shard, f.Span))
+		var inputs, again []model.File
+		for f := range l.State.View().Files(model.Selection{Table: "table-000", Span: model.AllTime()}) {
+			if inputs, again = append(inputs, f), append(again, l.File(f.Table, f.Shard, f.Span)); len(inputs) == model.MaxChangeFiles {
+				break
+			}
 		}
 		l.Commit(again, nil)
 		l.State.View()
@@ -104,8 +104,7 @@ func benchmarkList(b *testing.B, l *statetest.Log) {
 		start := statetest.TrafficStart + int64(rand.Uint64N(hours))*int64(time.Hour)
 		hour := model.Selection{Table: "table-000", Span: model.Span{Min: start, Max: start + int64(time.Hour) - 1}}
 		return func() {
-			files, _, _ := view.List(hour, catalog.Cursor{}, 1000)
-			listed += len(files)
+			listed += len(slices.Collect(view.Files(hour)))
 		}
 	})
 	b.ReportMetric(float64(listed)/float64(b.N), "files/op")

@@ -217,10 +217,9 @@ func TestPagesAreOfOneView(t *testing.T) {
 	view := l.State.View()
 	want := listAll(view, "table-000")
 	var got []model.File
-	for cursor, more := (catalog.Cursor{}), true; more; {
-		var page []model.File
-		page, cursor, more = view.List(model.Selection{Table: "table-000", Span: model.AllTime()}, cursor, 100)
-		got = append(got, page...)
+	for cursor := (catalog.Cursor{}); len(got) < len(want); cursor = catalog.CursorAt(got[len(got)-1]) {
+		rest := slices.Collect(view.FilesAfter(model.Selection{Table: "table-000", Span: model.AllTime()}, cursor))
+		got = append(got, rest[:min(len(rest), 100)]...)
 		l.Commit(l.Traffic(500), want[len(want)-len(got):][:1])
 	}
 	if len(want) < 500 || !reflect.DeepEqual(got, want) {

@@ -78,23 +78,18 @@ func (v *View) FilesAddedAfter(table string, index uint64) iter.Seq[model.File] 
 	return v.query(catalog.Query{Selection: model.Selection{Table: table, Span: model.AllTime()}, AddedAfter: index})
 }
 
-// List returns a page of Files: up to limit files, which must be positive, from behind a cursor.
-// If there are more, next is the cursor for the following page of this view.
-func (v *View) List(selection model.Selection, after catalog.Cursor, limit int) (files []model.File, next catalog.Cursor, more bool) {
-	for f := range v.query(catalog.Query{Selection: selection, After: after}) {
-		if len(files) == limit {
-			return files, catalog.CursorAt(files[limit-1]), true
-		}
-		files = append(files, f)
-	}
-	return files, next, false
+// FilesAfter yields the part of Files that is behind a cursor.
+func (v *View) FilesAfter(selection model.Selection, after catalog.Cursor) iter.Seq[model.File] {
+	return v.query(catalog.Query{Selection: selection, After: after})
 }
 
 func (v *View) query(q catalog.Query) iter.Seq[model.File] {
 	return func(yield func(model.File) bool) {
 		table := v.jobs.Table(q.Table)
+		var shared model.DeleteLists
 		for f := range v.catalog.Files(q) {
-			if table.Annotate(&f); !yield(f) {
+			table.Annotate(&f)
+			if shared.Share(&f); !yield(f) {
 				return
 			}
 		}

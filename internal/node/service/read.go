@@ -54,6 +54,9 @@ func (s *Service) Select(ctx context.Context, selection model.Selection, fresh m
 	if err := model.ValidateTable(selection.Table); err != nil {
 		return nil, model.Read{}, err
 	}
+	if selection.Span.Min > selection.Span.Max {
+		return nil, model.Read{}, model.Refuse(model.Invalid, "the selection's span ends before it starts")
+	}
 	return s.Read(ctx, fresh)
 }
 

@@ -17,11 +17,12 @@ var errStopping = model.Refuse(model.Unreachable, "this node is stopping; watch 
 
 // Watch calls send with each batch of changes to a table after an index, until send fails or ctx
 // ends. The first batch comes at once, and may be empty. Nothing queues for a slow watcher: it
-// reads the replica's bounded history, and is refused once that has moved past it.
+// reads the replica's bounded history, and is refused once that has moved past it. A batch holds only
+// the events for which hasRoom agreed, and the others wait.
 //
 // A watch has no label, and a quiet one would pass for a quiet table. So a node that has sent all
 // it has, and may be over MaxStaleness behind, refuses to go on.
-func (s *Service) Watch(ctx context.Context, table string, afterIndex uint64, send func([]model.Event) error) error {
+func (s *Service) Watch(ctx context.Context, table string, afterIndex uint64, hasRoom func(bytes int) bool, send func([]model.Event) error) error {
 	if err := model.ValidateTable(table); err != nil {
 		return err
 	}
@@ -29,7 +30,7 @@ func (s *Service) Watch(ctx context.Context, table string, afterIndex uint64, se
 	began, recheck := time.Now(), time.Tick(time.Second)
 	for first := true; s.stopping.Err() == nil; first = false {
 		changed := s.replica.Changed()
-		events, through, err := s.replica.Watch(table, afterIndex)
+		events, through, err := s.replica.WatchWithin(table, afterIndex, hasRoom)
 		if err == nil && len(events) == 0 {
 			err = s.checkFollowing(began)
 		}
@@ -39,7 +40,8 @@ func (s *Service) Watch(ctx context.Context, table string, afterIndex uint64, se
 		if err != nil {
 			return err
 		}
-		if afterIndex = through; through < s.replica.Position().Index {
+		moved := through > afterIndex
+		if afterIndex = through; moved && through < s.replica.Position().Index {
 			continue
 		}
 		select {
@@ -47,7 +49,7 @@ func (s *Service) Watch(ctx context.Context, table string, afterIndex uint64, se
 		case <-recheck:
 		case <-s.stopping.Done():
 		case <-ctx.Done():
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 	}
 	return errStopping

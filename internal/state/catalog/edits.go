@@ -27,6 +27,24 @@ func (e Edits) with(kind byte, r packed.Record) Edits {
 
 // Of returns the edits of one table.
 func (e Edits) Of(table string) (add, remove []model.File) {
+	e.each(table, func(kind byte, record packed.Record) {
+		var r row
+		if r.read(&record); kind == added {
+			add = append(add, r.file(table))
+		} else {
+			remove = append(remove, r.file(table))
+		}
+	})
+	return add, remove
+}
+
+// Size returns the number of a table's edits, and their bytes, without decoding them.
+func (e Edits) Size(table string) (files, bytes int) {
+	e.each(table, func(_ byte, r packed.Record) { files, bytes = files+1, bytes+len(r.Key)+len(r.Label)+len(r.Value) })
+	return files, bytes
+}
+
+func (e Edits) each(table string, visit func(kind byte, record packed.Record)) {
 	for len(e) > 0 {
 		kind, lengths := e[0], e[1:editHeader]
 		e = e[editHeader:]
@@ -35,15 +53,8 @@ func (e Edits) Of(table string) (add, remove []model.File) {
 			length := binary.LittleEndian.Uint16(lengths[2*i:])
 			*field, e = e[:length], e[length:]
 		}
-		if string(tableOf(record.Key)) != table {
-			continue
-		}
-		var r row
-		if r.read(&record); kind == added {
-			add = append(add, r.file(table))
-		} else {
-			remove = append(remove, r.file(table))
+		if string(tableOf(record.Key)) == table {
+			visit(kind, record)
 		}
 	}
-	return add, remove
 }

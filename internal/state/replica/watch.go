@@ -14,6 +14,8 @@ const (
 	chunkBytes   = 32 << 10
 	// watchBatch is the number of files after which Watch returns no further event.
 	watchBatch = 4096
+	// bytesPerFile is about what a file gains when it is unpacked.
+	bytesPerFile = 128
 )
 
 // Watch returns the changes to a table in the entries behind afterIndex, up to and including
@@ -22,6 +24,12 @@ const (
 //
 // If the history no longer reaches back to afterIndex, the error is an OutOfRange refusal.
 func (r *Replica) Watch(table string, afterIndex uint64) (events []model.Event, through uint64, err error) {
+	return r.WatchWithin(table, afterIndex, func(int) bool { return true })
+}
+
+// WatchWithin is Watch for a caller that is short of memory. It asks before it decodes each event, with
+// about the bytes that it takes in a message, and stops at one for which there is no room.
+func (r *Replica) WatchWithin(table string, afterIndex uint64, hasRoom func(bytes int) bool) (events []model.Event, through uint64, err error) {
 	r.mu.Lock()
 	view, floor := r.view, r.history.floor
 	chunks := r.history.after(afterIndex)
@@ -44,10 +52,15 @@ func (r *Replica) Watch(table string, afterIndex uint64) (events []model.Event, 
 			if index > through || files >= watchBatch {
 				return events, min(through, index-1), nil
 			}
-			if add, remove := edits.Of(table); len(add)+len(remove) > 0 {
-				events = append(events, model.Event{Index: index, Add: add, Remove: remove})
-				files += len(add) + len(remove)
+			count, bytes := edits.Size(table)
+			if count == 0 {
+				continue
 			}
+			if !hasRoom(bytes + count*bytesPerFile) {
+				return events, index - 1, nil
+			}
+			add, remove := edits.Of(table)
+			events, files = append(events, model.Event{Index: index, Add: add, Remove: remove}), files+count
 		}
 	}
 	return events, through, nil

@@ -1,0 +1,153 @@
+package server
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/client"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// h2c speaks HTTP/2, and takes only so many bytes of a reply that nobody reads.
+func h2c(t testing.TB, window int) *http.Client {
+	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: window}}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	t.Cleanup(transport.CloseIdleConnections)
+	return &http.Client{Transport: transport}
+}
+
+func (r *rig) deleteTurbines(table string, n int) {
+	for turbine := range n {
+		r.maintain("Delete", fmt.Sprintf(`{"id":"ID","table":%q,%s,"tags":{"turbine":"t%d"}}`, table, allTime, turbine), http.StatusOK)
+	}
+}
+
+func (r *rig) await(what string, done func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.t.Fatal("timed out until", what)
+		}
+	}
+}
+
+func TestAPageIsBoundedByBytesAndAListingSharesItsDeletes(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	const files, deletes = 500, 200
+	r.add("wind", files)
+	r.deleteTurbines("wind", deletes)
+	page, err := r.catalog().ListFiles(t.Context(), connect.NewRequest(&api.ListFilesRequest{Table: "wind"}))
+	r.check(err)
+	if size := proto.Size(page.Msg); size > maxPageBytes || size < maxPageBytes/2 || page.Msg.NextPageToken == "" {
+		t.Errorf("a page of %d files has %d bytes", len(page.Msg.Files), size)
+	}
+	listing, err := r.client(client.Config{}).List(t.Context(), everything("wind"), model.Freshness{})
+	r.check(err)
+	first, last := listing.Files[0].PendingDeletes, listing.Files[len(listing.Files)-1].PendingDeletes
+	if len(listing.Files) != files || len(last) != deletes || &first[0] != &last[0] {
+		t.Errorf("listed %d files, the last with %d deletes; shared: %v", len(listing.Files), len(last), &first[0] == &last[0])
+	}
+}
+
+func TestANodeThatIsFullOfRepliesShortensPagesAndRefusesOnlyReads(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	r.add("wind", 300)
+	r.add("heavy", 1)
+	r.deleteTurbines("heavy", 300)
+	r.replies.held.Add(maxReplyMemory)
+
+	listing, err := r.client(client.Config{}).List(t.Context(), everything("wind"), model.Freshness{})
+	if err != nil || len(listing.Files) != 300 {
+		t.Errorf("listed %d of 300 files: %v", len(listing.Files), err)
+	}
+	_, err = r.client(client.Config{}).List(t.Context(), everything("heavy"), model.Freshness{})
+	r.expectRefusal(err, model.Overloaded)
+	r.maintain("ListOrders", "{}", http.StatusTooManyRequests, refusedDetail)
+	r.expect(http.DefaultClient, r.request(api.ClusterServiceGetStatusProcedure, strings.NewReader("{}")), http.StatusOK)
+	batch := &api.CommitBatchRequest{}
+	for range 2000 {
+		batch.Changes = append(batch.Changes, api.CommitRequestOf(adding("solar", 1)))
+	}
+	_, err = r.catalog().CommitBatch(t.Context(), connect.NewRequest(batch))
+	r.check(err)
+
+	// A watch waits for room, and skips nothing.
+	time.AfterFunc(100*time.Millisecond, func() { r.replies.held.Add(-maxReplyMemory) })
+	for event, err := range r.client(client.Config{}).Watch(t.Context(), "wind", 0) {
+		if err != nil || len(event.Add) != 300 || r.replies.tight() {
+			t.Errorf("an event of %d files, with %d bytes held: %v", len(event.Add), r.replies.held.Load(), err)
+		}
+		break
+	}
+	r.await("nothing is held", func() bool { return r.replies.held.Load() == 0 })
+}
+
+func TestAStalledClientIsDroppedAndAQuietWatchIsNot(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	r.add("wind", 5000)
+	r.replies.held.Add(maxReplyMemory / 2)
+	quiet, err := r.catalog().Watch(t.Context(), connect.NewRequest(&api.WatchRequest{Table: "wind"}))
+	r.check(err)
+	defer quiet.Close()
+	quiet.Receive()
+
+	stalled, err := h2c(t, 16<<10).Do(r.request(api.CatalogServiceListFilesProcedure, strings.NewReader(`{"table":"wind","pageSize":5000}`)))
+	r.check(err)
+	defer stalled.Body.Close()
+	r.await("the reply is given up", func() bool { return r.replies.held.Load() == maxReplyMemory/2 })
+	if _, err := io.ReadAll(stalled.Body); err == nil {
+		t.Error("the client was not told that its reply is cut short")
+	}
+	if r.add("wind", 1); !quiet.Receive() {
+		t.Errorf("the quiet watch ended: %v", quiet.Err())
+	}
+}
+
+func TestACompressedRequestCountsAtItsFullSize(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	const room = 200 << 10
+	r.requests.held.Add(maxHeldBytes - room)
+	for _, protocol := range []connect.ClientOption{connect.WithProtoJSON(), connect.WithGRPC(), connect.WithGRPCWeb()} {
+		zipping := api.NewCatalogServiceClient(h2c(t, 0), r.url, protocol, connect.WithSendGzip())
+		change := adding("wind", 300)
+		_, err := zipping.Commit(t.Context(), connect.NewRequest(api.CommitRequestOf(change)))
+		r.check(err)
+		change = adding("wind", 300)
+		for i := range change.Add {
+			change.Add[i].Meta = make([]byte, model.MaxMetaBytes)
+		}
+		_, err = zipping.Commit(t.Context(), connect.NewRequest(api.CommitRequestOf(change)))
+		r.expectRefusal(err, model.Overloaded)
+
+		stream, err := zipping.Watch(t.Context(), connect.NewRequest(&api.WatchRequest{Table: "wind"}))
+		if r.check(err); !stream.Receive() {
+			t.Errorf("a compressed watch: %v", stream.Err())
+		}
+		stream.Close()
+	}
+	r.requests.held.Add(room - maxHeldBytes)
+
+	var bomb bytes.Buffer
+	zipper := gzip.NewWriter(&bomb)
+	_, _ = zipper.Write(bytes.Repeat([]byte(" "), maxRequestBytes+1))
+	r.check(zipper.Close())
+	for cause, body := range map[string][]byte{"larger than 32 MiB": bomb.Bytes(), "unexpected EOF": bomb.Bytes()[:100], "as gzip": []byte(`{"id": "plain"}`)} {
+		req := r.request(api.CatalogServiceCommitProcedure, bytes.NewReader(body))
+		req.Header.Set("Content-Encoding", "gzip")
+		r.expect(http.DefaultClient, req, http.StatusBadRequest, cause, refusedDetail)
+	}
+}
