@@ -113,6 +113,11 @@ func (n *Node) Policy(table string) model.Policy { return n.service.Policy(table
 // change of its own formats back by it, so that an upgrade can still be rolled back.
 func (n *Node) Level() int { return int(n.replica.Roster().Level) }
 
+// Folder returns the prefix of keys that is this cluster's alone, or "" until the node has its state. It
+// ends in a slash, and never changes. Put a database's objects under it: the sweep removes an object
+// that was never registered only there, and under the prefixes that an operator has declared.
+func (n *Node) Folder() string { return n.service.Folder() }
+
 // Overloaded reports that consensus is close to starving. A database should then turn ingest away.
 func (n *Node) Overloaded() bool { return n.consensus.Overloaded() }
 

@@ -51,7 +51,7 @@ func (r *rehearsal) perform(ctx context.Context, job *logpb.Job) error {
 
 // passGate tries what a takeover needs: the probe, the head, and the seals that the leader has not made.
 func (r *rehearsal) passGate(ctx context.Context, _ *logpb.Job) error {
-	if err := r.runner.probeAtOnce(ctx); err != nil {
+	if err := r.runner.probe(ctx); err != nil {
 		return err
 	}
 	defer r.progress.begin(nil, "the gate", stallAfter).end()

@@ -6,12 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
 const (
-	// probeTime is the extra time for a probe's five requests.
+	// probeTime is the extra time for a probe's round trips.
 	probeTime    = 2 * time.Second
 	probeTimeout = 10 * time.Second
 	probePause   = 250 * time.Millisecond
@@ -22,18 +21,15 @@ const (
 // A compactor calls Compact. The only error of
 // any method wraps bucket.ErrUnfit, and must stop the node.
 type Runner struct {
-	deps    Deps
-	probed  atomic.Bool
-	probing machine.Semaphore
-	// stopProbe ends the probe that has the turn.
-	stopProbe atomic.Pointer[context.CancelFunc]
-	calls     *calls
-	trials    trials
+	deps   Deps
+	probed atomic.Bool
+	calls  *calls
+	trials trials
 }
 
 // NewRunner starts nothing.
 func NewRunner(deps Deps) *Runner {
-	w := &Runner{deps: deps, probing: deps.Runtime.NewSemaphore(1), calls: newCalls()}
+	w := &Runner{deps: deps, calls: newCalls()}
 	w.probed.Store(deps.Probed)
 	return w
 }
@@ -74,18 +70,6 @@ func onlyUnfit(err error) error {
 	return nil
 }
 
-// probeAtOnce returns nil if the store has passed, or passes now. It ends a probe that is under way,
-// whose one lost request would otherwise hold it up for probeTimeout.
-func (w *Runner) probeAtOnce(ctx context.Context) error {
-	if w.probed.Load() {
-		return nil
-	}
-	if stop := w.stopProbe.Load(); stop != nil {
-		(*stop)()
-	}
-	return w.probe(ctx)
-}
-
 // awaitProbe returns nil once the store has been seen to honour conditional writes, without which
 // no fence holds. It fails only with bucket.ErrUnfit, or when ctx ends.
 func (w *Runner) awaitProbe(ctx context.Context, progress *progress) error {
@@ -104,16 +88,14 @@ func (w *Runner) awaitProbe(ctx context.Context, progress *progress) error {
 	return nil
 }
 
-// probe waits for its turn, since two probes of one key would refuse each other's swaps.
+// probe returns nil if the store has passed, or passes now.
 func (w *Runner) probe(ctx context.Context) error {
-	if err := w.probing.Acquire(ctx); err != nil {
-		return err
+	if w.probed.Load() {
+		return nil
 	}
-	defer w.probing.Release()
 	ctx, cancel := w.deps.Runtime.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	w.stopProbe.Store(&cancel)
-	err := bucket.Probe(ctx, w.deps.Bucket, w.deps.Node)
+	err := bucket.Probe(ctx, w.deps.Runtime, w.deps.Bucket, w.deps.Node)
 	if err == nil {
 		w.probed.Store(true)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -47,7 +48,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 			n.doubtBucket(id.Bucket == "")
 			return id, fresh, err
 		}
-		if errors.Is(err, discovery.ErrVersion) {
+		if errors.Is(err, discovery.ErrVersion) || errors.Is(err, bucket.ErrUnfit) {
 			return id, false, err
 		}
 		n.announce(fmt.Sprintf("looking for the cluster in the bucket: %v", err))
@@ -120,7 +121,12 @@ func (n *Node) join(ctx context.Context, id identity, fresh bool) (discovery.Cla
 	claim, err := discovery.Stake(ctx, n.cfg.Bucket, discovery.Claim{
 		Cluster: discovery.Cluster{ID: n.randomText(), Epoch: 1}, Founder: id.ID, ExpectWriters: n.cfg.ExpectWriters,
 		Level: level.Newest,
-	}, func() error { return n.checkVacant(ctx) })
+	}, func() error {
+		if err := n.checkFit(ctx); err != nil {
+			return err
+		}
+		return n.checkVacant(ctx)
+	})
 	if err != nil {
 		return claim, err
 	}

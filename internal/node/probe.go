@@ -10,7 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A store that ignores conditional writes stops the node. One that is merely unreachable must not
+// A store that is unfit stops the node. One that is merely unreachable must not
 // keep a voter down, so it holds back maintenance alone, until a later probe gets through.
 const startProbeTimeout = time.Second
 
@@ -22,7 +22,7 @@ func Probe(ctx context.Context, cfg Config) (passed bool, unfit error) {
 	}
 	ctx, cancel := cfg.Runtime.WithTimeout(ctx, startProbeTimeout)
 	defer cancel()
-	err := bucket.Probe(ctx, cfg.Bucket, cfg.Name)
+	err := bucket.Probe(ctx, cfg.Runtime, cfg.Bucket, cfg.Name)
 	if errors.Is(err, bucket.ErrUnfit) {
 		return false, err
 	}
@@ -30,6 +30,15 @@ func Probe(ctx context.Context, cfg Config) (passed bool, unfit error) {
 		cfg.Logger.Warn("cannot check the bucket yet", "error", err)
 	}
 	return err == nil, nil
+}
+
+// checkFit returns nil once the store has passed. On one whose conditions are not atomic, writers that
+// start together would each found a cluster.
+func (n *Node) checkFit(ctx context.Context) error {
+	if n.cfg.Probed {
+		return nil
+	}
+	return bucket.Probe(ctx, n.cfg.Runtime, n.cfg.Bucket, n.cfg.Name)
 }
 
 // probe tries the store until it passes, and fails if this or any later probe finds it unfit.

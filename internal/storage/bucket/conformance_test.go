@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
 )
@@ -336,7 +337,7 @@ func badArgumentsChangeNothing(t *testing.T, store bucket.Store) {
 
 func probePassesAndPassesAnew(t *testing.T, store bucket.Store) {
 	for range 3 {
-		wantError(t, bucket.Probe(t.Context(), store, "writer-1"), nil)
+		wantError(t, bucket.Probe(t.Context(), machine.System(), store, "writer-1"), nil)
 	}
-	wantKeys(t, store, "", "", "_keelson/probe/writer-1")
+	wantKeys(t, store, "", "")
 }

@@ -29,6 +29,10 @@ const (
 	idleConnections = 256
 	readAttempts    = 3
 	maxReadBackoff  = 200 * time.Millisecond
+	// A retry that fails is paid for by ten reads that succeed, beyond a first hundred. So a store that
+	// throttles gets little more traffic than was asked for.
+	retryCost   = 10
+	retryBudget = 100 * retryCost
 )
 
 // Config says where a bucket is.
@@ -103,7 +107,8 @@ func tune(o *s3.Options, endpoint string) {
 	o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
 		r.MaxAttempts = readAttempts
 		r.Backoff = retry.NewExponentialJitterBackoff(maxReadBackoff)
-		r.RateLimiter = ratelimit.None
+		r.RateLimiter = ratelimit.NewTokenRateLimit(retryBudget)
+		r.RetryCost, r.RetryTimeoutCost, r.NoRetryIncrement = retryCost, retryCost, 1
 	})
 	if endpoint != "" {
 		o.BaseEndpoint = &endpoint

@@ -15,11 +15,14 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // maxPreallocation caps the memory that a reply's Content-Length can claim before any data arrives.
 const maxPreallocation = 256 << 20
+
+var errWrongRange = errors.New("the store sent another range")
 
 // S3 is a Store on Amazon S3 or a compatible server. Reads are retried briefly; writes never are.
 type S3 struct {
@@ -28,6 +31,18 @@ type S3 struct {
 }
 
 func sendOnce(o *s3.Options) { o.Retryer = aws.NopRetryer{} }
+
+// withContentMD5 sums a request as S3 first asked, in place of the SDK's CRC32. Many other stores take
+// no batch delete without it, and some refuse a request that has both.
+func withContentMD5(o *s3.Options) {
+	if o.BaseEndpoint == nil {
+		return
+	}
+	o.APIOptions = append(o.APIOptions, func(stack *middleware.Stack) error {
+		_, _ = stack.Initialize.Remove("AWSChecksum:SetupInputContext") // with it gone, the SDK adds no sum
+		return smithyhttp.AddContentChecksumMiddleware(stack)
+	})
+}
 
 // Place returns where the store is.
 func (s *S3) Place() Place { return Place{s.location, aws.ToString(s.client.Options().BaseEndpoint)} }
@@ -54,7 +69,7 @@ func (s *S3) GetRange(ctx context.Context, key string, offset, length int64) ([]
 		return nil, fmt.Errorf("get %s: %w", key, ErrRange)
 	}
 	if got := aws.ToString(out.ContentRange); !strings.HasPrefix(got, fmt.Sprintf("bytes %d-", offset)) {
-		return nil, fmt.Errorf("get %s: asked for bytes from %d, but the store sent the range %q", key, offset, got)
+		return nil, fmt.Errorf("get %s: %w: asked for bytes from %d, and got %q", key, errWrongRange, offset, got)
 	}
 	return body, nil
 }
@@ -116,7 +131,7 @@ func (s *S3) Delete(ctx context.Context, keys []string) error {
 	for _, key := range keys {
 		batch.Objects = append(batch.Objects, types.ObjectIdentifier{Key: s.absolute(key)})
 	}
-	out, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &s.location.Bucket, Delete: batch}, sendOnce)
+	out, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &s.location.Bucket, Delete: batch}, sendOnce, withContentMD5)
 	if err != nil {
 		return fmt.Errorf("delete %d keys: %w", len(keys), classify(err))
 	}
@@ -187,6 +202,7 @@ var (
 		"NoSuchKey":                  ErrNotFound,
 		"ConditionalRequestConflict": ErrConflict,
 		"OperationAborted":           ErrConflict,
+		"MissingContentMD5":          errors.ErrUnsupported,
 		"SlowDown":                   ErrThrottled,
 	}
 	outcomeByStatus = map[int]error{

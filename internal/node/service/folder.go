@@ -1,0 +1,11 @@
+package service
+
+import "github.com/tidewell-grid/keelson/internal/state/jobs"
+
+// Folder returns the prefix of keys that is the cluster's alone, or "" until the node has its state.
+func (s *Service) Folder() string {
+	if cluster := s.replica.Roster().Cluster; cluster != "" {
+		return jobs.Folder(cluster)
+	}
+	return ""
+}

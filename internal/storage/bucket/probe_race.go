@@ -1,0 +1,74 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+)
+
+// A store may check a condition when a request arrives, and write later with no second look. It is then
+// right for one request at a time, and lets an old term back into the head. Only requests that overlap
+// show that, so each condition is raced on several keys, with bodies that take a while to store.
+const (
+	racesOfEach = 2
+	racers      = 3
+	raceBytes   = 32 << 10
+)
+
+// raceKeys returns the keys for which creates race, and then those for which swaps do.
+func (p probe) raceKeys() (keys []string) {
+	for i := range 2 * racesOfEach {
+		keys = append(keys, fmt.Sprint(p.prefix, "race-", i))
+	}
+	return keys
+}
+
+func (p probe) checkRaces(ctx context.Context) error {
+	var races []func() error
+	for i, key := range p.raceKeys() {
+		races = append(races, func() error {
+			if i < racesOfEach {
+				return p.race(ctx, key, "", "If-None-Match: *")
+			}
+			etag, err := p.createFresh(ctx, key, "start")
+			if err != nil {
+				return err
+			}
+			return p.race(ctx, key, etag, "If-Match and the same ETag")
+		})
+	}
+	return verdictFirst(p.runtime, races)
+}
+
+// race sends writes at once, of which the condition lets one win at most. It passes only with a
+// winner and a loser, and a store that takes one write a second throttles the losers.
+func (p probe) race(ctx context.Context, key, etag, condition string) error {
+	answers := make([]error, racers)
+	_ = machine.Each(p.runtime, answers, func(i int, _ error) error {
+		_, answers[i] = p.write(ctx, key, strings.Repeat(fmt.Sprint(i), raceBytes), etag)
+		return nil
+	})
+	var won, lost int
+	var failure error
+	for _, err := range answers {
+		switch {
+		case err == nil:
+			won++
+		case errors.Is(err, ErrPrecondition), errors.Is(err, ErrConflict), errors.Is(err, ErrThrottled):
+			lost++
+		}
+		if err != nil {
+			failure = err
+		}
+	}
+	switch {
+	case won > 1:
+		return unfit("%d overlapping PUTs with %s all succeeded, so its conditions are not atomic", won, condition)
+	case won == 0 || lost == 0:
+		return failure
+	}
+	return nil
+}
