@@ -154,7 +154,7 @@ func (x *SetRetentionResponse) GetImpact() *Impact {
 	return nil
 }
 
-// Impact is what a change would drop or rewrite now.
+// Impact is what a change would drop or rewrite now, in one table.
 type Impact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Files uint64                 `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
@@ -163,8 +163,15 @@ type Impact struct {
 	PartialFiles uint64 `protobuf:"varint,3,opt,name=partial_files,json=partialFiles,proto3" json:"partial_files,omitempty"`
 	TableFiles   uint64 `protobuf:"varint,4,opt,name=table_files,json=tableFiles,proto3" json:"table_files,omitempty"`
 	TableBytes   uint64 `protobuf:"varint,5,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
-	// A person should confirm it: it touches over a tenth of the table, 10,000 files or 100 GB.
-	Large         bool `protobuf:"varint,6,opt,name=large,proto3" json:"large,omitempty"`
+	// A person should confirm the change: it touches over a tenth of the table's rows or bytes, 10,000 files
+	// or 100 GB. On the table that a change names, it is also set if that holds for one of its rollups.
+	Large bool `protobuf:"varint,6,opt,name=large,proto3" json:"large,omitempty"`
+	// All the rows of those files, and of the table.
+	Rows      uint64 `protobuf:"varint,7,opt,name=rows,proto3" json:"rows,omitempty"`
+	TableRows uint64 `protobuf:"varint,8,opt,name=table_rows,json=tableRows,proto3" json:"table_rows,omitempty"`
+	Table     string `protobuf:"bytes,9,opt,name=table,proto3" json:"table,omitempty"`
+	// Of a delete: the rows that match it. Absent if the node cannot read the table's files.
+	Match         *Match `protobuf:"bytes,10,opt,name=match,proto3" json:"match,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +248,97 @@ func (x *Impact) GetLarge() bool {
 	return false
 }
 
+func (x *Impact) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Impact) GetTableRows() uint64 {
+	if x != nil {
+		return x.TableRows
+	}
+	return 0
+}
+
+func (x *Impact) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Impact) GetMatch() *Match {
+	if x != nil {
+		return x.Match
+	}
+	return nil
+}
+
+// Match is what a search for a delete's rows found. It ends soon after the first, or after 5 s.
+type Match struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rows  uint64                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Set if every file was searched. Otherwise there may be more rows.
+	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	// Those of the delete's tags that are fields in the table, and so match no row.
+	Fields        []string `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Match) Reset() {
+	*x = Match{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Match) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Match) ProtoMessage() {}
+
+func (x *Match) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Match.ProtoReflect.Descriptor instead.
+func (*Match) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Match) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Match) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *Match) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
 type SetRollupRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -257,7 +355,7 @@ type SetRollupRequest struct {
 
 func (x *SetRollupRequest) Reset() {
 	*x = SetRollupRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[3]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +367,7 @@ func (x *SetRollupRequest) String() string {
 func (*SetRollupRequest) ProtoMessage() {}
 
 func (x *SetRollupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[3]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +380,7 @@ func (x *SetRollupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRollupRequest.ProtoReflect.Descriptor instead.
 func (*SetRollupRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{3}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetRollupRequest) GetId() string {
@@ -336,7 +434,7 @@ type SetRollupResponse struct {
 
 func (x *SetRollupResponse) Reset() {
 	*x = SetRollupResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[4]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +446,7 @@ func (x *SetRollupResponse) String() string {
 func (*SetRollupResponse) ProtoMessage() {}
 
 func (x *SetRollupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[4]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +459,7 @@ func (x *SetRollupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRollupResponse.ProtoReflect.Descriptor instead.
 func (*SetRollupResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{4}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetRollupResponse) GetIndex() uint64 {
@@ -387,7 +485,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[5]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +497,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[5]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +510,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{5}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeleteRequest) GetId() string {
@@ -472,13 +570,15 @@ type DeleteResponse struct {
 	// The rollup tables that go on counting some of the deleted rows, because the delete touches
 	// windows that froze when their raw data began to expire.
 	FrozenRollups []string `protobuf:"bytes,3,rep,name=frozen_rollups,json=frozenRollups,proto3" json:"frozen_rollups,omitempty"`
+	// Only of a dry run: the impact on each rollup above the table that the delete reaches.
+	Rollups       []*Impact `protobuf:"bytes,4,rep,name=rollups,proto3" json:"rollups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +590,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +603,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeleteResponse) GetIndex() uint64 {
@@ -523,6 +623,13 @@ func (x *DeleteResponse) GetImpact() *Impact {
 func (x *DeleteResponse) GetFrozenRollups() []string {
 	if x != nil {
 		return x.FrozenRollups
+	}
+	return nil
+}
+
+func (x *DeleteResponse) GetRollups() []*Impact {
+	if x != nil {
+		return x.Rollups
 	}
 	return nil
 }
@@ -552,7 +659,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +671,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +684,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Run) GetKind() string {
@@ -670,7 +777,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +789,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +802,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRunsRequest) GetTable() string {
@@ -731,7 +838,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +850,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +863,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -802,7 +909,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +921,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +934,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Policy) GetKind() string {
@@ -909,7 +1016,7 @@ type ListPoliciesRequest struct {
 
 func (x *ListPoliciesRequest) Reset() {
 	*x = ListPoliciesRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1028,7 @@ func (x *ListPoliciesRequest) String() string {
 func (*ListPoliciesRequest) ProtoMessage() {}
 
 func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1041,7 @@ func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPoliciesRequest) GetTable() string {
@@ -954,7 +1061,7 @@ type ListPoliciesResponse struct {
 
 func (x *ListPoliciesResponse) Reset() {
 	*x = ListPoliciesResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1073,7 @@ func (x *ListPoliciesResponse) String() string {
 func (*ListPoliciesResponse) ProtoMessage() {}
 
 func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1086,7 @@ func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListPoliciesResponse) GetPolicies() []*Policy {
@@ -1009,7 +1116,7 @@ type PolicyRequest struct {
 
 func (x *PolicyRequest) Reset() {
 	*x = PolicyRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1128,7 @@ func (x *PolicyRequest) String() string {
 func (*PolicyRequest) ProtoMessage() {}
 
 func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1141,7 @@ func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyRequest.ProtoReflect.Descriptor instead.
 func (*PolicyRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PolicyRequest) GetId() string {
@@ -1074,7 +1181,7 @@ type OrderResponse struct {
 
 func (x *OrderResponse) Reset() {
 	*x = OrderResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1193,7 @@ func (x *OrderResponse) String() string {
 func (*OrderResponse) ProtoMessage() {}
 
 func (x *OrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1206,7 @@ func (x *OrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderResponse.ProtoReflect.Descriptor instead.
 func (*OrderResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OrderResponse) GetIndex() uint64 {
@@ -1133,7 +1240,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1252,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1265,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Job) GetId() string {
@@ -1254,7 +1361,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1373,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1386,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListJobsRequest) GetTable() string {
@@ -1307,7 +1414,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1426,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1439,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1395,7 +1502,7 @@ type RetryJobRequest struct {
 
 func (x *RetryJobRequest) Reset() {
 	*x = RetryJobRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1514,7 @@ func (x *RetryJobRequest) String() string {
 func (*RetryJobRequest) ProtoMessage() {}
 
 func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1527,7 @@ func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryJobRequest.ProtoReflect.Descriptor instead.
 func (*RetryJobRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetryJobRequest) GetId() string {
@@ -1446,7 +1553,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1565,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1578,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SweepRequest) GetId() string {
@@ -1492,7 +1599,7 @@ type ConfirmClockRequest struct {
 
 func (x *ConfirmClockRequest) Reset() {
 	*x = ConfirmClockRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1611,7 @@ func (x *ConfirmClockRequest) String() string {
 func (*ConfirmClockRequest) ProtoMessage() {}
 
 func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1624,7 @@ func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmClockRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmClockRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfirmClockRequest) GetId() string {
@@ -1549,7 +1656,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1668,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1681,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Order) GetIndex() uint64 {
@@ -1621,7 +1728,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1740,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1753,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListOrdersRequest) GetTable() string {
@@ -1666,7 +1773,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1785,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1798,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -1723,7 +1830,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\t_if_index\"X\n" +
 	"\x14SetRetentionResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
-	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\"\xb1\x01\n" +
+	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\"\xa3\x02\n" +
 	"\x06Impact\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12#\n" +
@@ -1732,7 +1839,17 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"tableFiles\x12\x1f\n" +
 	"\vtable_bytes\x18\x05 \x01(\x04R\n" +
 	"tableBytes\x12\x14\n" +
-	"\x05large\x18\x06 \x01(\bR\x05large\"\xdd\x01\n" +
+	"\x05large\x18\x06 \x01(\bR\x05large\x12\x12\n" +
+	"\x04rows\x18\a \x01(\x04R\x04rows\x12\x1d\n" +
+	"\n" +
+	"table_rows\x18\b \x01(\x04R\ttableRows\x12\x14\n" +
+	"\x05table\x18\t \x01(\tR\x05table\x12'\n" +
+	"\x05match\x18\n" +
+	" \x01(\v2\x11.keelson.v1.MatchR\x05match\"O\n" +
+	"\x05Match\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x16\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\"\xdd\x01\n" +
 	"\x10SetRollupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
@@ -1754,11 +1871,12 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
-	"\x06_shard\"y\n" +
+	"\x06_shard\"\xa7\x01\n" +
 	"\x0eDeleteResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\x12%\n" +
-	"\x0efrozen_rollups\x18\x03 \x03(\tR\rfrozenRollups\"\xe8\x02\n" +
+	"\x0efrozen_rollups\x18\x03 \x03(\tR\rfrozenRollups\x12,\n" +
+	"\arollups\x18\x04 \x03(\v2\x12.keelson.v1.ImpactR\arollups\"\xe8\x02\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12=\n" +
@@ -1883,102 +2001,105 @@ func file_keelson_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_maintenance_proto_rawDescData
 }
 
-var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),   // 0: keelson.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),  // 1: keelson.v1.SetRetentionResponse
 	(*Impact)(nil),                // 2: keelson.v1.Impact
-	(*SetRollupRequest)(nil),      // 3: keelson.v1.SetRollupRequest
-	(*SetRollupResponse)(nil),     // 4: keelson.v1.SetRollupResponse
-	(*DeleteRequest)(nil),         // 5: keelson.v1.DeleteRequest
-	(*DeleteResponse)(nil),        // 6: keelson.v1.DeleteResponse
-	(*Run)(nil),                   // 7: keelson.v1.Run
-	(*ListRunsRequest)(nil),       // 8: keelson.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),      // 9: keelson.v1.ListRunsResponse
-	(*Policy)(nil),                // 10: keelson.v1.Policy
-	(*ListPoliciesRequest)(nil),   // 11: keelson.v1.ListPoliciesRequest
-	(*ListPoliciesResponse)(nil),  // 12: keelson.v1.ListPoliciesResponse
-	(*PolicyRequest)(nil),         // 13: keelson.v1.PolicyRequest
-	(*OrderResponse)(nil),         // 14: keelson.v1.OrderResponse
-	(*Job)(nil),                   // 15: keelson.v1.Job
-	(*ListJobsRequest)(nil),       // 16: keelson.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 17: keelson.v1.ListJobsResponse
-	(*RetryJobRequest)(nil),       // 18: keelson.v1.RetryJobRequest
-	(*SweepRequest)(nil),          // 19: keelson.v1.SweepRequest
-	(*ConfirmClockRequest)(nil),   // 20: keelson.v1.ConfirmClockRequest
-	(*Order)(nil),                 // 21: keelson.v1.Order
-	(*ListOrdersRequest)(nil),     // 22: keelson.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),    // 23: keelson.v1.ListOrdersResponse
-	nil,                           // 24: keelson.v1.DeleteRequest.TagsEntry
-	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
-	(*Read)(nil),                  // 27: keelson.v1.Read
+	(*Match)(nil),                 // 3: keelson.v1.Match
+	(*SetRollupRequest)(nil),      // 4: keelson.v1.SetRollupRequest
+	(*SetRollupResponse)(nil),     // 5: keelson.v1.SetRollupResponse
+	(*DeleteRequest)(nil),         // 6: keelson.v1.DeleteRequest
+	(*DeleteResponse)(nil),        // 7: keelson.v1.DeleteResponse
+	(*Run)(nil),                   // 8: keelson.v1.Run
+	(*ListRunsRequest)(nil),       // 9: keelson.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),      // 10: keelson.v1.ListRunsResponse
+	(*Policy)(nil),                // 11: keelson.v1.Policy
+	(*ListPoliciesRequest)(nil),   // 12: keelson.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil),  // 13: keelson.v1.ListPoliciesResponse
+	(*PolicyRequest)(nil),         // 14: keelson.v1.PolicyRequest
+	(*OrderResponse)(nil),         // 15: keelson.v1.OrderResponse
+	(*Job)(nil),                   // 16: keelson.v1.Job
+	(*ListJobsRequest)(nil),       // 17: keelson.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 18: keelson.v1.ListJobsResponse
+	(*RetryJobRequest)(nil),       // 19: keelson.v1.RetryJobRequest
+	(*SweepRequest)(nil),          // 20: keelson.v1.SweepRequest
+	(*ConfirmClockRequest)(nil),   // 21: keelson.v1.ConfirmClockRequest
+	(*Order)(nil),                 // 22: keelson.v1.Order
+	(*ListOrdersRequest)(nil),     // 23: keelson.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),    // 24: keelson.v1.ListOrdersResponse
+	nil,                           // 25: keelson.v1.DeleteRequest.TagsEntry
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
+	(*Read)(nil),                  // 28: keelson.v1.Read
 }
 var file_keelson_v1_maintenance_proto_depIdxs = []int32{
-	25, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
+	26, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.SetRetentionResponse.impact:type_name -> keelson.v1.Impact
-	25, // 2: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
-	25, // 3: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
-	26, // 4: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
-	26, // 5: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
-	24, // 6: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
-	2,  // 7: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
-	26, // 8: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
-	26, // 9: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
-	26, // 10: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
-	7,  // 11: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
-	27, // 12: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
-	25, // 13: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
-	25, // 14: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
-	25, // 15: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
-	25, // 16: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
-	10, // 17: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
-	27, // 18: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
-	26, // 19: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
-	26, // 20: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
-	26, // 21: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
-	26, // 22: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
-	15, // 23: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
-	25, // 24: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
-	25, // 25: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
-	27, // 26: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
-	26, // 27: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	26, // 28: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
-	21, // 29: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
-	27, // 30: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
-	0,  // 31: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
-	3,  // 32: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
-	5,  // 33: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	8,  // 34: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	11, // 35: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	13, // 36: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	13, // 37: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	13, // 38: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	16, // 39: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	18, // 40: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	19, // 41: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	19, // 42: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	20, // 43: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	22, // 44: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 45: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	4,  // 46: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	6,  // 47: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	9,  // 48: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	12, // 49: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	14, // 50: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	14, // 51: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	14, // 52: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	17, // 53: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	14, // 54: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	14, // 55: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	14, // 56: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	14, // 57: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	23, // 58: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	45, // [45:59] is the sub-list for method output_type
-	31, // [31:45] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	3,  // 2: keelson.v1.Impact.match:type_name -> keelson.v1.Match
+	26, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
+	26, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
+	27, // 5: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
+	27, // 6: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
+	25, // 7: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
+	2,  // 8: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
+	2,  // 9: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
+	27, // 10: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
+	27, // 11: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
+	27, // 12: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
+	8,  // 13: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
+	28, // 14: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
+	26, // 15: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
+	26, // 16: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
+	26, // 17: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
+	26, // 18: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
+	11, // 19: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
+	28, // 20: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	27, // 21: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	27, // 22: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	27, // 23: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	27, // 24: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	16, // 25: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	26, // 26: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	26, // 27: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	28, // 28: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	27, // 29: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	27, // 30: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	22, // 31: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	28, // 32: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	0,  // 33: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
+	4,  // 34: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
+	6,  // 35: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	9,  // 36: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	12, // 37: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	14, // 38: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	14, // 39: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	14, // 40: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	17, // 41: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	19, // 42: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	20, // 43: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	20, // 44: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	21, // 45: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	23, // 46: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 47: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	5,  // 48: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	7,  // 49: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	10, // 50: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	13, // 51: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	15, // 52: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	15, // 53: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	15, // 54: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	18, // 55: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	15, // 56: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	15, // 57: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	15, // 58: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	15, // 59: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	24, // 60: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	47, // [47:61] is the sub-list for method output_type
+	33, // [33:47] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_maintenance_proto_init() }
@@ -1988,16 +2109,16 @@ func file_keelson_v1_maintenance_proto_init() {
 	}
 	file_keelson_v1_catalog_proto_init()
 	file_keelson_v1_maintenance_proto_msgTypes[0].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[3].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[5].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[13].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[4].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[6].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_maintenance_proto_rawDesc), len(file_keelson_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -83,6 +84,7 @@ func TestAWrongCommandLineSendsNothing(t *testing.T) {
 	for cause, extra := range map[string][]string{
 		"KEY=VALUE":    {"--tag", "turbine"},
 		"given twice":  {"--tag", "turbine=a", "--tag", "turbine=b"},
+		"two tags":     {"--tag", "turbine=a,site=b"},
 		"unknown flag": {"--tags", "turbine=a"},
 		"not a time":   {"--from", "01/02/2027"},
 		"is not like":  {"--url", "ftp://host"},
@@ -115,6 +117,28 @@ func TestTheStatusOfALargeClusterFitsOneScreenAndShowsTheWorst(t *testing.T) {
 	for _, worst := range []string{"sick: disk", "reader-123", "reader-399", "table-299", "cause-199", "a job is parked"} {
 		if !strings.Contains(out, worst) {
 			t.Errorf("%q is not shown:\n%s", worst, out)
+		}
+	}
+}
+
+func TestARepeatWithTheIDSendsTheSameDelete(t *testing.T) {
+	n := &scriptedNode{}
+	lastHour := []string{"delete", "wind", "--from", "now-1h", "--to", "now", "--yes"}
+	n.keelson(t, "", lastHour...)
+	time.Sleep(5 * time.Millisecond)
+	n.keelson(t, "", append(lastHour, "--id", n.deletes[0].Id)...)
+	if first := n.deletes[0]; !proto.Equal(first, n.deletes[1]) || time.Since(first.MaxTime.AsTime()).Abs() > time.Minute {
+		t.Errorf("sent %v", n.deletes)
+	}
+}
+
+func TestATagIsReadAsInLineProtocol(t *testing.T) {
+	for typed, want := range map[string][2]string{
+		`site=North Sea`: {"site", "North Sea"}, `site=North\ Sea`: {"site", "North Sea"}, `at=54.1,6.3`: {"at", "54.1,6.3"},
+		`dn=CN=a\,OU=b`: {"dn", "CN=a,OU=b"}, `a\=b=c`: {"a=b", "c"}, `path=C:\logs`: {"path", `C:\logs`},
+	} {
+		if tags, err := (tagFlags{[]string{typed}}).tags(); err != nil || len(tags) != 1 || tags[want[0]] != want[1] {
+			t.Errorf("%s: got %q, %v", typed, tags, err)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -26,6 +27,9 @@ func describeRead(read model.Read) string {
 		freshness = "linearizable"
 	case read.Staleness == model.UnknownStaleness:
 		freshness = "staleness unknown"
+	}
+	if !read.WholeUntil.IsZero() {
+		freshness += ", whole until " + formatCell(read.WholeUntil)
 	}
 	return fmt.Sprintf("index %d, term %d, %s", read.Index, read.Term, freshness)
 }
@@ -53,7 +57,10 @@ func (c *filesCommand) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return explain(err)
 	}
-	return s.show(&api.ListFilesResponse{Files: api.FilesOf(listing.Files), Read: api.ReadOf(listing.Read)}, func() {
+	// The client takes the first instant of 1970 for all of time.
+	listing.Files = slices.DeleteFunc(listing.Files, func(f model.File) bool { return !f.Span.Overlaps(span) })
+	answer := &api.ListFilesResponse{Files: api.FilesOf(listing.Files), Read: api.ReadOf(listing.Read), WholeUntil: api.OptionalTimeOf(listing.Read.WholeUntil)}
+	return s.show(answer, func() {
 		var bytes uint64
 		files := newTable(s.Out, "KEY", "SHARD", "FROM", "TO", "ROWS", "SIZE", "PENDING DELETES")
 		for _, f := range listing.Files {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -14,7 +15,7 @@ import (
 
 // guard holds the flags of the commands that destroy data. No variable sets them.
 type guard struct {
-	DryRun bool `short:"n" help:"Report the files and bytes that would be affected, and change nothing."`
+	DryRun bool `short:"n" help:"Report the tables, files and rows that would be affected, and change nothing."`
 	Yes    bool `short:"y" help:"Do not ask, even if much data is affected."`
 }
 
@@ -24,17 +25,33 @@ type rehearsal interface {
 	GetImpact() *api.Impact
 }
 
+// impactsOf returns the impact on the table that a change names, and then on the rollups that it reaches.
+func impactsOf(answer rehearsal) []*api.Impact {
+	impacts := []*api.Impact{answer.GetImpact()}
+	if reaching, ok := answer.(interface{ GetRollups() []*api.Impact }); ok {
+		impacts = append(impacts, reaching.GetRollups()...)
+	}
+	return impacts
+}
+
 // allows reports whether a change to a table is to go ahead. It rehearses the change, and asks
 // before a large one.
-func (g guard) allows(ctx context.Context, s *session, table, change string, rehearse func() (rehearsal, error)) (bool, error) {
+func (g guard) allows(ctx context.Context, s *session, r *retriable, table, change string, rehearse func() (rehearsal, error)) (bool, error) {
 	answer, err := rehearse()
+	if !g.DryRun && r.mayHaveCaused(err) {
+		return true, nil // only the change itself can get the first answer
+	}
 	if err != nil {
 		return false, unchanged(err)
 	}
-	if answer.GetImpact().GetTableFiles() == 0 {
+	impacts := impactsOf(answer)
+	if !slices.ContainsFunc(impacts, func(i *api.Impact) bool { return i.GetTableFiles() > 0 }) {
 		fmt.Fprintf(s.Err, "Note: table %q has no files. `keelson files` lists the tables that do.\n", table)
 	}
-	summary := fmt.Sprintf("%s affects %s.", change, describeImpact(answer.GetImpact()))
+	summary := fmt.Sprintf("%s affects %s.", change, describeImpact(impacts[0]))
+	for _, rollup := range impacts[1:] {
+		summary += fmt.Sprintf("\nIt reaches the rollup %s too, where it affects %s.", printable(rollup.Table), describeImpact(rollup))
+	}
 	switch {
 	case g.DryRun:
 		return false, s.showf(answer, "%s Nothing was changed.", summary)
@@ -85,6 +102,12 @@ func describeImpact(i *api.Impact) string {
 		i.GetFiles(), count(i.GetTableFiles(), "file"), formatBytes(i.GetBytes()), formatBytes(i.GetTableBytes()))
 	if i.GetPartialFiles() > 0 {
 		text += fmt.Sprintf(", %d of them only in part", i.PartialFiles)
+	}
+	switch match := i.GetMatch(); {
+	case match.GetComplete():
+		text += fmt.Sprintf(": %d of its %s", match.Rows, count(i.TableRows, "row"))
+	case i.GetTableRows() > 0:
+		text += fmt.Sprintf(": up to %d of its %s", i.Rows, count(i.TableRows, "row"))
 	}
 	return text
 }

@@ -79,11 +79,11 @@ func (c *jobReleaseSweep) Run(ctx context.Context, s *session) error {
 }
 
 type jobConfirmClock struct {
-	Time time.Time `arg:"" help:"The present time by a clock that you trust, or now for this machine's."`
+	Time moment `arg:"" help:"The present time by a clock that you trust, or now for this machine's."`
 	retriable
 }
 
 func (c *jobConfirmClock) Run(ctx context.Context, s *session) error {
-	request := &api.ConfirmClockRequest{Id: c.id(), Time: timestamppb.New(c.Time)}
-	return order(ctx, s, &c.retriable, s.Maintenance.ConfirmClock, request, "Confirmed the time "+formatCell(c.Time))
+	request := &api.ConfirmClockRequest{Id: c.id(), Time: timestamppb.New(c.time(c.Time))}
+	return order(ctx, s, &c.retriable, s.Maintenance.ConfirmClock, request, "Confirmed the time "+formatCell(request.Time.AsTime()))
 }

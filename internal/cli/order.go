@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
@@ -11,15 +13,33 @@ import (
 
 // retriable holds the flag of every command whose change applies once under its id.
 type retriable struct {
-	ID string `placeholder:"ULID" help:"Repeat an earlier attempt whose outcome is unknown."`
+	ID string `placeholder:"ULID" help:"Repeat an earlier attempt whose outcome is unknown. A time such as now-1h then counts from when the id was made."`
+	// fresh is set if the id was made here, so that no earlier attempt can have had it.
+	fresh bool
 }
 
 // id returns the same id on every call.
 func (r *retriable) id() string {
 	if r.ID == "" {
-		r.ID = model.NewID().String()
+		r.ID, r.fresh = model.NewID().String(), true
 	}
 	return r.ID
+}
+
+// time resolves a moment against the time in the id, so that a repeated command sends the same change.
+func (r *retriable) time(m moment) time.Time {
+	id, err := api.ParseID("id", r.id())
+	if err != nil {
+		return m.at(time.Now()) // the node refuses the id
+	}
+	return m.at(id.Timestamp())
+}
+
+// mayHaveCaused reports whether an earlier attempt may be the reason for which a dry run was refused,
+// as when the table that it dropped is not found.
+func (r *retriable) mayHaveCaused(err error) bool {
+	refusal := api.RefusalIn(err)
+	return !r.fresh && refusal != nil && slices.Contains([]model.Reason{model.NotFound, model.Precondition, model.Conflict}, refusal.Reason)
 }
 
 // failure says whether a change that failed may still have been saved.

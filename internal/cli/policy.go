@@ -41,7 +41,7 @@ func (c *policyRetention) Run(ctx context.Context, s *session) error {
 			Id: c.id(), Table: c.Table, Keep: durationpb.New(c.Keep), IfIndex: c.IfIndex, DryRun: dryRun,
 		})
 	}
-	if ok, err := c.allows(ctx, s, c.Table, "Keeping "+formatDuration(c.Keep), func() (rehearsal, error) { return set(true) }); !ok {
+	if ok, err := c.allows(ctx, s, &c.retriable, c.Table, "Keeping "+formatDuration(c.Keep), func() (rehearsal, error) { return set(true) }); !ok {
 		return err
 	}
 	saved, err := set(false)

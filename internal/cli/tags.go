@@ -1,6 +1,17 @@
 package cli
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
+
+var (
+	// A tag may be copied from line protocol, where a backslash escapes a comma, an equals sign or a space.
+	tagPair  = regexp.MustCompile(`(?s)^((?:\\=|[^=])+)=(.+)$`)
+	unescape = strings.NewReplacer(`\,`, ",", `\=`, "=", `\ `, " ").Replace
+	// secondPair finds, in a value, what could as well be another tag.
+	secondPair = regexp.MustCompile(`(?s)(?:^|[^\\]),.*[^\\]=`)
+)
 
 // tagFlags pick rows by their tags.
 type tagFlags struct {
@@ -11,10 +22,14 @@ type tagFlags struct {
 func (f tagFlags) tags() (map[string]string, error) {
 	tags := map[string]string{}
 	for _, pair := range f.Tag {
-		key, value, _ := strings.Cut(pair, "=")
-		if key == "" || value == "" {
+		parts := tagPair.FindStringSubmatch(pair)
+		if parts == nil {
 			return nil, usageError("--tag %q is not like KEY=VALUE", pair)
 		}
+		if secondPair.MatchString(parts[2]) {
+			return nil, usageError(`--tag %q could be two tags or one: give each tag its own --tag, or write \, for a comma in a value`, pair)
+		}
+		key, value := unescape(parts[1]), unescape(parts[2])
 		if _, repeated := tags[key]; repeated {
 			return nil, usageError("--tag %q is given twice, but a row has one value for it: run the command once for each", key)
 		}

@@ -22,6 +22,8 @@ func valueMappers() []kong.Option {
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), mapper(parseDuration)),
 		kong.TypeMapper(reflect.TypeFor[time.Time](), instant),
 		kong.TypeMapper(reflect.TypeFor[*time.Time](), instant),
+		kong.TypeMapper(reflect.TypeFor[moment](), mapper(parseMoment)),
+		kong.TypeMapper(reflect.TypeFor[*moment](), mapper(parseMoment)),
 		kong.NamedMapper("path", mapper(parsePath)),
 	}
 }
@@ -133,6 +135,19 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 		}
 	}
 	return time.Time{}, fmt.Errorf("%q is not a time: write it like 2027-01-31, \"2027-01-31 14:30\" (UTC), 2027-01-31T14:30:00+01:00, now or now-1h", text)
+}
+
+// moment is a time in a change. It stays as it was typed, since what "now" means depends on the change's id.
+type moment string
+
+func parseMoment(text string) (moment, error) {
+	_, err := parseTime(text, time.Now())
+	return moment(text), err
+}
+
+func (m moment) at(now time.Time) time.Time {
+	t, _ := parseTime(string(m), now) // parseMoment has checked it
+	return t
 }
 
 func optionalTime(t *time.Time) *timestamppb.Timestamp {

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -15,13 +14,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
-)
-
-// A change is large if it touches more than any of these.
-const (
-	largeFiles = 10_000
-	largeBytes = 100e9
-	largeShare = 10 // one file in this many of its table
 )
 
 // maintenanceService has the changes of api.MaintenanceService in this file, and its lists in work.go.
@@ -36,8 +28,7 @@ func (s maintenanceService) SetRetention(ctx context.Context, req *connect.Reque
 	order := &logpb.Order{Table: req.Msg.Table, IfIndex: req.Msg.IfIndex, Action: &logpb.Order_Set{Set: policy}}
 	res := &api.SetRetentionResponse{}
 	if req.Msg.DryRun {
-		cutoff := jobs.Cutoff(policy, time.Now().UnixNano())
-		res.Impact, err = s.impact(ctx, order, func(f *model.File) (touched, whole bool) { return f.Span.Max < cutoff, true })
+		res.Impact, err = s.rehearseRetention(ctx, order)
 	} else {
 		res.Index, err = s.order(ctx, req.Msg.Id, order)
 	}
@@ -65,8 +56,7 @@ func (s maintenanceService) Delete(ctx context.Context, req *connect.Request[api
 	order := &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_Delete{Delete: record}}
 	res := &api.DeleteResponse{}
 	if req.Msg.DryRun {
-		d := jobs.Preview(record)
-		res.Impact, err = s.impact(ctx, order, func(f *model.File) (touched, whole bool) { return d.Touches(f), d.Covers(f) })
+		res, err = s.rehearseDelete(ctx, order)
 	} else if res.Index, err = s.order(ctx, req.Msg.Id, order); err == nil {
 		// The delete is saved, so failing to see it here must not read as a refusal.
 		err = s.node.Replica().WaitApplied(ctx, res.Index)
@@ -161,32 +151,6 @@ func (s maintenanceService) order(ctx context.Context, idText string, order *log
 	}
 	at, err := s.node.Propose(ctx, command)
 	return at.Index, err
-}
-
-// impact reads every file of the order's table, from a view that holds all saved changes.
-func (s maintenanceService) impact(ctx context.Context, order *logpb.Order, affects func(*model.File) (touched, whole bool)) (*api.Impact, error) {
-	if err := jobs.ValidateOrder(order); err != nil {
-		return nil, err
-	}
-	view, _, err := s.node.Read(ctx, model.Freshness{Linearizable: true})
-	if err != nil {
-		return nil, err
-	}
-	impact := &api.Impact{}
-	for file := range view.Files(model.Selection{Table: order.Table, Span: model.AllTime()}) {
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		impact.TableFiles, impact.TableBytes = impact.TableFiles+1, impact.TableBytes+file.Bytes
-		if touched, whole := affects(&file); touched {
-			impact.Files, impact.Bytes = impact.Files+1, impact.Bytes+file.Bytes
-			if !whole {
-				impact.PartialFiles++
-			}
-		}
-	}
-	impact.Large = impact.Files > largeFiles || impact.Bytes > largeBytes || impact.Files*largeShare > impact.TableFiles
-	return impact, nil
 }
 
 func parseDuration(field string, d *durationpb.Duration) (nanos int64, err error) {

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -57,7 +60,7 @@ func TestADryRunCountsAndChangesNothing(t *testing.T) {
 	_, before := r.add("t", 20)
 	r.maintain("SetRetention", `{"table":"t","keep":"1s","dryRun":true}`, http.StatusOK, `"files":"20"`, `"large":true`)
 	r.maintain("Delete", `{"table":"t","minTime":"1970-01-01T00:00:00Z","maxTime":"1970-01-01T00:00:00Z","tags":{"a":"b"},"dryRun":true}`,
-		http.StatusOK, `"files":"1"`, `"partialFiles":"1"`, `"tableFiles":"20"}`) // and so not large
+		http.StatusOK, `"files":"1"`, `"partialFiles":"1"`, `"tableFiles":"20"`)
 	if r.solo.replica.Position() != before {
 		t.Error("a dry run reached the log")
 	}
@@ -84,4 +87,23 @@ func TestPoliciesAreGuardedListedAndRecorded(t *testing.T) {
 	r.maintain("ReleaseSweep", `{"id":"ID"}`, http.StatusOK)
 	r.maintain("ListOrders", `{}`, http.StatusOK,
 		"set retention: keep 1m0s", "set rollup", "pause retention", "resume retention", "clear rollup", `\"d\"=\"4\"`, "hold the sweep", "release the sweep")
+}
+
+func TestTheGuardCountsDataAndNotFiles(t *testing.T) {
+	r := start(t)
+	change := adding("t", 30)
+	for i := range change.Add {
+		change.Add[i].Rows, change.Add[i].Bytes = 1, 1000
+	}
+	change.Add[0].Rows = 200_000
+	_, err := r.node.Commit(t.Context(), change)
+	r.check(err)
+	const dryRun = `{"table":"t","minTime":"1970-01-01T00:00:00.00000000%dZ","maxTime":"1970-01-01T00:00:00.00000000%dZ","dryRun":true}`
+	r.maintain("Delete", fmt.Sprintf(dryRun, 0, 0), http.StatusOK, `"files":"1"`, `"rows":"200000"`, `"large":true`)
+	res, err := api.NewMaintenanceServiceClient(http.DefaultClient, r.url).Delete(t.Context(), connect.NewRequest(&api.DeleteRequest{
+		Table: "t", MinTime: api.TimeOf(1), MaxTime: api.TimeOf(2), DryRun: true,
+	}))
+	if r.check(err); res.Msg.Impact.Large {
+		t.Errorf("two rows are a large change: %v", res.Msg)
+	}
 }
