@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -60,6 +61,7 @@ func TestTokensCarryRightsAndNames(t *testing.T) {
 }
 
 func TestRevokingANodeCutsItsOpenLinks(t *testing.T) {
+	need.Long(t)
 	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
 	reader := c.Nodes(model.Reader)[0]
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/model"
@@ -38,6 +39,7 @@ func (c cluster) litter() (keys []string) {
 }
 
 func TestObjectsThatKeelsonDidNotWriteBreakNothing(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := cluster{localtest.New(t, local.Config{Writers: 3, Flags: append([]string{"--id-horizon", "10s"}, shortGrace...)}), t}
 	c.check(c.StartBucket(c.ctx()))

@@ -10,10 +10,12 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestWithNoMajorityChangesAreRefusedAndReadersServe(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1})
 	reader, survivor := c.Nodes(model.Reader)[0], c.leader()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -32,6 +33,7 @@ func TestTheCatalogOutlastsABucketOutage(t *testing.T) {
 }
 
 func TestAClusterResumesAfterEveryProcessIsKilled(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1, Compactors: 1})
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")

@@ -16,12 +16,14 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // TestAProductionClusterNeedsNoMoreThanItsBucketPolicies runs every kind of maintenance under TLS,
 // and then holds each bucket request against the policy that is shipped for its sender's role.
 func TestAProductionClusterNeedsNoMoreThanItsBucketPolicies(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c, proxy := startBehindProxy(t, local.Config{Writers: 3, Readers: 1, Compactors: 1, TLS: true, Flags: shortGrace})
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/recovery"
@@ -64,6 +65,7 @@ func (c cluster) awaitCleanAudit(phrases ...string) {
 }
 
 func TestRunbookEveryWritersDiskIsLost(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1})
 	reader := c.Nodes(model.Reader)[0]
@@ -100,6 +102,7 @@ func TestRunbookEveryWritersDiskIsLost(t *testing.T) {
 }
 
 func TestRunbookMajorityIsLost(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1, TLS: true})
 	points := readings(hoursAgo(1), 20)
@@ -122,6 +125,7 @@ func TestRunbookMajorityIsLost(t *testing.T) {
 
 // The cluster runs on through later terms, and deletes an object that the backup lists.
 func TestRunbookRestoreAnOldBackup(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1, Flags: append([]string{"--id-horizon", "10s"}, shortGrace...)})
 	kept, deleted := c.uploaded("t"), c.uploaded("t")

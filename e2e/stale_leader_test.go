@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -44,6 +45,7 @@ func TestAStaleLeaderTouchesNothingLive(t *testing.T) {
 }
 
 func TestAStaleLeaderTouchesNothingLiveOnSeaweedFS(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	seaweed := buckettest.SeaweedFS(t)
 	for i, s := range steps {

@@ -33,6 +33,7 @@ func TestAShortRunWithFaultsKeepsEveryPromise(t *testing.T) {
 }
 
 func TestARunningClusterIsCheckedOverTLS(t *testing.T) {
+	need.Long(t)
 	c := localtest.Start(t, local.Config{Writers: 3, Readers: 1, TLS: true, Flags: []string{"--delete-grace", "3s"}})
 	for name, value := range c.Store.Env() {
 		t.Setenv(name, value)

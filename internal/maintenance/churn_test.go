@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -39,6 +40,7 @@ func flaky(seed uint64) option {
 
 // Deposed leaders are never stopped, and their commands still reach the log.
 func TestEveryAnswerIsRightUnderChurn(t *testing.T) {
+	need.Long(t)
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			scenario(t, func(c *cluster) {

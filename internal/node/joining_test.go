@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -179,6 +180,7 @@ func TestACorrectedNumberOfWritersHoldsUntilTheClusterHasFormed(t *testing.T) {
 }
 
 func TestADamagedDirectoryStaysUntilTheClusterSavesWithoutIt(t *testing.T) {
+	need.Long(t)
 	for _, part := range []string{"log", "snapshot", "identity.json"} {
 		t.Run(part, func(t *testing.T) {
 			c := newCluster(t, 3)

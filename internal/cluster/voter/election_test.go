@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -212,6 +213,7 @@ func TestFollowersThatWakeFromAPauseBlameNobody(t *testing.T) {
 }
 
 func TestPatienceFitsTheJitterSeen(t *testing.T) {
+	need.Long(t)
 	withEachBucket(t, writers(3), func(_ *testing.T, s *sim.Script, ledger time.Duration) {
 		leader, followers := s.Writers()
 		for _, stall := range []time.Duration{60 * ms, 100 * ms, 180 * ms, 300 * ms} { // The last three would cost an election each.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -146,6 +147,7 @@ func cutPowerBehindASnapshot(t *testing.T, seed uint64, sync, after time.Duratio
 }
 
 func TestADroppedTailCostsNoSoundDisk(t *testing.T) {
+	need.Long(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, old := staleTail(t, seed)
@@ -161,6 +163,7 @@ func TestADroppedTailCostsNoSoundDisk(t *testing.T) {
 
 // If the tail came back into the log of a writer that then leads, a follower would get it as committed.
 func TestADroppedTailIsFedToNoFollower(t *testing.T) {
+	need.Long(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, old := staleTail(t, seed)

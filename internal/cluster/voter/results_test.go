@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
 
@@ -31,6 +32,7 @@ func TestAFollowerThatRestartsDuringASharedFaultDoesNotLookBetter(t *testing.T) 
 }
 
 func TestABucketThatIsFlakyForAllMovesNothing(t *testing.T) {
+	need.Long(t)
 	for _, down := range []int{0, 1} {
 		for _, trouble := range []float64{0.02, 0.1, 0.3} {
 			t.Run(fmt.Sprint(down, "down/", trouble), func(t *testing.T) {
@@ -80,6 +82,7 @@ func TestALeaderWhoseOwnLinksAreNarrowGivesWay(t *testing.T) {
 }
 
 func TestDisksThatAreSlowForAllMoveNothing(t *testing.T) {
+	need.Long(t)
 	for _, sync := range []time.Duration{100 * ms, 400 * ms, time.Second} {
 		for _, n := range []int{3, 5} {
 			t.Run(fmt.Sprint(n, "/", sync), func(t *testing.T) {

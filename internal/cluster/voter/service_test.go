@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -136,6 +137,7 @@ func TestAWriterThatHearsAMajorityAndCannotWinBarsNoElection(t *testing.T) {
 }
 
 func TestRestartingAFollowerCostsNoTerm(t *testing.T) {
+	need.Long(t)
 	for _, size := range []struct{ writers, down int }{{3, 0}, {5, 0}, {5, 1}, {3, 1}, {5, 2}} {
 		for how, end := range map[string]func(*sim.Node){"crash": (*sim.Node).Crash, "power": (*sim.Node).PowerOff, "stop": (*sim.Node).Terminate} {
 			t.Run(fmt.Sprintf("%d of %d down, %s", size.down, size.writers, how), func(t *testing.T) {
@@ -196,6 +198,7 @@ func TestALargeChangeCrossesANarrowLinkOnce(t *testing.T) {
 }
 
 func TestABucketThatThrottlesEveryoneMovesNoLead(t *testing.T) {
+	need.Long(t)
 	for _, share := range []float64{0.5, 0.7, 0.85, 0.95} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(share, "/", seed), func(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 func small(scenarios ...string) Options {
@@ -28,6 +30,7 @@ func figure(t *testing.T, report Report, scenario, name string) float64 {
 }
 
 func TestPlantedWrongAnswersAreCaught(t *testing.T) {
+	need.Long(t)
 	for b, complaint := range map[bug]string{
 		losesOneChange: "the saved changes make", keepsRemoved: "the saved changes make", addsTwice: "the saved changes make",
 		altersFile: "the saved changes make", overstatesIndex: "the saved changes make", ignoresMinIndex: "when asked for",
@@ -44,6 +47,7 @@ func TestPlantedWrongAnswersAreCaught(t *testing.T) {
 }
 
 func TestRightAnswersPass(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	options := small("steady", "listing", "cold", "churn", "ladder", "freeze")
 	options.Files, options.Duration = 5000, time.Second

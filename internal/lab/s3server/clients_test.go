@@ -20,6 +20,7 @@ import (
 
 // The AWS CLI sends checksums in headers over HTTP, and in aws-chunked trailers over HTTPS.
 func TestAWSCLI(t *testing.T) {
+	need.Long(t)
 	for scheme, start := range map[string]func(*httptest.Server){"http": (*httptest.Server).Start, "https": (*httptest.Server).StartTLS} {
 		t.Run(scheme, func(t *testing.T) {
 			c := newOutsideClient(t, "aws", start)

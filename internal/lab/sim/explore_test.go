@@ -119,6 +119,7 @@ func TestReplay(t *testing.T) {
 }
 
 func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
+	need.Long(t)
 	var previous uint64
 	for seed := range uint64(12) {
 		var traces [2]strings.Builder
