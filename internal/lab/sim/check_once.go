@@ -246,9 +246,12 @@ func (c *Cluster) checkSealed(term uint64) {
 
 // checkDelete sees each delete as it reaches the bucket.
 func (c *Cluster) checkDelete(from *Node, keys []string) {
-	view := c.View()
 	c.tracef(from.Name, "deletes %v", keys)
 	for _, key := range keys {
+		if strings.HasPrefix(key, "_keelson/probe/") {
+			continue // a probe may come before there is a cluster
+		}
+		view := c.View()
 		delete(c.history.records, key)
 		switch buried, file := c.data.buried[key]; {
 		case file && buried == 0, key == maintenance.HeadKey, slices.Contains(view.Jobs().Checkpoint().GetKeys(), key):

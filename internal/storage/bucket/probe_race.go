@@ -13,8 +13,8 @@ import (
 // right for one request at a time, and lets an old term back into the head. Only requests that overlap
 // show that, so each condition is raced on several keys, with bodies that take a while to store.
 const (
-	racesOfEach = 2
-	racers      = 3
+	racesOfEach = 3
+	racers      = 2
 	raceBytes   = 32 << 10
 )
 
@@ -66,7 +66,7 @@ func (p probe) race(ctx context.Context, key, etag, condition string) error {
 	}
 	switch {
 	case won > 1:
-		return unfit("%d overlapping PUTs with %s all succeeded, so its conditions are not atomic", won, condition)
+		return unfit("two overlapping PUTs with %s both succeeded, so its conditions are not atomic", condition)
 	case won == 0 || lost == 0:
 		return failure
 	}
