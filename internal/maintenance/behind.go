@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -49,7 +50,7 @@ func (l *leader) whyBehind(view *state.View, holdups []holdup) string {
 			return describeFailure(setback.Job, setback.Failure)
 		}
 	}
-	if job := l.blockedDelete(view); job != nil {
+	if job := l.blocked.Load(); job != nil {
 		return describeFailure(job, "this node cannot read files that it must rewrite")
 	}
 	return ""
@@ -113,11 +114,11 @@ func stillDue(view *state.View, job *logpb.Job) bool {
 	}
 	switch t := view.Jobs().Table(job.Table); job.Kind {
 	case jobs.Retention:
-		return active(t.Retention) && t.Retention.Index == job.Cause
+		return plan.Active(t.Retention) && t.Retention.Index == job.Cause
 	case jobs.Rollup:
-		return active(t.Rollup) && t.Rollup.Index == job.Cause && t.InputIndex(jobs.SpanOf(job)) != 0
+		return plan.Active(t.Rollup) && t.Rollup.Index == job.Cause && t.InputIndex(jobs.SpanOf(job)) != 0
 	case jobs.Delete:
-		return findDelete(view, job) != nil
+		return plan.DeleteOf(view, job) != nil
 	case jobs.Collection:
 		for oldest := range view.Jobs().Tombstones() {
 			return int64(oldest.Number) <= job.MaxTime

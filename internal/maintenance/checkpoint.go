@@ -49,12 +49,12 @@ func checkpointDue(view *state.View) bool {
 }
 
 // checkpoint writes what has changed since the last checkpoint.
-func (l *leader) checkpoint(ctx context.Context, _ string, _ *lane) time.Duration {
+func (l *leader) checkpoint(ctx context.Context) time.Duration {
 	view := l.Replica.View()
 	if !checkpointDue(view) || len(l.obstacles(view, jobs.Checkpoint, "")) > 0 {
 		return idleRest
 	}
-	job := l.newJob(jobs.Checkpoint, "", model.Span{}, 0)
+	job := l.newJob(jobs.Checkpoint, "", model.Span{})
 	base, strays, failure := l.checkpointer.findBase(ctx, view)
 	if failure != nil {
 		// As a failed job it backs off, and is shown to the operator.

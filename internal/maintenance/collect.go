@@ -21,12 +21,12 @@ const (
 )
 
 // collect deletes a second's worth of the objects whose grace has passed.
-func (l *leader) collect(ctx context.Context, _ string, _ *lane) time.Duration {
+func (l *leader) collect(ctx context.Context) time.Duration {
 	start, view := l.Runtime.Now(), l.Replica.View()
 	if len(l.obstacles(view, jobs.Collection, "")) > 0 {
-		return obstacleRest
+		return idleRest
 	}
-	job := l.newJob(jobs.Collection, "", model.Span{}, 0)
+	job := l.newJob(jobs.Collection, "", model.Span{})
 	var keys []string
 	reading := readingSince(view)
 	for tombstone := range view.Jobs().Tombstones() {

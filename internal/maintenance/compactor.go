@@ -170,7 +170,7 @@ func (c *compactor) pick(view *state.View, table string, hour shardHour) (inputs
 
 // claim starts a merge, which takes over the caller's permit, unless the claim is refused.
 func (c *compactor) claim(ctx context.Context, view *state.View, inputs []model.File) bool {
-	job := c.newJob(jobs.Compaction, inputs[0].Table, jobs.HullOf(inputs), 0)
+	job := c.newJob(jobs.Compaction, inputs[0].Table, jobs.HullOf(inputs))
 	job.Shard = inputs[0].Shard
 	c.reserve(job, job.Table, job.Shard)
 	claimed, err := c.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_Claim{Claim: job}})
@@ -194,10 +194,10 @@ func (c *compactor) prepareMerge(ctx context.Context, claimed *state.View, readI
 		}
 		e.result.Rewritten = append(e.result.Rewritten, jobs.InputOf(file))
 	}
-	output, err := c.rewrite(ctx, job, jobs.Lease, inputs...)
+	outputs, _, err := c.rewrite(ctx, call{job, jobs.Lease, job.Shard, job.Outputs}, model.RewriteTask{Inputs: inputs})
 	if err != nil {
-		return effects{failure: err}
+		return effects{failure: err, streamed: outputs.streamed}
 	}
-	e.addOutput(job.Outputs[0], job.Shard, output)
+	e.add(outputs)
 	return e
 }

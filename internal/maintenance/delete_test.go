@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -20,7 +21,7 @@ func TestADeleteHidesAtOnceAndThenRewrites(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		var old []model.File
 		want := []int{-1}
-		for i := range 3 * maxRewrites {
+		for i := range 3 * plan.MaxRewrites {
 			old = append(old, c.write("raw", point(time.Duration(i), "a", 100), point(time.Duration(i), "b", i)))
 			want = append(want, i)
 		}
@@ -90,7 +91,7 @@ func TestADeleteDropsWholeForeignFilesAndStaysPendingOnTheRest(t *testing.T) {
 func TestAnUnreadableFileHoldsUpOnlyItsOwnRewrite(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		var files []model.File
-		for i := range 2 * maxRewrites {
+		for i := range 2 * plan.MaxRewrites {
 			files = append(files, c.write("raw", point(time.Duration(i), "a", 1), point(time.Duration(i), "b", 1)))
 		}
 		c.delete("raw", model.AllTime(), "a")

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,11 +13,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// maxExecuting bounds the calls to the executor that a leader or a compactor waits for.
-	maxExecuting = 32
-	executeLimit = 10 * time.Minute
-)
+// executeLimit is how long a leader waits for one call to the executor.
+const executeLimit = 10 * time.Minute
 
 // callLimit is the number of abandoned calls at which no new one starts: for one table, and for all.
 // Each holds a goroutine and its memory until the executor returns, which may be never.
@@ -52,59 +50,76 @@ func (c *calls) count(table string, change int) {
 	}
 }
 
-type executorCall func(context.Context, model.Objects) (model.Output, error)
+// call is one use of the executor, which may put out a file for each of its keys.
+type call struct {
+	job   *logpb.Job
+	limit time.Duration
+	shard string
+	keys  []string
+}
+
+type executorCall func(context.Context, model.Objects, model.Sink) (model.Rewritten, error)
 
 // execute calls the executor in a task of its own, and abandons the call when ctx or the time limit
 // ends. A call that ignores its context would otherwise keep this term's maintenance from returning,
-// and so the next term's from starting. It is safe to leave behind, because it can only read.
-func (w *worker) execute(ctx context.Context, job *logpb.Job, limit time.Duration, call executorCall) (model.Output, error) {
-	if err := w.executing.Acquire(ctx); err != nil {
-		return model.Output{}, err
+// and so the next term's from starting. It is safe to leave behind, because its sink is closed.
+func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, model.Rewritten, error) {
+	table := c.job.Table
+	if err := errors.Join(ctx.Err(), w.calls.admit(table, w.callLimit)); err != nil {
+		return made{}, model.Rewritten{}, err
 	}
-	defer w.executing.Release()
-	if err := errors.Join(ctx.Err(), w.calls.admit(job.Table, w.callLimit)); err != nil {
-		return model.Output{}, err
-	}
-	ctx, cancel := w.Runtime.WithTimeout(ctx, limit)
+	ctx, cancel := w.Runtime.WithTimeout(ctx, c.limit)
 	defer cancel()
-	step := w.progress.beginCall(job)
+	step := w.progress.beginCall(c.job)
 	defer step.end()
+	sink := w.newSink(ctx, c.job, step, c.shard, c.keys)
 
-	var output model.Output
+	var account model.Rewritten
 	var failure error
 	var parted atomic.Bool // set by the first to leave, the call or its caller
 	returned := w.Runtime.NewSignal()
 	w.Runtime.NewGroup().Go(func() {
 		defer returned.Raise()
-		if output, failure = guarded(ctx, &watchedObjects{Objects: w.Objects, step: step}, call); parted.Swap(true) {
-			w.calls.count(job.Table, -1)
+		if account, failure = guarded(ctx, &watchedObjects{Objects: w.Objects, step: step}, sink, do); parted.Swap(true) {
+			w.calls.count(table, -1)
 		}
 	})
-	if err := returned.Wait(ctx); err != nil {
+	late := returned.Wait(ctx)
+	outputs, unsent := sink.close()
+	if late != nil {
 		if !parted.Swap(true) {
-			w.calls.count(job.Table, 1)
+			w.calls.count(table, 1)
 		}
-		return model.Output{}, fmt.Errorf("the executor did not return: %w", err)
+		return outputs, model.Rewritten{}, fmt.Errorf("the executor did not return: %w", late)
 	}
 	step.advance(0) // for the calls that were queued behind it
-	return output, failure
+	return outputs, account, cmp.Or(failure, unsent)
 }
 
 // guarded keeps a panic on one file from stopping other work.
-func guarded(ctx context.Context, objects model.Objects, call executorCall) (output model.Output, err error) {
+func guarded(ctx context.Context, objects model.Objects, sink model.Sink, do executorCall) (account model.Rewritten, err error) {
 	defer func() {
 		if problem := recover(); problem != nil {
 			err = fmt.Errorf("the executor panicked: %v", problem)
 		}
 	}()
-	return call(ctx, objects)
+	return do(ctx, objects, sink)
 }
 
-// rewrite copies the visible rows of files into one.
-func (w *worker) rewrite(ctx context.Context, job *logpb.Job, limit time.Duration, inputs ...model.File) (model.Output, error) {
-	return w.execute(ctx, job, limit, func(ctx context.Context, objects model.Objects) (model.Output, error) {
-		return w.Executor.Rewrite(ctx, objects, inputs)
+// rewrite copies the visible rows of files, and fails unless the executor's account of them adds up.
+func (w *worker) rewrite(ctx context.Context, c call, task model.RewriteTask) (made, model.Rewritten, error) { //nolint:unparam // level 3 records the account
+	task.Budget.Files = len(c.keys)
+	outputs, account, err := w.execute(ctx, c, func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
+		return w.streamer.StreamRewrite(ctx, objects, task, sink)
 	})
+	switch {
+	case err != nil:
+	case account.Unchanged && (!task.OnlyIfHidden || len(outputs.records) > 0):
+		err = errors.New("the executor calls files unchanged that it was to copy, or has copied")
+	default:
+		err = account.Check(task.Inputs, outputs.outputs)
+	}
+	return outputs, account, err
 }
 
 // watchedObjects takes each read that succeeds for a sign of life. All that a call has read adds to

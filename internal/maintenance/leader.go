@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -25,20 +26,17 @@ type leader struct {
 	// stop ends every task, with the reason.
 	stop  context.CancelCauseFunc
 	tasks machine.Group
-	// changed is released when there may be something new to plan.
-	changed machine.Semaphore
+	// blocked is a pending delete whose last pass met files that this node cannot read, or nil.
+	blocked atomic.Pointer[logpb.Job]
 
-	// Only the lane of their kind uses these.
+	// Only the chore of their kind uses these.
 	collectRate  int
 	sweeper      sweeper
 	checkpointer checkpointer
 
-	mu    sync.Mutex // never held across a call that blocks
-	lanes map[laneKey]*lane
+	mu sync.Mutex // never held across a call that blocks
 	// owned holds the ids of the jobs that a task is responsible for, and whether each has stalled.
 	owned map[model.ID]bool
-	// blocked holds the deletes whose last pass met files that this node cannot read.
-	blocked []*logpb.Job
 }
 
 func newLeader(w *Runner, term Term) *leader {
@@ -47,12 +45,11 @@ func newLeader(w *Runner, term Term) *leader {
 		runner:      w,
 		term:        term,
 		tasks:       w.deps.Runtime.NewGroup(),
-		changed:     w.deps.Runtime.NewSemaphore(1),
 		collectRate: firstCollectRate,
-		lanes:       make(map[laneKey]*lane),
 		owned:       make(map[model.ID]bool),
 	}
 	l.fence = newFence(w.deps, term, l.progress)
+	l.gate = l.passGate
 	l.sweeper.worker, l.checkpointer.worker = &l.worker, &l.worker
 	return l
 }
@@ -69,8 +66,10 @@ func (l *leader) run(ctx context.Context) error {
 		return err
 	}
 	l.tasks.Go(func() { l.ensureGate(ctx) })
-	l.tasks.Go(func() { l.follow(ctx) })
-	l.plan(ctx)
+	for _, chore := range []func(context.Context) time.Duration{l.collect, l.sweep, l.checkpoint} {
+		l.tasks.Go(func() { l.repeat(ctx, chore) })
+	}
+	l.schedule(ctx)
 	return context.Cause(ctx)
 }
 
@@ -85,7 +84,7 @@ func (l *leader) halt(ctx context.Context, cause error) {
 	}
 }
 
-// prepare computes a job's effects from a view that holds the job. It may only read.
+// prepare computes a job's effects from a view that holds the job.
 type prepare func(ctx context.Context, view *state.View, job *logpb.Job) effects
 
 // do takes one job through all of its steps. It returns nil if the job has landed.
@@ -116,7 +115,7 @@ func (l *leader) intend(ctx context.Context, batch ...*logpb.Job) (*state.View, 
 }
 
 // carryOut gates, acts and lands a job that has been intended. It prepares during the gate, which
-// is safe because preparing writes nothing.
+// is safe because preparing writes nothing until the gate is passed.
 func (l *leader) carryOut(ctx context.Context, view *state.View, id []byte, prepare prepare) error {
 	defer l.disown(id)
 	job := view.Jobs().Job(id)
@@ -134,12 +133,20 @@ func (l *leader) carryOut(ctx context.Context, view *state.View, id []byte, prep
 	return l.finish(ctx, job, prepared)
 }
 
-func (l *leader) gate(ctx context.Context, index uint64) error {
+func (l *leader) passGate(ctx context.Context, index uint64) error {
+	if l.fence.passed.Load() >= index {
+		return nil // without waiting for a swap that later jobs need
+	}
 	err := l.fence.pass(ctx, index)
 	if err != nil {
 		l.stop(err)
 	}
 	return err
+}
+
+// obstacles returns the jobs that a chore's next one must not collide with.
+func (l *leader) obstacles(view *state.View, kind jobs.Kind, table string) []*logpb.Job {
+	return view.Jobs().Obstacles(kind, table, l.term.Term(), clockOf(view))
 }
 
 func (l *leader) own(id []byte) {
@@ -170,10 +177,4 @@ func (l *leader) markStalled(id []byte) bool {
 		l.owned[model.ID(id)] = true
 	}
 	return owned && !stalled
-}
-
-func (l *leader) hasStalled(id []byte) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.owned[model.ID(id)]
 }

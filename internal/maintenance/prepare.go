@@ -3,11 +3,8 @@ package maintenance
 import (
 	"context"
 	"errors"
-	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -16,20 +13,32 @@ import (
 
 var errNoExecutor = errors.New("this node can read no file")
 
-// prepareAgain computes what a job that has failed would do to the bucket now. It only reads, and
-// needs no more than the job's record, so any writer can call it.
+// prepare computes the effects of a table's job, from a view that holds its record.
+func (w *worker) prepare(ctx context.Context, view *state.View, record *logpb.Job, job *plan.Job) effects {
+	switch record.Kind {
+	case jobs.Rollup:
+		return w.prepareRollup(ctx, view, record, job.Budget)
+	case jobs.Delete:
+		return w.prepareRewrites(ctx, view, record, job)
+	default:
+		return effects{result: &logpb.JobResult{Dropped: inputsOf(job.Drop)}}
+	}
+}
+
+// prepareAgain computes what a job that has failed would do to the bucket now. It needs no more than
+// the job's record, so any writer can call it.
 func (w *worker) prepareAgain(ctx context.Context, view *state.View, job *logpb.Job) effects {
 	switch job.Kind {
-	case jobs.Rollup:
+	case jobs.Rollup, jobs.Delete:
 		if w.Executor == nil {
 			return effects{failure: errNoExecutor}
 		}
-		job = proto.CloneOf(job)
-		job.Outputs = nil
-		w.reserve(job, view.Jobs().Table(job.Table).Rollup.GetInto(), model.RollupShard)
-		return w.prepareRollup(ctx, view, job)
-	case jobs.Delete:
-		return w.prepareFirstRewrites(ctx, view, job)
+		again, err := plan.Again(view, job, w.streamer)
+		if again == nil {
+			return effects{failure: err}
+		}
+		w.reserveFor(again)
+		return w.prepare(ctx, view, again.Record, again)
 	case jobs.Collection:
 		for oldest := range view.Jobs().Tombstones() {
 			return effects{deletes: []string{oldest.Key}}
@@ -44,35 +53,17 @@ func (w *worker) prepareAgain(ctx context.Context, view *state.View, job *logpb.
 	return effects{}
 }
 
-// prepareFirstRewrites rewrites the first files that a delete still touches. A pass goes in the same
-// order and lands what it can, so those are the ones that it has failed at.
-func (w *worker) prepareFirstRewrites(ctx context.Context, view *state.View, job *logpb.Job) effects {
-	d := findDelete(view, job)
-	if d == nil {
-		return effects{}
+// reserveFor gives a job that is not open yet fresh keys for its outputs.
+func (w *worker) reserveFor(job *plan.Job) {
+	job.Record.Outputs = nil
+	for _, place := range job.Outputs {
+		w.reserve(job.Record, place.Table, place.Shard)
 	}
-	var files []model.File
-	var unreadable error
-	for file := range view.Files(model.Selection{Table: job.Table, Shard: d.Record.Shard, Span: d.Span}) {
-		switch {
-		case !d.Touches(&file) || d.Covers(&file):
-		case w.owns(file):
-			files = append(files, file)
-		default:
-			unreadable = fmt.Errorf("%s cannot read file %s", w.Node, file.Key)
-		}
-		if len(files) == maxRewrites {
-			break
-		}
+}
+
+func inputsOf(files []model.File) (inputs []*logpb.JobResult_Input) {
+	for _, file := range files {
+		inputs = append(inputs, jobs.InputOf(file))
 	}
-	if len(files) == 0 {
-		return effects{failure: unreadable}
-	}
-	e := effects{uploads: make([]object, len(files))}
-	e.failure = machine.Each(w.Runtime, files, func(i int, file model.File) error {
-		output, err := w.rewrite(ctx, job, executeLimit, file)
-		e.uploads[i] = object{w.Executor.Key(file.Table, file.Shard, w.newID()), output.Body}
-		return err
-	})
-	return e
+	return inputs
 }

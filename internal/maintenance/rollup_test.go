@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -233,8 +234,30 @@ func TestManyUnreadableWindowsCostLittleAndHoldUpNoOther(t *testing.T) {
 		c.await("sums", 1)
 		time.Sleep(time.Minute)
 		c.equal("runs", len(c.runs(jobs.Rollup)), 1)
-		c.equal("windows that are named", len(c.setbacks()), maxNamed)
-		if proposals := len(leader.answers("propose")); proposals > 20*maxNamed {
+		var named time.Duration
+		for _, setback := range c.setbacks() {
+			named += time.Duration(setback.Job.MaxTime + 1 - setback.Job.MinTime)
+		}
+		c.equal("windows that are named", named, 1999*time.Minute)
+		if proposals := len(leader.answers("propose")); proposals > 20*plan.MaxNamed || len(c.setbacks()) > plan.MaxNamed {
+			t.Errorf("the leader made %d proposals, and %d setbacks", proposals, len(c.setbacks()))
+		}
+	})
+}
+
+func TestOnlyAFewScatteredUnreadableWindowsAreNamed(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		for minute := -2000 * time.Minute; minute < 0; minute += 2 * time.Minute {
+			c.add(foreign("raw", minute, minute))
+		}
+		c.write("raw", point(-501*time.Minute, "a", 1))
+		leader := c.elect()
+		c.await("sums", 1)
+		time.Sleep(time.Minute)
+		c.equal("runs", len(c.runs(jobs.Rollup)), 1)
+		c.equal("windows that are named", len(c.setbacks()), plan.MaxNamed)
+		if proposals := len(leader.answers("propose")); proposals > 20*plan.MaxNamed {
 			t.Errorf("the leader made %d proposals", proposals)
 		}
 	})

@@ -47,10 +47,11 @@ func sweepDue(view *state.View) bool {
 }
 
 // sweep lists the next part of the bucket, and condemns the orphans in it.
-func (l *leader) sweep(ctx context.Context, _ string, _ *lane) time.Duration {
-	if len(l.obstacles(l.Replica.View(), jobs.Sweep, "")) == 0 {
-		_ = l.do(ctx, l.newJob(jobs.Sweep, "", model.Span{}, 0), l.sweeper.prepare) // the next turn tries again
+func (l *leader) sweep(ctx context.Context) time.Duration {
+	if view := l.Replica.View(); !sweepDue(view) || len(l.obstacles(view, jobs.Sweep, "")) > 0 {
+		return idleRest
 	}
+	_ = l.do(ctx, l.newJob(jobs.Sweep, "", model.Span{}), l.sweeper.prepare) // the next turn tries again
 	return time.Second
 }
 

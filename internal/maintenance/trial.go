@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -55,8 +56,8 @@ func undoneWork(view *state.View) (found []undone) {
 	}
 	for t := range view.Jobs().Tables() {
 		for _, d := range t.Deletes {
-			if waitsForForeign(&d) {
-				add(jobOfDelete(t.Name, &d))
+			if d.Record.Foreign > 0 {
+				add(plan.RecordOf(t.Name, &d))
 			}
 		}
 	}

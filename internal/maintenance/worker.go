@@ -25,7 +25,10 @@ type worker struct {
 	progress  *progress
 	calls     *calls
 	callLimit callLimit
-	executing machine.Semaphore
+	// streamer is the Executor, and nil if that is.
+	streamer model.Streamer
+	// gate returns once the job that was opened at an index may write.
+	gate func(ctx context.Context, index uint64) error
 	// resent is set if the log may commit a command twice, as it does across a change of leader.
 	resent bool
 }
@@ -33,7 +36,8 @@ type worker struct {
 func newWorker(deps Deps, log Log, calls *calls) worker {
 	return worker{
 		Deps: deps, log: log, progress: newProgress(deps.Runtime),
-		calls: calls, callLimit: workLimit, executing: deps.Runtime.NewSemaphore(maxExecuting),
+		calls: calls, callLimit: workLimit, streamer: model.StreamerOf(deps.Executor),
+		gate: func(context.Context, uint64) error { return nil },
 	}
 }
 
@@ -47,6 +51,10 @@ type effects struct {
 	paced bool
 	// write, if set, uploads objects that are too large to hold at once.
 	write func(context.Context, *logpb.Job) error
+	// splits is set if the job can be planned again in parts, so that being too large is no failure.
+	splits bool
+	// streamed is set if uploads began while the job was being prepared.
+	streamed bool
 	// failure is recorded even if part of the work lands.
 	failure error
 }
@@ -54,18 +62,6 @@ type effects struct {
 type object struct {
 	key  string
 	body []byte
-}
-
-// addOutput arranges for what an executor made, if anything, to be uploaded and registered.
-func (e *effects) addOutput(key, shard string, output model.Output) {
-	if len(output.Body) == 0 {
-		return
-	}
-	e.uploads = append(e.uploads, object{key, output.Body})
-	e.result.Outputs = append(e.result.Outputs, &logpb.JobResult_Output{
-		Key: key, Shard: shard, MinTime: output.Span.Min, MaxTime: output.Span.Max,
-		Rows: output.Rows, Bytes: uint64(len(output.Body)), Meta: output.Meta,
-	})
 }
 
 // errNotLanded ends a job that has no result and has not failed: its plan is out of date.
@@ -77,7 +73,15 @@ var errResultRefused = errors.New("the log refused the result")
 // finish acts and lands, or else closes the job. It returns nil if the result has landed.
 func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 	if e.result == nil {
-		w.close(ctx, job, e.failure)
+		failure := e.failure
+		if e.splits && errors.Is(failure, model.ErrTooLarge) {
+			failure = nil
+		}
+		if e.streamed {
+			w.abandon(ctx, job, failure)
+		} else {
+			w.close(ctx, job, failure)
+		}
 		return errors.Join(errNotLanded, e.failure)
 	}
 	if err := w.act(ctx, job, e); err != nil {
@@ -177,8 +181,8 @@ func (w *worker) newID() model.ID {
 	return ulid.MustNew(ulid.Timestamp(time.Unix(0, w.Replica.View().Clock().Wall)), w.Runtime)
 }
 
-func (w *worker) newJob(kind jobs.Kind, table string, span model.Span, cause uint64) *logpb.Job {
-	return &logpb.Job{Id: w.newID().Bytes(), Kind: kind, Node: w.Node, Table: table, MinTime: span.Min, MaxTime: span.Max, Cause: cause}
+func (w *worker) newJob(kind jobs.Kind, table string, span model.Span) *logpb.Job {
+	return &logpb.Job{Id: w.newID().Bytes(), Kind: kind, Node: w.Node, Table: table, MinTime: span.Min, MaxTime: span.Max}
 }
 
 // reserve adds a fresh key to a job that is not open yet.

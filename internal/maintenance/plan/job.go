@@ -1,0 +1,79 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Job is a piece of work that lands by itself.
+type Job struct {
+	// Record lacks what the leader adds: an id, its own name and the keys.
+	Record *logpb.Job
+	// Outputs says for which files keys are to be reserved.
+	Outputs []Place
+	// Budget is for a rollup's call to the executor. Its Memory is charged for any job.
+	Budget model.Budget
+
+	// Drop holds the files to remove with no copy, and Rewrite those to copy, each to one output.
+	Drop, Rewrite []model.File
+	// Foreign is set if the job finishes its delete's pass, to the files that this node cannot rewrite.
+	Foreign *uint64
+
+	kind *kind
+	// rest is how long the lane rests once the job has landed.
+	rest time.Duration
+	// ended tells the lane what it should learn from the outcome.
+	ended func(Outcome)
+}
+
+// Place is where a file belongs.
+type Place struct{ Table, Shard string }
+
+const (
+	// poolMemory is what the running jobs of one kind may use together, and jobMemory what one may.
+	poolMemory = 512 << 20
+	jobMemory  = poolMemory / 4
+	// A call to the executor is given leastMemory, and expansion times the stored size of its inputs.
+	leastMemory = 512 << 10
+	expansion   = 16
+
+	// jobBytes is the size of inputs beyond which a job takes on no more.
+	jobBytes = 64 << 20
+	// laneJobs bounds the running jobs of one lane.
+	laneJobs = 32
+)
+
+// MemoryFor returns what a call to the executor may use for inputs of a size.
+func MemoryFor(bytes uint64) int64 {
+	return min(leastMemory+expansion*int64(min(bytes, jobMemory)), jobMemory)
+}
+
+// pool is what the running jobs of one kind hold.
+type pool struct {
+	jobs   int
+	memory int64
+	// exhausted is set while a lane waits to start its first job. Those behind it wait too, or a
+	// stream of small jobs would keep a large one out for ever.
+	exhausted bool
+}
+
+// admit takes a job's share, unless that is too much for a lane that has so many running.
+func (p *pool) admit(job *Job, running int) bool {
+	count, memory := p.jobs+1, p.memory+job.Budget.Memory
+	switch {
+	case running == 0 && (count > jobs.MaxOpen || memory > poolMemory):
+		p.exhausted = true
+		return false
+	case running > 0 && (count > jobs.MaxOpen/2 || memory > poolMemory/2 || running >= laneJobs):
+		return false
+	}
+	p.jobs, p.memory = count, memory
+	return true
+}
+
+func (p *pool) release(job *Job) {
+	p.jobs, p.memory, p.exhausted = p.jobs-1, p.memory-job.Budget.Memory, false
+}

@@ -1,0 +1,129 @@
+package maintenance
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// heldBytes is how much of a call's outputs is kept until it returns. So a small job writes nothing
+// before all of it has succeeded, and a large one holds little.
+const heldBytes = 8 << 20
+
+var errCallEnded = errors.New("the call to the executor has ended")
+
+// sink is the model.Sink of one call to the executor. It gives each output one of the job's keys.
+type sink struct {
+	shard string
+	// upload sends outputs while the call goes on.
+	upload func([]object) error
+
+	mu   sync.Mutex
+	keys []string
+	made made
+	held int
+	// unsent counts the uploads that are under way or have failed.
+	unsent int
+	// closed is set once the call has returned or was abandoned.
+	closed bool
+}
+
+// made is what a call has put out.
+type made struct {
+	outputs []model.Output // without their bodies
+	records []*logpb.JobResult_Output
+	// uploads holds the outputs that are still to be sent, and streamed is set if any other may have been.
+	uploads  []object
+	streamed bool
+}
+
+// add arranges for the outputs to be uploaded and registered.
+func (e *effects) add(m made) {
+	e.uploads, e.result.Outputs = append(e.uploads, m.uploads...), append(e.result.Outputs, m.records...)
+}
+
+func (w *worker) newSink(ctx context.Context, job *logpb.Job, step *step, shard string, keys []string) *sink {
+	return &sink{shard: shard, keys: keys, upload: func(objects []object) error {
+		step.allow(stallAfter + timeFor(sizeOf(objects)))
+		defer step.advance(0)
+		if err := w.gate(ctx, job.Index); err != nil {
+			return err
+		}
+		return w.uploadAll(ctx, job, objects)
+	}}
+}
+
+func (s *sink) Create() (model.OutputWriter, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.keys) == 0 {
+		return nil, errors.New("the task has more outputs than its budget allows")
+	}
+	out := &outputWriter{sink: s, key: s.keys[0]}
+	s.keys = s.keys[1:]
+	return out, nil
+}
+
+type outputWriter struct {
+	bytes.Buffer
+	sink *sink
+	key  string
+}
+
+func (o *outputWriter) Finish(output model.Output) error {
+	if o.Len() > 0 {
+		output.Body = append(o.Bytes(), output.Body...)
+	}
+	if len(output.Body) == 0 {
+		return fmt.Errorf("output %s is empty", o.key) // it would pass for a seal
+	}
+	due, err := o.sink.take(o.key, output)
+	if len(due) == 0 {
+		return err
+	}
+	if err := o.sink.upload(due); err != nil {
+		return err
+	}
+	o.sink.mu.Lock()
+	defer o.sink.mu.Unlock()
+	o.sink.unsent--
+	return nil
+}
+
+// take returns the objects that must be uploaded now.
+func (s *sink) take(key string, output model.Output) (due []object, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return nil, errCallEnded
+	}
+	m := &s.made
+	m.uploads, s.held = append(m.uploads, object{key, output.Body}), s.held+len(output.Body)
+	m.records = append(m.records, &logpb.JobResult_Output{
+		Key: key, Shard: s.shard, MinTime: output.Span.Min, MaxTime: output.Span.Max,
+		Rows: output.Rows, Bytes: uint64(len(output.Body)), Meta: output.Meta,
+	})
+	output.Body = nil
+	m.outputs = append(m.outputs, output)
+	if s.held > heldBytes && len(s.keys) > 0 {
+		due, m.uploads, m.streamed, s.held = m.uploads, nil, true, 0
+		s.unsent++
+	}
+	return due, nil
+}
+
+// close takes no further output. It fails unless each one has been uploaded or is held, whatever the
+// executor made of the error.
+func (s *sink) close() (made, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed = true; s.unsent > 0 {
+		return s.made, errors.New("the executor returned although an output was not uploaded")
+	}
+	return s.made, nil
+}
