@@ -44,6 +44,7 @@ var headings = []struct {
 	{"P3 each window lands once", []check{
 		{"P3 maintenance lands once", runsLandOnce},
 		{"P3 rollups equal the raw data", rollupsAreRight},
+		{"P3 a rollup is as whole as it says", rollupsAreAsWholeAsLabeled},
 	}},
 	{"P3 no maintenance is skipped", []check{
 		{"P3 no window is skipped", noWindowIsSkipped},

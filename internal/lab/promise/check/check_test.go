@@ -68,14 +68,23 @@ var plants = map[string]map[string]func(script){
 	},
 	"lands once": {
 		"a window lands twice": func(o script) { o["last runs"].Runs[2].InputIndex = 31 },
+		"a stripe lands twice": func(o script) { r := o["last runs"].Runs; r[2].InputIndex, r[2].Striping.Stripes = 31, 4 },
 		"a delete lands twice": func(o script) { o["last runs"].Runs[2].Kind = "delete" },
 	},
 	"rollups equal": {
-		"a maximum is wrong":        func(o script) { o["last rollup"].Rows[0].Max = 3 },
-		"a window is missing":       func(o script) { o["last rollup"].Rows = nil },
-		"a delete is not rolled up": func(o script) { o["last rollup"].Rows[0] = Row{Count: 3, Sum: 5, Min: 1, Max: 2} },
-		"expiry shrinks a rollup":   func(o script) { o["expired rollup"].Rows = nil },
-		"two revisions both show":   func(o script) { o["expired rollup"].Final, o["expired rollup"].Rows[0].Count = false, 2 },
+		"a maximum is wrong":         func(o script) { o["last rollup"].Rows[0].Max = 3 },
+		"a window is missing":        func(o script) { o["last rollup"].Rows = nil },
+		"a delete is not rolled up":  func(o script) { o["last rollup"].Rows[0] = Row{Count: 3, Sum: 5, Min: 1, Max: 2} },
+		"expiry shrinks a rollup":    func(o script) { o["expired rollup"].Rows = nil },
+		"two revisions both show":    func(o script) { o["expired rollup"].Final, o["expired rollup"].Rows[0].Count = false, 2 },
+		"the top tier lacks a point": func(o script) { o["last top"].Rows[0] = point(0, 2) },
+	},
+	"as whole as": {
+		"a top tier lands before the one below": func(o script) { o["whole top"].Rows = nil },
+		"a lagging tier claims to be whole":     func(o script) { o["lagging top"].WholeUntil = new(TopWindow) },
+		"a deleted point still counts": func(o script) {
+			o["lagging top"].WholeUntil, o["lagging top"].Rows = new(TopWindow), []Row{{Count: 3, Sum: 5, Min: 1, Max: 2}}
+		},
 	},
 	"no window": {
 		"nothing lands": func(o script) { o["last runs"].Runs = nil },

@@ -26,21 +26,28 @@ func (h *history) traceRuns() {
 	h.runs = sortedBy(h.runs, func(r run) uint64 { return r.Index })
 }
 
-// runsLandOnce requires that a window lands again only for inputs that are newer.
+// runsLandOnce requires that a window lands again only for inputs that are newer. A rollup may land
+// in parts, each of some stripes of the series.
 func runsLandOnce(h *history, v *Verdict) {
 	type work struct {
 		kind, table string
 		window      time.Time
 		delete      uint64
 	}
-	last := map[work]uint64{}
+	last := map[work][64]uint64{}
 	for _, r := range h.runs {
 		key := work{kind: r.Kind, table: r.Table, window: r.WindowStart}
 		if r.Kind == "delete" {
 			key = work{kind: r.Kind, table: r.Table, delete: r.InputIndex}
 		}
-		v.observe(r.InputIndex > last[key], r.in, "%+v follows a run for input %d", r.Run, last[key])
-		last[key] = r.InputIndex
+		inputs, before := last[key], uint64(0)
+		for stripe := range inputs {
+			if r.Striping.Stripes == 0 || r.Striping.Stripes>>stripe&1 == 1 {
+				before, inputs[stripe] = max(before, inputs[stripe]), r.InputIndex
+			}
+		}
+		v.observe(r.InputIndex > before, r.in, "%+v follows a run for input %d", r.Run, before)
+		last[key] = inputs
 	}
 }
 
@@ -53,7 +60,7 @@ func noWindowIsSkipped(h *history, v *Verdict) {
 		inputs := map[record.Time]uint64{}
 		for _, r := range last.Runs {
 			for at := r.WindowStart; r.Kind == "rollup" && at.Before(r.WindowEnd); at = at.Add(record.Window) {
-				inputs[at.Sub(h.Origin)] = r.InputIndex
+				inputs[at.Sub(h.Origin)] = max(inputs[at.Sub(h.Origin)], r.InputIndex)
 			}
 		}
 		for _, op := range h.succeeded(record.Write) {

@@ -161,10 +161,7 @@ func pointsAreLatest(h *history, v *Verdict) {
 		v.observe(b.hold(row), query, "at index %d, the points at %v are %+v, not within %+v", s.index, at.at, row, b)
 	})
 	for _, query := range h.succeeded(record.Query) {
-		step := record.Window
-		if slices.Contains(h.RawTables(), query.Table) {
-			step = record.Slot
-		}
+		step := h.Step(query.Table)
 		for _, row := range query.Rows {
 			if row.Time%step != 0 || row.Time <= query.Block.From-step || row.Time > query.Block.To {
 				v.observe(false, query, "%+v was never written, or not asked for", row)
@@ -183,41 +180,6 @@ func deletesHide(h *history, v *Verdict) {
 			}
 		}
 	})
-}
-
-// rollupsAreRight compares the last rollups with the last raw data where that lasts, and with
-// the writes where it has expired. Earlier rollups may lag, but never count a point twice.
-func rollupsAreRight(h *history, v *Verdict) {
-	raw := map[int]map[record.Time]record.Row{}
-	for _, query := range h.succeeded(record.Query) {
-		if query.Final && query.Table == h.Lasting {
-			raw[query.Block.First] = rowsOf(query)
-		}
-	}
-	sightOf := h.sights()
-	for _, query := range h.succeeded(record.Query) {
-		table, ok := map[string]string{record.RollupOf(h.Lasting): h.Lasting, record.RollupOf(h.Expiring): h.Expiring}[query.Table]
-		if !ok {
-			continue
-		}
-		s, rows, block := sightOf(query), rowsOf(query), query.Block
-		if !query.Final {
-			s.from, s.index = always, 0
-		}
-		for start := block.From.Truncate(record.Window); start <= block.To; start += record.Window {
-			var b bounds
-			for t := start; t < start+record.Window; t += record.Slot {
-				for series := block.First; series <= block.Last; series++ {
-					if query.Final && table == h.Lasting {
-						b.include([]int64{raw[series][t].Sum})
-					} else {
-						b.include(h.values(slot{table, t}, series, s))
-					}
-				}
-			}
-			v.observe(b.hold(rows[start]), query, "series %d to %d at %v are %+v, not within %+v", block.First, block.Last, start, rows[start], b)
-		}
-	}
 }
 
 // bounds is what some points may add up to.

@@ -128,7 +128,8 @@ func (e *ending) swept(ctx context.Context, node string, expired record.Time) *r
 
 // idle succeeds once the node knows of no work on the tables of points.
 func (e *ending) idle(ctx context.Context, node string) *record.Failure {
-	for _, table := range e.rolledUp() {
+	for _, tier := range e.Record.Tiers() {
+		table := tier.Source
 		var work struct {
 			Jobs     []struct{ Kind, State, StuckOn string }
 			Policies []struct{ Late duration }
@@ -152,24 +153,29 @@ func (e *ending) idle(ctx context.Context, node string) *record.Failure {
 	return nil
 }
 
-// rolled succeeds once the lasting table adds up to its rollup. A node is idle before that too,
-// while the last windows are not yet due.
+// rolled succeeds once each rollup adds up to its source, where that lasts. A node is idle before that
+// too, while the last windows are not yet due.
 func (e *ending) rolled(node string) *record.Failure {
-	if due := e.ended.Truncate(record.Window) + record.Window + rollupDelay; e.Record.Now() < due {
+	if due := e.ended.Truncate(record.TopWindow) + record.TopWindow + rollupDelay; e.Record.Now() < due {
 		return owed("the last window is not due yet")
 	}
-	var sums [2]int64
-	for i, table := range []string{e.Record.Lasting, record.RollupOf(e.Record.Lasting)} {
-		op := e.Query(&record.Op{Node: node, Table: table, Block: e.everything(0, record.Series-1), Want: linearizable})
-		if !op.OK() {
-			return op.Fail
+	for _, tier := range e.Record.Tiers() {
+		if tier.Source == e.Record.Expiring {
+			continue
 		}
-		for _, row := range op.Rows {
-			sums[i] += row.Sum
+		var sums [2]int64
+		for i, table := range []string{tier.Source, tier.Table} {
+			op := e.Query(&record.Op{Node: node, Table: table, Block: e.everything(0, record.Series-1), Want: linearizable})
+			if !op.OK() {
+				return op.Fail
+			}
+			for _, row := range op.Rows {
+				sums[i] += row.Sum
+			}
 		}
-	}
-	if sums[0] != sums[1] {
-		return owed("%s sums to %d, and its rollup to %d", e.Record.Lasting, sums[0], sums[1])
+		if sums[0] != sums[1] {
+			return owed("%s sums to %d, and its rollup to %d", tier.Source, sums[0], sums[1])
+		}
 	}
 	return nil
 }
@@ -182,7 +188,11 @@ func (e *ending) readResults() {
 			e.read(record.Op{Node: current, Table: table, Final: true}, func(op *record.Op) *record.Op { return e.listRuns(op, 0) })
 		}
 	}
-	for _, table := range []string{e.Record.Lasting, record.RollupOf(e.Record.Lasting), record.RollupOf(e.Record.Expiring)} {
+	tables := []string{e.Record.Lasting}
+	for _, tier := range e.Record.Tiers() {
+		tables = append(tables, tier.Table)
+	}
+	for _, table := range tables {
 		for series := range record.Series {
 			e.read(record.Op{Table: table, Block: e.everything(series, series), Final: true}, e.Query)
 		}

@@ -82,10 +82,8 @@ func (l *Load) rolledUp() []string { return []string{l.Record.Lasting, l.Record.
 // Prepare sets the policies and plants objects that are not Keelson's.
 func (l *Load) Prepare() error {
 	var steps []func(context.Context) *record.Failure
-	for _, table := range l.rolledUp() {
-		request := message{
-			"id": newID(), "table": table, "into": record.RollupOf(table), "window": duration(record.Window), "delay": duration(rollupDelay),
-		}
+	for _, tier := range l.Record.Tiers() {
+		request := message{"id": newID(), "table": tier.Source, "into": tier.Table, "window": duration(tier.Window), "delay": duration(rollupDelay)}
 		steps = append(steps, func(ctx context.Context) *record.Failure {
 			return l.Client.Call(ctx, l.anyNode(), "MaintenanceService/SetRollup", request, new(position))
 		})
@@ -129,9 +127,12 @@ func (l *Load) Run(ctx context.Context) {
 	repeat(200*l.Rate, 1, l.listAny)
 	repeat(4*l.Rate, 1, l.watch)
 	repeat(40*l.Rate, 1, l.writeAny)
-	repeat(20*l.Rate, 1, l.queryAny)
+	repeat(15*l.Rate, 1, l.queryAny)
+	repeat(10*l.Rate, 1, l.queryAnyTier)
 	repeat(1, 1, l.deleteAny)
-	repeat(4, 1, func(context.Context) { l.listRuns(&record.Op{Node: l.anyNode(), Table: pick(l.rolledUp())}, 50) })
+	repeat(4, 1, func(context.Context) {
+		l.listRuns(&record.Op{Node: l.anyNode(), Table: pick(l.Record.Tiers()).Source}, 50)
+	})
 	repeat(20, 1, func(context.Context) { l.Status(l.anyNode()) })
 	repeat(4, 1, l.probeAll)
 	if l.Bucket != nil {

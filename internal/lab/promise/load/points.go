@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"time"
 
@@ -51,7 +50,7 @@ func (l *Load) writing(table string, block record.Block) attempt {
 
 // selecting returns a request for the points of a block of one series, or of all.
 func (l *Load) selecting(op *record.Op) message {
-	request := message{"table": op.Table, "minTime": l.wall(op.Block.From), "maxTime": l.wall(op.Block.To)}
+	request := message{"table": op.Table, "minTime": l.wall(op.Block.From), "maxTime": l.wall(op.Block.To + record.Slot - 1)}
 	if op.Block.First == op.Block.Last {
 		request["tags"] = message{"series": strconv.Itoa(op.Block.First)}
 	}
@@ -97,20 +96,22 @@ func (l *Load) deleteAny(ctx context.Context) {
 
 func (l *Load) queryAny(context.Context) {
 	table, series := pick(l.rolledUp()), pick([]int{1, 1, 1, 1, record.Series})
-	if chance(0.25) {
-		table = record.RollupOf(table)
-	}
 	l.Query(&record.Op{Table: table, Block: l.anyBlock(series, 4*time.Second), Want: l.anyWant()})
 }
 
+func (l *Load) queryAnyTier(context.Context) {
+	series := pick([]int{1, 1, 1, 1, record.Series})
+	l.Query(&record.Op{Table: pick(l.Record.Tiers()).Table, Block: l.anyBlock(series, 2*record.TopWindow), Want: l.anyWant()})
+}
+
 // Query asks op's node, or any, for one row for each slot of a raw table or each window of a rollup.
+// It widens the block to whole windows, since a rollup answers for nothing less.
 func (l *Load) Query(op *record.Op) *record.Op {
 	op.Kind, op.Node = record.Query, cmp.Or(op.Node, l.anyNode())
+	step := l.Record.Step(op.Table)
+	op.Block.From, op.Block.To = record.Floor(op.Block.From, step), record.Floor(op.Block.To, step)+step-record.Slot
 	request := wanting(op.Want, l.selecting(op))
-	request["field"], request["every"] = "value", duration(record.Window)
-	if slices.Contains(l.Record.RawTables(), op.Table) {
-		request["every"] = duration(record.Slot)
-	}
+	request["field"], request["every"] = "value", duration(step)
 	return l.do(op, func(ctx context.Context) *record.Failure {
 		var reply struct {
 			Rows []struct {
@@ -118,12 +119,16 @@ func (l *Load) Query(op *record.Op) *record.Op {
 				Count         int64 `json:",string"`
 				Sum, Min, Max float64
 			}
-			Read read
+			Read       read
+			WholeUntil *time.Time
 		}
 		if fail := l.Client.Call(ctx, op.Node, "QueryService/Query", request, &reply); fail != nil {
 			return fail
 		}
 		op.Labels = []record.Label{reply.Read.label(op.Sent)}
+		if reply.WholeUntil != nil {
+			op.WholeUntil = new(reply.WholeUntil.Sub(l.Record.Origin))
+		}
 		for _, r := range reply.Rows {
 			op.Rows = append(op.Rows, record.Row{Time: r.Time.Sub(l.Record.Origin), Count: r.Count, Sum: int64(r.Sum), Min: int64(r.Min), Max: int64(r.Max)})
 		}

@@ -12,8 +12,10 @@ type Time = time.Duration
 // The shape of the load, which the checks must know too.
 const (
 	Slot   = 100 * time.Millisecond // a series has at most one point in each
-	Window = 2 * time.Second        // of the rollups
-	Series = 32
+	Window = 2 * time.Second        // of the rollups of raw tables
+	// TopWindow is that of their rollups in turn.
+	TopWindow = 2 * Window
+	Series    = 32
 )
 
 // HeadKey names the object that carries the fence's term.
@@ -38,10 +40,10 @@ type Record struct {
 // Setup is what was fixed before the run.
 type Setup struct {
 	Format   int
-	Origin   time.Time     // a multiple of Window
+	Origin   time.Time     // a multiple of TopWindow
 	Catalogs []string      // tables of made-up files
-	Lasting  string        // a table of points, with a rollup and deletes
-	Expiring string        // a table of points, with a rollup and retention
+	Lasting  string        // a table of points, with a chain of rollups and deletes
+	Expiring string        // a table of points, with a chain of rollups and retention
 	Archive  string        // a table of points, for a script to write
 	Horizon  time.Duration // the cluster's --id-horizon, or less
 	Grace    time.Duration // the cluster's --delete-grace; zero if the bucket was not watched
@@ -54,8 +56,47 @@ func (s Setup) RawTables() []string { return []string{s.Lasting, s.Expiring, s.A
 
 // PointTables returns the raw tables and the rollups.
 func (s Setup) PointTables() []string {
-	return append(s.RawTables(), RollupOf(s.Lasting), RollupOf(s.Expiring))
+	tables := s.RawTables()
+	for _, tier := range s.Tiers() {
+		tables = append(tables, tier.Table)
+	}
+	return tables
 }
+
+// Tier is one rollup of a chain.
+type Tier struct {
+	Table, Source string
+	// Raw is the table at the foot of the chain.
+	Raw    string
+	Window time.Duration
+}
+
+// Tiers returns the rollups, each after its source.
+func (s Setup) Tiers() (tiers []Tier) {
+	for _, raw := range []string{s.Lasting, s.Expiring} {
+		tiers = append(tiers, Tier{RollupOf(raw), raw, raw, Window}, Tier{RollupOf(RollupOf(raw)), RollupOf(raw), raw, TopWindow})
+	}
+	return tiers
+}
+
+// Tier returns the rollup that fills a table, if one does.
+func (s Setup) Tier(table string) (Tier, bool) {
+	for _, tier := range s.Tiers() {
+		if tier.Table == table {
+			return tier, true
+		}
+	}
+	return Tier{}, false
+}
+
+// Step returns the time between the rows of a query of a table.
+func (s Setup) Step(table string) time.Duration {
+	tier, _ := s.Tier(table)
+	return max(Slot, tier.Window)
+}
+
+// Floor returns the start of the window that holds a time, which may be before the origin.
+func Floor(t Time, window time.Duration) Time { return t - (t%window+window)%window }
 
 // RollupOf names the table that a table rolls up into.
 func RollupOf(table string) string { return table + "_rollup" }
@@ -73,7 +114,7 @@ const (
 	Delete    Kind = "delete"    // one attempt: Table, ID, Block; Index
 	Retention Kind = "retention" // one attempt: Table, ID, Keep; Index
 	Files     Kind = "files"     // a listing of a table of points: Table, Want; Labels, Objects
-	Query     Kind = "query"     // Table, Block, Want; Labels, Rows
+	Query     Kind = "query"     // Table, Block, Want; Labels, Rows, WholeUntil
 	Runs      Kind = "runs"      // Table; Runs, and as Size the number forgotten
 	Status    Kind = "status"    // Status
 	Ready     Kind = "ready"     // a probe of /readyz
@@ -145,6 +186,7 @@ type Op struct {
 	Objects     []File            `json:",omitzero"`
 	Changes     []Change          `json:",omitzero"`
 	Rows        []Row             `json:",omitzero"`
+	WholeUntil  *Time             `json:",omitzero"`
 	Runs        []Run             `json:",omitzero"`
 	Status      *NodeStatus       `json:",omitzero"`
 	Size        int64             `json:",omitzero"`
@@ -241,9 +283,16 @@ type Row struct {
 type Run struct {
 	Kind, Table, Node      string
 	WindowStart, WindowEnd time.Time
-	InputIndex             uint64 `json:",string"`
-	Term                   uint64 `json:",string"`
-	Index                  uint64 `json:",string"`
+	InputIndex             uint64   `json:",string"`
+	Term                   uint64   `json:",string"`
+	Index                  uint64   `json:",string"`
+	Striping               Striping `json:",omitzero"`
+}
+
+// Striping is the share of the series that a rollup made. Its zero value is all of them.
+type Striping struct {
+	Tag     string
+	Stripes uint64 `json:",string"`
 }
 
 // NodeStatus is the part of GetStatus that the checks use.

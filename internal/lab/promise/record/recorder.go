@@ -22,7 +22,7 @@ type Recorder struct {
 func NewRecorder(setup Setup, observe func(*Op)) *Recorder {
 	now := time.Now()
 	setup.Format = format
-	setup.Origin = now.Add(-past - time.Duration(now.UnixNano())%Window) // Truncate would drop the monotonic reading
+	setup.Origin = now.Add(-past - time.Duration(now.UnixNano())%TopWindow) // Truncate would drop the monotonic reading
 	return &Recorder{Setup: setup, observe: observe}
 }
 
