@@ -37,6 +37,8 @@ var plants = map[string]map[string]func(script){
 	"latest value": {
 		"the earlier value wins":                     func(o script) { o["last raw"].Rows[0] = point(0, 1) },
 		"a refused write shows":                      func(o script) { o["last raw"].Rows[0] = point(0, 3) },
+		"a refused line shows":                       func(o script) { o["the saved part"].Rows = []Row{point(30*Slot, 6), point(31*Slot, 6)} },
+		"a saved line is lost":                       func(o script) { o["the saved part"].Rows = nil },
 		"a point counts twice":                       func(o script) { o["last raw"].Rows[0].Count = 2 },
 		"a row is repeated":                          func(o script) { o["kept"].Rows = append(o["kept"].Rows, point(0, 4)) },
 		"points are lost":                            func(o script) { o["last raw"].Rows = nil },

@@ -86,6 +86,8 @@ func honest() script {
 	add("shed", 6.5, Op{Kind: Write, Table: "l", Value: 3, Fail: &Failure{HTTP: 429, Refused: true}})
 	add("expiring", 6, Op{Kind: Write, Table: "e", Value: 4})
 	add("too old", 6, Op{Kind: Write, Table: "e", Block: Block{From: -2 * time.Hour, To: -2 * time.Hour}, Value: 5, Fail: &Failure{HTTP: 422, Refused: true}})
+	add("in part", 5, Op{Kind: Write, Table: "e", Block: Block{First: 2, Last: 2, From: 30 * Slot, To: 31 * Slot}, Value: 6, Fail: &Failure{HTTP: 400, RefusedLines: []int{1}}})
+	add("the saved part", 8, Op{Kind: Query, Table: "e", Block: Block{First: 2, Last: 2, From: 30 * Slot, To: 31 * Slot}, Labels: confirmed(45), Rows: []Row{point(31*Slot, 6)}})
 	add("racing", 6.05, Op{Kind: Query, Table: "l", Block: Block{To: Slot}, Labels: confirmed(35), Rows: []Row{point(0, 2), point(Slot, 2)}})
 	add("resent", 6.7, Op{Kind: Write, Table: "l", Block: Block{To: Slot}, Value: 2, Again: true})
 	add("other series", 5, Op{Kind: Write, Table: "e", Block: Block{First: 1, Last: 1}, Value: 16})

@@ -21,7 +21,10 @@ type slot struct {
 func (h *history) tracePoints() {
 	h.points = map[slot][]*record.Op{}
 	// Line protocol has no id, so each attempt of a write may be applied. A delete is applied once.
-	ops := slices.Clone(h.ops[record.Write])
+	var ops []*record.Op
+	for _, op := range h.ops[record.Write] {
+		ops = append(ops, savedParts(op)...)
+	}
 	for _, d := range h.deletes {
 		op := *d.Op
 		if d.saved != nil {
@@ -36,6 +39,22 @@ func (h *history) tracePoints() {
 			h.points[slot{op.Table, at}] = append(h.points[slot{op.Table, at}], op)
 		}
 	}
+}
+
+// savedParts returns a write, or if it was saved in part, a saved write for each line that was not refused.
+func savedParts(op *record.Op) (parts []*record.Op) {
+	if !op.SavedInPart() {
+		return []*record.Op{op}
+	}
+	for series := op.Block.First; series <= op.Block.Last; series++ {
+		for at := op.Block.From; at <= op.Block.To; at += record.Slot {
+			if part := *op; !slices.Contains(op.Fail.RefusedLines, op.Block.Line(series, at)) {
+				part.Fail, part.Block = nil, record.Block{First: series, Last: series, From: at, To: at}
+				parts = append(parts, &part)
+			}
+		}
+	}
+	return parts
 }
 
 // sight is what a query must and may have seen.
@@ -89,7 +108,8 @@ func (h *history) values(at slot, series int, s sight) (values []int64) {
 	})
 	latest := always
 	for _, op := range ops {
-		if s.must(op) {
+		// A write that got no answer may have been saved without its expired lines.
+		if s.must(op) && (op.OK() || !slices.ContainsFunc(h.expiries(at), func(during Span) bool { return during.From <= op.Got })) {
 			latest = max(latest, op.Sent)
 		}
 	}
@@ -143,7 +163,7 @@ func (h *history) eachSlot(visit func(query *record.Op, at slot, row record.Row,
 	}
 }
 
-// pointsAreLatest also shows that a point counts once, that a write is saved whole or not at all,
+// pointsAreLatest also shows that a point counts once, that the lines which a write saves show together,
 // that a refused write never appears, and that retention is never early.
 func pointsAreLatest(h *history, v *Verdict) {
 	h.eachSlot(func(query *record.Op, at slot, row record.Row, s sight) {

@@ -59,7 +59,7 @@ func (c *Client) Call(ctx context.Context, node, method string, request, reply a
 // Write sends line protocol. An answer that claims to be a refusal is held to it.
 func (c *Client) Write(ctx context.Context, node string, lines []byte) *record.Failure {
 	fail := c.post(ctx, node+"/api/v2/write", "text/plain", lines, nil)
-	if fail != nil && (fail.HTTP/100 == 4 || strings.Contains(fail.Message, "nothing was written")) {
+	if fail != nil && fail.RefusedLines == nil && (fail.HTTP/100 == 4 || strings.Contains(fail.Message, "nothing was written")) {
 		fail.Refused = true
 	}
 	return fail
@@ -106,12 +106,21 @@ func failureIn(response *http.Response) *record.Failure {
 	var answer struct {
 		Code, Message string
 		Details       []struct{ Type, Value string }
+		Saved         int
+		Data          []struct {
+			Line int `json:"line_number"`
+		}
 	}
 	if json.Unmarshal(body, &answer) != nil {
 		answer.Message = string(body)
 	}
 	fail := &record.Failure{HTTP: response.StatusCode, Code: answer.Code, Message: answer.Message}
 	fail.RetryAfter = response.Header.Get("Retry-After") != ""
+	for _, refused := range answer.Data {
+		if answer.Saved > 0 {
+			fail.RefusedLines = append(fail.RefusedLines, refused.Line)
+		}
+	}
 	for _, detail := range answer.Details {
 		value, _ := base64.RawStdEncoding.DecodeString(strings.TrimRight(detail.Value, "="))
 		if detail.Type == "keelson.v1.Refused" && len(value) >= 2 {

@@ -168,7 +168,7 @@ func persist(ctx context.Context, send attempt) *record.Op {
 		return op
 	}
 	final := func() bool {
-		return op.OK() || op.Refused() && op.Fail.HTTP/100 == 4 && op.Fail.HTTP != http.StatusTooManyRequests
+		return op.OK() || op.SavedInPart() || op.Refused() && op.Fail.HTTP/100 == 4 && op.Fail.HTTP != http.StatusTooManyRequests
 	}
 	for end := op.Sent + retryFor; !final() && op.Got < end && sleep(ctx, rand.N(time.Second)); {
 		op = send(true)

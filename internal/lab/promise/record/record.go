@@ -204,6 +204,9 @@ func (o *Op) Refused() bool { return !o.OK() && o.Fail.Refused }
 // RefusedAs reports whether it said so for the given reason.
 func (o *Op) RefusedAs(reason string) bool { return o.Refused() && o.Fail.Reason == reason }
 
+// SavedInPart reports whether the answer refused some lines of a write, and said that the rest were saved.
+func (o *Op) SavedInPart() bool { return !o.OK() && len(o.Fail.RefusedLines) > 0 }
+
 // Unsent reports whether the request never reached the node.
 func (o *Op) Unsent() bool { return !o.OK() && o.Fail.Unsent }
 
@@ -219,6 +222,8 @@ type Failure struct {
 	Unsent     bool   `json:",omitzero"` // no connection was made, which is as good as a refusal
 	RetryAfter bool   `json:",omitzero"` // the header was set
 	Message    string
+	// Of a write that was saved in part: the numbers of the other lines.
+	RefusedLines []int `json:",omitzero"`
 }
 
 // Want holds the options of a read.
@@ -242,6 +247,11 @@ type Label struct {
 type Block struct {
 	First, Last int
 	From, To    Time
+}
+
+// Line returns the number of the line that writes one point of the block.
+func (b Block) Line(series int, at Time) int {
+	return (series-b.First)*int((b.To-b.From)/Slot+1) + int((at-b.From)/Slot) + 1
 }
 
 // File is a listed file of a table of points.
