@@ -53,7 +53,8 @@ type Config struct {
 	// Load reports how busy the database is. At 1 or more a writer counts as sick, and hands the lead
 	// to a healthy one. It is called often and must not block.
 	Load func() float64
-	// Logger defaults to slog.Default.
+	// Logger defaults to slog.Default. It is written to from a goroutine of its own, so one that blocks
+	// holds up nothing. Lines are then dropped, and counted.
 	Logger *slog.Logger
 	// Version is shown in the status and the metrics.
 	Version string

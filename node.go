@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/machine/logs"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/relay"
@@ -23,6 +24,7 @@ import (
 // Node is one member of a cluster. Its methods are safe for concurrent use.
 type Node struct {
 	config    Config
+	lines     *logs.Queue
 	listener  net.Listener
 	store     *bucket.S3
 	replica   *replica.Replica
@@ -38,6 +40,9 @@ type Node struct {
 // Nothing is served until Run. Run releases them when it returns; a node that is not run needs Close.
 func Open(ctx context.Context, config Config) (*Node, error) {
 	config = config.withDefaults()
+	lines := logs.NewQueue(config.Logger)
+	defer lines.Flush()
+	config.Logger = lines.Logger()
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
@@ -45,7 +50,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, replica: replica.New()}
+	n := &Node{config: config, lines: lines, replica: replica.New()}
 	if n.store, err = bucket.Open(ctx, bucket.Config{URL: config.Bucket, Endpoint: config.S3Endpoint}); err != nil {
 		return nil, err
 	}
@@ -98,6 +103,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 		return errors.New("the node has already been run or closed")
 	}
 	n.config.Logger.Info("serving", "role", n.config.Role, "url", n.URL(), "bucket", n.config.Bucket)
+	defer n.lines.Flush()
 	defer n.stopped.Store(true)
 	n.service.SetExecutor(executor)
 	group, ctx := errgroup.WithContext(ctx)

@@ -1,12 +1,14 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine/names"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -23,15 +25,15 @@ const (
 // NewTransport returns an HTTP/2 transport that soon gives up on a frozen node, and whose failure to
 // connect is a refusal.
 func NewTransport(config *tls.Config) *http.Transport {
-	dialer := &net.Dialer{Timeout: connectTimeout}
-	secure := &tls.Dialer{NetDialer: dialer, Config: &tls.Config{}}
-	if config != nil {
-		secure.Config = config.Clone()
-	}
-	secure.Config.NextProtos = []string{"h2"}
+	secure := cmp.Or(config, &tls.Config{}).Clone()
+	secure.NextProtos = []string{"h2"}
 	t := &http.Transport{
-		DialContext:        unreachableOnError(dialer.DialContext),
-		DialTLSContext:     unreachableOnError(secure.DialContext),
+		DialContext: unreachableOnError(func(ctx context.Context, _, address string) (net.Conn, error) {
+			return names.Dial(ctx, address, connectTimeout)
+		}),
+		DialTLSContext: unreachableOnError(func(ctx context.Context, _, address string) (net.Conn, error) {
+			return names.DialTLS(ctx, address, connectTimeout, secure)
+		}),
 		DisableCompression: true,
 		IdleConnTimeout:    time.Minute,
 		Protocols:          new(http.Protocols),

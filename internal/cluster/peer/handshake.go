@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/machine/names"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -40,12 +41,12 @@ type TCP struct {
 
 // Dial implements Network.
 func (t TCP) Dial(ctx context.Context, from Identity, to roster.Member, purpose Purpose) (Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, timers.Handshake)
-	defer cancel()
 	raw, err := t.connect(ctx, to)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", to.Name, err)
 	}
+	ctx, cancel := context.WithTimeout(ctx, timers.Handshake)
+	defer cancel()
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
 	reader, err := upgrade(raw, from, to, purpose)
 	if !stop() || err != nil {
@@ -57,15 +58,15 @@ func (t TCP) Dial(ctx context.Context, from Identity, to roster.Member, purpose 
 
 func (t TCP) connect(ctx context.Context, to roster.Member) (net.Conn, error) {
 	if t.Credentials == nil {
-		return new(net.Dialer).DialContext(ctx, "tcp", to.Address)
+		return names.Dial(ctx, to.Address, timers.Handshake)
 	}
 	config := t.Credentials.ClientTLS().Clone()
 	config.NextProtos = []string{"http/1.1"}
-	raw, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", to.Address)
+	raw, err := names.DialTLS(ctx, to.Address, timers.Handshake, config)
 	if err != nil {
 		return nil, err
 	}
-	if err := t.checkRole(new(raw.(*tls.Conn).ConnectionState()), to.Role); err != nil {
+	if err := t.checkRole(new(raw.ConnectionState()), to.Role); err != nil {
 		raw.Close()
 		return nil, err
 	}

@@ -19,7 +19,7 @@ import (
 
 // Network opens connections.
 type Network interface {
-	// Dial gives up after timers.Handshake. The connection outlives ctx.
+	// Dial gives each of its round trips timers.Handshake. The connection outlives ctx.
 	Dial(ctx context.Context, from Identity, to roster.Member, purpose Purpose) (Conn, error)
 }
 

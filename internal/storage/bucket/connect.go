@@ -16,6 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/logging"
+
+	"github.com/tidewell-grid/keelson/internal/machine/names"
 )
 
 // These bound every call. A caller that needs an answer sooner sets its own deadline.
@@ -80,8 +82,10 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 
 func newHTTPClient() *awshttp.BuildableClient {
 	return awshttp.NewBuildableClient().
-		WithDialerOptions(func(d *net.Dialer) { d.Timeout = dialTimeout }).
 		WithTransportOptions(func(t *http.Transport) {
+			t.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+				return names.Dial(ctx, address, dialTimeout)
+			}
 			t.MaxIdleConns, t.MaxIdleConnsPerHost = idleConnections, idleConnections
 			t.IdleConnTimeout = idleTimeout
 			t.ResponseHeaderTimeout = answerTimeout
