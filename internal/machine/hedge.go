@@ -1,32 +1,59 @@
 package machine
 
 import (
+	"cmp"
 	"context"
-	"sync/atomic"
+	"errors"
+	"math"
 	"time"
 )
 
-// Hedge makes a call, and makes it again beside the first at each interval until one of them returns or
-// ctx ends. So a request that hangs costs one interval, and a peer that is merely slow is still reached.
-// A timeout alone can give only one of the two.
-func Hedge[T any](ctx context.Context, runtime Runtime, interval time.Duration, call func(context.Context) (T, error)) (T, error) {
+// Hedging says when Hedge makes another attempt.
+type Hedging struct {
+	// Delay is how long the first attempt runs alone. It doubles with each further one, up to MaxDelay.
+	Delay, MaxDelay time.Duration
+	// Until there have been so many Tries, one that fails is followed by the next at once.
+	Tries int
+	// Settles, if set, tells the errors that are answers, and so end the call as a success does.
+	Settles func(error) bool
+}
+
+// Hedge makes numbered attempts side by side, until one settles the call or all have failed. So a
+// request that hangs costs one delay, and a peer that is merely slow is still reached. A timeout alone
+// can give only one of the two.
+//
+// An attempt that fails never cancels one that is still under way. It may have failed because of that
+// one, as a write does that a store will not let overlap, and then no attempt would ever land.
+func Hedge[T any](ctx context.Context, runtime Runtime, h Hedging, attempt func(ctx context.Context, number int) (T, error)) (T, error) {
 	type result struct {
 		value T
 		err   error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var first atomic.Pointer[result]
-	returned := runtime.NewSignal()
-	for calls := runtime.NewGroup(); first.Load() == nil; {
-		calls.Go(func() {
-			value, err := call(ctx)
-			first.CompareAndSwap(nil, &result{value, err})
-			returned.Raise()
-		})
-		if err := returned.WaitUntil(ctx, runtime.Now().Add(interval)); err != nil {
-			first.CompareAndSwap(nil, &result{err: err})
+	results, attempts := NewQueue[result](runtime, math.MaxInt), runtime.NewGroup()
+	var failure error
+	for started, failed, delay, next := 0, 0, h.Delay, runtime.Now(); ; {
+		if now, number := runtime.Now(), started; !now.Before(next) {
+			attempts.Go(func() {
+				value, err := attempt(ctx, number)
+				results.Offer(result{value, err})
+			})
+			started, next, delay = started+1, now.Add(delay), min(2*delay, max(h.Delay, h.MaxDelay))
+		}
+		if err := results.WaitUntil(ctx, next); err != nil {
+			return *new(T), errors.Join(err, failure)
+		}
+		for _, r := range results.Take() {
+			if r.err == nil || h.Settles != nil && h.Settles(r.err) {
+				return r.value, r.err
+			}
+			if failed, failure = failed+1, cmp.Or(failure, r.err); started < h.Tries {
+				next = runtime.Now()
+			}
+		}
+		if failed == started && started >= h.Tries {
+			return *new(T), failure
 		}
 	}
-	return first.Load().value, first.Load().err
 }

@@ -165,7 +165,8 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 	defer cancel()
 	for {
 		// One call that hangs must not decide it.
-		_, err := machine.Hedge(ctx, r.Runtime, patience/4, func(ctx context.Context) (any, error) { return nil, r.run(ctx, work[i].job) })
+		hedging := machine.Hedging{Delay: patience / 4, Settles: func(error) bool { return true }}
+		_, err := machine.Hedge(ctx, r.Runtime, hedging, func(ctx context.Context, _ int) (any, error) { return nil, r.run(ctx, work[i].job) })
 		if err == nil || errors.Is(err, bucket.ErrUnfit) || r.Runtime.Sleep(ctx, runPause) != nil {
 			return err == nil, onlyUnfit(err)
 		}

@@ -27,7 +27,7 @@ var errNoCluster = errors.New("the bucket holds no cluster; check the bucket and
 
 // checkClaim compares the bucket's owner with the directory's cluster, if the bucket can be reached.
 func (n *Node) checkClaim(ctx context.Context, id identity) (reached bool, err error) {
-	claim, err := discovery.ReadClaim(ctx, n.cfg.Bucket)
+	claim, err := discovery.ReadClaim(ctx, n.records)
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
 		return n.checkTraces(ctx, id.Cluster)
@@ -80,14 +80,14 @@ func (n *Node) checkVacant(ctx context.Context) error {
 
 // traces returns the clusters that the witnesses, the ledgers, the head and the newest checkpoint name.
 func (n *Node) traces(ctx context.Context) (clusters []discovery.Cluster, err error) {
-	witnesses, err := discovery.AllWitnesses(ctx, n.cfg.Runtime, n.cfg.Bucket)
+	witnesses, err := discovery.AllWitnesses(ctx, n.cfg.Runtime, n.records)
 	if err != nil {
 		return nil, err
 	}
 	for _, w := range witnesses {
 		clusters = append(clusters, w.Cluster)
 	}
-	ledgers, err := discovery.AllLedgers(ctx, n.cfg.Bucket)
+	ledgers, err := discovery.AllLedgers(ctx, n.records)
 	if err != nil {
 		return nil, err
 	}

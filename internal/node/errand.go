@@ -1,9 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
@@ -14,6 +19,8 @@ import (
 )
 
 const maxErrandBytes = 4 << 10
+
+var errNoHelper = errors.New("no other writer is left to ask")
 
 // errand is a call to the bucket on which a bare majority waits: a write of the ledger, or else a read
 // of the records. It does not matter who makes it, so a writer that has lost the bucket asks its peers.
@@ -29,26 +36,51 @@ type errandResult struct {
 	Records trust.Records `json:"records"`
 }
 
-// runErrand makes the call, and while this writer's calls fail, has each peer that it hears make it too.
+// limit is how long a peer may take over the errand. A read of the records includes a listing.
+func (e errand) limit() time.Duration {
+	if e.Write != nil {
+		return timers.SilentBucket
+	}
+	return timers.SlowestBucket
+}
+
+// runErrand makes the call, and asks another peer each time that no answer comes. While this writer's
+// calls fail it asks one peer first. A bucket that fails for all then gets twice the requests, whatever
+// the cluster's size.
 func (w *writer) runErrand(ctx context.Context, e errand) (errandResult, error) {
-	own := func(ctx context.Context) (errandResult, error) { return w.doErrand(ctx, e) }
-	if !w.bucketFails.Load() {
-		return own(ctx)
+	ownTurn, hedging := 0, machine.Hedging{Delay: timers.MaxHedge}
+	if w.bucketFails.Load() || w.helpers.needed(w.cfg.Runtime.Now()) {
+		ownTurn, hedging = 1, machine.Hedging{Delay: timers.Presence, Tries: 2}
 	}
-	ways, near := []func(context.Context) (errandResult, error){own}, w.node.Status().Near
-	for _, m := range w.cfg.Replica.Roster().Writers() {
-		if report, heard := near[m.ID]; heard && report.Silence < timers.Presence && m.ID != w.self.ID {
-			ways = append(ways, func(ctx context.Context) (errandResult, error) { return w.sendErrand(ctx, m, e) })
+	var own atomic.Pointer[error]
+	var asked sync.Map
+	result, err := machine.Hedge(ctx, w.cfg.Runtime, hedging, func(ctx context.Context, turn int) (r errandResult, err error) {
+		if turn == ownTurn {
+			r, err = w.doErrand(ctx, e)
+			own.Store(&err)
+			return r, err
 		}
+		for _, m := range w.helpers.heard(w.node.Status().Near) {
+			if _, before := asked.Swap(m.ID, true); !before {
+				if r, err = w.sendErrand(ctx, m, e); err != nil {
+					w.helpers.failed(m.ID)
+				}
+				return r, err
+			}
+		}
+		return r, errNoHelper
+	})
+	if reason := own.Load(); err != nil && reason != nil { // A peer does not say why.
+		err = cmp.Or(*reason, err)
 	}
-	return machine.Race(ctx, w.cfg.Runtime, ways...)
+	return result, err
 }
 
 func (w *writer) doErrand(ctx context.Context, e errand) (r errandResult, err error) {
 	if e.Write != nil {
-		r.Stands, err = discovery.WriteLedger(ctx, w.records, w.cluster, *e.Write)
+		r.Stands, err = discovery.WriteLedger(ctx, w.cfg.Runtime, w.records, w.cluster, *e.Write)
 	} else { // Each object gets a few tries of its own, or a bucket that fails now and then would never give all.
-		r.Records, err = discovery.ReadRecords(ctx, w.cfg.Runtime, newHedgedStore(w.cfg, 3), w.cluster)
+		r.Records, err = discovery.ReadRecords(ctx, w.cfg.Runtime, w.node.records.Trying(3), w.cluster, w.cfg.Replica.Roster().Writers()...)
 	}
 	return r, err
 }
@@ -62,7 +94,7 @@ func (w *writer) sendErrand(ctx context.Context, to roster.Member, e errand) (r 
 		if err = conn.writeJSON(e); err == nil {
 			err = conn.readJSON(&r)
 		}
-	}, conn.untilSilent(timers.SilentBucket))
+	}, conn.untilSilent(e.limit()))
 	return r, err
 }
 
@@ -74,13 +106,13 @@ func (w *writer) serveErrand(call peer.Call) {
 	}
 	conn.converse(w.ctx, func(ctx context.Context) {
 		var e errand
-		if w.bucketFails.Load() || conn.readJSON(&e) != nil {
+		if conn.readJSON(&e) != nil {
 			return
 		}
 		if r, err := w.doErrand(ctx, e); err == nil {
 			_ = conn.writeJSON(r)
 		}
-	}, conn.untilSilent(timers.SilentBucket))
+	}, conn.untilSilent(timers.SlowestBucket))
 }
 
 func (c *connection) writeJSON(v any) error {

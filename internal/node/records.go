@@ -14,6 +14,7 @@ import (
 func (w *writer) WriteLedger(next trust.Stored) {
 	w.group.Go(func() {
 		result, err := w.runErrand(w.ctx, errand{Write: &next})
+		w.helpers.wrote(w.cfg.Runtime.Now(), err)
 		w.tell(func(c *voter.Core) { c.LedgerWritten(result.Stands, err) })
 	})
 }
@@ -21,7 +22,7 @@ func (w *writer) WriteLedger(next trust.Stored) {
 // readRecords tells the Core, once, what the bucket knows to have been saved.
 func (w *writer) readRecords(ctx context.Context) error {
 	// The first tries come quickly, so that a bucket which is down is known to be by timers.LastAnswer.
-	for pause := timers.Retry / 2; ; pause = min(pause*5/4, timers.Presence) {
+	for pause := timers.Retry / 2; ; pause = min(pause*5/4, timers.Witness) {
 		result, err := w.runErrand(ctx, errand{})
 		w.recordsRead.Store(err == nil)
 		if !w.tell(func(c *voter.Core) { c.RecordsRead(result.Records, err) }) || err == nil || w.cfg.Runtime.Sleep(ctx, pause) != nil {

@@ -70,14 +70,12 @@ func (n *Node) search(ctx context.Context, id identity, introduce func(roster.Me
 }
 
 func (n *Node) searchOnce(ctx context.Context, id identity, introduce func(roster.Member)) error {
-	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, timers.SearchTimeout)
-	defer cancel()
 	// A bucket that was this cluster's and has been emptied is still its own, and the writers fill it again.
 	emptied := func(err error) bool { return errors.Is(err, errNoCluster) && id.Bucket == n.cfg.Place.String() }
 	if reached, err := n.checkClaim(ctx, id); err != nil && !emptied(err) || !reached {
 		return err
 	}
-	witnesses, err := discovery.Witnesses(ctx, n.cfg.Runtime, n.cfg.Bucket, id.Cluster)
+	witnesses, err := discovery.Witnesses(ctx, n.cfg.Runtime, n.records, id.Cluster)
 	if err != nil {
 		n.cfg.Logger.Warn("could not look for writers in the bucket", "error", err)
 		return nil

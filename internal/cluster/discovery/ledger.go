@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
@@ -62,21 +63,37 @@ func ReadLedger(ctx context.Context, store bucket.Store, cluster Cluster) (store
 
 // WriteLedger replaces the ledger that has next's ETag. It returns the one that stands, which is
 // another if the ETag was out of date.
-func WriteLedger(ctx context.Context, store bucket.Store, cluster Cluster, next trust.Stored) (_ trust.Stored, err error) {
-	next.ETag, err = write(ctx, store, ledgerKey(cluster), next.Ledger, next.ETag)
-	if errors.Is(err, bucket.ErrPrecondition) || errors.Is(err, bucket.ErrConflict) || errors.Is(err, bucket.ErrNotFound) {
+//
+// A candidate's ETag often is, since its leader wrote the ledger to the last. So the ledger is read
+// beside that write, and a lost race costs one round trip and not two.
+func WriteLedger(ctx context.Context, runtime machine.Runtime, store bucket.Store, cluster Cluster, next trust.Stored) (_ trust.Stored, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var beside trust.Stored
+	reading, old := runtime.NewGroup(), next.ETag
+	if next.Saved.Term < next.Term {
+		reading.Go(func() { beside, _ = ReadLedger(ctx, store, cluster) }) // After an error it has no ETag.
+	}
+	next.ETag, err = write(ctx, store, ledgerKey(cluster), next.Ledger, old)
+	switch {
+	case errors.Is(err, bucket.ErrPrecondition), errors.Is(err, bucket.ErrNotFound):
+		if reading.Wait(); beside.ETag != "" && beside.ETag != old {
+			return beside, nil
+		}
 		return ReadLedger(ctx, store, cluster)
+	case errors.Is(err, bucket.ErrConflict), errors.Is(err, bucket.ErrThrottled):
+		return next, fmt.Errorf("%w: %w", trust.ErrBusy, err)
 	}
 	return next, err
 }
 
 // ReadRecords reads the ledger and the witnesses, for a writer that has restarted.
-func ReadRecords(ctx context.Context, runtime machine.Runtime, store bucket.Store, cluster Cluster) (records trust.Records, err error) {
+func ReadRecords(ctx context.Context, runtime machine.Runtime, store bucket.Store, cluster Cluster, expected ...roster.Member) (records trust.Records, err error) {
 	var ledger trust.Stored
 	var ledgerErr error
 	group := runtime.NewGroup()
 	group.Go(func() { ledger, ledgerErr = ReadLedger(ctx, store, cluster) })
-	witnesses, err := Witnesses(ctx, runtime, store, cluster)
+	witnesses, err := Witnesses(ctx, runtime, store, cluster, expected...)
 	group.Wait()
 	records.Ledger = ledger.Ledger
 	for _, w := range witnesses {

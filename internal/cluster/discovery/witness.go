@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,18 +49,40 @@ func (w Witness) Member() roster.Member {
 
 func witnessKey(id uint64) string { return fmt.Sprintf("%s%016x", witnessPrefix, id) }
 
-// Witnesses returns the witnesses of a cluster.
-func Witnesses(ctx context.Context, runtime machine.Runtime, store bucket.Store, cluster Cluster) ([]Witness, error) {
-	witnesses, err := AllWitnesses(ctx, runtime, store)
-	return slices.DeleteFunc(witnesses, func(w Witness) bool { return w.Cluster != cluster }), err
+// Witnesses returns the witnesses of a cluster. Those of the writers that are expected are read beside
+// the listing, which saves a round trip if there are no others.
+func Witnesses(ctx context.Context, runtime machine.Runtime, store bucket.Store, cluster Cluster, expected ...roster.Member) ([]Witness, error) {
+	var keys []string
+	for _, m := range expected {
+		keys = append(keys, witnessKey(m.ID))
+	}
+	var early []Witness
+	var earlyErr error
+	group := runtime.NewGroup()
+	group.Go(func() { early, earlyErr = readWitnesses(ctx, runtime, store, keys) })
+	listed, listErr := listWitnesses(ctx, store)
+	late, lateErr := readWitnesses(ctx, runtime, store, slices.DeleteFunc(listed, func(key string) bool { return slices.Contains(keys, key) }))
+	group.Wait()
+	return slices.DeleteFunc(append(early, late...), func(w Witness) bool { return w.Cluster != cluster }), cmp.Or(listErr, earlyErr, lateErr)
 }
 
 // AllWitnesses returns the witnesses of every cluster and epoch.
-func AllWitnesses(ctx context.Context, runtime machine.Runtime, store bucket.Store) (witnesses []Witness, err error) {
-	keys, err := listOwn(ctx, store, witnessPrefix, func(key string) bool {
+func AllWitnesses(ctx context.Context, runtime machine.Runtime, store bucket.Store) ([]Witness, error) {
+	keys, err := listWitnesses(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	return readWitnesses(ctx, runtime, store, keys)
+}
+
+func listWitnesses(ctx context.Context, store bucket.Store) (keys []string, err error) {
+	return listOwn(ctx, store, witnessPrefix, func(key string) bool {
 		id, err := strconv.ParseUint(strings.TrimPrefix(key, witnessPrefix), 16, 64)
 		return err == nil && witnessKey(id) == key
 	})
+}
+
+func readWitnesses(ctx context.Context, runtime machine.Runtime, store bucket.Store, keys []string) (witnesses []Witness, err error) {
 	for keys := range slices.Chunk(keys, readWidth) {
 		found := make([]Witness, len(keys))
 		if err := machine.Each(runtime, keys, func(i int, key string) (err error) {
@@ -74,7 +97,7 @@ func AllWitnesses(ctx context.Context, runtime machine.Runtime, store bucket.Sto
 			}
 		}
 	}
-	return witnesses, err
+	return witnesses, nil
 }
 
 // Dismiss deletes the witnesses of writers that have left for good.

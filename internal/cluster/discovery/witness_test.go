@@ -52,7 +52,7 @@ func TestObjectsThatKeelsonDidNotWriteBreakNothing(t *testing.T) {
 func TestOfTwoWritesOfTheLedgerOneWinsAndTheOtherLearnsOfIt(t *testing.T) {
 	store := bucket.NewMemory(time.Now)
 	for _, owner := range []uint64{1, 2} {
-		stands, err := discovery.WriteLedger(t.Context(), store, ours, trust.Stored{Ledger: trust.Ledger{Term: 3, Owner: owner}})
+		stands, err := discovery.WriteLedger(t.Context(), machine.System(), store, ours, trust.Stored{Ledger: trust.Ledger{Term: 3, Owner: owner}})
 		if err != nil || stands.Owner != 1 || stands.ETag == "" {
 			t.Fatalf("process %d is told %+v, %v", owner, stands, err)
 		}

@@ -17,7 +17,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -96,7 +95,7 @@ func (c *Core) Tick(now time.Time) error {
 	c.steer()
 	c.load()
 	c.ask()
-	c.requests.Expire(c.awake-timers.NoLeader, requests.ErrNoMajority)
+	c.expireRequests()
 	return c.stopped
 }
 

@@ -30,12 +30,21 @@ func (c *Core) sendRequests() {
 	if !c.hopeful() {
 		return
 	}
-	c.requests.Serve(func(r *requests.Request) bool {
-		c.sent++
-		c.requests.Sent(c.sent, r)
-		c.sources.feed.Send(&peerpb.Forward{Ops: []*peerpb.Op{r.Op.Attempt(c.sent, c.news.GetTerm())}})
-		return true
+	c.requests.Send(func(*requests.Request) bool { return true }, func(batch []*requests.Request) (uint64, bool) {
+		first := c.sent + 1
+		for _, r := range batch {
+			c.sent++
+			c.sources.feed.Send(&peerpb.Forward{Ops: []*peerpb.Op{r.Op.Attempt(c.sent, c.news.GetTerm())}})
+		}
+		return first, true
 	})
+}
+
+func (c *Core) expireRequests() {
+	if c.requests.Tick(c.awake); c.hopeful() {
+		c.requests.Shed()
+	}
+	c.requests.Expire(c.awake-timers.NoLeader, requests.ErrNoMajority)
 }
 
 func (c *Core) receiveAnswers(m *peerpb.Answers) {
@@ -43,4 +52,5 @@ func (c *Core) receiveAnswers(m *peerpb.Answers) {
 		at, err := a.Result()
 		c.requests.Conclude(a.GetSeq(), at, err)
 	}
+	c.sendRequests()
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -35,7 +36,8 @@ type Request struct {
 	// HandedOver is the last term in which it started a handover. It may start only one in a term.
 	HandedOver uint64
 
-	queue *Queue
+	queue  *Queue
+	sentAt time.Duration
 }
 
 // Conclude answers the request. A result with a position is the log's verdict, which covers every
@@ -67,7 +69,11 @@ type Queue struct {
 	waiting      []*Request
 	sent         map[uint64]*Request
 	count, bytes int
+	window       window
 }
+
+// Tick advances time.
+func (q *Queue) Tick(now time.Duration) { q.window.tick(now) }
 
 // Len counts the requests that are not yet answered.
 func (q *Queue) Len() int { return q.count }
@@ -88,18 +94,64 @@ func (q *Queue) Add(r *Request) {
 // Serve offers each waiting request in turn. take reports whether it has concluded, dropped or sent it.
 func (q *Queue) Serve(take func(*Request) bool) { q.waiting = slices.DeleteFunc(q.waiting, take) }
 
+// Send offers the waiting requests that are wanted, as far as there is room for them, as one batch.
+// If send takes it, they are filed under the key that it returns and those that follow.
+func (q *Queue) Send(wanted func(*Request) bool, send func(batch []*Request) (key uint64, taken bool)) {
+	var batch []*Request
+	room := q.window.room()
+	for _, r := range q.waiting {
+		if wanted(r) && (room > 0 || r.cost() == 0) {
+			batch, room = append(batch, r), room-r.cost()
+		}
+	}
+	if len(batch) == 0 {
+		return
+	}
+	key, taken := send(batch)
+	q.Serve(func(r *Request) bool {
+		next := taken && len(batch) > 0 && r == batch[0]
+		if next {
+			q.Sent(key, r)
+			batch, key = batch[1:], key+1
+		}
+		return next
+	})
+}
+
+// Shed refuses the changes that wait for room and would not get it in time. Past capacity, the rest
+// are then still served.
+func (q *Queue) Shed() {
+	if q.window.room() > 0 {
+		return
+	}
+	patience := timers.NoLeader
+	if q.window.congested() {
+		patience = timers.Retry
+	}
+	refusal := model.Refuse(model.Overloaded, "%s is sent more changes than the cluster can save; try again later", q.Node)
+	q.Serve(func(r *Request) bool {
+		shed := r.cost() > 0 && q.window.now-r.Since >= patience
+		if shed {
+			r.Fail(refusal)
+		}
+		return shed
+	})
+}
+
 // Sent files a request under the key that its answer will name. Keys must rise.
 func (q *Queue) Sent(key uint64, r *Request) {
 	if q.sent == nil {
 		q.sent = map[uint64]*Request{}
 	}
 	q.sent[key] = r
+	q.window.sent(r)
 }
 
 // Conclude answers the request that was sent under a key, if it is still there.
 func (q *Queue) Conclude(key uint64, at model.Position, err error) {
 	if r := q.sent[key]; r != nil {
 		delete(q.sent, key)
+		q.window.left(r, at.Index != 0)
 		r.Conclude(at, err)
 	}
 }
@@ -132,6 +184,7 @@ func (q *Queue) takeSent(match func(*Request) bool) (taken []*Request) {
 	maps.DeleteFunc(q.sent, func(key uint64, r *Request) bool {
 		if match(r) {
 			matched[key], r.InDoubt = r, !r.Op.GetRead()
+			q.window.left(r, false)
 		}
 		return matched[key] != nil
 	})

@@ -24,9 +24,10 @@ const (
 	Retry = 100 * ms
 	// Witness is how often a writer writes its witness to the bucket.
 	Witness = time.Second
-	// Hedge is when a call for a witness or the ledger that has no answer yet is made again. Many
-	// must fit into SlowBucket, or a few lost requests in a row would move the lead.
-	Hedge = 150 * ms
+	// Hedge is the soonest that a call to the bucket which has no answer yet is made again. Each
+	// further copy waits twice as long, up to MaxHedge.
+	Hedge    = 150 * ms
+	MaxHedge = 2 * time.Second
 )
 
 // When a peer is gone.
@@ -76,10 +77,16 @@ const (
 const (
 	// Straggler is how long a leader waits for a strong quorum before it turns to the ledger too.
 	Straggler = 20 * ms
+	// LedgerGap is the time between two writes of the ledger once a bare majority has lasted. BusyLedger
+	// is how long the store may turn them away before it counts as failing.
+	LedgerGap  = 200 * ms
+	BusyLedger = 2 * time.Second
 	// LastAnswer is how long a restarted writer that has heard a majority waits for the others, and
 	// for a bucket that fails. SilentBucket is how long any writer waits for one that does not answer.
 	LastAnswer   = 300 * ms
 	SilentBucket = 4 * time.Second
+	// SlowestBucket is what that wait grows to for a bucket that is slow, and what a listing is always given.
+	SlowestBucket = 30 * time.Second
 	// Caution is how long it then votes for no log but the newest.
 	Caution = 2 * time.Second
 	// Objection is how long a peer must object to a process before that stops. One that lags may
@@ -97,9 +104,8 @@ const (
 	// SilentSnapshot is when a writer that sends no more of a snapshot is left for another.
 	SilentSnapshot = 5 * time.Second
 	// A node that has lost the writers looks for their addresses in the bucket, ever less often.
-	MinSearch     = 250 * ms
-	MaxSearch     = 2 * time.Second
-	SearchTimeout = 5 * time.Second
+	MinSearch = 250 * ms
+	MaxSearch = 2 * time.Second
 )
 
 // Readers and compactors.
@@ -134,4 +140,8 @@ const (
 	// long message are moving.
 	Answer     = 5 * time.Second
 	LongAnswer = 30 * time.Second
+	// Backlog is the most work that a node has in flight. Once that is so and answers take as long as
+	// Congested, further changes are refused.
+	Backlog   = 2500 * ms
+	Congested = time.Second
 )

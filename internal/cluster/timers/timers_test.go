@@ -24,7 +24,7 @@ func TestTheWorstChainsStayInsideThePromise(t *testing.T) {
 		"all restart, the bucket is silent, and the longest log cannot win":           Presence + SilentBucket + Caution + MaxBallot + election,
 		"a leader is cut off, and the vote splits until the ballot is at its longest": MaxSilence + QuorumCheck + 3*MaxBallot + election,
 		"a cut heals, with every connection dead and a handshake under way":           DeadRoute + Handshake + Redial + MaxSilence + MaxBallot + election,
-		"all writers move, and the first search of the bucket hangs":                  SearchTimeout + MaxSearch + Redial + MaxBallot + election,
+		"all writers move, and the first search of the bucket hangs":                  SilentBucket + MaxHedge + MaxSearch + Redial + MaxBallot + election,
 		"the majority needs a snapshot, whose first source falls silent":              MaxSilence + election + SilentSnapshot + Retry,
 		"a reader's feed falls silent with the leader, and so does its next":          MaxSilence + election + 2*(MaxFeedSilence+SecondDial),
 	} {
@@ -43,6 +43,8 @@ func TestEachWaitOutlastsWhatItWaitsFor(t *testing.T) {
 		"three stuck leaders in a row are all still resting":         Forgiven > 3*(ConfirmLinks+Handover),
 		"a request waits out the election after the longest silence": Answer > MaxSilence+NoLeader,
 		"a change without a majority is refused within 2 s":          NoLeader+Presence <= 2*time.Second,
+		"a change behind a full backlog is answered":                 Answer > Backlog+NoLeader,
+		"a store that takes one write a second is not failing":       BusyLedger > time.Second+2*LedgerGap,
 		"an idle connection is not taken for dead":                   DeadRoute > 4*Keepalive,
 	} {
 		if !holds {

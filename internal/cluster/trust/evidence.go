@@ -42,9 +42,7 @@ type Evidence struct {
 	// ledger is the newest that is known. A write that builds on an older one fails, and teaches this.
 	ledger  Stored
 	writing bool
-	// failing is set while the last write had no result, and retryAt is when the next may start.
-	failing bool
-	retryAt time.Duration
+	pace    pace
 }
 
 // round gathers the answers of one kind to one term's leader or candidate. Each answer is a mark: an
@@ -154,7 +152,7 @@ func (e *Evidence) Wait(now time.Duration) time.Duration {
 // live tells the voters whose answers may yet come.
 func (e *Evidence) Next(s Situation, live func(id uint64) bool) (write *Stored, overtaken uint64) {
 	r := &e.round
-	if r.awaited <= r.proven || e.writing || s.Now < e.retryAt {
+	if r.awaited <= r.proven || e.writing || s.Now < e.pace.next {
 		return nil, 0
 	}
 	next := e.ledger
@@ -171,14 +169,14 @@ func (e *Evidence) Next(s Situation, live func(id uint64) bool) (write *Stored, 
 		next.Saved, next.Voters = model.Position{Index: s.Quorums.majorityMark(r.mark), Term: r.term}, s.Quorums.Configuration
 	}
 	e.writing = true
+	e.pace.started(s.Now, r.term)
 	return &next, 0
 }
 
 // Wrote takes the ledger that stands after a write, whether that won or lost.
 func (e *Evidence) Wrote(now time.Duration, stands Stored, err error) {
-	if e.writing, e.failing = false, err != nil; e.failing {
-		e.retryAt = now + timers.Retry
-	} else {
+	e.pace.ended(now, err)
+	if e.writing = false; err == nil {
 		e.ledger = stands
 	}
 }
@@ -196,7 +194,7 @@ func (e *Evidence) Pending(last model.Position) bool {
 }
 
 // Failing reports whether a majority waits for a ledger that cannot be written.
-func (e *Evidence) Failing() bool { return e.failing && e.round.awaited > e.round.proven }
+func (e *Evidence) Failing() bool { return e.pace.failing() && e.round.awaited > e.round.proven }
 
 // Newer reports whether a log that ends at a is more up to date than one that ends at b.
 func Newer(a, b model.Position) bool { return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index }

@@ -163,7 +163,7 @@ func TestAnInterruptedRestoreCanBeRunAgain(t *testing.T) {
 func TestRestoreStartsAboveTheLedgerAndClearsItAway(t *testing.T) {
 	r, old := newRuin(t), discovery.Cluster{ID: "test", Epoch: 1}
 	ledger := trust.Ledger{Term: 70_000, Saved: model.Position{Index: 9_000_000_000, Term: 69_000}}
-	must(discovery.WriteLedger(t.Context(), r.store, old, trust.Stored{Ledger: ledger}))
+	must(discovery.WriteLedger(t.Context(), machine.System(), r.store, old, trust.Stored{Ledger: ledger}))
 	restore := must(recovery.Survey(t.Context(), r.store, r.State, 0))
 	check(t, restore.Apply(t.Context(), 0))
 	if restore.Reached != ledger.Saved.Index || restore.Start.Index <= ledger.Saved.Index || restore.Start.Term <= ledger.Term {

@@ -1,0 +1,58 @@
+package trust
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+)
+
+// ErrBusy marks a write of the ledger that the store has turned away for the moment. Some take only
+// one write of a key in a second, or one at a time.
+var ErrBusy = errors.New("the store is busy")
+
+const (
+	// burst is how many writes a term may make beyond one in each timers.LedgerGap.
+	burst = 32
+	// After those, the gap is at first a tenth of the time since the term's first write.
+	gapShare = 10
+	// forgetAfter is the time without a write after which an earlier failure says nothing.
+	forgetAfter = time.Second
+)
+
+// pace spaces the writes of the ledger. Each is a version on a versioned bucket, and a bare majority may
+// last for days. One write records all that waits, so a gap costs latency and no throughput. Only a
+// steady load pays it: neither a failover does, nor a change that comes now and then.
+type pace struct {
+	term uint64
+	// began is when the term's first write did, and paid is when its writes would have ended at one in each gap.
+	began, paid time.Duration
+	// last is when the last write ended, and next is when another may start.
+	last, next time.Duration
+	// failed is set while the writes have had no result, and failingAt is when that is no passing trouble.
+	failed    bool
+	failingAt time.Duration
+}
+
+func (p *pace) started(now time.Duration, term uint64) {
+	if term != p.term {
+		p.term, p.began, p.paid = term, now, now
+	}
+	p.paid = min(max(p.paid, now), now+burst*timers.LedgerGap) + timers.LedgerGap
+	p.next = min(p.paid-burst*timers.LedgerGap, now+(now-p.began)/gapShare)
+	p.failed = p.failed && now-p.last < forgetAfter
+}
+
+func (p *pace) ended(now time.Duration, err error) {
+	if !p.failed {
+		p.failingAt = now + timers.BusyLedger
+	}
+	if p.last, p.failed = now, err != nil; p.failed {
+		p.next = max(p.next, now+timers.Retry)
+	}
+	if !errors.Is(err, ErrBusy) {
+		p.failingAt = now
+	}
+}
+
+func (p *pace) failing() bool { return p.failed && p.last >= p.failingAt }

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+)
+
+// These scripts test package node on stores and links that are slow.
+
+// bareMajority returns a cluster of three that has lost a follower, and the two that are left.
+func bareMajority(t *testing.T, manners Manners) (s *Script, leader, follower *Node) {
+	t.Parallel()
+	s = Start(t, Config{Writers: 3})
+	s.Manners = manners
+	leader, followers := s.Writers()
+	followers[0].Crash()
+	return s, leader, followers[1]
+}
+
+// commitFor sends changes at a steady pace, and demands that each is saved within the limit.
+func (s *Script) commitFor(d, gap, limit time.Duration, through *Node) {
+	s.t.Helper()
+	var replies []*Reply
+	for end := s.now + d; s.now < end && s.Err() == nil; s.Run(gap) {
+		replies = append(replies, s.Commit(through))
+	}
+	for _, r := range replies {
+		r.Succeeds(limit)
+	}
+}
+
+func TestAFailoverOnAStoreThatLetsNoWritesOverlap(t *testing.T) {
+	s := Start(t, Config{Writers: 3})
+	s.Manners = Manners{Writing: 250 * time.Millisecond, Overlaps: true}
+	leader, followers := s.Writers()
+	leader.Crash()
+	s.Commit(followers[0]).Succeeds(1500 * time.Millisecond)
+	if s.Reached["409 to a write that overlaps"] == 0 {
+		t.Error("no write was sent twice")
+	}
+}
+
+func TestASlowListingCostsARestartItsTimeAndNoMore(t *testing.T) {
+	s, leader, follower := bareMajority(t, Manners{Listing: slowListing})
+	follower.Crash()
+	follower.Start()
+	s.Await("it is ready", slowListing+3*time.Second, func() bool { return follower.Status().Waiting == "" })
+	s.Commit(leader).Succeeds(time.Second)
+}
+
+func TestABareMajorityUnderLoadWritesTheLedgerFiveTimesASecond(t *testing.T) {
+	s, leader, _ := bareMajority(t, Manners{})
+	s.commitFor(3*time.Second, 20*time.Millisecond, timers.LedgerGap+50*time.Millisecond, leader)
+	before := s.LedgerWrites()
+	s.commitFor(4*time.Second, 20*time.Millisecond, timers.LedgerGap+50*time.Millisecond, leader)
+	if writes := s.LedgerWrites() - before; writes > 21 {
+		t.Errorf("%d writes in 4 s", writes)
+	}
+}

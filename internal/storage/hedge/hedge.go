@@ -1,0 +1,121 @@
+// Package hedge is the bucket for small requests on which something waits. A request that has no
+// answer after twice the usual time is sent again beside the first, so a lost one costs little. A store
+// that is slow for every request, or that turns them away, gets no more of them.
+package hedge
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+)
+
+// Store hedges Get, List, Create and Swap. Of the copies of one write at most one lands, since all have
+// the same condition. So a write may get bucket.ErrPrecondition from its own copy, and its caller must
+// read the object to learn who won.
+//
+// It learns what is usual from its own calls, so keep one Store for requests of a like size.
+type Store struct {
+	bucket.Store
+	runtime machine.Runtime
+	tries   int
+	// Each kind of call takes a time of its own.
+	reads, writes, listings *gauge
+}
+
+// New returns a hedged way to the store.
+func New(runtime machine.Runtime, store bucket.Store) Store {
+	return Store{
+		Store: store, runtime: runtime,
+		reads: &gauge{leastLimit: timers.SilentBucket}, writes: &gauge{leastLimit: timers.SilentBucket}, listings: &gauge{leastLimit: timers.SlowestBucket},
+	}
+}
+
+// Trying returns the same Store, but one that makes a call that fails so many times.
+func (s Store) Trying(times int) Store {
+	s.tries = times
+	return s
+}
+
+// gauge follows how long one kind of call takes.
+type gauge struct {
+	leastLimit time.Duration
+	// usual is the time of the slower of the recent answers, and expired the limit that the last call ran into, or zero.
+	usual, expired atomic.Int64
+}
+
+func (g *gauge) answered(took time.Duration) {
+	g.usual.Store(max(int64(took), g.usual.Load()*3/4))
+	g.expired.Store(0)
+}
+
+// waits returns when a call is first made again, and when it is given up. The limit grows each time
+// that it is met, or a store that is slower than it would never be heard.
+func (g *gauge) waits() (delay, limit time.Duration) {
+	usual := time.Duration(g.usual.Load())
+	return max(timers.Hedge, 2*usual), min(max(g.leastLimit, 4*usual, 2*time.Duration(g.expired.Load())), timers.SlowestBucket)
+}
+
+// settles is true of the errors that tell what the object is. The others, 409 and 429 among them, tell nothing.
+func settles(err error) bool {
+	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrPrecondition)
+}
+
+func call[T any](ctx context.Context, s Store, g *gauge, request func(context.Context) (T, error)) (T, error) {
+	delay, limit := g.waits()
+	limited, cancel := s.runtime.WithTimeout(ctx, limit)
+	defer cancel()
+	hedging := machine.Hedging{Delay: delay, MaxDelay: timers.MaxHedge, Tries: s.tries, Settles: settles}
+	result, err := machine.Hedge(limited, s.runtime, hedging, func(ctx context.Context, _ int) (T, error) {
+		began := s.runtime.Now()
+		result, err := request(ctx)
+		if err == nil || errors.Is(err, bucket.ErrNotFound) { // A failed condition is answered before the work.
+			g.answered(s.runtime.Now().Sub(began))
+		}
+		return result, err
+	})
+	if limited.Err() != nil && ctx.Err() == nil {
+		g.expired.Store(int64(limit))
+	}
+	return result, err
+}
+
+// Get implements bucket.Store.
+func (s Store) Get(ctx context.Context, key string) ([]byte, string, error) {
+	type object struct {
+		body []byte
+		etag string
+	}
+	o, err := call(ctx, s, s.reads, func(ctx context.Context) (o object, err error) {
+		o.body, o.etag, err = s.Store.Get(ctx, key)
+		return o, err
+	})
+	return o.body, o.etag, err
+}
+
+// List implements bucket.Store.
+func (s Store) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
+	type page struct {
+		objects []bucket.Object
+		more    bool
+	}
+	p, err := call(ctx, s, s.listings, func(ctx context.Context) (p page, err error) {
+		p.objects, p.more, err = s.Store.List(ctx, prefix, after)
+		return p, err
+	})
+	return p.objects, p.more, err
+}
+
+// Create implements bucket.Store.
+func (s Store) Create(ctx context.Context, key string, body []byte) (string, error) {
+	return call(ctx, s, s.writes, func(ctx context.Context) (string, error) { return s.Store.Create(ctx, key, body) })
+}
+
+// Swap implements bucket.Store.
+func (s Store) Swap(ctx context.Context, key string, body []byte, etag string) (string, error) {
+	return call(ctx, s, s.writes, func(ctx context.Context) (string, error) { return s.Store.Swap(ctx, key, body, etag) })
+}
