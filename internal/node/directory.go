@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
@@ -27,6 +28,7 @@ const (
 	identityFile = "identity.json"
 	logDir       = "log"
 	snapshotDir  = "snapshot"
+	keepFile     = "keep"
 	setAsideDir  = "set-aside"
 )
 
@@ -142,10 +144,24 @@ func (n *Node) amendIdentity(change func(*identity)) error {
 	return n.dir.writeIdentity(id)
 }
 
+// keep records why the directory must stay as it is. What showed that may be gone at the next start.
+func (d directory) keep(reason error) error {
+	return disk.WriteFile(d.files, d.join(keepFile), strings.NewReader(reason.Error()+"\n"))
+}
+
+// checkKept returns an error if the directory must stay as it is.
+func (d directory) checkKept() error {
+	if !d.has(keepFile) {
+		return nil
+	}
+	return fmt.Errorf("the other writers have lost changes that were saved here; %w. Restore the cluster; or, once the others "+
+		"have their newer disks back, delete %s", voter.ErrOnlyCopy, d.join(keepFile))
+}
+
 // setAside moves the node's data out of the way. The identity goes first, so that after a crash
 // midway no id is left with part of its data. Nothing is ever erased.
 func (d directory) setAside(now time.Time) error {
-	return d.moveAside(now, identityFile, logDir, snapshotDir)
+	return d.moveAside(now, identityFile, logDir, snapshotDir, keepFile)
 }
 
 func (d directory) moveAside(now time.Time, names ...string) error {

@@ -18,7 +18,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
-const maxErrandBytes = 4 << 10
+const maxErrandBytes = 64 << 10
 
 var errNoHelper = errors.New("no other writer is left to ask")
 

@@ -11,6 +11,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -107,13 +108,19 @@ func (n *Node) takePart(ctx context.Context) error {
 
 func (n *Node) runOnce(ctx context.Context) error {
 	id, fresh, err := n.establish(ctx)
-	if err != nil {
+	if _, damage := errors.AsType[damaged](err); err == nil || damage { // Only a restore ends the keeping.
+		err = cmp.Or(n.dir.checkKept(), err)
+	}
+	switch {
+	case err != nil:
 		return err
+	case id.Role != model.Writer:
+		return n.runReader(ctx, id)
 	}
-	if id.Role == model.Writer {
-		return n.runWriter(ctx, id, fresh)
+	if err = n.runWriter(ctx, id, fresh); errors.Is(err, voter.ErrOnlyCopy) {
+		err = errors.Join(err, n.dir.keep(err))
 	}
-	return n.runReader(ctx, id)
+	return err
 }
 
 // announce sets the status of a node that has no Core yet.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -98,6 +99,9 @@ func ReadRecords(ctx context.Context, runtime machine.Runtime, store bucket.Stor
 	records.Ledger = ledger.Ledger
 	for _, w := range witnesses {
 		records.Witnessed, records.Term = trust.Newest(records.Witnessed, w.Commit), max(records.Term, w.Term)
+		if !slices.Contains(records.Each, w.Commit) {
+			records.Each = append(records.Each, w.Commit)
+		}
 	}
 	return records, errors.Join(err, ledgerErr)
 }

@@ -38,7 +38,10 @@ func (c *Core) receiveNews(m *peerpb.News) {
 	if i < 0 {
 		return
 	}
-	if bound := time.Duration(m.GetStaleness()); c.loading.held && bound >= 0 && bound != model.UnknownStaleness {
+	// A writer that is in a later term at no later index has lost entries that this node holds.
+	own := c.Replica.Position()
+	forked := m.GetIndexTerm() > own.Term && m.GetIndex() <= own.Index
+	if bound := time.Duration(m.GetStaleness()); c.loading.held && !forked && bound >= 0 && bound != model.UnknownStaleness {
 		c.Replica.Confirm(m.GetIndex(), c.asks[i].at.Add(-bound))
 	}
 	c.asks = c.asks[i+1:]

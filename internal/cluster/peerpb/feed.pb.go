@@ -257,8 +257,9 @@ func (x *Ask) GetBuild() *Build {
 type News struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	// The writer's applied index, and its bound in nanoseconds.
+	// The writer's applied index, that entry's term, and its bound in nanoseconds.
 	Index         uint64    `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	IndexTerm     uint64    `protobuf:"varint,8,opt,name=index_term,json=indexTerm,proto3" json:"index_term,omitempty"`
 	Staleness     int64     `protobuf:"varint,3,opt,name=staleness,proto3" json:"staleness,omitempty"`
 	Term          uint64    `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Leader        string    `protobuf:"bytes,5,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -308,6 +309,13 @@ func (x *News) GetSeq() uint64 {
 func (x *News) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *News) GetIndexTerm() uint64 {
+	if x != nil {
+		return x.IndexTerm
 	}
 	return 0
 }
@@ -520,10 +528,12 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x1c\n" +
 	"\tstaleness\x18\x03 \x01(\x03R\tstaleness\x12\x18\n" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12,\n" +
-	"\x05build\x18\x05 \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\"\xc9\x01\n" +
+	"\x05build\x18\x05 \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\"\xe8\x01\n" +
 	"\x04News\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"index_term\x18\b \x01(\x04R\tindexTerm\x12\x1c\n" +
 	"\tstaleness\x18\x03 \x01(\x03R\tstaleness\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\tR\x06leader\x12\x1c\n" +

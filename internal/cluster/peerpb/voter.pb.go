@@ -32,6 +32,8 @@ const (
 	Objection_OBJECTION_NAME_TAKEN Objection = 2
 	Objection_OBJECTION_REMOVED    Objection = 3
 	Objection_OBJECTION_REPLACED   Objection = 4
+	// The sender has gone on without an entry that the receiver holds as saved.
+	Objection_OBJECTION_OUTLIVED Objection = 5
 )
 
 // Enum value maps for Objection.
@@ -42,6 +44,7 @@ var (
 		2: "OBJECTION_NAME_TAKEN",
 		3: "OBJECTION_REMOVED",
 		4: "OBJECTION_REPLACED",
+		5: "OBJECTION_OUTLIVED",
 	}
 	Objection_value = map[string]int32{
 		"OBJECTION_NONE":       0,
@@ -49,6 +52,7 @@ var (
 		"OBJECTION_NAME_TAKEN": 2,
 		"OBJECTION_REMOVED":    3,
 		"OBJECTION_REPLACED":   4,
+		"OBJECTION_OUTLIVED":   5,
 	}
 )
 
@@ -265,6 +269,8 @@ type Pulse struct {
 	Last        *Position `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	Applied     uint64    `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	AppliedTerm uint64    `protobuf:"varint,26,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// The last entry of its log that it knows to be saved, if that is not the applied one.
+	Saved *Position `protobuf:"bytes,43,opt,name=saved,proto3" json:"saved,omitempty"`
 	// Nanoseconds.
 	Staleness int64 `protobuf:"varint,5,opt,name=staleness,proto3" json:"staleness,omitempty"`
 	// Unix nanoseconds.
@@ -391,6 +397,13 @@ func (x *Pulse) GetAppliedTerm() uint64 {
 		return x.AppliedTerm
 	}
 	return 0
+}
+
+func (x *Pulse) GetSaved() *Position {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
 }
 
 func (x *Pulse) GetStaleness() int64 {
@@ -1006,14 +1019,16 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\xd3\t\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\x84\n" +
+	"\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
 	"\tabandoned\x18\x1b \x01(\x04R\tabandoned\x12-\n" +
 	"\x04last\x18\x03 \x01(\v2\x19.keelson.peer.v1.PositionR\x04last\x12\x18\n" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12!\n" +
-	"\fapplied_term\x18\x1a \x01(\x04R\vappliedTerm\x12\x1c\n" +
+	"\fapplied_term\x18\x1a \x01(\x04R\vappliedTerm\x12/\n" +
+	"\x05saved\x18+ \x01(\v2\x19.keelson.peer.v1.PositionR\x05saved\x12\x1c\n" +
 	"\tstaleness\x18\x05 \x01(\x03R\tstaleness\x12\x12\n" +
 	"\x04wall\x18\x06 \x01(\x03R\x04wall\x12,\n" +
 	"\x05build\x18\x1c \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\x12\x16\n" +
@@ -1074,13 +1089,14 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\aanswers\x18\x02 \x03(\v2\x17.keelson.peer.v1.AnswerR\aanswers\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apadding\x12\x1b\n" +
 	"\tpadded_at\x18\x04 \x01(\x03R\bpaddedAt\"\v\n" +
-	"\tKeepalive*\x81\x01\n" +
+	"\tKeepalive*\x99\x01\n" +
 	"\tObjection\x12\x12\n" +
 	"\x0eOBJECTION_NONE\x10\x00\x12\x17\n" +
 	"\x13OBJECTION_DUPLICATE\x10\x01\x12\x18\n" +
 	"\x14OBJECTION_NAME_TAKEN\x10\x02\x12\x15\n" +
 	"\x11OBJECTION_REMOVED\x10\x03\x12\x16\n" +
-	"\x12OBJECTION_REPLACED\x10\x04B:Z8github.com/tidewell-grid/keelson/internal/cluster/peerpbb\x06proto3"
+	"\x12OBJECTION_REPLACED\x10\x04\x12\x16\n" +
+	"\x12OBJECTION_OUTLIVED\x10\x05B:Z8github.com/tidewell-grid/keelson/internal/cluster/peerpbb\x06proto3"
 
 var (
 	file_keelson_peer_v1_voter_proto_rawDescOnce sync.Once
@@ -1111,18 +1127,19 @@ var file_keelson_peer_v1_voter_proto_goTypes = []any{
 }
 var file_keelson_peer_v1_voter_proto_depIdxs = []int32{
 	1, // 0: keelson.peer.v1.Pulse.last:type_name -> keelson.peer.v1.Position
-	3, // 1: keelson.peer.v1.Pulse.build:type_name -> keelson.peer.v1.Build
-	2, // 2: keelson.peer.v1.Pulse.health:type_name -> keelson.peer.v1.Health
-	1, // 3: keelson.peer.v1.Pulse.your_match:type_name -> keelson.peer.v1.Position
-	0, // 4: keelson.peer.v1.Pulse.objection:type_name -> keelson.peer.v1.Objection
-	6, // 5: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
-	5, // 6: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
-	8, // 7: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1, // 1: keelson.peer.v1.Pulse.saved:type_name -> keelson.peer.v1.Position
+	3, // 2: keelson.peer.v1.Pulse.build:type_name -> keelson.peer.v1.Build
+	2, // 3: keelson.peer.v1.Pulse.health:type_name -> keelson.peer.v1.Health
+	1, // 4: keelson.peer.v1.Pulse.your_match:type_name -> keelson.peer.v1.Position
+	0, // 5: keelson.peer.v1.Pulse.objection:type_name -> keelson.peer.v1.Objection
+	6, // 6: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
+	5, // 7: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
+	8, // 8: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_keelson_peer_v1_voter_proto_init() }

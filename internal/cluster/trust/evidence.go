@@ -63,7 +63,8 @@ type round struct {
 type Situation struct {
 	Now     time.Duration
 	Quorums Quorums
-	// Last is the end of its log.
+	// Term is its own, and Last is the end of its log.
+	Term uint64
 	Last model.Position
 }
 

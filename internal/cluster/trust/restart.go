@@ -27,17 +27,38 @@ type Answer struct {
 // Records is what the bucket held at some time after this process started.
 type Records struct {
 	Ledger Ledger
-	// Witnessed is the newest entry that any writer has told its witness that it applied.
+	// Witnessed is the newest entry that any writer has told its witness that it applied, and Each has
+	// the entry of each witness. After a loss the newest is of the new history, and speaks for no other.
 	Witnessed model.Position
+	Each      []model.Position
 	// Term is the highest in any witness. It shows a leader of the first release, which writes no ledger.
 	Term uint64
 }
 
-// Saved returns the newest entry that the bucket knows to be saved.
-func (r Records) Saved() model.Position { return Newest(r.Ledger.Saved, r.Witnessed) }
+// Saved returns the newest entry that the bucket knows to be saved. Like the next two, it takes nil for
+// records that have not been read.
+func (r *Records) Saved() model.Position {
+	if r == nil {
+		return model.Position{}
+	}
+	return Newest(r.Ledger.Saved, r.Witnessed)
+}
+
+// Named returns every entry that the bucket calls saved.
+func (r *Records) Named() []model.Position {
+	if r == nil {
+		return nil
+	}
+	return append([]model.Position{r.Ledger.Saved, r.Witnessed}, r.Each...)
+}
 
 // HighestTerm returns the highest term that the bucket names.
-func (r Records) HighestTerm() uint64 { return max(r.Ledger.Term, r.Term) }
+func (r *Records) HighestTerm() uint64 {
+	if r == nil {
+		return 0
+	}
+	return max(r.Ledger.Term, r.Term)
+}
 
 // Restart decides when a writer that has restarted may take part again. Its disk may be an old copy,
 // so it first hears from a strong quorum, or from a majority and the bucket. It learns two things:
@@ -50,7 +71,14 @@ func (r Records) HighestTerm() uint64 { return max(r.Ledger.Term, r.Term) }
 //
 // One old disk is what is promised. More are survived where any witness shows them: peers that have
 // restarted too are doubted, and at first the floor is the newest log of all.
+//
+// A loss that nothing shows in time must still not fork in silence. If all who elected some leader may be
+// on old disks, nobody may know of its term, and a second winner's entries would pass for the first's. So
+// a writer that cannot rule that out leaps far ahead of the highest known term, by a random number.
 type Restart struct {
+	// leap is that number, and leapt is the term that it led to, or zero.
+	leap, leapt uint64
+
 	cleared, trusted bool
 	// heard is when a majority had answered, or zero, and clearedAt is when the writer was cleared.
 	heard, clearedAt time.Duration
@@ -64,6 +92,15 @@ type Restart struct {
 	failures     int
 }
 
+// A leap passes the terms that can have gone by unseen, and is unlikely to meet those after a lost leap.
+const (
+	minLeap   = 1000
+	leapRange = 1 << 22
+)
+
+// Restarted returns the Restart of a process whose boot is random.
+func Restarted(boot uint64) Restart { return Restart{leap: minLeap + boot%leapRange} }
+
 // Fresh returns the Restart of a writer whose id is new, and so has forgotten nothing.
 func Fresh() Restart { return Restart{cleared: true, trusted: true} }
 
@@ -72,6 +109,17 @@ func (r *Restart) Cleared() bool { return r.cleared }
 
 // Trusted reports whether it is cleared, and its log has reached the floor.
 func (r *Restart) Trusted() bool { return r.trusted }
+
+// Vouches reports whether its peers may rely on it, given the term that it tells them.
+func (r *Restart) Vouches(term uint64) bool { return r.trusted && term >= r.leapt }
+
+// Records returns what the bucket held, or nil until that has been read.
+func (r *Restart) Records() *Records { return r.records }
+
+// AwaitsRecords reports whether the bucket has yet to answer, and is not known to be down.
+func (r *Restart) AwaitsRecords(now time.Duration) bool {
+	return r.records == nil && r.failures < failedReads && now < timers.SilentBucket
+}
 
 // Floor returns the oldest log that it may vote for.
 func (r *Restart) Floor() model.Position { return r.floor }
@@ -126,11 +174,13 @@ func (r *Restart) Review(s Situation, self uint64) (by string, term uint64) {
 			return "", 0
 		}
 		r.cleared, r.clearedAt = true, s.Now
-		if r.records != nil {
-			term = r.records.HighestTerm()
-		}
+		term = r.records.HighestTerm()
 		for _, a := range r.answers {
 			term = max(term, a.Term)
+		}
+		if !r.vouched(voters, r.evidenceSize) {
+			term = max(term, s.Term) + r.leap
+			r.leapt = term
 		}
 	}
 	r.floor = r.floorOf(s, self)
@@ -140,13 +190,27 @@ func (r *Restart) Review(s Situation, self uint64) (by string, term uint64) {
 	return by, term
 }
 
+// vouched reports whether the trusted peers meet every quorum of a size, so that one of them remembers
+// what it did even if all the others have forgotten.
+func (r *Restart) vouched(voters Configuration, size func(n int) int) bool {
+	vouches := func(id uint64) bool { return r.answers[id].Trusted }
+	return voters.Each(func(half []uint64) bool { return len(half)-count(half, vouches) < size(len(half)) })
+}
+
+// evidenceSize is the fewest of n voters that can have elected or saved without this writer's seeing it
+// in the bucket. What a mere majority did is in the ledger.
+func (r *Restart) evidenceSize(n int) int {
+	if r.records == nil {
+		return roster.Majority(n)
+	}
+	return min(n, strongSize(n))
+}
+
 // evidence names what clears the writer, or nothing.
 func (r *Restart) evidence(s Situation, self uint64) string {
 	voters := s.Quorums
 	answered := func(id uint64) bool { _, ok := r.answers[id]; return ok || id == self }
-	vouches := func(id uint64) bool { return r.answers[id].Trusted }
-	// Those that vouch meet every majority, even if all the others have forgotten.
-	if voters.Each(func(half []uint64) bool { return len(half)-count(half, vouches) < roster.Majority(len(half)) }) {
+	if r.vouched(voters.Configuration, roster.Majority) {
 		return "peers"
 	}
 	if !voters.Quorum(answered) {

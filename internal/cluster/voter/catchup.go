@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/state"
 )
 
@@ -16,7 +17,8 @@ type catchUp struct {
 	attempts int
 	retryAt  time.Duration
 	// hint is the leader's newest word that a snapshot is needed.
-	hint *raftpb.Message
+	hint   *raftpb.Message
+	leader *peer
 	// fetched is set only while Raft decides whether to restore it.
 	fetched *state.State
 }
@@ -31,7 +33,7 @@ func (c *Core) receiveSnapshot(leader *peer, m *raftpb.Message) {
 		return
 	}
 	u := &c.catchUp
-	u.hint = m
+	u.hint, u.leader = m, leader
 	if u.busy || c.awake < u.retryAt {
 		return
 	}
@@ -61,7 +63,9 @@ func (c *Core) Fetched(s *state.State, err error) {
 		return
 	}
 	view := s.View()
-	if view.Position().Term <= u.hint.GetTerm() {
+	if theirs := trust.HistoryOf(view.Position(), view.Roster()); theirs.Contradicts(c.saved()) {
+		c.stop(errGoneOn(u.leader))
+	} else if view.Position().Term <= u.hint.GetTerm() && c.stopped == nil {
 		// Raft takes the snapshot's voters at once. An older change of voters that was applied after that
 		// would undo them, so what Raft has handed over goes first. It hands over no more meanwhile.
 		c.drain()

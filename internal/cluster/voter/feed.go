@@ -47,7 +47,7 @@ func (l *Log) Following(after model.Position, applied uint64) (*peerpb.Entries, 
 // News answers a learner. The label must have been read after its Ask arrived.
 func News(ask *peerpb.Ask, label model.Read, status roster.Status) *peerpb.News {
 	news := &peerpb.News{
-		Seq: ask.GetSeq(), Index: label.Index, Staleness: int64(label.Staleness),
+		Seq: ask.GetSeq(), Index: label.Index, IndexTerm: label.Term, Staleness: int64(label.Staleness),
 		Term: status.Term, Leader: status.Leader, Tolerance: int32(status.Tolerance),
 	}
 	for _, id := range slices.Sorted(maps.Keys(status.Near)) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -46,6 +47,9 @@ type leading struct {
 func (c *Core) beginTerm() {
 	c.leading = &leading{term: c.term(), began: c.awake, clockedAt: c.awake, rosterIndex: c.last.Index}
 	c.leading.record = roster.Term{Leader: c.Self.Name, Reason: c.reason, ForHealth: forHealth(c.reason), Since: c.wall}
+	if c.roster.Level >= level.Three {
+		c.leading.record.First = c.last.Index
+	}
 	c.changes.last = min(c.changes.last, c.last.Index)
 	c.evidence.Lead(c.term(), c.last.Index)
 	c.Logger.Info("leading", "term", c.term(), "reason", c.reason)

@@ -280,12 +280,19 @@ func TestABareMajorityNeedsTheBucketFromOnlyOneOfItsWriters(t *testing.T) {
 
 // The leader loses power before its disk says that the change committed. Only the ledger knows.
 func TestTheOnlyCopyOfASavedChangeIsNotOverwritten(t *testing.T) {
+	for shift := range time.Duration(40) {
+		t.Run(fmt.Sprint(shift*7*ms), func(t *testing.T) { keepTheOnlyCopy(t, shift*7*ms) })
+	}
+}
+
+func keepTheOnlyCopy(t *testing.T, shift time.Duration) {
 	s, leader, f := start(t, writers(5))
+	s.Run(shift)
 	s.Drop(raftpb.MsgApp, leader, f[2])
 	s.Drop(raftpb.MsgApp, leader, f[3])
 	s.Run(5 * ms)
 	backups := []sim.Directory{f[0].Backup(), f[1].Backup()}
-	s.Commit(leader).Succeeds(time.Second)
+	id, saved := leader.ID(), s.Commit(leader).Succeeds(time.Second)
 
 	s.ExceedPromises()
 	leader.PowerOff()
@@ -295,8 +302,20 @@ func TestTheOnlyCopyOfASavedChangeIsNotOverwritten(t *testing.T) {
 		f[i].Start()
 	}
 	s.Intercept = nil
-	s.AwaitSuccessor(leader, 10*time.Second)
-	s.Run(time.Second)
+	s.Run(promptly)
+	if f[2].Status().Near[id].Applied >= saved.Index { // Its last pulse showed the change, so the others wait for it.
+		holdLeaderless(s, 10*time.Second)
+		leader.Start()
+		s.AwaitReady(s.Nodes...)
+		equal(t, "the cluster has halted", hasHalted(f[0]), false)
+		equal(t, "its id", leader.ID(), id)
+		return
+	}
+	s.Await("the others go on", 10*time.Second, func() bool {
+		view, _ := f[0].Read()
+		return view != nil && view.Position().Term > saved.Term
+	})
+	s.Run(time.Second + shift)
 
 	setBucket(true, s.Nodes...)
 	leader.Start()

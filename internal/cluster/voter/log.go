@@ -84,6 +84,8 @@ func (c *Core) openLog(stored Stored) error {
 		return fmt.Errorf("%w: its log ends at %d, before the commit at %d", ErrStartOver, l.last().Index, commit)
 	}
 	c.log, c.last, c.disk.term, c.hard = l, l.last(), term, &raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit}
+	c.committedAtStart.Index = commit
+	c.committedAtStart.Term, _ = l.Term(commit) // The log reaches it.
 	c.changes.appended(entries)
 	if dropped {
 		// The disk must drop them too. Otherwise later entries would be appended to that tail, and the

@@ -50,7 +50,9 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 			c.step(m)
 		}
 	case raftpb.MsgSnap:
-		c.receiveSnapshot(from, m)
+		if !c.keepsSaved(from, m) {
+			c.receiveSnapshot(from, m)
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		c.receiveCandidacy(m)
 	case raftpb.MsgVoteResp:

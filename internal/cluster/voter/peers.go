@@ -107,6 +107,8 @@ func (ps *peers) heed(from *peer, objection peerpb.Objection, name string) error
 	}
 	ps.lastObjection = *ps.now
 	switch persistent := *ps.now-ps.firstObjection > timers.Objection; {
+	case objection == peerpb.Objection_OBJECTION_OUTLIVED:
+		return errGoneOn(from)
 	case objection == peerpb.Objection_OBJECTION_REPLACED:
 		return fmt.Errorf("%w: another directory has replaced it", ErrStartOver)
 	case objection == peerpb.Objection_OBJECTION_REMOVED:
@@ -174,6 +176,8 @@ func (c *Core) aliveSince(p *peer, since time.Duration) bool {
 func (c *Core) objectionTo(p *peer) peerpb.Objection {
 	outlives := func(other *peer) bool { return other != p && other.Name == p.Name && c.aliveSince(other, p.met) }
 	switch retired, gone := c.roster.Retirement(p.ID); {
+	case c.outlived(p):
+		return peerpb.Objection_OBJECTION_OUTLIVED
 	case gone && retired.Replaced:
 		return peerpb.Objection_OBJECTION_REPLACED
 	case gone && c.changes.lasts(c.roster.Reconfigured):

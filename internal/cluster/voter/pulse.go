@@ -43,7 +43,7 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 		OldVoters:     c.quorums.Old,
 		Reconfigured:  c.roster.Reconfigured,
 		VotersPending: c.applied.Index < min(c.changes.last, c.hard.GetCommit()),
-		Trusted:       c.restart.Trusted(),
+		Trusted:       c.restart.Vouches(c.disk.term),
 
 		Health:        peerpb.NewHealth(c.meter.Peak()),
 		Eligible:      c.eligible(),
@@ -65,6 +65,9 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 		Sent:        int64(c.awake),
 		Echo:        to.pulse.GetSent(),
 	}
+	if saved := c.saved(); saved != c.applied {
+		pulse.Saved = peerpb.NewPosition(saved)
+	}
 	if c.disk.term == c.term() { // Otherwise the leader would be named beside an earlier term.
 		pulse.Leader = c.lead
 	}
@@ -85,7 +88,7 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 
 func (c *Core) receivePulse(from *peer, pulse *peerpb.Pulse) {
 	switch objection := pulse.GetObjection(); {
-	case objection == peerpb.Objection_OBJECTION_DUPLICATE && pulse.GetYourBoot() != c.Boot:
+	case pulse.GetYourBoot() != c.Boot && (objection == peerpb.Objection_OBJECTION_DUPLICATE || objection == peerpb.Objection_OBJECTION_OUTLIVED):
 		return // It answers the last words of an earlier process at this address.
 	case objection != peerpb.Objection_OBJECTION_NONE:
 		if objection == peerpb.Objection_OBJECTION_REMOVED {

@@ -98,22 +98,6 @@ func (c *Cluster) oldHolders(at model.Position) (count int) {
 	return count
 }
 
-// forgotElection reports whether a term's winner is gone, and several of those that elected it are on old
-// disks. The term may then be won again. What that costs in saved entries is judged by lose.
-func (c *Cluster) forgotElection(won ballot) bool {
-	stood, found := c.votes.candidacies[won]
-	if !found || !stood.by.over() {
-		return false
-	}
-	old := 0
-	for id := range c.votes.forgotten {
-		if id == won.id || slices.Contains(stood.by.granted[won.term], id) {
-			old++
-		}
-	}
-	return old > 1
-}
-
 // lose reports that a writer has applied another entry in the place of a saved one. That is excused
 // only if several disks had forgotten it at once. The history then ends, and so do the checks.
 func (c *Cluster) lose(saved model.Position, w *writer, term uint64) {

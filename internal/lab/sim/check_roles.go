@@ -21,7 +21,7 @@ func (c *Cluster) checkLeader(term, leader uint64) {
 	known := c.votes.leaders[term]
 	switch {
 	case known == leader:
-	case known != 0 && !c.forgotElection(ballot{known, term}):
+	case known != 0:
 		c.violate(Saved, "both %x and %x lead term %d", known, leader, term)
 	case !slices.Contains(c.votes.writers, leader):
 		c.violate(Roles, "%x leads term %d, and is no writer", leader, term)

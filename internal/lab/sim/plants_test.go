@@ -20,7 +20,7 @@ var essentialPlants = []plant{
 		{"cluster/learner/news.go", ".Add(-bound)", ""},
 	}},
 	{"a rolled-back disk allowed to vote", Saved, nil, []edit{
-		{"cluster/voter/core.go", "if stored.Fresh {", "if true {"},
+		{"cluster/voter/core.go", "; stored.Fresh {", "; true {"},
 	}},
 }
 

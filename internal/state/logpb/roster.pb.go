@@ -107,7 +107,9 @@ type Term struct {
 	// Unix nanoseconds.
 	Since int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	// The last leader handed over because it was sick.
-	ForHealth     bool `protobuf:"varint,5,opt,name=for_health,json=forHealth,proto3" json:"for_health,omitempty"`
+	ForHealth bool `protobuf:"varint,5,opt,name=for_health,json=forHealth,proto3" json:"for_health,omitempty"`
+	// The index of the term's first entry. From level 3.
+	First         uint64 `protobuf:"varint,6,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *Term) GetForHealth() bool {
 		return x.ForHealth
 	}
 	return false
+}
+
+func (x *Term) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
 }
 
 // Retired is a writer's id that may never be a member again.
@@ -683,14 +692,15 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04seat\x18\x05 \x01(\rR\x04seat\"\x7f\n" +
+	"\x04seat\x18\x05 \x01(\rR\x04seat\"\x95\x01\n" +
 	"\x04Term\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12\x1d\n" +
 	"\n" +
-	"for_health\x18\x05 \x01(\bR\tforHealth\"5\n" +
+	"for_health\x18\x05 \x01(\bR\tforHealth\x12\x14\n" +
+	"\x05first\x18\x06 \x01(\x04R\x05first\"5\n" +
 	"\aRetired\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xda\x02\n" +

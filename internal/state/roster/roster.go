@@ -73,6 +73,8 @@ type Term struct {
 	Since  time.Time
 	// ForHealth is set when the last leader handed over because it was sick.
 	ForHealth bool
+	// First is the index of the term's first entry, or zero if it began below level 3.
+	First uint64
 }
 
 // Retired is a writer's id that may never be a member again.

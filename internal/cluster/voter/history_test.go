@@ -1,0 +1,157 @@
+package voter_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
+)
+
+// Every disk is old in these tests, so the changes are lost. The cluster must halt, and never fork in silence.
+
+func backUpAll(nodes []*sim.Node) (backups []sim.Directory) {
+	for _, n := range nodes {
+		backups = append(backups, n.Backup())
+	}
+	return backups
+}
+
+func hasHalted(n *sim.Node) bool {
+	view, _ := n.Read()
+	return view != nil && view.Jobs().Halt() != ""
+}
+
+// The first writer to reach the bucket again has joined the new history by a snapshot, so it cannot
+// see the loss. Four witnesses still name a lost entry when the others read them.
+func TestOneNewWitnessDoesNotHideWhatTheOthersShow(t *testing.T) {
+	s, leader, followers := start(t, sim.Config{Writers: 5, Tail: shortTail})
+	late, early := followers[0], append([]*sim.Node{leader}, followers[1:]...)
+	backups := backUpAll(s.Nodes)
+	s.Commit(leader).Succeeds(promptly)
+	s.Run(1200 * ms) // The witnesses have seen it.
+
+	s.ExceedPromises()
+	setBucket(false, s.Nodes...)
+	for i, n := range s.Nodes {
+		n.RollBack(backups[i])
+	}
+	for _, n := range early {
+		n.Start()
+	}
+	s.Run(10 * time.Second)
+	late.Start()
+	s.AwaitReady(late)
+	s.Isolate(late) // Otherwise it might read the witnesses for the others, a moment before it writes its own.
+	setBucket(true, late)
+	s.Run(2 * time.Second)
+	s.Heal()
+	setBucket(true, early...)
+	s.Await("the cluster halts", 10*time.Second, func() bool { return hasHalted(leader) })
+}
+
+// With the bucket down, a term is won and changes are saved in it. The writers are rolled back to before
+// it, and elect again. A reader that holds the lost changes must not take the new history on top of them.
+func TestAReaderDoesNotJoinTwoHistoriesOfOneTerm(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, leader, followers := start(t, sim.Config{Writers: 3, Readers: 1, Seed: seed})
+			writers, reader := s.Nodes[:3], s.Nodes[3]
+			setBucket(false, s.Nodes...)
+			s.Run(time.Second)
+			backups := backUpAll(writers)
+			s.Ask(leader, sim.Transfer(followers[0].Name)).Succeeds(time.Second)
+			for range 5 {
+				s.Commit(leader).Succeeds(time.Second)
+			}
+			s.Run(100 * ms)
+
+			s.ExceedPromises()
+			s.Isolate(reader)
+			s.Run(100 * ms)
+			held, _ := reader.Read()
+			lost := held.Position()
+			for i, n := range writers {
+				n.RollBack(backups[i])
+				n.Start()
+			}
+			s.Run(10 * time.Second)
+			s.Heal()
+			setBucket(true, s.Nodes...)
+			for range 150 {
+				s.Run(100 * ms)
+				if held, label := reader.Read(); held.Position() == lost && label.Staleness < 10*time.Second {
+					t.Fatalf("the reader holds the lost history, and is labeled %v stale", label.Staleness)
+				}
+			}
+
+			s.Await("the reader and a writer are at one index, or the cluster halts", time.Second, func() bool {
+				return hasHalted(leader) || applied(reader) == applied(leader)
+			})
+			theirs, label := reader.Read()
+			if ours, _ := leader.Read(); !hasHalted(leader) && ours.Hash() != theirs.Hash() {
+				t.Fatalf("at index %d the reader and the writers hold different catalogs, and the reader is labeled %v stale", label.Index, label.Staleness)
+			}
+		})
+	}
+}
+
+// Four old disks go on while the bucket is down. The fifth writer alone holds the lost changes, and P6
+// says that it stops and keeps them. Here it returns when the others' log has grown past its own.
+// The Raft library takes a committed prefix to be the leader's without comparing terms.
+func TestTheOnlyCopyIsKeptWhenTheOthersHaveOutgrownIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		tail    voter.Tail
+		restart bool
+	}{
+		"their log still reaches it":     {},
+		"their log has been trimmed":     {tail: shortTail},
+		"they have restarted since then": {tail: shortTail, restart: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, sound, old := start(t, sim.Config{Writers: 5, Tail: c.tail})
+			backups := make([]sim.Directory, len(old))
+			for i, n := range old {
+				backups[i] = n.Backup()
+			}
+			s.Commit(sound).Succeeds(promptly)
+			s.Run(2 * time.Second)
+
+			s.ExceedPromises()
+			id := sound.ID()
+			sound.PowerOff()
+			setBucket(false, s.Nodes...)
+			for i, n := range old {
+				n.RollBack(backups[i])
+				n.Start()
+			}
+			s.AwaitReady(old...)
+			s.Run(time.Minute)
+			if c.restart { // Only their snapshots can then show the loss.
+				for _, n := range old {
+					n.Crash()
+					n.Start()
+				}
+				s.AwaitReady(old...)
+			} else {
+				setBucket(true, s.Nodes...)
+			}
+			s.Run(3 * time.Second)
+
+			for start := range 6 { // as a supervisor would
+				sound.Start()
+				s.Await("it stops", 10*time.Second, func() bool { return !sound.Up() })
+				equal(t, "it says to keep them", errors.Is(sound.Exit, voter.ErrOnlyCopy), true)
+				equal(t, "its id", sound.ID(), id)
+				if start == 0 {
+					s.Await("the cluster halts", 2*time.Second, func() bool { return hasHalted(old[0]) })
+				}
+				if start == 2 { // With nobody left to tell it, it must remember.
+					all(s, (*sim.Node).PowerOff)
+				}
+			}
+		})
+	}
+}
