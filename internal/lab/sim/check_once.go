@@ -254,6 +254,7 @@ func (c *Cluster) checkDelete(from *Node, keys []string) {
 		view := c.View()
 		delete(c.history.records, key)
 		switch buried, file := c.data.buried[key]; {
+		case view == nil: // the probe's own keys, before the founding
 		case file && buried == 0, key == maintenance.HeadKey, slices.Contains(view.Jobs().Checkpoint().GetKeys(), key):
 			c.violate(Once, "%s deleted %s, which is live", from.Name, key)
 		case file && buried+int64(view.Clock().Grace) > view.Clock().Now:
