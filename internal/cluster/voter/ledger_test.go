@@ -2,12 +2,15 @@ package voter_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
 
@@ -292,7 +295,13 @@ func keepTheOnlyCopy(t *testing.T, shift time.Duration) {
 	s.Drop(raftpb.MsgApp, leader, f[3])
 	s.Run(5 * ms)
 	backups := []sim.Directory{f[0].Backup(), f[1].Backup()}
-	id, saved := leader.ID(), s.Commit(leader).Succeeds(time.Second)
+	drops := s.Intercept
+	s.Intercept = func(from, to *sim.Node, m proto.Message) bool {
+		// A pulse would show them the change, and they would then wait for its holder.
+		pulse, _ := m.(*peerpb.Pulse)
+		return slices.Contains(f[2:], to) && pulse.GetApplied() > applied(to) || drops(from, to, m)
+	}
+	saved := s.Commit(leader).Succeeds(time.Second)
 
 	s.ExceedPromises()
 	leader.PowerOff()
@@ -302,15 +311,6 @@ func keepTheOnlyCopy(t *testing.T, shift time.Duration) {
 		f[i].Start()
 	}
 	s.Intercept = nil
-	s.Run(promptly)
-	if f[2].Status().Near[id].Applied >= saved.Index { // Its last pulse showed the change, so the others wait for it.
-		holdLeaderless(s, 10*time.Second)
-		leader.Start()
-		s.AwaitReady(s.Nodes...)
-		equal(t, "the cluster has halted", hasHalted(f[0]), false)
-		equal(t, "its id", leader.ID(), id)
-		return
-	}
 	s.Await("the others go on", 10*time.Second, func() bool {
 		view, _ := f[0].Read()
 		return view != nil && view.Position().Term > saved.Term
