@@ -120,9 +120,7 @@ func stillDue(view *state.View, job *logpb.Job) bool {
 	case jobs.Delete:
 		return plan.DeleteOf(view, job) != nil
 	case jobs.Collection:
-		for oldest := range view.Jobs().Tombstones() {
-			return int64(oldest.Number) <= job.MaxTime
-		}
+		return view.Jobs().Uncollected(job)
 	case jobs.Sweep:
 		return sweepDue(view)
 	case jobs.Checkpoint:

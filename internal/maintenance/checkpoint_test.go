@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -108,7 +109,7 @@ func TestACheckpointIsWholeWhereverItsLeaderStops(t *testing.T) {
 					}
 					c.loadsAsOf(next.Index)
 
-					time.Sleep(inspectionInterval + 4*checkpointInterval)
+					time.Sleep(straySearchInterval + 4*checkpointInterval)
 					for _, key := range reserved {
 						if size := c.size(key); size > 0 || before[key] == 0 && size < 0 {
 							t.Errorf("%s had %d bytes and has %d; a stray must go and a seal must stay", key, before[key], size)
@@ -121,7 +122,7 @@ func TestACheckpointIsWholeWhereverItsLeaderStops(t *testing.T) {
 	}
 }
 
-func TestALostPackSpoilsOnlyTheCheckpointsBeforeTheNextInspection(t *testing.T) {
+func TestALoadFallsBackPastALostPackAndTheNextLeaderRepairsIt(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.addForeign("old", 5000)
 		time.Sleep(2 * settings.Horizon)
@@ -139,6 +140,72 @@ func TestALostPackSpoilsOnlyTheCheckpointsBeforeTheNextInspection(t *testing.T) 
 		leader.stop()
 		c.elect()
 		c.loadsAsOf(c.nextCheckpoint().Index)
+	})
+}
+
+func TestDamageToAPackSpoilsNoCheckpointAfterItIsReadBack(t *testing.T) {
+	for name, tc := range map[string]struct {
+		damage      func(c *cluster, leader *node, key string)
+		checkpoints int
+	}{
+		"a flipped bit": {func(c *cluster, _ *node, key string) {
+			body, etag, _ := c.store.Get(c.ctx, key)
+			body[len(body)/2] ^= 1
+			_, err := c.store.Swap(c.ctx, key, body, etag)
+			c.check(err)
+		}, 1},
+		"deleted":    {func(c *cluster, _ *node, key string) { c.check(c.store.Delete(c.ctx, []string{key})) }, 1},
+		"unreadable": {func(_ *cluster, leader *node, key string) { leader.set(on("get "+key, denied)) }, maxUnread},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.addForeign("old", 5000)
+				time.Sleep(2 * settings.Horizon)
+				leader := c.elect()
+				c.nextCheckpoint()
+				shared := c.nextCheckpoint().Keys[1]
+				c.equal("the pack is shared", slices.Contains(c.nextCheckpoint().Keys, shared), true)
+				tc.damage(c, leader, shared)
+				for range tc.checkpoints - 1 {
+					c.nextCheckpoint()
+				}
+				next := c.nextCheckpoint()
+				c.equal("the pack is still built on", slices.Contains(next.Keys, shared), false)
+				c.loadsAsOf(next.Index)
+			})
+		})
+	}
+}
+
+// backwards lists each page in reverse.
+type backwards struct{ bucket.Store }
+
+func (b backwards) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
+	page, more, err := b.Store.List(ctx, prefix, after)
+	slices.Reverse(page)
+	return page, more, err
+}
+
+func TestTheNewestCheckpointIsFoundInAnyOrder(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.elect()
+		c.nextCheckpoint()
+		want := c.nextCheckpoint().Index
+		for _, epoch := range []uint64{checkpoint.AnyEpoch, 1} {
+			manifest, err := checkpoint.Newest(c.ctx, backwards{c.store}, epoch)
+			c.check(err)
+			c.equal("the index", manifest.Position().Index, want)
+		}
+	})
+}
+
+func TestNoCheckpointWaitsForAListingAndOneSoonFollowsAnOrder(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.elect(on("list "+jobs.CheckpointPrefix, hang))
+		c.nextCheckpoint()
+		c.nextCheckpoint()
+		at := c.delete("raw", model.AllTime(), "a")
+		c.until("a checkpoint has the delete", checkpointAfterOrder+time.Second, func() bool { return c.view().Jobs().Checkpoint().Index >= at.Index })
 	})
 }
 

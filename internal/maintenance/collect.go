@@ -20,34 +20,64 @@ const (
 	minCollectRate   = 250
 )
 
-// collect deletes a second's worth of the objects whose grace has passed.
+// collect deletes a second's worth of the objects whose grace has passed, and that no hold keeps.
 func (l *leader) collect(ctx context.Context) time.Duration {
 	start, view := l.Runtime.Now(), l.Replica.View()
 	if len(l.obstacles(view, jobs.Collection, "")) > 0 {
 		return idleRest
 	}
-	job := l.newJob(jobs.Collection, "", model.Span{})
-	var keys []string
+	rest := idleRest
+	fronts := view.Jobs().Collectable(clockOf(view))
+	for _, batch := range fronts {
+		full := extend(view, batch, l.collectRate/len(fronts))
+		if batch.Below == 0 {
+			continue
+		}
+		job := l.newJob(jobs.Collection, "", model.Span{})
+		jobs.SetBatch(job, batch, view.Level())
+		err := l.do(ctx, job, func(_ context.Context, view *state.View, job *logpb.Job) effects {
+			return effects{result: &logpb.JobResult{}, deletes: doomed(view, jobs.BatchOf(job)), paced: l.collectRate > minCollectRate}
+		})
+		switch {
+		case errors.Is(err, bucket.ErrThrottled) || errors.Is(err, context.DeadlineExceeded):
+			l.collectRate = max(l.collectRate/2, minCollectRate)
+		case err == nil && full:
+			l.collectRate = min(l.collectRate+l.collectRate/4, jobs.MaxCollect)
+		}
+		rest = max(0, time.Second-l.Runtime.Now().Sub(start))
+	}
+	return rest
+}
+
+// extend lengthens an empty batch over the tombstones that are due, and reports whether the limit on its
+// deletes ended it. Those that only pass to a hold cost the bucket nothing.
+func extend(view *state.View, batch *logpb.Collection, deletes int) (full bool) {
 	reading := readingSince(view)
-	for tombstone := range view.Jobs().Tombstones() {
-		if len(keys) == l.collectRate || !tombstone.Due(clockOf(view)) || tombstone.At >= reading {
+	for tombstone, held := range view.Jobs().Queued(batch) {
+		if deletes == 0 || tombstone.Number-batch.First == jobs.MaxCollect || !tombstone.Due(clockOf(view)) || tombstone.At >= reading {
 			break
 		}
-		keys, job.CollectBelow = append(keys, tombstone.Key), tombstone.Number+1
+		if batch.Below = tombstone.Number + 1; !held {
+			deletes--
+		}
 	}
-	if len(keys) == 0 {
-		return idleRest
+	return deletes == 0
+}
+
+// doomed returns the keys that an open collection deletes. An orphan's grace is an operator's time to think
+// again, so one is spared if the sweep could no longer condemn it. A later pass may find it again.
+func doomed(view *state.View, batch *logpb.Collection) (keys []string) {
+	territory := territoryOf(view)
+	for tombstone, held := range view.Jobs().Queued(batch) {
+		if tombstone.Number >= batch.Below {
+			break
+		}
+		spared := tombstone.Burial.GetOrphan() && (view.Jobs().Sweep().Held || !territory.holds(tombstone.Key))
+		if !held && !spared {
+			keys = append(keys, tombstone.Key)
+		}
 	}
-	err := l.do(ctx, job, func(context.Context, *state.View, *logpb.Job) effects {
-		return effects{result: &logpb.JobResult{}, deletes: keys, paced: l.collectRate > minCollectRate}
-	})
-	switch {
-	case errors.Is(err, bucket.ErrThrottled) || errors.Is(err, context.DeadlineExceeded):
-		l.collectRate = max(l.collectRate/2, minCollectRate)
-	case err == nil && len(keys) == l.collectRate:
-		l.collectRate = min(l.collectRate+l.collectRate/4, jobs.MaxCollect)
-	}
-	return max(0, time.Second-l.Runtime.Now().Sub(start))
+	return keys
 }
 
 // readingSince returns when the oldest rollup that is still getting on began, by the clock of tombstones.

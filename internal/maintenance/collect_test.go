@@ -171,34 +171,64 @@ func TestAPausedWritersCommitIsRefusedOrItsObjectIsThere(t *testing.T) {
 	})
 }
 
+func idAged(age time.Duration) string {
+	return ulid.MustNew(ulid.Timestamp(time.Now().Add(-age)), machine.System()).String()
+}
+
+func (c *cluster) holdSweep(held bool) {
+	c.order(&logpb.Order{Action: &logpb.Order_HoldSweep{HoldSweep: held}})
+}
+
+func (c *cluster) present(keys ...string) []string {
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return c.size(key) < 0 })
+}
+
 func TestTheSweepTouchesOnlyThisClustersOrphans(t *testing.T) {
 	scenario(t, func(c *cluster) {
-		name := func(age time.Duration) string {
-			return ulid.MustNew(ulid.Timestamp(time.Now().Add(-age)), machine.System()).String()
-		}
-		kept := []string{c.put("before/"+name(0), "from before the cluster")}
-		time.Sleep(2 * foundingSlack)
-		c.order(&logpb.Order{Action: &logpb.Order_HoldSweep{HoldSweep: true}})
+		own := jobs.Folder(c.view().Roster().Cluster)
+		kept := []string{c.put("before/"+idAged(0), "from just before the cluster")}
+		c.holdSweep(true)
+		c.declare("zebra/", true)
+		c.declare("zebra/inner/", true)
 		c.elect()
 		kept = append(kept,
-			c.put("notes.txt", "x"), c.put(model.OwnPrefix+name(time.Hour), "x"), c.put("seal/"+name(SealLife-time.Hour), ""),
-			c.put("guest/"+HeadKey, "x"), c.put("guest/data/"+name(time.Hour), "x"), c.put("fast/"+name(-time.Hour), "x"),
+			c.put("theirs/"+idAged(time.Hour), "x"), c.put("database/"+idAged(time.Hour), "x"), c.put(model.OwnPrefix+idAged(time.Hour), "x"),
+			c.put(own+"notes.txt", "x"), c.put(own+"seal/"+idAged(SealLife-time.Hour), ""), c.put(own+"fast/"+idAged(-time.Hour), "x"),
+			c.put("data/guest/"+HeadKey, "x"), c.put("data/guest/data/"+idAged(time.Hour), "x"),
 			c.put("invoices/00000000000000000000012345.pdf", "x"), c.put("hashes/00A1F3C2D4E5B6978812345678ABCDEF", "x"),
-			c.put("data/"+model.OwnPrefix+name(-time.Hour), "x"), c.write("raw", point(0, "a", 1)).Key)
-		orphans := []string{c.put("seal/"+name(SealLife+time.Hour), "")}
-		for range 2 * jobs.MaxFiles {
-			orphans = append(orphans, c.put("data/"+name(time.Hour), "x"))
+			c.put("data/"+model.OwnPrefix+idAged(-time.Hour), "x"), c.write("raw", point(0, "a", 1)).Key)
+		orphans := []string{c.put(own+"seal/"+idAged(SealLife+time.Hour), ""), c.put("zebra/inner/"+idAged(time.Hour), "x")}
+		for range jobs.MaxFiles {
+			orphans = append(orphans, c.put("data/"+idAged(time.Hour), "x"), c.put(own+idAged(time.Hour), "x"))
 		}
-		present := func(key string) bool { return c.size(key) >= 0 }
-		absent := func(key string) bool { return !present(key) }
 
 		time.Sleep(5 * settings.Horizon)
-		c.equal("an orphan went while the sweep was held", slices.ContainsFunc(orphans, absent), false)
-		c.order(&logpb.Order{Action: &logpb.Order_HoldSweep{HoldSweep: false}})
+		c.equal("orphans while the sweep is held", len(c.present(orphans...)), len(orphans))
+		c.holdSweep(false)
 		time.Sleep(5 * settings.Horizon)
-		c.equal("an orphan is left", slices.ContainsFunc(orphans, present), false)
-		c.equal("objects wrongly deleted", slices.DeleteFunc(kept, present), []string{})
+		c.equal("orphans left", c.present(orphans...), []string{})
+		c.equal("other objects left", c.present(kept...), kept)
 	})
+}
+
+func TestAnOperatorCanStopTheSweepWithinTheGrace(t *testing.T) {
+	for name, allow := range map[string]func(*cluster, bool){
+		"by holding it":           func(c *cluster, allowed bool) { c.holdSweep(!allowed) },
+		"by taking back a prefix": func(c *cluster, allowed bool) { c.declare("data/", allowed) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				orphan := c.put("data/"+idAged(time.Hour), "x")
+				c.elect()
+				c.until("it is condemned", time.Minute, func() bool { return c.buriedData() == 1 })
+				allow(c, false)
+				time.Sleep(3 * settings.Grace)
+				c.equal("objects left", c.present(orphan), []string{orphan})
+				allow(c, true)
+				c.until("it goes", 3*settings.Grace, func() bool { return c.size(orphan) < 0 })
+			})
+		})
+	}
 }
 
 func TestTheSweepSparesTheOutputOfALongJob(t *testing.T) {

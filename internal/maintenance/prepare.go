@@ -40,13 +40,13 @@ func (w *worker) prepareAgain(ctx context.Context, view *state.View, job *logpb.
 		w.reserveFor(again)
 		return w.prepare(ctx, view, again.Record, again)
 	case jobs.Collection:
-		for oldest := range view.Jobs().Tombstones() {
+		for oldest := range view.Jobs().Queued(jobs.BatchOf(job)) {
 			return effects{deletes: []string{oldest.Key}}
 		}
 	case jobs.Sweep:
 		return (&sweeper{worker: w}).prepare(ctx, view, job)
 	case jobs.Checkpoint:
-		_, _, err := (&checkpointer{worker: w}).findBase(ctx, view)
+		_, err := (&checkpointer{worker: w}).readBase(ctx, view)
 		return effects{failure: err, uploads: emptyObjects(job)}
 	default:
 	}

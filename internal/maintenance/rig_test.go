@@ -53,6 +53,7 @@ func scenario(t *testing.T, play func(c *cluster)) {
 		defer cancel()
 		c.replica.Restore(statetest.Genesis())
 		c.tick()
+		c.declare("data/", true) // the toy's objects
 		c.running.Go(func() {
 			for machine.System().Sleep(ctx, 250*time.Millisecond) == nil {
 				c.tick()
@@ -148,6 +149,10 @@ func (c *cluster) order(order *logpb.Order) model.Position {
 	at, err := c.tryOrder(order)
 	c.check(err)
 	return at
+}
+
+func (c *cluster) declare(prefix string, swept bool) {
+	c.order(&logpb.Order{Action: &logpb.Order_SweptPrefix{SweptPrefix: &logpb.SweptPrefix{Prefix: prefix, Swept: swept}}})
 }
 
 func (c *cluster) retain(table string, keep time.Duration) {

@@ -106,7 +106,7 @@ func (b bucketClient) write(ctx context.Context, key string, body []byte, old st
 		c.checkPut(n, key, body, err)
 		return err
 	})
-	if n.denied != "" && strings.HasPrefix(key, n.denied) {
+	if n.denied != "" && strings.Contains(key, n.denied) {
 		serve = func(reply func(error)) { reply(errDenied) }
 	}
 	err = b.request(ctx, serve)

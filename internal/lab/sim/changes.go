@@ -39,7 +39,7 @@ func (c *Cluster) newBulkChange(files int) *Change {
 	var change model.Change
 	for range files {
 		id := c.newID()
-		key := executor{}.Key(bulkTable, "", id) + strings.Repeat("-long", 40)
+		key := c.keyOf(bulkTable, id) + strings.Repeat("-long", 40)
 		change.Add = append(change.Add, encodeRows([]row{{Time: c.trueTime().UnixNano()}}).File(id, key, bulkTable))
 	}
 	return c.commit(change, func() {})
@@ -59,7 +59,7 @@ func (c *Cluster) writeFiles(count int, table string, age, spread time.Duration)
 			rows[i] = row{c.trueTime().Add(-age).UnixNano() + c.dice.Int64N(int64(spread)+1), c.dice.Uint64()}
 		}
 		id, output := c.newID(), encodeRows(rows)
-		file := output.File(id, executor{}.Key(table, "", id), table)
+		file := output.File(id, c.keyOf(table, id), table)
 		must(c.store.Create(context.Background(), file.Key, output.Body))
 		change.Add, written = append(change.Add, file), append(written, rows...)
 	}

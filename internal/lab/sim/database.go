@@ -70,7 +70,19 @@ func (p *process) freeHung() {
 
 func (e executor) Owns(model.File) bool { return !e.node.OwnsNothing }
 
-func (executor) Key(table, _ string, id model.ID) string { return table + "/" + id.String() }
+func (e executor) Key(table, _ string, id model.ID) string { return e.node.c.keyOf(table, id) }
+
+func (c *Cluster) keyOf(table string, id model.ID) string {
+	return c.folder() + table + "/" + id.String()
+}
+
+// folder is empty until there is a cluster.
+func (c *Cluster) folder() string {
+	if view := c.View(); view != nil {
+		return jobs.Folder(view.Roster().Cluster)
+	}
+	return ""
+}
 
 func (executor) Pick(_ time.Time, candidates []model.File) []model.File {
 	const fewest = 4

@@ -97,7 +97,7 @@ func (s *scenario) findOrphan() string {
 		object = must(object, err)
 		buried, file := s.data.buried[object.Key]
 		reserved := slices.ContainsFunc(s.View().Jobs().Open(), func(job *logpb.Job) bool { return slices.Contains(job.GetOutputs(), object.Key) })
-		ours := !strings.HasPrefix(object.Key, model.OwnPrefix) && object.Modified.Add(time.Minute).UnixNano() > s.View().Jobs().Sweep().GetFounded()
+		ours := strings.HasPrefix(object.Key, s.folder())
 		if object.Size > 0 && ours && !reserved && (!file || buried != 0) {
 			return object.Key + " is no file's, and is still in the bucket"
 		}

@@ -68,12 +68,12 @@ func (s *State) landCheckpoint(job *logpb.Job, result *logpb.JobResult, env Env)
 	if len(before) == keptCheckpoints {
 		for _, key := range before[0].Keys {
 			if !names(s.checkpoints, key) {
-				s.buryKey(key, env.Clock)
+				s.buryKey(key, nil, env.Clock)
 			}
 		}
 	}
 	for _, key := range result.Orphans {
-		s.buryKey(key, env.Clock)
+		s.buryKey(key, nil, env.Clock)
 	}
 	return nil
 }

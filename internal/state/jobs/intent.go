@@ -28,6 +28,9 @@ func (v *View) Job(id []byte) *logpb.Job {
 
 // Collide reports whether two jobs may not be open together.
 func Collide(a, b *logpb.Job) bool {
+	if a.Kind == Collection && b.Kind == Collection {
+		return shareTombstones(a, b)
+	}
 	return a.Kind == b.Kind && a.Table == b.Table && a.Shard == b.Shard && SpanOf(a).Overlaps(SpanOf(b)) &&
 		(a.Kind != Delete || a.Cause == b.Cause)
 }
@@ -65,7 +68,7 @@ func (s *State) checkIntended(job *logpb.Job, env Env) error {
 		_, err := s.findDelete(job)
 		return err
 	case Collection:
-		return s.checkCollection(job, env.Clock)
+		return s.checkCollection(job, env)
 	case Sweep:
 		return s.checkSweep()
 	case Checkpoint:

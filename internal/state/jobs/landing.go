@@ -50,12 +50,12 @@ func (s *State) land(job *logpb.Job, result *logpb.JobResult, env Env) error {
 	case Delete:
 		return s.landDelete(job, result, env)
 	case Collection:
-		s.tombstones.forget(job.CollectBelow)
+		s.landCollection(job)
 		return nil
 	case Checkpoint:
 		return s.landCheckpoint(job, result, env)
 	case Sweep:
-		return s.landSweep(result, env.Clock)
+		return s.landSweep(result, env)
 	}
 	return model.Refuse(model.Invalid, "a job of kind %s cannot land", KindName(job.Kind))
 }

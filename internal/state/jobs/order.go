@@ -25,8 +25,12 @@ func ValidateOrder(order *logpb.Order) error {
 	switch action := order.GetAction().(type) {
 	case nil:
 		return model.Refuse(model.Invalid, "unknown order")
-	case *logpb.Order_Retry, *logpb.Order_HoldSweep, *logpb.Order_ConfirmClock:
+	case *logpb.Order_Retry, *logpb.Order_HoldSweep, *logpb.Order_ConfirmClock, *logpb.Order_ReleaseHold:
 		return nil
+	case *logpb.Order_Hold:
+		return validateHold(action.Hold)
+	case *logpb.Order_SweptPrefix:
+		return validatePrefix(action.SweptPrefix.GetPrefix())
 	case *logpb.Order_Set:
 		err = validatePolicy(action.Set)
 	case *logpb.Order_Delete:
@@ -78,6 +82,12 @@ func (s *State) obey(order *logpb.Order, env Env) error {
 		err = s.retry(action.Retry)
 	case *logpb.Order_HoldSweep:
 		s.holdSweep(action.HoldSweep)
+	case *logpb.Order_SweptPrefix:
+		err = s.setSweptPrefix(action.SweptPrefix)
+	case *logpb.Order_Hold:
+		err = s.addHold(action.Hold, order.By, env)
+	case *logpb.Order_ReleaseHold:
+		err = s.releaseHold(action.ReleaseHold, env.Clock)
 	}
 	if err == nil {
 		order.Index, order.At = env.At.Index, env.Clock.Wall
@@ -88,6 +98,9 @@ func (s *State) obey(order *logpb.Order, env Env) error {
 
 // Orders yields the latest orders that were applied, newest first.
 func (v *View) Orders() iter.Seq[*logpb.Order] { return backward[logpb.Order](&v.orders) }
+
+// OrderCount counts the orders that were ever applied, and those of them that Orders no longer yields.
+func (v *View) OrderCount() (all, forgotten uint64) { return v.orders.end, v.orders.first }
 
 func checkIfIndex(order *logpb.Order, kind Kind, old *logpb.Policy) error {
 	if order.IfIndex != nil && *order.IfIndex != old.GetIndex() {

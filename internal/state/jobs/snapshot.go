@@ -18,7 +18,13 @@ type Part struct {
 	Encode func() []byte
 }
 
-func (v *View) queues() []*queue { return []*queue{&v.tombstones, &v.runs, &v.orders} }
+func (v *View) queues() []*queue {
+	queues := []*queue{&v.tombstones, &v.runs, &v.orders}
+	for i := range v.holds {
+		queues = append(queues, &v.holds[i].kept)
+	}
+	return queues
+}
 
 // Parts returns the view's stored form. Equal states have equal parts.
 func (v *View) Parts() []Part {
@@ -34,6 +40,10 @@ func (v *View) Parts() []Part {
 
 func (v *View) proto() *logpb.JobsState {
 	stored := &logpb.JobsState{Open: v.open, Setbacks: v.setbacks, Intents: v.intents, Sweep: v.sweep, Gated: v.gated, Halt: v.halt, Checkpoints: v.checkpoints}
+	stored.Requeued = v.requeued
+	for _, h := range v.holds {
+		stored.Holds = append(stored.Holds, h.Hold)
+	}
 	for _, t := range v.queues() {
 		stored.Queues = append(stored.Queues, &logpb.JobsState_Queue{First: t.first, End: t.end})
 	}
@@ -77,6 +87,10 @@ func (s *State) load(parts [][]byte) (err error) {
 	if err := proto.Unmarshal(parts[0], &stored); err != nil {
 		return err
 	}
+	s.requeued = stored.Requeued
+	for _, h := range stored.Holds {
+		s.holds = append(s.holds, hold{Hold: h})
+	}
 	if stored.Sweep == nil || len(stored.Queues) != len(s.queues()) {
 		return errMissingPart
 	}
@@ -96,7 +110,7 @@ func (s *State) load(parts [][]byte) (err error) {
 	parts = parts[1:]
 	for i, t := range s.queues() {
 		minRecord := 0
-		if t == &s.tombstones {
+		if t == &s.tombstones || i >= len(stored.Queues)-len(s.holds) {
 			minRecord = stampBytes
 		}
 		if parts, err = t.load(stored.Queues[i].First, stored.Queues[i].End, minRecord, parts); err != nil {

@@ -105,6 +105,9 @@ type View struct {
 	checkpoints []*logpb.Checkpoint
 
 	tombstones, runs, orders queue
+	// holds are in the order in which they were placed.
+	holds    []hold
+	requeued *logpb.Requeued
 }
 
 // State is changed by one goroutine, in the order of the log.

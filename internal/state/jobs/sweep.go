@@ -1,5 +1,106 @@
 package jobs
 
+import (
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// MaxSweptPrefixes bounds the prefixes that an operator may declare.
+const MaxSweptPrefixes = 256
+
 // Folder returns the prefix that is named after a cluster. The name is random, and was drawn when the
 // cluster was founded, so no object under it is older than the cluster or another program's by chance.
 func Folder(cluster string) string { return cluster + "/" }
+
+// Sweep returns the progress of the search for orphans. The caller must not change it.
+func (v *View) Sweep() *logpb.Sweep { return v.sweep }
+
+// restartSweep begins a new pass.
+func (s *State) restartSweep(held bool, prefixes []string) {
+	s.sweep = &logpb.Sweep{Held: held, Prefixes: prefixes, Founded: s.sweep.Founded}
+}
+
+func (s *State) holdSweep(held bool) { s.restartSweep(held, s.sweep.Prefixes) }
+
+// validatePrefix admits "", for all keys, or a clean path that ends in a slash.
+func validatePrefix(prefix string) error {
+	path, isFolder := strings.CutSuffix(prefix, "/")
+	switch {
+	case prefix == "":
+		return nil
+	case !isFolder || path == "." || !fs.ValidPath(path):
+		return model.Refuse(model.Invalid, "prefix %.80q must be a folder within the cluster's own prefix, such as data/", prefix)
+	}
+	if _, err := model.KeyID(prefix + model.ID{}.String()); err != nil {
+		return model.Refuse(model.Invalid, "no file can be under prefix %.80q: %v", prefix, err)
+	}
+	return nil
+}
+
+func (s *State) setSweptPrefix(order *logpb.SweptPrefix) error {
+	prefixes := without(s.sweep.Prefixes, func(prefix string) bool { return prefix == order.Prefix })
+	switch {
+	case !order.Swept && len(prefixes) == len(s.sweep.Prefixes):
+		return model.Refuse(model.NotFound, "prefix %q has not been declared", order.Prefix)
+	case order.Swept && len(prefixes) >= MaxSweptPrefixes:
+		return model.Refuse(model.Precondition, "%d prefixes have been declared, which is the limit", MaxSweptPrefixes)
+	case order.Swept:
+		prefixes = append(prefixes, order.Prefix)
+		slices.Sort(prefixes)
+	}
+	s.restartSweep(s.sweep.Held, prefixes)
+	return nil
+}
+
+func (s *State) checkSweep() error {
+	if s.sweep.Held {
+		return model.Refuse(model.Conflict, "the sweep is held")
+	}
+	return nil
+}
+
+// Barred reports whether no change can register a key from now on: it has the form of a file's
+// key, its id is past the horizon, and no open job has reserved it. If it is not live either, then
+// it never will be.
+func (v *View) Barred(key string, clock Clock) bool {
+	id, err := model.KeyID(key)
+	return err == nil && v.barred(key, id, clock)
+}
+
+func (v *View) barred(key string, id model.ID, clock Clock) bool {
+	// Ids count milliseconds, and one of the horizon's own millisecond is still accepted.
+	return id.Timestamp().Before(time.Unix(0, clock.Horizon).Truncate(time.Millisecond)) &&
+		!slices.ContainsFunc(v.open, func(job *logpb.Job) bool { return slices.Contains(job.Outputs, key) })
+}
+
+// landSweep condemns orphans. The catalog has no index by key, so that they are neither live nor in
+// grace is the finding of this term's leader, made in a state in which they were already barred.
+func (s *State) landSweep(result *logpb.JobResult, env Env) error {
+	if err := s.checkSweep(); err != nil {
+		return err
+	}
+	if len(result.Orphans) > MaxFiles || slices.ContainsFunc(result.Orphans, func(key string) bool { return !s.Barred(key, env.Clock) }) {
+		return model.Refuse(model.Invalid, "the sweep names too many keys, or one that could still be registered")
+	}
+	if err := s.checkBurial(len(result.Orphans)); err != nil {
+		return err
+	}
+	var burial *logpb.Burial
+	if env.Level >= level.Three {
+		burial = &logpb.Burial{Orphan: true}
+	}
+	for _, key := range result.Orphans {
+		s.buryKey(key, burial, env.Clock)
+	}
+	s.sweep = proto.CloneOf(s.sweep)
+	s.sweep.Cursor, s.sweep.Next = result.Cursor, result.Next
+	return nil
+}

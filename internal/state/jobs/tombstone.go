@@ -1,9 +1,9 @@
 package jobs
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -12,46 +12,91 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// MaxCollect bounds the keys that one collection deletes.
-const MaxCollect = 32_000
-
-// stampBytes is the length of the time that precedes the key in a tombstone's record.
+// A tombstone's record is the time of its burial and its key. If it has a Burial, that follows behind a
+// zero byte, which no key holds.
 const stampBytes = 8
 
 // Tombstone is a key that can never be live again. Tombstones are numbered in the order of the log,
-// and are deleted in that order.
+// and are collected in that order.
 type Tombstone struct {
 	Number uint64
 	Key    string
 	// At is when its grace starts, on the destructive clock.
 	At int64
+	// Burial is nil for most.
+	Burial *logpb.Burial
 }
 
 // Due reports whether the tombstone's grace has passed.
 func (t Tombstone) Due(clock Clock) bool { return plus(t.At, int64(clock.Grace)) <= clock.Now }
 
-// Tombstones yields the keys that wait for deletion, oldest first.
-func (v *View) Tombstones() iter.Seq[Tombstone] {
+func tombstonesIn(q queue) iter.Seq[Tombstone] {
 	return func(yield func(Tombstone) bool) {
-		number := v.tombstones.first
-		for record := range v.tombstones.all() {
-			if !yield(Tombstone{number, string(record[stampBytes:]), int64(binary.BigEndian.Uint64(record))}) {
+		number := q.first
+		for record := range q.all() {
+			key, more, found := bytes.Cut(record[stampBytes:], []byte{0})
+			t := Tombstone{Number: number, Key: string(key), At: int64(binary.BigEndian.Uint64(record))}
+			if found {
+				t.Burial = &logpb.Burial{}
+				_ = proto.Unmarshal(more, t.Burial) // the snapshot's checksums cover it
+			}
+			if number++; !yield(t) {
 				return
 			}
-			number++
 		}
 	}
 }
 
-// TombstoneCount counts the keys that wait for deletion.
+func (s *State) pushTombstone(q *queue, t Tombstone) {
+	s.scratch = append(binary.BigEndian.AppendUint64(s.scratch[:0], uint64(t.At)), t.Key...)
+	if t.Burial != nil {
+		s.scratch = append(append(s.scratch, 0), marshal(t.Burial)...)
+	}
+	q.push(s.scratch)
+}
+
+// Tombstones yields the keys that wait out their grace, oldest first.
+func (v *View) Tombstones() iter.Seq[Tombstone] { return tombstonesIn(v.tombstones) }
+
+// TombstoneCount counts the keys that wait out their grace.
 func (v *View) TombstoneCount() uint64 { return v.tombstones.len() }
 
-// CollectionLate is how long the oldest tombstone has waited past its grace, by the caller's clock.
-func (v *View) CollectionLate(grace time.Duration, now time.Time) time.Duration {
-	for oldest := range v.Tombstones() {
-		return max(0, now.Sub(time.Unix(0, oldest.At).Add(grace)))
+// NextTombstone returns the number that the next tombstone will get.
+func (v *View) NextTombstone() uint64 { return v.tombstones.end }
+
+// DeadKeys yields every key that has left the catalog and is not yet deleted, held or not, and counts them.
+func (v *View) DeadKeys() (keys iter.Seq[string], count uint64) {
+	queues := []queue{v.tombstones}
+	for _, h := range v.holds {
+		queues = append(queues, h.kept)
 	}
-	return 0
+	for _, q := range queues {
+		count += q.len()
+	}
+	return func(yield func(string) bool) {
+		for _, q := range queues {
+			for t := range tombstonesIn(q) {
+				if !yield(t.Key) {
+					return
+				}
+			}
+		}
+	}, count
+}
+
+// CollectionLate is how long the oldest tombstone that no hold keeps has been due, by the caller's clock.
+func (v *View) CollectionLate(grace time.Duration, now time.Time) (late time.Duration) {
+	note := func(q queue, notBefore int64) {
+		for oldest := range tombstonesIn(q) {
+			late = max(late, now.Sub(time.Unix(0, max(plus(oldest.At, int64(grace)), notBefore))))
+			break
+		}
+	}
+	note(v.tombstones, 0)
+	for _, h := range v.holds {
+		note(h.kept, h.Until)
+	}
+	return late
 }
 
 func (s *State) checkBurial(keys int) error {
@@ -61,98 +106,28 @@ func (s *State) checkBurial(keys int) error {
 	return nil
 }
 
-// bury takes each key from the catalog's record, so no request can name another object.
+// bury takes each key from the catalog's record, so no request can name another object. A file was live
+// in the state of every hold from its own index on.
 func (s *State) bury(files []model.File, clock Clock) {
+	var newest uint64
+	for _, h := range s.holds {
+		newest = max(newest, h.Index)
+	}
 	for i := range files {
-		s.buryKey(files[i].Key, clock)
-	}
-}
-
-// buryKey starts the grace later by the destructive clock's lag, which that clock makes up at twice
-// the speed of time. One grace is the most that it can gain, and so all that a wrong Wall can cost.
-func (s *State) buryKey(key string, clock Clock) {
-	at := plus(clock.Now, min(max(0, clock.Wall-clock.Now), int64(clock.Grace)))
-	s.scratch = append(binary.BigEndian.AppendUint64(s.scratch[:0], uint64(at)), key...)
-	s.tombstones.push(s.scratch)
-}
-
-// checkCollection lets a job delete only the oldest tombstones, and only after their grace. It gives
-// the job their numbers as its span, so that a failure is known by the keys which it concerns.
-func (s *State) checkCollection(job *logpb.Job, clock Clock) error {
-	if first := s.tombstones.first; job.CollectBelow > first && job.CollectBelow <= min(s.tombstones.end, first+MaxCollect) {
-		for tombstone := range s.Tombstones() {
-			if !tombstone.Due(clock) {
-				break
-			}
-			if tombstone.Number+1 == job.CollectBelow {
-				job.MinTime, job.MaxTime = int64(first), int64(tombstone.Number)
-				return nil
-			}
+		var burial *logpb.Burial
+		if len(s.holds) > 0 && files[i].Index <= newest {
+			burial = &logpb.Burial{HeldFrom: files[i].Index, HeldTo: newest}
 		}
+		s.buryKey(files[i].Key, burial, clock)
 	}
-	return model.Refuse(model.Conflict, "the tombstones below number %d are not a batch that is due", job.CollectBelow)
 }
 
-// requeue moves the tombstones of a parked collection to the back, so that an object which the bucket
-// will not delete blocks no other. The setback goes with them, and stays until they are deleted. It
-// belongs to no term, since a new grace takes the place of its back-off.
-func (s *State) requeue(parked *logpb.Setback, clock Clock) {
-	before, below := s.View, parked.Job.CollectBelow
-	for tombstone := range before.Tombstones() {
-		if tombstone.Number >= below {
-			break
-		}
-		s.buryKey(tombstone.Key, clock)
-	}
-	s.tombstones.forget(below)
-	parked.Job, parked.Term = proto.CloneOf(parked.Job), 0
-	parked.Job.MinTime, parked.Job.MaxTime = int64(before.tombstones.end), int64(s.tombstones.end)-1
+func (s *State) buryKey(key string, burial *logpb.Burial, clock Clock) {
+	s.pushTombstone(&s.tombstones, Tombstone{Key: key, At: graceStart(clock), Burial: burial})
 }
 
-// Sweep returns the progress of the search for orphans. The caller must not change it.
-func (v *View) Sweep() *logpb.Sweep { return v.sweep }
-
-func (s *State) holdSweep(held bool) {
-	s.sweep = &logpb.Sweep{Held: held, Founded: s.sweep.Founded}
-}
-
-func (s *State) checkSweep() error {
-	if s.sweep.Held {
-		return model.Refuse(model.Conflict, "the sweep is held")
-	}
-	return nil
-}
-
-// Barred reports whether no change can register a key from now on: it has the form of a file's
-// key, its id is past the horizon, and no open job has reserved it. If it is not live either, then
-// it never will be.
-func (v *View) Barred(key string, clock Clock) bool {
-	id, err := model.KeyID(key)
-	return err == nil && v.barred(key, id, clock)
-}
-
-func (v *View) barred(key string, id model.ID, clock Clock) bool {
-	// Ids count milliseconds, and one of the horizon's own millisecond is still accepted.
-	return id.Timestamp().Before(time.Unix(0, clock.Horizon).Truncate(time.Millisecond)) &&
-		!slices.ContainsFunc(v.open, func(job *logpb.Job) bool { return slices.Contains(job.Outputs, key) })
-}
-
-// landSweep condemns orphans. The catalog has no index by key, so that they are neither live nor in
-// grace is the finding of this term's leader, made in a state in which they were already barred.
-func (s *State) landSweep(result *logpb.JobResult, clock Clock) error {
-	if err := s.checkSweep(); err != nil {
-		return err
-	}
-	if len(result.Orphans) > MaxFiles || slices.ContainsFunc(result.Orphans, func(key string) bool { return !s.Barred(key, clock) }) {
-		return model.Refuse(model.Invalid, "the sweep names too many keys, or one that could still be registered")
-	}
-	if err := s.checkBurial(len(result.Orphans)); err != nil {
-		return err
-	}
-	for _, key := range result.Orphans {
-		s.buryKey(key, clock)
-	}
-	s.sweep = proto.CloneOf(s.sweep)
-	s.sweep.Cursor, s.sweep.Next = result.Cursor, result.Next
-	return nil
+// graceStart is later by the destructive clock's lag, which that clock makes up at twice the speed of
+// time. One grace is the most that it can gain, and so all that a wrong Wall can cost.
+func graceStart(clock Clock) int64 {
+	return plus(clock.Now, min(max(0, clock.Wall-clock.Now), int64(clock.Grace)))
 }

@@ -233,6 +233,9 @@ type Order struct {
 	//	*Order_Retry
 	//	*Order_HoldSweep
 	//	*Order_ConfirmClock
+	//	*Order_Hold
+	//	*Order_ReleaseHold
+	//	*Order_SweptPrefix
 	Action isOrder_Action `protobuf_oneof:"action"`
 	// Set at apply.
 	Index         uint64 `protobuf:"varint,11,opt,name=index,proto3" json:"index,omitempty"`
@@ -371,6 +374,33 @@ func (x *Order) GetConfirmClock() int64 {
 	return 0
 }
 
+func (x *Order) GetHold() *Hold {
+	if x != nil {
+		if x, ok := x.Action.(*Order_Hold); ok {
+			return x.Hold
+		}
+	}
+	return nil
+}
+
+func (x *Order) GetReleaseHold() []byte {
+	if x != nil {
+		if x, ok := x.Action.(*Order_ReleaseHold); ok {
+			return x.ReleaseHold
+		}
+	}
+	return nil
+}
+
+func (x *Order) GetSweptPrefix() *SweptPrefix {
+	if x != nil {
+		if x, ok := x.Action.(*Order_SweptPrefix); ok {
+			return x.SweptPrefix
+		}
+	}
+	return nil
+}
+
 func (x *Order) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
@@ -423,6 +453,19 @@ type Order_ConfirmClock struct {
 	ConfirmClock int64 `protobuf:"varint,14,opt,name=confirm_clock,json=confirmClock,proto3,oneof"`
 }
 
+type Order_Hold struct {
+	Hold *Hold `protobuf:"bytes,40,opt,name=hold,proto3,oneof"`
+}
+
+type Order_ReleaseHold struct {
+	// The id of a hold.
+	ReleaseHold []byte `protobuf:"bytes,41,opt,name=release_hold,json=releaseHold,proto3,oneof"`
+}
+
+type Order_SweptPrefix struct {
+	SweptPrefix *SweptPrefix `protobuf:"bytes,42,opt,name=swept_prefix,json=sweptPrefix,proto3,oneof"`
+}
+
 func (*Order_Set) isOrder_Action() {}
 
 func (*Order_Clear) isOrder_Action() {}
@@ -438,6 +481,12 @@ func (*Order_Retry) isOrder_Action() {}
 func (*Order_HoldSweep) isOrder_Action() {}
 
 func (*Order_ConfirmClock) isOrder_Action() {}
+
+func (*Order_Hold) isOrder_Action() {}
+
+func (*Order_ReleaseHold) isOrder_Action() {}
+
+func (*Order_SweptPrefix) isOrder_Action() {}
 
 // Policy is a retention, which has keep, or a rollup, which has into, window and delay.
 type Policy struct {
@@ -740,15 +789,16 @@ type Job struct {
 	Node  string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	Table string                 `protobuf:"bytes,4,opt,name=table,proto3" json:"table,omitempty"`
 	Shard string                 `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
-	// A collection's are set at apply, to the numbers of its first and last tombstones.
+	// Below level 3, a collection's are set at apply to the numbers of its first and last tombstones.
 	MinTime int64 `protobuf:"varint,6,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
 	MaxTime int64 `protobuf:"varint,7,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
 	// The index of the policy or delete that the job carries out.
 	Cause uint64 `protobuf:"varint,8,opt,name=cause,proto3" json:"cause,omitempty"`
 	// The fresh keys that it may write.
 	Outputs []string `protobuf:"bytes,9,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	// A collection deletes the keys of the tombstones numbered below this.
-	CollectBelow uint64 `protobuf:"varint,10,opt,name=collect_below,json=collectBelow,proto3" json:"collect_below,omitempty"`
+	// Below level 3, a collection deletes the keys of the tombstones numbered below this.
+	CollectBelow uint64      `protobuf:"varint,10,opt,name=collect_below,json=collectBelow,proto3" json:"collect_below,omitempty"`
+	Collection   *Collection `protobuf:"bytes,40,opt,name=collection,proto3" json:"collection,omitempty"`
 	// Set at apply.
 	Term       uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
 	Index      uint64 `protobuf:"varint,12,opt,name=index,proto3" json:"index,omitempty"`
@@ -858,6 +908,13 @@ func (x *Job) GetCollectBelow() uint64 {
 		return x.CollectBelow
 	}
 	return 0
+}
+
+func (x *Job) GetCollection() *Collection {
+	if x != nil {
+		return x.Collection
+	}
+	return nil
 }
 
 func (x *Job) GetTerm() uint64 {
@@ -1104,7 +1161,9 @@ type Checkpoint struct {
 	Wall  int64  `protobuf:"varint,2,opt,name=wall,proto3" json:"wall,omitempty"`
 	Files uint64 `protobuf:"varint,3,opt,name=files,proto3" json:"files,omitempty"`
 	// Its manifest, and then its packs.
-	Keys          []string `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []string `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	// From level 3: how many orders that state had ever obeyed.
+	Orders        uint64 `protobuf:"varint,40,opt,name=orders,proto3" json:"orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1165,6 +1224,13 @@ func (x *Checkpoint) GetKeys() []string {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetOrders() uint64 {
+	if x != nil {
+		return x.Orders
+	}
+	return 0
 }
 
 // Setback is a job that failed, until the same work lands.
@@ -1445,8 +1511,10 @@ type Sweep struct {
 	// The last key that was listed. It is empty between passes.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Next   int64  `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
-	// When maintenance first ran. Objects older than that are not this cluster's.
-	Founded       int64 `protobuf:"varint,4,opt,name=founded,proto3" json:"founded,omitempty"`
+	// When maintenance first ran. Only older builds read it.
+	Founded int64 `protobuf:"varint,4,opt,name=founded,proto3" json:"founded,omitempty"`
+	// Where it deletes besides the cluster's folder, in order.
+	Prefixes      []string `protobuf:"bytes,40,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1509,18 +1577,28 @@ func (x *Sweep) GetFounded() int64 {
 	return 0
 }
 
+func (x *Sweep) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
 // JobsState is the first part of a snapshot. The chunks of its queues follow, in the same order.
 type JobsState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tables        []*TableState          `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
-	Open          []*Job                 `protobuf:"bytes,2,rep,name=open,proto3" json:"open,omitempty"`
-	Setbacks      []*Setback             `protobuf:"bytes,3,rep,name=setbacks,proto3" json:"setbacks,omitempty"`
-	Intents       []*LastIntent          `protobuf:"bytes,4,rep,name=intents,proto3" json:"intents,omitempty"`
-	Sweep         *Sweep                 `protobuf:"bytes,5,opt,name=sweep,proto3" json:"sweep,omitempty"`
-	Gated         bool                   `protobuf:"varint,6,opt,name=gated,proto3" json:"gated,omitempty"`
-	Halt          string                 `protobuf:"bytes,7,opt,name=halt,proto3" json:"halt,omitempty"`
-	Queues        []*JobsState_Queue     `protobuf:"bytes,8,rep,name=queues,proto3" json:"queues,omitempty"`
-	Checkpoints   []*Checkpoint          `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Tables      []*TableState          `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	Open        []*Job                 `protobuf:"bytes,2,rep,name=open,proto3" json:"open,omitempty"`
+	Setbacks    []*Setback             `protobuf:"bytes,3,rep,name=setbacks,proto3" json:"setbacks,omitempty"`
+	Intents     []*LastIntent          `protobuf:"bytes,4,rep,name=intents,proto3" json:"intents,omitempty"`
+	Sweep       *Sweep                 `protobuf:"bytes,5,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	Gated       bool                   `protobuf:"varint,6,opt,name=gated,proto3" json:"gated,omitempty"`
+	Halt        string                 `protobuf:"bytes,7,opt,name=halt,proto3" json:"halt,omitempty"`
+	Queues      []*JobsState_Queue     `protobuf:"bytes,8,rep,name=queues,proto3" json:"queues,omitempty"`
+	Checkpoints []*Checkpoint          `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// Each has a queue, behind all the others.
+	Holds         []*Hold   `protobuf:"bytes,40,rep,name=holds,proto3" json:"holds,omitempty"`
+	Requeued      *Requeued `protobuf:"bytes,41,opt,name=requeued,proto3" json:"requeued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1614,6 +1692,20 @@ func (x *JobsState) GetQueues() []*JobsState_Queue {
 func (x *JobsState) GetCheckpoints() []*Checkpoint {
 	if x != nil {
 		return x.Checkpoints
+	}
+	return nil
+}
+
+func (x *JobsState) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *JobsState) GetRequeued() *Requeued {
+	if x != nil {
+		return x.Requeued
 	}
 	return nil
 }
@@ -2115,7 +2207,7 @@ var File_keelson_log_v1_jobs_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\"\xbd\x02\n" +
+	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\"\xbd\x02\n" +
 	"\vJobsCommand\x12-\n" +
 	"\x05order\x18\x01 \x01(\v2\x15.keelson.log.v1.OrderH\x00R\x05order\x120\n" +
 	"\x06intent\x18\x02 \x01(\v2\x16.keelson.log.v1.IntentH\x00R\x06intent\x12+\n" +
@@ -2125,7 +2217,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xe0\x03\n" +
+	"\x06change\"\xf3\x04\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -2139,7 +2231,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
 	"hold_sweep\x18\n" +
 	" \x01(\bH\x00R\tholdSweep\x12%\n" +
-	"\rconfirm_clock\x18\x0e \x01(\x03H\x00R\fconfirmClock\x12\x14\n" +
+	"\rconfirm_clock\x18\x0e \x01(\x03H\x00R\fconfirmClock\x12*\n" +
+	"\x04hold\x18( \x01(\v2\x14.keelson.log.v1.HoldH\x00R\x04hold\x12#\n" +
+	"\frelease_hold\x18) \x01(\fH\x00R\vreleaseHold\x12@\n" +
+	"\fswept_prefix\x18* \x01(\v2\x1b.keelson.log.v1.SweptPrefixH\x00R\vsweptPrefix\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02atB\b\n" +
 	"\x06actionB\v\n" +
@@ -2173,7 +2268,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06Intent\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12'\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x13.keelson.log.v1.JobR\x04jobs\"\x85\x03\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x13.keelson.log.v1.JobR\x04jobs\"\xc1\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.keelson.log.v1.JobKindR\x04kind\x12\x12\n" +
@@ -2185,7 +2280,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05cause\x18\b \x01(\x04R\x05cause\x12\x18\n" +
 	"\aoutputs\x18\t \x03(\tR\aoutputs\x12#\n" +
 	"\rcollect_below\x18\n" +
-	" \x01(\x04R\fcollectBelow\x12\x12\n" +
+	" \x01(\x04R\fcollectBelow\x12:\n" +
+	"\n" +
+	"collection\x18( \x01(\v2\x1a.keelson.log.v1.CollectionR\n" +
+	"collection\x12\x12\n" +
 	"\x04term\x18\v \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\f \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\r \x01(\x03R\x02at\x12\x1f\n" +
@@ -2227,13 +2325,14 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04meta\x18\a \x01(\fR\x04metaB\n" +
 	"\n" +
-	"\b_foreign\"`\n" +
+	"\b_foreign\"x\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x12\n" +
-	"\x04keys\x18\x04 \x03(\tR\x04keys\"\x9a\x01\n" +
+	"\x04keys\x18\x04 \x03(\tR\x04keys\x12\x16\n" +
+	"\x06orders\x18( \x01(\x04R\x06orders\"\x9a\x01\n" +
 	"\aSetback\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.keelson.log.v1.JobR\x03job\x12\x1a\n" +
 	"\battempts\x18\x02 \x01(\rR\battempts\x12\x18\n" +
@@ -2259,12 +2358,13 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"LastIntent\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"a\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"}\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04held\x18\x01 \x01(\bR\x04held\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x03R\x04next\x12\x18\n" +
-	"\afounded\x18\x04 \x01(\x03R\afounded\"\xd2\x03\n" +
+	"\afounded\x18\x04 \x01(\x03R\afounded\x12\x1a\n" +
+	"\bprefixes\x18( \x03(\tR\bprefixes\"\xb4\x04\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -2274,7 +2374,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05gated\x18\x06 \x01(\bR\x05gated\x12\x12\n" +
 	"\x04halt\x18\a \x01(\tR\x04halt\x127\n" +
 	"\x06queues\x18\b \x03(\v2\x1f.keelson.log.v1.JobsState.QueueR\x06queues\x12<\n" +
-	"\vcheckpoints\x18\x0f \x03(\v2\x1a.keelson.log.v1.CheckpointR\vcheckpoints\x1a/\n" +
+	"\vcheckpoints\x18\x0f \x03(\v2\x1a.keelson.log.v1.CheckpointR\vcheckpoints\x12*\n" +
+	"\x05holds\x18( \x03(\v2\x14.keelson.log.v1.HoldR\x05holds\x124\n" +
+	"\brequeued\x18) \x01(\v2\x18.keelson.log.v1.RequeuedR\brequeued\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"\xa8\x04\n" +
@@ -2343,6 +2445,10 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*JobResult_Output)(nil),   // 19: keelson.log.v1.JobResult.Output
 	(*JobsState_Queue)(nil),    // 20: keelson.log.v1.JobsState.Queue
 	(*TableState_Stretch)(nil), // 21: keelson.log.v1.TableState.Stretch
+	(*Hold)(nil),               // 22: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),        // 23: keelson.log.v1.SweptPrefix
+	(*Collection)(nil),         // 24: keelson.log.v1.Collection
+	(*Requeued)(nil),           // 25: keelson.log.v1.Requeued
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	2,  // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
@@ -2355,35 +2461,40 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	0,  // 7: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
 	0,  // 8: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
 	4,  // 9: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	0,  // 10: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	17, // 11: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
-	6,  // 12: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
-	0,  // 13: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	8,  // 14: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	18, // 15: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	18, // 16: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	19, // 17: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	9,  // 18: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	6,  // 19: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,  // 20: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	15, // 21: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	6,  // 22: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	10, // 23: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	12, // 24: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	13, // 25: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	20, // 26: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	9,  // 27: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	3,  // 28: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	3,  // 29: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	4,  // 30: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	21, // 31: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.TableState.Stretch
-	21, // 32: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.TableState.Stretch
-	21, // 33: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.TableState.Stretch
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	22, // 10: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	23, // 11: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	0,  // 12: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
+	17, // 13: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	6,  // 14: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
+	0,  // 15: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
+	24, // 16: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	8,  // 17: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
+	18, // 18: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	18, // 19: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	19, // 20: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	9,  // 21: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	6,  // 22: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,  // 23: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	15, // 24: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	6,  // 25: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	10, // 26: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	12, // 27: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	13, // 28: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	20, // 29: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	9,  // 30: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	22, // 31: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	25, // 32: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	3,  // 33: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	3,  // 34: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	4,  // 35: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	21, // 36: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.TableState.Stretch
+	21, // 37: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.TableState.Stretch
+	21, // 38: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.TableState.Stretch
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -2391,6 +2502,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 	if File_keelson_log_v1_jobs_proto != nil {
 		return
 	}
+	file_keelson_log_v1_objects_proto_init()
 	file_keelson_log_v1_jobs_proto_msgTypes[0].OneofWrappers = []any{
 		(*JobsCommand_Order)(nil),
 		(*JobsCommand_Intent)(nil),
@@ -2407,6 +2519,9 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*Order_Retry)(nil),
 		(*Order_HoldSweep)(nil),
 		(*Order_ConfirmClock)(nil),
+		(*Order_Hold)(nil),
+		(*Order_ReleaseHold)(nil),
+		(*Order_SweptPrefix)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[3].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[7].OneofWrappers = []any{}

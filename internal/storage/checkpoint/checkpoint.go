@@ -1,7 +1,7 @@
 // Package checkpoint lays snapshots out in the bucket, and loads them from there. The leader writes
 // them as a maintenance job; new learners and restores start from them.
 //
-//	_keelson/checkpoints/manifests/EPOCH/INDEX/ID   the numbers count down, so the newest lists first
+//	_keelson/checkpoints/manifests/EPOCH/INDEX/ID   the numbers count down, so the newest has the least key
 //	_keelson/checkpoints/seeds/ID                   the manifest of a restored state
 //	_keelson/checkpoints/packs/ID
 //
@@ -32,7 +32,7 @@ const (
 
 	// loadWidth is the packs that are fetched at once. One request to S3 carries about 80 MB/s.
 	loadWidth = 12
-	// loadAttempts bounds the checkpoints that one Load tries.
+	// loadAttempts bounds the checkpoints that a learner tries before it asks a writer. A restore tries all.
 	loadAttempts = 4
 )
 
@@ -64,7 +64,7 @@ func epochPrefix(epoch uint64) string {
 func Load(ctx context.Context, on machine.Runtime, store bucket.Store, epoch uint64) (*state.State, error) {
 	var failures error
 	tried := map[string]bool{}
-	for range loadAttempts {
+	for len(tried) < loadAttempts || epoch == AnyEpoch {
 		// Listing again finds the newer checkpoint whose landing condemned the last one tried.
 		key, err := newest(ctx, store, epoch, tried)
 		if errors.Is(err, snapshot.ErrNone) && failures != nil {
@@ -91,13 +91,24 @@ func Newest(ctx context.Context, store bucket.Store, epoch uint64) (*snapshot.Ma
 	return ReadManifest(ctx, store, key)
 }
 
-func newest(ctx context.Context, store bucket.Store, epoch uint64, except map[string]bool) (string, error) {
-	for o, err := range bucket.Objects(ctx, store, epochPrefix(epoch)) {
-		if err != nil || o.Size > 0 && IsKey(o.Key) && !except[o.Key] {
-			return o.Key, err
+// newest compares the keys itself, since not every store lists in order. A learner, which names its epoch,
+// needs only a recent checkpoint and needs it soon, so it reads no more pages once it has one.
+func newest(ctx context.Context, store bucket.Store, epoch uint64, except map[string]bool) (best string, err error) {
+	for after, more := "", true; more && (best == "" || epoch == AnyEpoch); {
+		var page []bucket.Object
+		if page, more, err = store.List(ctx, epochPrefix(epoch), after); err != nil {
+			return "", fmt.Errorf("list the checkpoints: %w", err)
+		}
+		for _, o := range page {
+			if after = o.Key; o.Size > 0 && IsKey(o.Key) && !except[o.Key] && (best == "" || o.Key < best) {
+				best = o.Key
+			}
 		}
 	}
-	return "", snapshot.ErrNone
+	if best == "" {
+		return "", snapshot.ErrNone
+	}
+	return best, nil
 }
 
 // ReadManifest returns the manifest at a key.

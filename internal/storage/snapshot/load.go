@@ -83,8 +83,8 @@ func (m *Manifest) eachPack(ctx context.Context, on machine.Runtime, width int, 
 			var err error
 			if data, err = fetch(ctx, m.packs[i], data); err != nil {
 				fail(err)
-			} else if pack := m.packs[i]; len(data) != int(pack.Bytes) || xxhash.Sum64(data) != pack.Checksum {
-				fail(damaged("pack %q fails its checksum", pack.Name))
+			} else if err := CheckPack(m.packs[i], data); err != nil {
+				fail(err)
 			} else {
 				use(i, data)
 			}
@@ -97,6 +97,14 @@ func (m *Manifest) eachPack(ctx context.Context, on machine.Runtime, width int, 
 	work()
 	others.Wait()
 	return context.Cause(ctx)
+}
+
+// CheckPack returns ErrDamaged unless the data is the pack's.
+func CheckPack(pack *logpb.Pack, data []byte) error {
+	if len(data) != int(pack.Bytes) || xxhash.Sum64(data) != pack.Checksum {
+		return damaged("pack %q fails its checksum", pack.Name)
+	}
+	return nil
 }
 
 // loadMap checks the runs on every core, and joins them.

@@ -83,6 +83,9 @@ func (m *Manifest) Packs() []string {
 	return names
 }
 
+// PackEntries returns the name, size and checksum of each pack. The caller must not change them.
+func (m *Manifest) PackEntries() []*logpb.Pack { return m.packs }
+
 // Encode returns the stored form of the manifest.
 func (m *Manifest) Encode() ([]byte, error) {
 	p := &logpb.Manifest{Summary: m.summary, Hash: m.hash, Packs: m.packs}

@@ -1,0 +1,175 @@
+package jobs
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// MaxCollect bounds the tombstones of one collection.
+const MaxCollect = 32_000
+
+// BatchOf returns the tombstones of a collection that has been opened. One from before level 3 has their numbers as its span.
+func BatchOf(job *logpb.Job) *logpb.Collection {
+	if job.Collection != nil {
+		return job.Collection
+	}
+	return &logpb.Collection{First: uint64(job.MinTime), Below: uint64(job.MaxTime) + 1}
+}
+
+// SetBatch gives a job that is not open yet its tombstones, in the form of the cluster's level.
+func SetBatch(job *logpb.Job, batch *logpb.Collection, at level.Level) {
+	if at < level.Three {
+		job.CollectBelow = batch.Below
+	} else {
+		job.Collection = &logpb.Collection{Hold: batch.Hold, Below: batch.Below}
+	}
+}
+
+// shareTombstones tells a failure by the keys that it concerns.
+func shareTombstones(a, b *logpb.Job) bool {
+	x, y := BatchOf(a), BatchOf(b)
+	return bytes.Equal(x.Hold, y.Hold) && x.First < y.Below && y.First < x.Below
+}
+
+// Collectable returns an empty batch at the front of each queue that may be collected: the first, and that of
+// one hold which has ended.
+func (v *View) Collectable(clock Clock) (fronts []*logpb.Collection) {
+	if v.tombstones.len() > 0 {
+		fronts = append(fronts, &logpb.Collection{First: v.tombstones.first, Now: clock.Now})
+	}
+	if i := slices.IndexFunc(v.holds, func(h hold) bool { return !Stands(h.Hold, clock.Now) && h.kept.len() > 0 }); i >= 0 {
+		fronts = append(fronts, &logpb.Collection{Hold: v.holds[i].Id, First: v.holds[i].kept.first, Now: clock.Now})
+	}
+	return fronts
+}
+
+// queueOf returns the queue of a batch. It is empty if its hold is gone.
+func (v *View) queueOf(batch *logpb.Collection) *queue {
+	if len(batch.Hold) == 0 {
+		return &v.tombstones
+	}
+	if i := v.findHold(batch.Hold); i >= 0 {
+		return &v.holds[i].kept
+	}
+	return &queue{}
+}
+
+// Queued yields the whole queue of a batch, and for each tombstone whether a hold keeps its object.
+func (v *View) Queued(batch *logpb.Collection) iter.Seq2[Tombstone, bool] {
+	return func(yield func(Tombstone, bool) bool) {
+		for t := range tombstonesIn(*v.queueOf(batch)) {
+			if keeper, _ := v.keeperOf(t, batch); !yield(t, keeper >= 0) {
+				return
+			}
+		}
+	}
+}
+
+// Uncollected reports whether any tombstone of a collection still waits.
+func (v *View) Uncollected(job *logpb.Job) bool {
+	batch := BatchOf(job)
+	q := v.queueOf(batch)
+	return q.len() > 0 && q.first < batch.Below
+}
+
+// Collected returns the number below which each tombstone's object has been deleted, or passed to a hold.
+func (v *View) Collected() uint64 {
+	if v.requeued != nil {
+		return v.requeued.Since
+	}
+	return v.tombstones.first
+}
+
+// checkCollection lets a job take only the oldest tombstones of a queue, and only after their grace.
+func (s *State) checkCollection(job *logpb.Job, env Env) error {
+	batch := cmp.Or(job.Collection, &logpb.Collection{Below: job.CollectBelow})
+	q := s.queueOf(batch)
+	switch {
+	case job.Collection != nil && slices.ContainsFunc(s.open, func(open *logpb.Job) bool { return open.Kind == Collection }):
+		return model.Refuse(model.Conflict, "another collection is open")
+	case job.Collection == nil && len(s.holds) > 0:
+		return model.Refuse(model.Conflict, "the collection was planned before the cluster had holds")
+	case len(batch.Hold) > 0 && (s.Hold(batch.Hold) == nil || Stands(s.Hold(batch.Hold), env.Clock.Now)):
+		return model.Refuse(model.Conflict, "the collection is not of a hold that has ended")
+	case !allDue(*q, batch.Below, env.Clock):
+		return model.Refuse(model.Conflict, "the tombstones below number %d are not a batch that is due", batch.Below)
+	}
+	if job.Collection == nil {
+		job.MinTime, job.MaxTime = int64(q.first), int64(batch.Below-1)
+	} else {
+		batch.First, batch.Now = q.first, env.Clock.Now
+	}
+	return nil
+}
+
+func allDue(q queue, below uint64, clock Clock) bool {
+	if below > q.first && below <= min(q.end, q.first+MaxCollect) {
+		for t := range tombstonesIn(q) {
+			if due := t.Due(clock); !due || t.Number+1 == below {
+				return due
+			}
+		}
+	}
+	return false
+}
+
+// takeBatch removes a batch from its queue, and passes each of its tombstones on with its keeper.
+func (s *State) takeBatch(batch *logpb.Collection, each func(keeper int, t Tombstone)) {
+	s.holds = slices.Clone(s.holds)
+	q := s.queueOf(batch)
+	for t := range tombstonesIn(*q) {
+		if t.Number >= batch.Below {
+			break
+		}
+		each(s.keeperOf(t, batch))
+	}
+	q.forget(min(batch.Below, q.end))
+}
+
+// landCollection forgets the tombstones that were deleted, and passes the others to their holds.
+func (s *State) landCollection(job *logpb.Job) {
+	batch := BatchOf(job)
+	if len(s.holds) == 0 {
+		s.queueOf(batch).forget(batch.Below)
+	} else {
+		s.takeBatch(batch, func(keeper int, t Tombstone) {
+			if keeper >= 0 {
+				s.pushTombstone(&s.holds[keeper].kept, t)
+			}
+		})
+		s.holds = without(s.holds, func(h hold) bool { return h.spent(batch.Now) })
+	}
+	if s.tombstones.first >= s.requeued.GetEnd() {
+		s.requeued = nil
+	}
+}
+
+// requeue moves the tombstones of a parked collection to the back, so that an object which the bucket
+// will not delete blocks no other. The setback goes with them, and stays until they are deleted. It
+// belongs to no term, since a new grace takes the place of its back-off.
+func (s *State) requeue(parked *logpb.Setback, clock Clock) {
+	batch := BatchOf(parked.Job)
+	first := s.queueOf(batch).end
+	s.takeBatch(batch, func(_ int, t Tombstone) {
+		t.At = graceStart(clock)
+		s.pushTombstone(s.queueOf(batch), t)
+	})
+	below := s.queueOf(batch).end
+	parked.Job, parked.Term = proto.CloneOf(parked.Job), 0
+	if parked.Job.Collection == nil {
+		parked.Job.MinTime, parked.Job.MaxTime = int64(first), int64(below)-1
+		return
+	}
+	parked.Job.Collection.First, parked.Job.Collection.Below = first, below
+	if len(batch.Hold) == 0 {
+		s.requeued = &logpb.Requeued{Since: cmp.Or(s.requeued, &logpb.Requeued{Since: batch.First}).Since, End: below}
+	}
+}

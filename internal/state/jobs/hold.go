@@ -1,0 +1,180 @@
+package jobs
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// MaxHolds bounds the holds that stand at once.
+	MaxHolds = 256
+	// MaxHoldNameBytes bounds a hold's name.
+	MaxHoldNameBytes = 255
+	// idLead is how far an id that is accepted may be ahead of the clock.
+	idLead = 5 * time.Minute
+)
+
+// A hold keeps the objects of one earlier state, such as a backup's, and no others.
+//
+// It costs nothing until a file of that state leaves the catalog. Its tombstone then says which holds it
+// falls under. A collection that reaches it moves it to the queue of one that still stands, and does not
+// delete it. When that hold has ended, its queue is collected by the same rule, so the object goes with
+// the last hold that keeps it.
+type hold struct {
+	*logpb.Hold
+	kept queue
+}
+
+// Stands reports whether a hold still keeps its objects, at a destructive time.
+func Stands(h *logpb.Hold, now int64) bool { return now < h.Until }
+
+// Holds yields the holds, oldest first, with the number of objects that wait for each to end. One that
+// has ended stays until those are gone.
+func (v *View) Holds(clock Clock) iter.Seq2[*logpb.Hold, uint64] {
+	return func(yield func(*logpb.Hold, uint64) bool) {
+		for _, h := range v.holds {
+			if !h.spent(clock.Now) && !yield(h.Hold, h.kept.len()) {
+				return
+			}
+		}
+	}
+}
+
+// HoldsBefore returns the holds that may keep an object which had left the catalog by an index.
+func (v *View) HoldsBefore(index uint64, clock Clock) (holds []*logpb.Hold) {
+	for h := range v.Holds(clock) {
+		if h.Index < index {
+			holds = append(holds, h)
+		}
+	}
+	return holds
+}
+
+// Hold returns the hold with an id, or nil.
+func (v *View) Hold(id []byte) *logpb.Hold {
+	if i := v.findHold(id); i >= 0 {
+		return v.holds[i].Hold
+	}
+	return nil
+}
+
+func (v *View) findHold(id []byte) int {
+	return slices.IndexFunc(v.holds, func(h hold) bool { return bytes.Equal(h.Id, id) })
+}
+
+func (h hold) spent(now int64) bool { return !Stands(h.Hold, now) && h.kept.len() == 0 }
+
+// covers reports whether a tombstone's object may be part of the hold's state. Its number means something
+// only in the first queue.
+func (h hold) covers(t Tombstone, inFirstQueue bool) bool {
+	switch {
+	case strings.HasPrefix(t.Key, model.OwnPrefix):
+		return false
+	case h.Lost:
+		id, err := model.KeyID(t.Key)
+		return err != nil || !id.Timestamp().After(time.Unix(0, h.At).Add(idLead))
+	case t.Burial.GetOrphan():
+		return false
+	}
+	return t.Burial.GetHeldFrom() <= h.Index && h.Index <= t.Burial.GetHeldTo() ||
+		inFirstQueue && h.FirstTombstone <= t.Number && t.Number < h.EndTombstone
+}
+
+// keeperOf returns the place of the hold that keeps a tombstone of a batch the longest, or -1. It also
+// returns the tombstone with every such hold in its burial, so that it can be given another number.
+func (v *View) keeperOf(t Tombstone, batch *logpb.Collection) (keeper int, _ Tombstone) {
+	keeper, noted := -1, t
+	for i, h := range v.holds {
+		if !Stands(h.Hold, batch.Now) || !h.covers(t, len(batch.Hold) == 0) {
+			continue
+		}
+		if keeper < 0 || h.Until > v.holds[keeper].Until {
+			keeper = i
+		}
+		if b := noted.Burial; !h.covers(noted, false) {
+			noted.Burial = &logpb.Burial{HeldFrom: h.Index, HeldTo: max(h.Index, b.GetHeldTo())}
+			if b != nil {
+				noted.Burial.HeldFrom = min(h.Index, b.HeldFrom)
+			}
+		}
+	}
+	return keeper, noted
+}
+
+// HoldOf returns the order that keeps the objects of this state, which has the given index and clock.
+func (v *View) HoldOf(id model.ID, name string, keep time.Duration, index uint64, clock Clock) *logpb.Hold {
+	return &logpb.Hold{Id: id[:], Name: name, Keep: int64(keep), Index: index, Now: clock.Now, FirstTombstone: v.tombstones.end}
+}
+
+func validateHold(h *logpb.Hold) error {
+	switch {
+	case len(h.GetId()) != len(model.ID{}):
+		return model.Refuse(model.Invalid, "the hold has no id")
+	case h.Keep <= 0:
+		return model.Refuse(model.Invalid, "a hold must last longer than zero")
+	case len(h.Name) > MaxHoldNameBytes:
+		return model.Refuse(model.Invalid, "the name has %d bytes; the limit is %d", len(h.Name), MaxHoldNameBytes)
+	}
+	return nil
+}
+
+// addHold keeps the objects of a state that is a little older than this one.
+func (s *State) addHold(h *logpb.Hold, by string, env Env) error {
+	standing := len(without(s.holds, func(h hold) bool { return !Stands(h.Hold, env.Clock.Now) }))
+	switch {
+	case h.Index == 0 || h.Index >= env.At.Index || h.FirstTombstone > s.tombstones.end:
+		return model.Refuse(model.Invalid, "the hold is not of an earlier state of this cluster")
+	case s.findHold(h.Id) >= 0:
+		return model.Refuse(model.Conflict, "the hold has been placed already")
+	case standing >= MaxHolds:
+		return model.Refuse(model.Precondition, "%d backups hold their objects, which is the limit: release some with `keelson backups release`", MaxHolds)
+	}
+	h.By, h.At, h.Lost, h.EndTombstone = by, env.Clock.Wall, false, s.tombstones.end
+	h.Until = plus(max(env.Clock.Wall, env.Clock.Now), h.Keep)
+	// No tombstone is collected, or moved to the back, within its grace.
+	h.Late = h.FirstTombstone < s.tombstones.first || h.FirstTombstone < h.EndTombstone && Tombstone{At: h.Now}.Due(env.Clock)
+	s.holds = append(slices.Clip(s.holds), hold{Hold: h})
+	return nil
+}
+
+// releaseHold ends a hold with the next tick. An open collection has judged it at this time or before, and
+// must find it standing when it lands, or it would forget keys that it did not delete.
+func (s *State) releaseHold(id []byte, clock Clock) error {
+	i := s.findHold(id)
+	if i < 0 || s.holds[i].spent(clock.Now) {
+		return model.Refuse(model.NotFound, "no backup with that id holds any objects")
+	}
+	s.endHold(i, clock)
+	return nil
+}
+
+func (s *State) endHold(i int, clock Clock) {
+	s.holds = slices.Clone(s.holds)
+	s.holds[i].Hold = proto.CloneOf(s.holds[i].Hold)
+	s.holds[i].Until = min(s.holds[i].Until, plus(clock.Now, 1))
+}
+
+// InheritHolds gives a restored state, which had the index, the holds of a later state of the history
+// that the restore ends. A backup is then as good as it was before another one was restored.
+func (s *State) InheritHolds(index uint64, later *View, laterClock, clock Clock) {
+	for i, h := range s.holds {
+		if known := later.Hold(h.Id); known == nil || !Stands(known, laterClock.Now) {
+			s.endHold(i, clock)
+		}
+	}
+	for h := range later.Holds(laterClock) {
+		if Stands(h, laterClock.Now) && s.findHold(h.Id) < 0 {
+			h = proto.CloneOf(h)
+			h.Lost, h.EndTombstone = h.Index != index, h.FirstTombstone
+			s.holds = append(slices.Clip(s.holds), hold{Hold: h})
+		}
+	}
+}
