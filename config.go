@@ -15,7 +15,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/server"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -47,7 +46,8 @@ type Config struct {
 	// ExpectWriters is how many writers must vote before a new cluster takes changes. The default is 3.
 	ExpectWriters int
 	// DeleteGrace is how long an object outlives its file, and so the longest that a query may run.
-	// IDHorizon is how long an id stays usable. Both default to 15 minutes; the leader's apply.
+	// IDHorizon is how long an id stays usable. Both default to 15 minutes. The cluster has the
+	// longest that any voter was started with.
 	DeleteGrace, IDHorizon time.Duration
 
 	// Load reports how busy the database is. At 1 or more a writer counts as sick, and hands the lead
@@ -96,7 +96,7 @@ func (c Config) member(store *bucket.S3, held *replica.Replica) node.Config {
 	return node.Config{
 		Name: c.Name, Role: c.Role, Dir: c.Dir, ExpectWriters: c.ExpectWriters,
 		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
-		Settings: state.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace},
+		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace},
 		Replica:  held, Load: c.Load, Logger: c.Logger,
 		Runtime: machine.System(), Disk: disk.OS{}, Bucket: store, Place: store.Place(),
 	}

@@ -14,6 +14,7 @@ import (
 	"iter"
 	"net/http"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -108,6 +109,13 @@ func (n *Node) Watch(ctx context.Context, table string, afterIndex uint64) iter.
 
 // Policy returns what a write to the table must respect, by the node's own copy of the state.
 func (n *Node) Policy(table string) model.Policy { return n.service.Policy(table) }
+
+// Now returns the time that most writers' clocks had reached in the node's own copy of the state. It
+// moves in steps of 250 ms, and stands still while the node has no leader.
+func (n *Node) Now() time.Time { return n.service.Now() }
+
+// NewID is model.NewID by the cluster's clock, so it works on a machine whose own is wrong.
+func (n *Node) NewID() model.ID { return model.NewIDAt(n.Now()) }
 
 // Level returns the cluster's level, or zero until the node has its state. A database can hold a
 // change of its own formats back by it, so that an upgrade can still be rolled back.

@@ -125,7 +125,9 @@ type Report struct {
 	// Writers only.
 	Health *Health `protobuf:"bytes,6,opt,name=health,proto3" json:"health,omitempty"`
 	// Absent if it is not known.
-	Build         *Build `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
+	Build *Build `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
+	// What a writer was started with. Absent if it is not known.
+	Settings      *Settings `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +211,66 @@ func (x *Report) GetBuild() *Build {
 	return nil
 }
 
+func (x *Report) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// Settings say how long the cluster keeps what it could destroy.
+type Settings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DeleteGrace   *durationpb.Duration   `protobuf:"bytes,1,opt,name=delete_grace,json=deleteGrace,proto3" json:"delete_grace,omitempty"`
+	IdHorizon     *durationpb.Duration   `protobuf:"bytes,2,opt,name=id_horizon,json=idHorizon,proto3" json:"id_horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settings) Reset() {
+	*x = Settings{}
+	mi := &file_keelson_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settings) ProtoMessage() {}
+
+func (x *Settings) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settings.ProtoReflect.Descriptor instead.
+func (*Settings) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Settings) GetDeleteGrace() *durationpb.Duration {
+	if x != nil {
+		return x.DeleteGrace
+	}
+	return nil
+}
+
+func (x *Settings) GetIdHorizon() *durationpb.Duration {
+	if x != nil {
+		return x.IdHorizon
+	}
+	return nil
+}
+
 // Build is the program that a member runs.
 type Build struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -222,7 +284,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[2]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +296,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[2]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +309,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Build) GetVersion() string {
@@ -279,7 +341,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[3]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +353,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[3]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +366,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Health) GetCpu() float64 {
@@ -354,7 +416,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +428,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[4]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +441,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Problem) GetKind() string {
@@ -409,7 +471,7 @@ type Term struct {
 
 func (x *Term) Reset() {
 	*x = Term{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +483,7 @@ func (x *Term) String() string {
 func (*Term) ProtoMessage() {}
 
 func (x *Term) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[5]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +496,7 @@ func (x *Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Term.ProtoReflect.Descriptor instead.
 func (*Term) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Term) GetTerm() uint64 {
@@ -473,7 +535,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +547,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[6]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +560,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 type GetStatusResponse struct {
@@ -537,14 +599,18 @@ type GetStatusResponse struct {
 	// The cluster's level. Zero if the node has no state yet, or runs the first release.
 	Level uint32 `protobuf:"varint,20,opt,name=level,proto3" json:"level,omitempty"`
 	// The newest level that the answering node supports. Zero from the first release.
-	NewestLevel   uint32 `protobuf:"varint,21,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
+	NewestLevel uint32 `protobuf:"varint,21,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
+	// The cluster's: of each, the longest that a voter was started with. Absent below level 3.
+	Settings *Settings `protobuf:"bytes,22,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The time that most voters' clocks had reached at applied_index.
+	ClusterTime   *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +622,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +635,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetStatusResponse) GetName() string {
@@ -719,6 +785,20 @@ func (x *GetStatusResponse) GetNewestLevel() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetClusterTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ClusterTime
+	}
+	return nil
+}
+
 type TransferLeadershipRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -728,7 +808,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +820,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +833,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TransferLeadershipRequest) GetTo() string {
@@ -773,7 +853,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +865,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +878,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -824,7 +904,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +916,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +929,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -868,7 +948,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +960,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +973,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveMemberResponse) GetIndex() uint64 {
@@ -911,7 +991,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1003,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1016,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 type FinishUpgradeResponse struct {
@@ -950,7 +1030,7 @@ type FinishUpgradeResponse struct {
 
 func (x *FinishUpgradeResponse) Reset() {
 	*x = FinishUpgradeResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1042,7 @@ func (x *FinishUpgradeResponse) String() string {
 func (*FinishUpgradeResponse) ProtoMessage() {}
 
 func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1055,7 @@ func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinishUpgradeResponse) GetLevel() uint32 {
@@ -1003,7 +1083,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1095,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1108,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -1058,7 +1138,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12*\n" +
 	"\x06report\x18\x05 \x01(\v2\x12.keelson.v1.ReportR\x06report\x12 \n" +
 	"\fsafe_to_stop\x18\x06 \x01(\bR\n" +
-	"safeToStop\"\x96\x02\n" +
+	"safeToStop\"\xc8\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x123\n" +
 	"\asilence\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asilence\x12#\n" +
@@ -1066,7 +1146,12 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x03lag\x18\x04 \x01(\x04R\x03lag\x127\n" +
 	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\x12*\n" +
 	"\x06health\x18\x06 \x01(\v2\x12.keelson.v1.HealthR\x06health\x12'\n" +
-	"\x05build\x18\a \x01(\v2\x11.keelson.v1.BuildR\x05build\"D\n" +
+	"\x05build\x18\a \x01(\v2\x11.keelson.v1.BuildR\x05build\x120\n" +
+	"\bsettings\x18\b \x01(\v2\x14.keelson.v1.SettingsR\bsettings\"\x82\x01\n" +
+	"\bSettings\x12<\n" +
+	"\fdelete_grace\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vdeleteGrace\x128\n" +
+	"\n" +
+	"id_horizon\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tidHorizon\"D\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12!\n" +
 	"\fnewest_level\x18\x02 \x01(\rR\vnewestLevel\"n\n" +
@@ -1084,7 +1169,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x120\n" +
 	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x12\n" +
-	"\x10GetStatusRequest\"\xfe\x05\n" +
+	"\x10GetStatusRequest\"\xef\x06\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1107,7 +1192,9 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x04runs\x18\x12 \x03(\v2\x0f.keelson.v1.RunR\x04runs\x12.\n" +
 	"\x04time\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05level\x18\x14 \x01(\rR\x05level\x12!\n" +
-	"\fnewest_level\x18\x15 \x01(\rR\vnewestLevelB\x14\n" +
+	"\fnewest_level\x18\x15 \x01(\rR\vnewestLevel\x120\n" +
+	"\bsettings\x18\x16 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12=\n" +
+	"\fcluster_time\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\vclusterTimeB\x14\n" +
 	"\x12_failure_tolerance\"+\n" +
 	"\x19TransferLeadershipRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\"H\n" +
@@ -1143,58 +1230,64 @@ func file_keelson_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_cluster_proto_rawDescData
 }
 
-var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_keelson_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                     // 0: keelson.v1.Member
 	(*Report)(nil),                     // 1: keelson.v1.Report
-	(*Build)(nil),                      // 2: keelson.v1.Build
-	(*Health)(nil),                     // 3: keelson.v1.Health
-	(*Problem)(nil),                    // 4: keelson.v1.Problem
-	(*Term)(nil),                       // 5: keelson.v1.Term
-	(*GetStatusRequest)(nil),           // 6: keelson.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),          // 7: keelson.v1.GetStatusResponse
-	(*TransferLeadershipRequest)(nil),  // 8: keelson.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 9: keelson.v1.TransferLeadershipResponse
-	(*RemoveMemberRequest)(nil),        // 10: keelson.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),       // 11: keelson.v1.RemoveMemberResponse
-	(*FinishUpgradeRequest)(nil),       // 12: keelson.v1.FinishUpgradeRequest
-	(*FinishUpgradeResponse)(nil),      // 13: keelson.v1.FinishUpgradeResponse
-	(*Upgrade)(nil),                    // 14: keelson.v1.Upgrade
-	(*durationpb.Duration)(nil),        // 15: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 16: google.protobuf.Timestamp
-	(*Policy)(nil),                     // 17: keelson.v1.Policy
-	(*ListJobsResponse)(nil),           // 18: keelson.v1.ListJobsResponse
-	(*Run)(nil),                        // 19: keelson.v1.Run
+	(*Settings)(nil),                   // 2: keelson.v1.Settings
+	(*Build)(nil),                      // 3: keelson.v1.Build
+	(*Health)(nil),                     // 4: keelson.v1.Health
+	(*Problem)(nil),                    // 5: keelson.v1.Problem
+	(*Term)(nil),                       // 6: keelson.v1.Term
+	(*GetStatusRequest)(nil),           // 7: keelson.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 8: keelson.v1.GetStatusResponse
+	(*TransferLeadershipRequest)(nil),  // 9: keelson.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 10: keelson.v1.TransferLeadershipResponse
+	(*RemoveMemberRequest)(nil),        // 11: keelson.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),       // 12: keelson.v1.RemoveMemberResponse
+	(*FinishUpgradeRequest)(nil),       // 13: keelson.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),      // 14: keelson.v1.FinishUpgradeResponse
+	(*Upgrade)(nil),                    // 15: keelson.v1.Upgrade
+	(*durationpb.Duration)(nil),        // 16: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 17: google.protobuf.Timestamp
+	(*Policy)(nil),                     // 18: keelson.v1.Policy
+	(*ListJobsResponse)(nil),           // 19: keelson.v1.ListJobsResponse
+	(*Run)(nil),                        // 20: keelson.v1.Run
 }
 var file_keelson_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: keelson.v1.Member.report:type_name -> keelson.v1.Report
-	15, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
-	15, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
-	3,  // 3: keelson.v1.Report.health:type_name -> keelson.v1.Health
-	2,  // 4: keelson.v1.Report.build:type_name -> keelson.v1.Build
-	16, // 5: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
-	0,  // 6: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
-	5,  // 7: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
-	15, // 8: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
-	4,  // 9: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	17, // 10: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
-	18, // 11: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
-	19, // 12: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
-	16, // 13: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
-	0,  // 14: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
-	6,  // 15: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	8,  // 16: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
-	10, // 17: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
-	12, // 18: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
-	7,  // 19: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	9,  // 20: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
-	11, // 21: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
-	13, // 22: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
-	19, // [19:23] is the sub-list for method output_type
-	15, // [15:19] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
+	16, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
+	4,  // 3: keelson.v1.Report.health:type_name -> keelson.v1.Health
+	3,  // 4: keelson.v1.Report.build:type_name -> keelson.v1.Build
+	2,  // 5: keelson.v1.Report.settings:type_name -> keelson.v1.Settings
+	16, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
+	16, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
+	17, // 8: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
+	0,  // 9: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
+	6,  // 10: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
+	16, // 11: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
+	5,  // 12: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
+	18, // 13: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
+	19, // 14: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
+	20, // 15: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
+	17, // 16: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
+	2,  // 17: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
+	17, // 18: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
+	0,  // 19: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
+	7,  // 20: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	9,  // 21: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
+	11, // 22: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
+	13, // 23: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
+	8,  // 24: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	10, // 25: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
+	12, // 26: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
+	14, // 27: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
+	24, // [24:28] is the sub-list for method output_type
+	20, // [20:24] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_cluster_proto_init() }
@@ -1203,14 +1296,14 @@ func file_keelson_v1_cluster_proto_init() {
 		return
 	}
 	file_keelson_v1_maintenance_proto_init()
-	file_keelson_v1_cluster_proto_msgTypes[7].OneofWrappers = []any{}
+	file_keelson_v1_cluster_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_cluster_proto_rawDesc), len(file_keelson_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -58,6 +58,9 @@ func printLead(out io.Writer, status *api.GetStatusResponse) {
 	if status.Level != 0 && status.Level < status.NewestLevel {
 		rows.row("Level", fmt.Sprintf("%d until `keelson upgrade finish`, which raises it to %d", status.Level, status.NewestLevel))
 	}
+	if s := status.Settings; s != nil {
+		rows.row("Settings", fmt.Sprintf("delete grace %s, id horizon %s", formatDuration(s.DeleteGrace.AsDuration()), formatDuration(s.IdHorizon.AsDuration())))
+	}
 	rows.row("Catalog", count(status.Files, "file")+"; "+describeCollection(status.Work))
 	if n := len(status.Runs); n > 0 {
 		last := status.Runs[n-1]

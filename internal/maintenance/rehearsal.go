@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -105,6 +106,8 @@ type harmless struct{ store bucket.Store }
 func (h harmless) Get(ctx context.Context, key string) ([]byte, string, error) {
 	return h.store.Get(ctx, key)
 }
+
+func (h harmless) Time() time.Time { return h.store.Time() }
 
 func (h harmless) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	return h.store.GetRange(ctx, key, offset, length)

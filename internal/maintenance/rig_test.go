@@ -18,12 +18,13 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-var settings = state.Settings{Horizon: time.Minute, Grace: 30 * time.Second}
+var settings = roster.Settings{Horizon: time.Minute, Grace: 30 * time.Second}
 
 // cluster is the real state machine and a bucket, on a fake clock. Its log commits at once.
 type cluster struct {
@@ -68,7 +69,7 @@ func (c *cluster) tick() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.leaderless {
-		c.applyLocked(state.EncodeClock(time.Now().Add(c.skew), 250*time.Millisecond, settings))
+		c.applyLocked(state.Tick{Wall: time.Now().Add(c.skew), Bucket: time.Now(), Elapsed: 250 * time.Millisecond, Settings: settings}.Encode(c.replica.Roster().Level))
 	}
 }
 
@@ -418,3 +419,5 @@ func (n *node) List(ctx context.Context, prefix, after string) (page []bucket.Ob
 	err = n.through(ctx, "list", prefix, func() (err error) { page, more, err = n.c.store.List(n.c.ctx, prefix, after); return err })
 	return page, more, err
 }
+
+func (n *node) Time() time.Time { return n.c.store.Time() }

@@ -14,7 +14,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -32,7 +31,7 @@ type Config struct {
 	// ExpectWriters counts only until the cluster has formed.
 	ExpectWriters int
 	Build         roster.Build
-	Settings      state.Settings
+	Settings      roster.Settings
 	Replica       *replica.Replica
 	// Load, if set, reports the embedding database's load, where 1 is all that it can take. It is
 	// called from the Raft loop and must not block.

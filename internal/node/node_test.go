@@ -12,8 +12,9 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
-	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -263,7 +264,7 @@ func TestAReaderCannotProposeALeadersCommand(t *testing.T) {
 	c := newCluster(t, 1)
 	reader := c.start("r1", model.Reader)
 	c.awaitReady()
-	tick := state.EncodeClock(time.Now().Add(time.Hour), time.Hour, state.Settings{})
+	tick := statetest.Tick(level.Newest, time.Now().Add(time.Hour), time.Hour)
 	if _, err := reader.Propose(t.Context(), tick); !refusedFor(err, model.Denied) {
 		t.Fatalf("got %v, want it denied", err)
 	}

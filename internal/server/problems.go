@@ -37,13 +37,15 @@ const (
 	collectionLate = "collection_late"
 	sweepHeld      = "sweep_held"
 	clockBehind    = "clock_behind"
+	clockWrong     = "clock_wrong"
+	settingsDiffer = "settings_differ"
 	badCredentials = "credentials"
 	unfinished     = "upgrade_unfinished"
 )
 
 var problemKinds = []string{
 	noLeader, noLedger, notReady, stale, writerDown, writerStalled, writersSick,
-	halted, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, clockBehind, badCredentials, unfinished,
+	halted, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
 type problems []*api.Problem
@@ -64,6 +66,8 @@ func problemsOf(status *api.GetStatusResponse) problems {
 	found.inQuorum(status.Members)
 	found.inWriters(status)
 	found.inMaintenance(status)
+	found.inClock(status)
+	found.inSettings(status)
 	found.inUpgrade(status)
 	return found
 }

@@ -34,7 +34,10 @@ func (s *Server) status() *api.GetStatusResponse {
 	if view != nil {
 		r := view.Roster()
 		status.Cluster, status.Epoch, status.Files = r.Cluster, r.Epoch, uint64(view.Catalog().Len())
-		status.Level = uint32(r.Level)
+		status.Level, status.Settings = uint32(r.Level), settingsOf(view.Settings())
+		if view.Started() {
+			status.ClusterTime = timestamppb.New(time.Unix(0, view.Clock().Wall))
+		}
 		status.Members, status.Terms = membersOf(r, news.Reports()), termsOf(r.Terms)
 		status.Policies, status.Work = policiesOf(view, "", now), jobsOf(view, "", now)
 		status.Runs = runsOf(view, &api.ListRunsRequest{Latest: statusRuns})
@@ -91,6 +94,7 @@ func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 	}
 	if h := r.Health; role == model.Writer {
 		report.Health = &api.Health{Cpu: h.CPU, Disk: h.Disk, Bucket: h.Bucket, Load: h.Load}
+		report.Settings = settingsOf(r.Settings)
 		if h.Sick() {
 			_, report.Health.Sick = h.Worst()
 		}

@@ -1,23 +1,13 @@
 package state
 
 import (
+	"cmp"
+	"math"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-)
-
-// Settings are the durations that replicas must agree on. The leader's apply.
-type Settings struct {
-	// Horizon is how long an id stays usable, and its answer remembered.
-	Horizon time.Duration
-	// Grace is how long an object outlives its file.
-	Grace time.Duration
-}
-
-// The settings that stand in for zero.
-const (
-	DefaultHorizon = 15 * time.Minute
-	DefaultGrace   = 15 * time.Minute
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
 // Clock is replicated time. Instants are Unix nanoseconds, and zero until the first tick.
@@ -25,42 +15,93 @@ type Clock struct {
 	// Wall is the latest reading of the clock that a majority of voters has reached. It may jump
 	// either way, so nothing is destroyed by it.
 	Wall int64
-	// Now is destructive time. It follows Wall, but never backward, and at most twice as fast as
-	// time passes under a leader. So a wrong clock does damage only slowly, and an outage does not
-	// expire the changes that are in doubt.
+	// Now is destructive time. It never goes back, and moves only as far as two sources agree: Wall,
+	// and either the time that has elapsed under a leader, the bucket's clock, or an operator.
 	Now int64
 	// Horizon is the time of the oldest id that is accepted. It never moves back, since the ids
 	// behind it are forgotten.
 	Horizon int64
-	Grace   time.Duration
+	// Grace is how far Now must be past the Now at which a file was removed, for its object to go.
+	// It is the setting, and whatever Now has lately gained on elapsed time: see graces.
+	Grace time.Duration
 }
 
 // Lag returns how far destructive time is behind the wall clock.
 func (c Clock) Lag() time.Duration { return time.Duration(max(0, c.Wall-c.Now)) }
 
-// tick follows the leader's reading. Destructive time starts only once the cluster has formed, so
-// that a founder's clock alone cannot set it.
-func (c Clock) tick(t *logpb.Tick, formed bool) Clock {
-	c.Wall, c.Grace = max(0, t.GetWall()), time.Duration(max(0, t.GetGrace()))
-	switch elapsed := max(0, t.GetElapsed()); {
-	case !formed:
-		return c
-	case c.Now == 0 || elapsed > int64(c.Lag())/2:
-		c.Now = max(c.Now, c.Wall)
-	default:
-		c.Now += 2 * elapsed
+// Present returns the time to put in a new id. The cluster accepts it whatever any one clock says.
+func (c Clock) Present() time.Time { return time.Unix(0, max(c.reached(), c.Horizon)) }
+
+// Tick is what a leader knows of the time.
+type Tick struct {
+	// Wall is the time that a majority of the voters' clocks has reached.
+	Wall time.Time
+	// Bucket is a time that the bucket's clock has reached, or zero.
+	Bucket time.Time
+	// Elapsed is the monotonic time since this leader's previous tick. So a tick must be proposed in
+	// its own term only, never twice, and only once the term's previous tick has been applied.
+	Elapsed  time.Duration
+	Settings roster.Settings
+}
+
+// Encode returns the command for a cluster at a level.
+func (t Tick) Encode(at level.Level) []byte {
+	settings := t.Settings.WithDefaults()
+	tick := &logpb.Tick{Wall: t.Wall.UnixNano(), Elapsed: int64(t.Elapsed)}
+	if at < level.Three {
+		tick.Horizon, tick.Grace = int64(settings.Horizon), int64(settings.Grace)
+	} else if tick.Settings = settings.Proto(); !t.Bucket.IsZero() {
+		tick.Bucket = t.Bucket.UnixNano()
 	}
-	c.Horizon = max(c.Horizon, c.Now-max(0, t.GetHorizon()))
+	return mustEncode(&logpb.Command{Kind: &logpb.Command_Tick{Tick: tick}})
+}
+
+func (s *State) tick(t *logpb.Tick) {
+	if s.Level() < level.Three {
+		s.clock = s.clock.tickAtLevel2(t, s.roster.Formed)
+		return
+	}
+	// A tick that was proposed before the level rose has its settings in the older fields.
+	s.settings = roster.SettingsFromProto(cmp.Or(t.GetSettings(), &logpb.Settings{Horizon: t.GetHorizon(), Grace: t.GetGrace()}))
+	s.clock.Wall = max(0, t.GetWall())
+	switch elapsed := time.Duration(max(0, t.GetElapsed())); {
+	case !s.roster.Formed: // The founder's clock is no majority.
+		return
+	case s.clock.Now == 0:
+		s.clock.Now, s.clock.Grace = max(0, min(s.clock.Wall, t.GetBucket())), s.settings.Grace
+	default:
+		s.graces, s.clock = s.graces.tick(s.clock, s.position.Term, elapsed, s.settings.Grace)
+		s.clock = s.clock.advance(s.clock.step(elapsed, t.GetBucket()))
+	}
+	s.clock.Horizon = max(s.clock.Horizon, s.clock.Now-int64(s.settings.Horizon))
+}
+
+// step returns how far a tick moves destructive time. What that has lost, as in an outage, it makes
+// up only as far as the bucket vouches for, and no faster than time passes. So the changes that are
+// in doubt outlast an outage, and a bucket that shares the voters' wrong clock does damage only slowly.
+func (c Clock) step(elapsed time.Duration, bucket int64) time.Duration {
+	step := min(elapsed, c.Lag())
+	vouched := time.Duration(min(max(0, bucket), c.Wall) - c.Now)
+	return step + min(max(0, vouched-step), elapsed)
+}
+
+// advance moves destructive time, and ends no grace by that.
+func (c Clock) advance(by time.Duration) Clock {
+	c.Now += int64(by)
+	c.Grace += min(by, math.MaxInt64-c.Grace)
 	return c
 }
 
-// confirm jumps to a time that both an operator and the voters vouch for. The horizon keeps its
-// distance, by which the sweep paces itself, unless a restore has put it ahead already.
-func (c Clock) confirm(wall int64) Clock {
-	jump := max(0, min(wall, c.Wall)-c.Now)
-	if c.Horizon < c.Now {
-		c.Horizon += jump
+// confirmClock jumps to a time that both an operator and the voters vouch for. The horizon keeps
+// its distance, by which the sweep paces itself, unless a restore has put it ahead already.
+func (s *State) confirmClock(wall int64) {
+	jump := max(0, min(wall, s.clock.Wall)-s.clock.Now)
+	if s.clock.Horizon < s.clock.Now {
+		s.clock.Horizon += jump
 	}
-	c.Now += jump
-	return c
+	if s.Level() < level.Three {
+		s.clock.Now += jump
+	} else {
+		s.clock = s.clock.advance(time.Duration(jump))
+	}
 }

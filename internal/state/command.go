@@ -1,9 +1,6 @@
 package state
 
 import (
-	"cmp"
-	"time"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -69,17 +66,6 @@ func EncodeJobs(id model.ID, cmd *logpb.JobsCommand) ([]byte, error) {
 // EncodeRoster returns the command for a change to the roster. Its text must be valid UTF-8.
 func EncodeRoster(cmd *logpb.RosterCommand) []byte {
 	return mustEncode(&logpb.Command{Kind: &logpb.Command_Roster{Roster: cmd}})
-}
-
-// EncodeClock returns a tick. Elapsed is the monotonic time since this leader's previous tick, so
-// a tick must be proposed in its own term only, and never twice.
-func EncodeClock(majorityWall time.Time, elapsed time.Duration, settings Settings) []byte {
-	return mustEncode(&logpb.Command{Kind: &logpb.Command_Tick{Tick: &logpb.Tick{
-		Wall:    majorityWall.UnixNano(),
-		Elapsed: int64(elapsed),
-		Horizon: int64(cmp.Or(settings.Horizon, DefaultHorizon)),
-		Grace:   int64(cmp.Or(settings.Grace, DefaultGrace)),
-	}}})
 }
 
 // MayPropose reports whether a reader or compactor may cause a command: any that a client may, and

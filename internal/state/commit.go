@@ -48,7 +48,7 @@ func (s *State) commit(id model.ID, data []byte) error {
 func (s *State) applyJobs(cmd *logpb.JobsCommand, requested bool) error {
 	err := s.jobs.Apply(cmd, jobs.Env{At: s.position, Level: s.Level(), Clock: jobs.Clock(s.clock), Catalog: jobFiles{s}, Requested: requested})
 	if wall := cmd.GetOrder().GetConfirmClock(); err == nil && wall != 0 {
-		s.clock = s.clock.confirm(wall)
+		s.confirmClock(wall)
 	}
 	return err
 }

@@ -22,7 +22,7 @@ func (v *View) Summary() *logpb.Summary {
 	return &logpb.Summary{
 		Index: v.position.Index, Term: v.position.Term, Roster: v.roster.Proto(),
 		Wall: v.clock.Wall, Now: v.clock.Now, Horizon: v.clock.Horizon, Grace: int64(v.clock.Grace),
-		Marks: v.marks, IdFloor: v.idFloor,
+		Marks: v.marks, IdFloor: v.idFloor, Settings: v.settings.Proto(), Graces: v.graces.proto(),
 	}
 }
 
@@ -82,6 +82,8 @@ func Load(summary *logpb.Summary, maps []*packed.Map, jobParts [][]byte) (*State
 		position: model.Position{Index: summary.GetIndex(), Term: summary.GetTerm()},
 		roster:   members,
 		clock:    Clock{summary.GetWall(), summary.GetNow(), summary.GetHorizon(), time.Duration(summary.GetGrace())},
+		settings: roster.SettingsFromProto(summary.GetSettings()),
+		graces:   gracesFromProto(summary.GetGraces()),
 		catalog:  catalog.New(maps[0]),
 		ids:      memory{maps[1], summary.GetIdFloor()},
 		voids:    maps[2],

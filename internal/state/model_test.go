@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
@@ -28,7 +29,7 @@ type answer struct {
 }
 
 func (o *oracle) decide(c model.Change, body []byte, now time.Time, index uint64) answer {
-	expired := func(id model.ID) bool { return int64(id.Time()) < now.Add(-state.DefaultHorizon).UnixMilli() }
+	expired := func(id model.ID) bool { return int64(id.Time()) < now.Add(-roster.DefaultHorizon).UnixMilli() }
 	ahead := func(id model.ID) bool { return int64(id.Time()) > now.Add(state.MaxAhead).UnixMilli() }
 	first, answered := o.answers[c.ID]
 	switch {

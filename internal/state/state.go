@@ -29,6 +29,8 @@ type State struct {
 	position model.Position
 	roster   roster.Roster
 	clock    Clock
+	settings roster.Settings
+	graces   graces
 	catalog  *catalog.Catalog
 	ids      memory
 	voids    *packed.Map
@@ -102,7 +104,7 @@ func (s *State) applyOwn(cmd *logpb.Command, reconfigures bool) (err error) {
 	}
 	switch kind := cmd.Kind.(type) {
 	case *logpb.Command_Tick:
-		s.clock = s.clock.tick(kind.Tick, s.roster.Formed)
+		s.tick(kind.Tick)
 		s.ids.forget(s.clock)
 		s.forgetVoids()
 	case *logpb.Command_Roster:

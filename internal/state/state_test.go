@@ -2,16 +2,17 @@ package state_test
 
 import (
 	"errors"
-	"math"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -82,7 +83,7 @@ func TestExpiredIDIsNotARefusal(t *testing.T) {
 	l := statetest.New(t)
 	data := l.Encode(model.Change{Add: l.Traffic(1)})
 	first := l.Apply(data)
-	if l.Pass(state.DefaultHorizon - time.Second); l.Apply(data) != first {
+	if l.Pass(roster.DefaultHorizon - time.Second); l.Apply(data) != first {
 		t.Fatal("the answer was forgotten before the horizon")
 	}
 	l.Pass(2 * time.Second)
@@ -102,11 +103,11 @@ func TestKeyIsNeverUsedTwice(t *testing.T) {
 	l.Commit(nil, files(f))
 	f.Table = "other"
 	mustRefuse(t, l.Apply(l.Encode(model.Change{Add: files(f)})), model.Conflict, "has been used")
-	l.Pass(state.DefaultHorizon + time.Second)
+	l.Pass(roster.DefaultHorizon + time.Second)
 	mustRefuse(t, l.Apply(l.Encode(model.Change{Add: files(f)})), model.Invalid, "before the id horizon")
 
 	// A longer horizon must not bring forgotten ids back.
-	l.Apply(state.EncodeClock(l.Now, 0, state.Settings{Horizon: 24 * time.Hour}))
+	l.Apply(state.Tick{Wall: l.Now, Settings: roster.Settings{Horizon: 24 * time.Hour}}.Encode(level.Newest))
 	mustRefuse(t, l.Apply(l.Encode(model.Change{Add: files(f)})), model.Invalid, "before the id horizon")
 }
 
@@ -156,34 +157,6 @@ func TestMarksShowAReplicaThatDiverged(t *testing.T) {
 	}
 }
 
-func TestDestructiveTime(t *testing.T) {
-	l := statetest.New(t)
-	start := l.Now
-	tick := func(wall, elapsed time.Duration) []byte {
-		return state.EncodeClock(start.Add(wall), elapsed, state.Settings{})
-	}
-	const year = 365 * 24 * time.Hour
-	for _, step := range []struct {
-		name string
-		data []byte
-		want time.Duration
-	}{
-		{"follows the wall", tick(time.Second, time.Second), time.Second},
-		{"a jump counts twice the time spent", tick(year, time.Second), 3 * time.Second},
-		{"never goes back", tick(-year, time.Second), 3 * time.Second},
-		{"an outage counts nothing", tick(time.Hour, 0), 3 * time.Second},
-		{"negative time counts nothing", tick(time.Hour, -time.Hour), 3 * time.Second},
-		{"jumps as far as the operator says", confirmClock(l, start.Add(time.Minute)), time.Minute},
-		{"but not past the voters", confirmClock(l, start.Add(year)), time.Hour},
-		{"does not overflow", tick(2*time.Hour, math.MaxInt64), 2 * time.Hour},
-	} {
-		mustSave(t, l.Apply(step.data))
-		if got := time.Duration(l.State.View().Clock().Now - start.UnixNano()); got != step.want {
-			t.Fatalf("%s: at %v, want %v", step.name, got, step.want)
-		}
-	}
-}
-
 func TestConfirmingTheClockAfterARestoreExpiresNoNewID(t *testing.T) {
 	l := statetest.New(t)
 	l.Now = l.Now.Add(24 * time.Hour)
@@ -198,7 +171,7 @@ func TestConfirmingTheClockKeepsTheHorizonsDistance(t *testing.T) {
 	l.Now = l.Now.Add(24 * time.Hour)
 	l.Pass(time.Second)
 	mustSave(t, l.Apply(confirmClock(l, l.Now)))
-	if clock := l.State.View().Clock(); time.Duration(clock.Now-clock.Horizon) != state.DefaultHorizon {
+	if clock := l.State.View().Clock(); time.Duration(clock.Now-clock.Horizon) != roster.DefaultHorizon {
 		t.Errorf("the horizon is %v back", time.Duration(clock.Now-clock.Horizon))
 	}
 }
@@ -229,7 +202,7 @@ func TestPagesAreOfOneView(t *testing.T) {
 
 func TestOnlyTheRosterReconfigures(t *testing.T) {
 	l := statetest.New(t)
-	for _, data := range [][]byte{nil, l.Encode(model.Change{Add: l.Traffic(1)}), state.EncodeClock(l.Now, 0, state.Settings{})} {
+	for _, data := range [][]byte{nil, l.Encode(model.Change{Add: l.Traffic(1)}), statetest.Tick(level.Newest, l.Now, 0)} {
 		if o := l.State.Apply(state.Entry{Index: l.State.Position().Index + 1, Term: 2, Data: data, Reconfigures: true}); o.Refusal == nil {
 			t.Fatalf("%q was not vetoed", data)
 		}
@@ -245,7 +218,7 @@ func FuzzApply(f *testing.F) {
 		return l, live
 	}
 	l, live := prepare(f)
-	f.Add(l.Encode(model.Change{Add: l.Traffic(2), Remove: live[:2]}), state.EncodeClock(l.Now, time.Second, state.Settings{}))
+	f.Add(l.Encode(model.Change{Add: l.Traffic(2), Remove: live[:2]}), statetest.Tick(level.Newest, l.Now, time.Second))
 	f.Add(confirmClock(l, l.Now), state.EncodeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Dismiss{Dismiss: 1}}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		a, _ := prepare(t)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"iter"
 
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -18,6 +19,8 @@ type View struct {
 	position model.Position
 	roster   roster.Roster
 	clock    Clock
+	settings roster.Settings
+	graces   graces
 	catalog  catalog.View
 	ids      packed.View
 	idFloor  int64
@@ -28,7 +31,7 @@ type View struct {
 
 // View returns the present state, in constant time.
 func (s *State) View() *View {
-	return &View{s.position, s.roster, s.clock, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks}
+	return &View{s.position, s.roster, s.clock, s.settings, s.graces, s.catalog.Freeze(), s.ids.records.Freeze(), s.ids.floor, s.voids.Freeze(), s.jobs.Freeze(), s.marks}
 }
 
 // Position returns the place of the last entry applied.
@@ -42,6 +45,11 @@ func (v *View) Level() level.Level { return v.roster.Level }
 
 // Clock returns replicated time.
 func (v *View) Clock() Clock { return v.clock }
+
+// Settings returns the cluster's. Below level 3 only the grace is kept, and the rest is zero.
+func (v *View) Settings() roster.Settings {
+	return cmp.Or(v.settings, roster.Settings{Grace: v.clock.Grace})
+}
 
 // Started reports whether the cluster has formed and its clock runs. Until then it takes no change.
 func (v *View) Started() bool { return started(v.roster, v.clock) }

@@ -50,6 +50,7 @@ func NewReport(id uint64, r roster.Report) *Report {
 	if r.Health != (roster.Health{}) {
 		report.Health = NewHealth(r.Health)
 	}
+	report.Settings = r.Settings.Proto()
 	return report
 }
 
@@ -58,6 +59,7 @@ func (r *Report) Model() roster.Report {
 	return roster.Report{
 		Live: r.GetLive(), Silence: time.Duration(r.GetSilence()), Applied: r.GetApplied(),
 		Staleness: time.Duration(r.GetStaleness()), Health: r.GetHealth().Model(), Build: r.GetBuild().Model(),
+		Settings: roster.SettingsFromProto(r.GetSettings()),
 	}
 }
 

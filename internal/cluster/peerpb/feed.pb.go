@@ -365,6 +365,7 @@ type Report struct {
 	Staleness     int64                  `protobuf:"varint,5,opt,name=staleness,proto3" json:"staleness,omitempty"`
 	Health        *Health                `protobuf:"bytes,6,opt,name=health,proto3" json:"health,omitempty"`
 	Build         *Build                 `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
+	Settings      *logpb.Settings        `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +445,13 @@ func (x *Report) GetHealth() *Health {
 func (x *Report) GetBuild() *Build {
 	if x != nil {
 		return x.Build
+	}
+	return nil
+}
+
+func (x *Report) GetSettings() *logpb.Settings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -538,7 +546,7 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\tR\x06leader\x12\x1c\n" +
 	"\ttolerance\x18\x06 \x01(\x11R\ttolerance\x121\n" +
-	"\awriters\x18\a \x03(\v2\x17.keelson.peer.v1.ReportR\awriters\"\xdd\x01\n" +
+	"\awriters\x18\a \x03(\v2\x17.keelson.peer.v1.ReportR\awriters\"\x93\x02\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x18\n" +
@@ -546,7 +554,9 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x1c\n" +
 	"\tstaleness\x18\x05 \x01(\x03R\tstaleness\x12/\n" +
 	"\x06health\x18\x06 \x01(\v2\x17.keelson.peer.v1.HealthR\x06health\x12,\n" +
-	"\x05build\x18\a \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\"\x8b\x01\n" +
+	"\x05build\x18\a \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\x124\n" +
+	"\bsettings\x18\n" +
+	" \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\"\x8b\x01\n" +
 	"\n" +
 	"Attendance\x121\n" +
 	"\areports\x18\x01 \x03(\v2\x17.keelson.peer.v1.ReportR\areports\x120\n" +
@@ -567,17 +577,18 @@ func file_keelson_peer_v1_feed_proto_rawDescGZIP() []byte {
 
 var file_keelson_peer_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_keelson_peer_v1_feed_proto_goTypes = []any{
-	(*Subscribe)(nil),    // 0: keelson.peer.v1.Subscribe
-	(*Entries)(nil),      // 1: keelson.peer.v1.Entries
-	(*Gap)(nil),          // 2: keelson.peer.v1.Gap
-	(*Ask)(nil),          // 3: keelson.peer.v1.Ask
-	(*News)(nil),         // 4: keelson.peer.v1.News
-	(*Report)(nil),       // 5: keelson.peer.v1.Report
-	(*Attendance)(nil),   // 6: keelson.peer.v1.Attendance
-	(*Position)(nil),     // 7: keelson.peer.v1.Position
-	(*Build)(nil),        // 8: keelson.peer.v1.Build
-	(*Health)(nil),       // 9: keelson.peer.v1.Health
-	(*logpb.Member)(nil), // 10: keelson.log.v1.Member
+	(*Subscribe)(nil),      // 0: keelson.peer.v1.Subscribe
+	(*Entries)(nil),        // 1: keelson.peer.v1.Entries
+	(*Gap)(nil),            // 2: keelson.peer.v1.Gap
+	(*Ask)(nil),            // 3: keelson.peer.v1.Ask
+	(*News)(nil),           // 4: keelson.peer.v1.News
+	(*Report)(nil),         // 5: keelson.peer.v1.Report
+	(*Attendance)(nil),     // 6: keelson.peer.v1.Attendance
+	(*Position)(nil),       // 7: keelson.peer.v1.Position
+	(*Build)(nil),          // 8: keelson.peer.v1.Build
+	(*Health)(nil),         // 9: keelson.peer.v1.Health
+	(*logpb.Settings)(nil), // 10: keelson.log.v1.Settings
+	(*logpb.Member)(nil),   // 11: keelson.log.v1.Member
 }
 var file_keelson_peer_v1_feed_proto_depIdxs = []int32{
 	7,  // 0: keelson.peer.v1.Subscribe.after:type_name -> keelson.peer.v1.Position
@@ -585,13 +596,14 @@ var file_keelson_peer_v1_feed_proto_depIdxs = []int32{
 	5,  // 2: keelson.peer.v1.News.writers:type_name -> keelson.peer.v1.Report
 	9,  // 3: keelson.peer.v1.Report.health:type_name -> keelson.peer.v1.Health
 	8,  // 4: keelson.peer.v1.Report.build:type_name -> keelson.peer.v1.Build
-	5,  // 5: keelson.peer.v1.Attendance.reports:type_name -> keelson.peer.v1.Report
-	10, // 6: keelson.peer.v1.Attendance.joining:type_name -> keelson.log.v1.Member
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	10, // 5: keelson.peer.v1.Report.settings:type_name -> keelson.log.v1.Settings
+	5,  // 6: keelson.peer.v1.Attendance.reports:type_name -> keelson.peer.v1.Report
+	11, // 7: keelson.peer.v1.Attendance.joining:type_name -> keelson.log.v1.Member
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_keelson_peer_v1_feed_proto_init() }

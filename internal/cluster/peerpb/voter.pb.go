@@ -7,6 +7,7 @@
 package peerpb
 
 import (
+	logpb "github.com/tidewell-grid/keelson/internal/state/logpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -276,6 +277,8 @@ type Pulse struct {
 	// Unix nanoseconds.
 	Wall  int64  `protobuf:"varint,6,opt,name=wall,proto3" json:"wall,omitempty"`
 	Build *Build `protobuf:"bytes,28,opt,name=build,proto3" json:"build,omitempty"`
+	// What the sender was started with. Builds of levels 1 and 2 send none.
+	Settings *logpb.Settings `protobuf:"bytes,60,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The sender's configuration, and the index that set it.
 	Voters       []uint64 `protobuf:"fixed64,11,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	OldVoters    []uint64 `protobuf:"fixed64,12,rep,packed,name=old_voters,json=oldVoters,proto3" json:"old_voters,omitempty"`
@@ -423,6 +426,13 @@ func (x *Pulse) GetWall() int64 {
 func (x *Pulse) GetBuild() *Build {
 	if x != nil {
 		return x.Build
+	}
+	return nil
+}
+
+func (x *Pulse) GetSettings() *logpb.Settings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -1008,7 +1018,7 @@ var File_keelson_peer_v1_voter_proto protoreflect.FileDescriptor
 
 const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelson/peer/v1/voter.proto\x12\x0fkeelson.peer.v1\"4\n" +
+	"\x1bkeelson/peer/v1/voter.proto\x12\x0fkeelson.peer.v1\x1a\x1bkeelson/log/v1/roster.proto\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"Z\n" +
@@ -1019,7 +1029,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\x84\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\xba\n" +
 	"\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
@@ -1031,7 +1041,8 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x05saved\x18+ \x01(\v2\x19.keelson.peer.v1.PositionR\x05saved\x12\x1c\n" +
 	"\tstaleness\x18\x05 \x01(\x03R\tstaleness\x12\x12\n" +
 	"\x04wall\x18\x06 \x01(\x03R\x04wall\x12,\n" +
-	"\x05build\x18\x1c \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\x12\x16\n" +
+	"\x05build\x18\x1c \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\x124\n" +
+	"\bsettings\x18< \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\x12\x16\n" +
 	"\x06voters\x18\v \x03(\x06R\x06voters\x12\x1d\n" +
 	"\n" +
 	"old_voters\x18\f \x03(\x06R\toldVoters\x12\"\n" +
@@ -1113,33 +1124,35 @@ func file_keelson_peer_v1_voter_proto_rawDescGZIP() []byte {
 var file_keelson_peer_v1_voter_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_keelson_peer_v1_voter_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_keelson_peer_v1_voter_proto_goTypes = []any{
-	(Objection)(0),    // 0: keelson.peer.v1.Objection
-	(*Position)(nil),  // 1: keelson.peer.v1.Position
-	(*Health)(nil),    // 2: keelson.peer.v1.Health
-	(*Build)(nil),     // 3: keelson.peer.v1.Build
-	(*Pulse)(nil),     // 4: keelson.peer.v1.Pulse
-	(*Op)(nil),        // 5: keelson.peer.v1.Op
-	(*Transfer)(nil),  // 6: keelson.peer.v1.Transfer
-	(*Forward)(nil),   // 7: keelson.peer.v1.Forward
-	(*Answer)(nil),    // 8: keelson.peer.v1.Answer
-	(*Answers)(nil),   // 9: keelson.peer.v1.Answers
-	(*Keepalive)(nil), // 10: keelson.peer.v1.Keepalive
+	(Objection)(0),         // 0: keelson.peer.v1.Objection
+	(*Position)(nil),       // 1: keelson.peer.v1.Position
+	(*Health)(nil),         // 2: keelson.peer.v1.Health
+	(*Build)(nil),          // 3: keelson.peer.v1.Build
+	(*Pulse)(nil),          // 4: keelson.peer.v1.Pulse
+	(*Op)(nil),             // 5: keelson.peer.v1.Op
+	(*Transfer)(nil),       // 6: keelson.peer.v1.Transfer
+	(*Forward)(nil),        // 7: keelson.peer.v1.Forward
+	(*Answer)(nil),         // 8: keelson.peer.v1.Answer
+	(*Answers)(nil),        // 9: keelson.peer.v1.Answers
+	(*Keepalive)(nil),      // 10: keelson.peer.v1.Keepalive
+	(*logpb.Settings)(nil), // 11: keelson.log.v1.Settings
 }
 var file_keelson_peer_v1_voter_proto_depIdxs = []int32{
-	1, // 0: keelson.peer.v1.Pulse.last:type_name -> keelson.peer.v1.Position
-	1, // 1: keelson.peer.v1.Pulse.saved:type_name -> keelson.peer.v1.Position
-	3, // 2: keelson.peer.v1.Pulse.build:type_name -> keelson.peer.v1.Build
-	2, // 3: keelson.peer.v1.Pulse.health:type_name -> keelson.peer.v1.Health
-	1, // 4: keelson.peer.v1.Pulse.your_match:type_name -> keelson.peer.v1.Position
-	0, // 5: keelson.peer.v1.Pulse.objection:type_name -> keelson.peer.v1.Objection
-	6, // 6: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
-	5, // 7: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
-	8, // 8: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: keelson.peer.v1.Pulse.last:type_name -> keelson.peer.v1.Position
+	1,  // 1: keelson.peer.v1.Pulse.saved:type_name -> keelson.peer.v1.Position
+	3,  // 2: keelson.peer.v1.Pulse.build:type_name -> keelson.peer.v1.Build
+	11, // 3: keelson.peer.v1.Pulse.settings:type_name -> keelson.log.v1.Settings
+	2,  // 4: keelson.peer.v1.Pulse.health:type_name -> keelson.peer.v1.Health
+	1,  // 5: keelson.peer.v1.Pulse.your_match:type_name -> keelson.peer.v1.Position
+	0,  // 6: keelson.peer.v1.Pulse.objection:type_name -> keelson.peer.v1.Objection
+	6,  // 7: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
+	5,  // 8: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
+	8,  // 9: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_keelson_peer_v1_voter_proto_init() }

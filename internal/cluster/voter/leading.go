@@ -1,8 +1,6 @@
 package voter
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,7 +8,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
@@ -92,28 +89,13 @@ func (c *Core) keepTime() {
 	if t.opened && (!due || c.applied.Index < t.clockIndex) {
 		return
 	}
-	entries := []*raftpb.Entry{{Data: state.EncodeClock(c.majorityClock(), c.awake-t.clockedAt, c.Settings)}}
+	entries := []*raftpb.Entry{{Data: c.tickCommand(c.awake - t.clockedAt)}}
 	if !t.opened {
 		entries = append(entries, rosterCommand(&logpb.RosterCommand{Change: &logpb.RosterCommand_Term{Term: t.record.Proto()}}))
 	}
 	if c.propose(entries...) {
 		t.opened, t.clockedAt, t.clockIndex = true, c.awake, c.last.Index
 	}
-}
-
-// majorityClock returns the latest time that a majority of the voters' clocks has reached. A
-// majority must be live.
-func (c *Core) majorityClock() time.Time {
-	var readings []int64
-	for _, id := range c.quorums.New {
-		if id == c.Self.ID {
-			readings = append(readings, c.wall.UnixNano())
-		} else if p := c.peers.byID[id]; p.live() {
-			readings = append(readings, p.pulse.GetWall())
-		}
-	}
-	slices.SortFunc(readings, func(a, b int64) int { return cmp.Compare(b, a) })
-	return time.Unix(0, readings[roster.Majority(len(c.quorums.New))-1])
 }
 
 // enrol commits the learners that have come and gone. Raft's configuration does not change, so this

@@ -38,6 +38,7 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 		Staleness:   int64(c.staleness()),
 		Wall:        c.wall.UnixNano(),
 		Build:       peerpb.NewBuild(c.Build),
+		Settings:    c.Settings.Proto(),
 
 		Voters:        c.quorums.New,
 		OldVoters:     c.quorums.Old,

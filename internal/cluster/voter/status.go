@@ -15,7 +15,7 @@ func (c *Core) Status() roster.Status {
 		Self: c.Self, Term: c.term(), Leading: c.leading != nil, Waiting: c.waiting(),
 		Tolerance: c.quorums.Spare(c.live), Fleet: c.fleet.reports,
 		Near: map[uint64]roster.Report{c.Self.ID: {
-			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.meter.Peak(), Build: c.Build,
+			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.meter.Peak(), Build: c.Build, Settings: c.Settings,
 		}},
 	}
 	if self, ok := c.roster.Member(c.Self.ID); ok {
@@ -30,7 +30,7 @@ func (c *Core) Status() roster.Status {
 		if p.pulse != nil {
 			s.Near[p.ID] = roster.Report{
 				Live: p.live(), Silence: c.awake - p.heard, Applied: p.pulse.GetApplied(), Staleness: time.Duration(p.pulse.GetStaleness()),
-				Health: p.pulse.GetHealth().Model(), Build: p.pulse.GetBuild().Model(),
+				Health: p.pulse.GetHealth().Model(), Build: p.pulse.GetBuild().Model(), Settings: roster.SettingsFromProto(p.pulse.GetSettings()),
 			}
 		}
 	}

@@ -167,3 +167,5 @@ func unlessFailed[T any](result T, err error) (zero T) {
 	}
 	return result
 }
+
+func (b bucketClient) Time() time.Time { return b.p.c.store.Time() }

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -27,7 +27,7 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 type Config struct {
 	Seed                         uint64
 	Writers, Readers, Compactors int
-	Settings                     state.Settings
+	Settings                     roster.Settings
 	Tail                         voter.Tail
 	Batches                      voter.Batches
 	// Trace, if set, gets a line for each fault, log record, commit and write to the bucket. With

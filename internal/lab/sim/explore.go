@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
 
@@ -103,7 +103,7 @@ func newScenario(seed uint64, trace io.Writer, traceMessages bool) *scenario {
 		Seed: seed, Trace: trace, TraceMessages: traceMessages,
 		Writers: oneOf(1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 5, 5, oneOf(6, 7, 7)),
 		Readers: oneOf(1, 1, 2), Compactors: oneOf(0, 1, 1, 2),
-		Settings: state.Settings{Horizon: time.Duration(oneOf(2, 5, 60)) * time.Second, Grace: time.Duration(oneOf(200, 1000)) * time.Millisecond},
+		Settings: roster.Settings{Horizon: time.Duration(oneOf(2, 5, 60)) * time.Second, Grace: time.Duration(oneOf(200, 1000)) * time.Millisecond},
 		Tail:     voter.Tail{Entries: uint64(oneOf(2, 8, 40, 1000)), Bytes: uint64(oneOf(4<<10, 1<<20, 1<<20))},
 		Batches:  voter.Batches{MessageBytes: flow.MessageBytes, InFlight: flow.InFlight, ApplyBytes: uint64(oneOf(1, 1, 300, 512<<10))},
 	}

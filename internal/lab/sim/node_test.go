@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
 // These scripts test package node where it meets maintenance, so they need the simulator's tables.
@@ -38,7 +38,7 @@ func TestAHungExecutorCallHoldsUpNoLaterTermAndNoStop(t *testing.T) {
 // A compactor replaces the files, and they are collected, while the followers try the leader's rollup.
 func TestATrialPassesThoughItsFirstInputsAreCollected(t *testing.T) {
 	for delay := time.Duration(0); delay < time.Second; delay += 200 * time.Millisecond {
-		s := Start(t, Config{Writers: 3, Compactors: 1, Settings: state.Settings{Grace: 100 * time.Millisecond}})
+		s := Start(t, Config{Writers: 3, Compactors: 1, Settings: roster.Settings{Grace: 100 * time.Millisecond}})
 		leader, closed := s.Leader(), s.trueTime().Add(-2*window)
 		for _, n := range s.Nodes {
 			n.BucketLatency = 50 * time.Millisecond

@@ -51,7 +51,7 @@ var basicPlants = []plant{
 		{"state/jobs/rollup.go", "changed.Index > result.InputIndex", "false"},
 	}},
 	{"destructive time by the leader's clock alone", Once, nil, []edit{
-		{"cluster/voter/leading.go", "state.EncodeClock(c.majorityClock(),", "state.EncodeClock(c.wall,"},
+		{"cluster/voter/time.go", "Wall: c.majorityClock(), Bucket: c.bucketClock,", "Wall: c.wall, Bucket: c.wall,"},
 	}},
 	{"a follower that never gives up on its leader", Lead, nil, []edit{
 		{"cluster/voter/election.go", "c.election.Gone(c.awake, allStarved)", "allStarved == nil"},

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -70,7 +71,7 @@ func TestIngestAddsNothingThatCannotBeRead(t *testing.T) {
 		}
 		return model.Change{ID: model.NewID(), Add: []model.File{file}}
 	}
-	must(s.Propose(t.Context(), state.EncodeClock(time.Now(), 0, state.Settings{})))
+	must(s.Propose(t.Context(), statetest.Tick(level.Newest, time.Now(), 0)))
 	order := &logpb.Order{Table: "raw", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "hourly", Window: int64(time.Hour)}}}
 	rollUp, _ := state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
 	must(s.Propose(t.Context(), rollUp))

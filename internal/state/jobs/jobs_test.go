@@ -12,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -204,7 +205,7 @@ func TestNothingIsDeletedEarlyOrCondemnedWhileItCouldLive(t *testing.T) {
 	claim.Outputs = []string{p.File("raw", "0", file.Span).Key}
 	p.must(p.send(p.ID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Claim{Claim: claim}}))
 	orphan := p.File("raw", "0", file.Span)
-	p.Pass(state.DefaultHorizon + time.Second)
+	p.Pass(roster.DefaultHorizon + time.Second)
 	p.open(collect)
 
 	sweep := p.open(p.job(jobs.Sweep, "", model.Span{}))
@@ -253,7 +254,7 @@ func TestARestoreKeepsTheRollupOfRawDataThatIsLost(t *testing.T) {
 func TestNoKeyIsBothCondemnableAndRegistrable(t *testing.T) {
 	p := newPlanner(t)
 	file := p.File("raw", "0", p.minuteAgo(0))
-	p.Pass(state.DefaultHorizon + 500*time.Microsecond) // the horizon is within the id's millisecond
+	p.Pass(roster.DefaultHorizon + 500*time.Microsecond) // the horizon is within the id's millisecond
 	condemned := p.end(p.open(p.job(jobs.Sweep, "", model.Span{})), &logpb.JobResult{Orphans: []string{file.Key}}) == nil
 	registered := p.Apply(p.Encode(model.Change{Add: []model.File{file}})).Err() == nil
 	if condemned == registered {
@@ -359,7 +360,7 @@ func TestAViewNeverChangesAndSurvivesStorage(t *testing.T) {
 	file := p.add("raw", p.minuteAgo(5*time.Minute))
 	p.Commit(nil, []model.File{file})
 	p.must(p.delete("raw", model.AllTime()))
-	p.Pass(state.DefaultGrace)
+	p.Pass(roster.DefaultGrace)
 	collect := p.job(jobs.Collection, "", model.Span{})
 	collect.CollectBelow = 9000
 	p.must(p.end(p.open(collect), &logpb.JobResult{}))

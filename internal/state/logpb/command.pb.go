@@ -222,9 +222,13 @@ type Tick struct {
 	// The wall clock that a majority of the voters has reached.
 	Wall int64 `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
 	// Monotonic time since this leader's previous tick.
-	Elapsed       int64 `protobuf:"varint,2,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
-	Horizon       int64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Grace         int64 `protobuf:"varint,4,opt,name=grace,proto3" json:"grace,omitempty"`
+	Elapsed int64 `protobuf:"varint,2,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
+	// Below level 3, in place of settings.
+	Horizon int64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Grace   int64 `protobuf:"varint,4,opt,name=grace,proto3" json:"grace,omitempty"`
+	// A time that the bucket's clock has reached, or zero.
+	Bucket        int64     `protobuf:"varint,5,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Settings      *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +291,73 @@ func (x *Tick) GetGrace() int64 {
 	return 0
 }
 
+func (x *Tick) GetBucket() int64 {
+	if x != nil {
+		return x.Bucket
+	}
+	return 0
+}
+
+func (x *Tick) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// Graces counts down the time that objects outlive their files.
+type Graces struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Running       []*Graces_Countdown    `protobuf:"bytes,2,rep,name=running,proto3" json:"running,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Graces) Reset() {
+	*x = Graces{}
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Graces) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Graces) ProtoMessage() {}
+
+func (x *Graces) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Graces.ProtoReflect.Descriptor instead.
+func (*Graces) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Graces) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Graces) GetRunning() []*Graces_Countdown {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
 // Mark, as a command, is empty. In the state it holds the hash that a replica had at that command.
 type Mark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -300,7 +371,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +383,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +396,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -361,14 +432,17 @@ type Summary struct {
 	Grace   int64                  `protobuf:"varint,7,opt,name=grace,proto3" json:"grace,omitempty"`
 	Marks   []*Mark                `protobuf:"bytes,8,rep,name=marks,proto3" json:"marks,omitempty"`
 	// Set in a learner's state, which lacks the ids made before this time.
-	IdFloor       int64 `protobuf:"varint,9,opt,name=id_floor,json=idFloor,proto3" json:"id_floor,omitempty"`
+	IdFloor int64 `protobuf:"varint,9,opt,name=id_floor,json=idFloor,proto3" json:"id_floor,omitempty"`
+	// From level 3.
+	Settings      *Settings `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
+	Graces        *Graces   `protobuf:"bytes,11,opt,name=graces,proto3" json:"graces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +454,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +467,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Summary) GetIndex() uint64 {
@@ -459,6 +533,72 @@ func (x *Summary) GetIdFloor() int64 {
 	return 0
 }
 
+func (x *Summary) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Summary) GetGraces() *Graces {
+	if x != nil {
+		return x.Graces
+	}
+	return nil
+}
+
+type Graces_Countdown struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        int64                  `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	Left          int64                  `protobuf:"varint,2,opt,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Graces_Countdown) Reset() {
+	*x = Graces_Countdown{}
+	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Graces_Countdown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Graces_Countdown) ProtoMessage() {}
+
+func (x *Graces_Countdown) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Graces_Countdown.ProtoReflect.Descriptor instead.
+func (*Graces_Countdown) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *Graces_Countdown) GetBefore() int64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *Graces_Countdown) GetLeft() int64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
 var File_keelson_log_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_command_proto_rawDesc = "" +
@@ -474,17 +614,25 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x05raise\x18\t \x01(\v2\x15.keelson.log.v1.RaiseH\x00R\x05raiseB\x06\n" +
 	"\x04kind\"\x1d\n" +
 	"\x05Raise\x12\x14\n" +
-	"\x05level\x18\x01 \x01(\rR\x05level\"d\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"\xb2\x01\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x18\n" +
 	"\aelapsed\x18\x02 \x01(\x03R\aelapsed\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\x12\x14\n" +
-	"\x05grace\x18\x04 \x01(\x03R\x05grace\"i\n" +
+	"\x05grace\x18\x04 \x01(\x03R\x05grace\x12\x16\n" +
+	"\x06bucket\x18\x05 \x01(\x03R\x06bucket\x124\n" +
+	"\bsettings\x18\x06 \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\"\x91\x01\n" +
+	"\x06Graces\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12:\n" +
+	"\arunning\x18\x02 \x03(\v2 .keelson.log.v1.Graces.CountdownR\arunning\x1a7\n" +
+	"\tCountdown\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x12\n" +
+	"\x04left\x18\x02 \x01(\x03R\x04left\"i\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12&\n" +
 	"\fverdict_hash\x18\x03 \x01(\x06H\x00R\vverdictHash\x88\x01\x01B\x0f\n" +
-	"\r_verdict_hash\"\x80\x02\n" +
+	"\r_verdict_hash\"\xe6\x02\n" +
 	"\aSummary\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
@@ -494,7 +642,10 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\ahorizon\x18\x06 \x01(\x03R\ahorizon\x12\x14\n" +
 	"\x05grace\x18\a \x01(\x03R\x05grace\x12*\n" +
 	"\x05marks\x18\b \x03(\v2\x14.keelson.log.v1.MarkR\x05marks\x12\x19\n" +
-	"\bid_floor\x18\t \x01(\x03R\aidFloorB7Z5github.com/tidewell-grid/keelson/internal/state/logpbb\x06proto3"
+	"\bid_floor\x18\t \x01(\x03R\aidFloor\x124\n" +
+	"\bsettings\x18\n" +
+	" \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\x12.\n" +
+	"\x06graces\x18\v \x01(\v2\x16.keelson.log.v1.GracesR\x06gracesB7Z5github.com/tidewell-grid/keelson/internal/state/logpbb\x06proto3"
 
 var (
 	file_keelson_log_v1_command_proto_rawDescOnce sync.Once
@@ -508,30 +659,37 @@ func file_keelson_log_v1_command_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_command_proto_rawDescData
 }
 
-var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_keelson_log_v1_command_proto_goTypes = []any{
-	(*Command)(nil),       // 0: keelson.log.v1.Command
-	(*Raise)(nil),         // 1: keelson.log.v1.Raise
-	(*Tick)(nil),          // 2: keelson.log.v1.Tick
-	(*Mark)(nil),          // 3: keelson.log.v1.Mark
-	(*Summary)(nil),       // 4: keelson.log.v1.Summary
-	(*RosterCommand)(nil), // 5: keelson.log.v1.RosterCommand
-	(*JobsCommand)(nil),   // 6: keelson.log.v1.JobsCommand
-	(*Roster)(nil),        // 7: keelson.log.v1.Roster
+	(*Command)(nil),          // 0: keelson.log.v1.Command
+	(*Raise)(nil),            // 1: keelson.log.v1.Raise
+	(*Tick)(nil),             // 2: keelson.log.v1.Tick
+	(*Graces)(nil),           // 3: keelson.log.v1.Graces
+	(*Mark)(nil),             // 4: keelson.log.v1.Mark
+	(*Summary)(nil),          // 5: keelson.log.v1.Summary
+	(*Graces_Countdown)(nil), // 6: keelson.log.v1.Graces.Countdown
+	(*RosterCommand)(nil),    // 7: keelson.log.v1.RosterCommand
+	(*JobsCommand)(nil),      // 8: keelson.log.v1.JobsCommand
+	(*Settings)(nil),         // 9: keelson.log.v1.Settings
+	(*Roster)(nil),           // 10: keelson.log.v1.Roster
 }
 var file_keelson_log_v1_command_proto_depIdxs = []int32{
-	2, // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
-	5, // 1: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
-	6, // 2: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
-	3, // 3: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
-	1, // 4: keelson.log.v1.Command.raise:type_name -> keelson.log.v1.Raise
-	7, // 5: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
-	3, // 6: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
+	7,  // 1: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
+	8,  // 2: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
+	4,  // 3: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
+	1,  // 4: keelson.log.v1.Command.raise:type_name -> keelson.log.v1.Raise
+	9,  // 5: keelson.log.v1.Tick.settings:type_name -> keelson.log.v1.Settings
+	6,  // 6: keelson.log.v1.Graces.running:type_name -> keelson.log.v1.Graces.Countdown
+	10, // 7: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
+	4,  // 8: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
+	9,  // 9: keelson.log.v1.Summary.settings:type_name -> keelson.log.v1.Settings
+	3,  // 10: keelson.log.v1.Summary.graces:type_name -> keelson.log.v1.Graces
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_command_proto_init() }
@@ -548,14 +706,14 @@ func file_keelson_log_v1_command_proto_init() {
 		(*Command_Mark)(nil),
 		(*Command_Raise)(nil),
 	}
-	file_keelson_log_v1_command_proto_msgTypes[3].OneofWrappers = []any{}
+	file_keelson_log_v1_command_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_command_proto_rawDesc), len(file_keelson_log_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -357,6 +357,59 @@ func (x *Roster) GetRaised() uint64 {
 	return 0
 }
 
+// Settings are durations in nanoseconds: a writer's own, or the cluster's.
+type Settings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Horizon       int64                  `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Grace         int64                  `protobuf:"varint,2,opt,name=grace,proto3" json:"grace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settings) Reset() {
+	*x = Settings{}
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settings) ProtoMessage() {}
+
+func (x *Settings) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settings.ProtoReflect.Descriptor instead.
+func (*Settings) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Settings) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Settings) GetGrace() int64 {
+	if x != nil {
+		return x.Grace
+	}
+	return 0
+}
+
 // Swap enters a joint configuration. Either id may be zero.
 type Swap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -368,7 +421,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +433,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +446,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{4}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Swap) GetPromote() uint64 {
@@ -419,7 +472,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +484,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +497,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{5}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{6}
 }
 
 // Enrol adds and removes readers and compactors, which stand outside Raft's configuration.
@@ -458,7 +511,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +523,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +536,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{6}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Enrol) GetAdd() []*Member {
@@ -519,7 +572,7 @@ type RosterCommand struct {
 
 func (x *RosterCommand) Reset() {
 	*x = RosterCommand{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +584,7 @@ func (x *RosterCommand) String() string {
 func (*RosterCommand) ProtoMessage() {}
 
 func (x *RosterCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +597,7 @@ func (x *RosterCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterCommand.ProtoReflect.Descriptor instead.
 func (*RosterCommand) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{7}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RosterCommand) GetChange() isRosterCommand_Change {
@@ -715,7 +768,10 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\aretired\x18\b \x03(\v2\x17.keelson.log.v1.RetiredR\aretired\x12\x14\n" +
 	"\x05level\x18\t \x01(\rR\x05level\x12\x16\n" +
 	"\x06raised\x18\n" +
-	" \x01(\x04R\x06raised\"8\n" +
+	" \x01(\x04R\x06raised\":\n" +
+	"\bSettings\x12\x18\n" +
+	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x14\n" +
+	"\x05grace\x18\x02 \x01(\x03R\x05grace\"8\n" +
 	"\x04Swap\x12\x18\n" +
 	"\apromote\x18\x01 \x01(\x06R\apromote\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\x06R\x06remove\"\b\n" +
@@ -746,16 +802,17 @@ func file_keelson_log_v1_roster_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_roster_proto_rawDescData
 }
 
-var file_keelson_log_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_keelson_log_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_keelson_log_v1_roster_proto_goTypes = []any{
 	(*Member)(nil),        // 0: keelson.log.v1.Member
 	(*Term)(nil),          // 1: keelson.log.v1.Term
 	(*Retired)(nil),       // 2: keelson.log.v1.Retired
 	(*Roster)(nil),        // 3: keelson.log.v1.Roster
-	(*Swap)(nil),          // 4: keelson.log.v1.Swap
-	(*Settle)(nil),        // 5: keelson.log.v1.Settle
-	(*Enrol)(nil),         // 6: keelson.log.v1.Enrol
-	(*RosterCommand)(nil), // 7: keelson.log.v1.RosterCommand
+	(*Settings)(nil),      // 4: keelson.log.v1.Settings
+	(*Swap)(nil),          // 5: keelson.log.v1.Swap
+	(*Settle)(nil),        // 6: keelson.log.v1.Settle
+	(*Enrol)(nil),         // 7: keelson.log.v1.Enrol
+	(*RosterCommand)(nil), // 8: keelson.log.v1.RosterCommand
 }
 var file_keelson_log_v1_roster_proto_depIdxs = []int32{
 	0,  // 0: keelson.log.v1.Roster.members:type_name -> keelson.log.v1.Member
@@ -763,11 +820,11 @@ var file_keelson_log_v1_roster_proto_depIdxs = []int32{
 	2,  // 2: keelson.log.v1.Roster.retired:type_name -> keelson.log.v1.Retired
 	0,  // 3: keelson.log.v1.Enrol.add:type_name -> keelson.log.v1.Member
 	0,  // 4: keelson.log.v1.RosterCommand.admit:type_name -> keelson.log.v1.Member
-	4,  // 5: keelson.log.v1.RosterCommand.swap:type_name -> keelson.log.v1.Swap
-	5,  // 6: keelson.log.v1.RosterCommand.settle:type_name -> keelson.log.v1.Settle
+	5,  // 5: keelson.log.v1.RosterCommand.swap:type_name -> keelson.log.v1.Swap
+	6,  // 6: keelson.log.v1.RosterCommand.settle:type_name -> keelson.log.v1.Settle
 	0,  // 7: keelson.log.v1.RosterCommand.move:type_name -> keelson.log.v1.Member
 	1,  // 8: keelson.log.v1.RosterCommand.term:type_name -> keelson.log.v1.Term
-	6,  // 9: keelson.log.v1.RosterCommand.enrol:type_name -> keelson.log.v1.Enrol
+	7,  // 9: keelson.log.v1.RosterCommand.enrol:type_name -> keelson.log.v1.Enrol
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -780,7 +837,7 @@ func file_keelson_log_v1_roster_proto_init() {
 	if File_keelson_log_v1_roster_proto != nil {
 		return
 	}
-	file_keelson_log_v1_roster_proto_msgTypes[7].OneofWrappers = []any{
+	file_keelson_log_v1_roster_proto_msgTypes[8].OneofWrappers = []any{
 		(*RosterCommand_Admit)(nil),
 		(*RosterCommand_Dismiss)(nil),
 		(*RosterCommand_Swap)(nil),
@@ -796,7 +853,7 @@ func file_keelson_log_v1_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_roster_proto_rawDesc), len(file_keelson_log_v1_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,9 +39,10 @@ type Report struct {
 	Applied uint64
 	// Staleness is the member's own bound when it last reported, or model.UnknownStaleness.
 	Staleness time.Duration
-	// Health is known of writers only.
-	Health Health
-	Build  Build
+	// Health and Settings are known of writers only.
+	Health   Health
+	Settings Settings
+	Build    Build
 }
 
 // Build is the program that a member runs. The first release reports none, which leaves it zero.

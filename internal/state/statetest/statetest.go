@@ -65,10 +65,19 @@ func (l *Log) Apply(data []byte) state.Outcome {
 	return outcome
 }
 
-// Pass lets time pass under the leader.
+// Pass lets time pass under the leader. All of it counts towards the grace of what has been removed.
 func (l *Log) Pass(d time.Duration) {
+	if d > 0 && l.State.Level() >= level.Three {
+		l.Apply(Tick(level.Three, l.Now.Add(1), 1))
+		l.Apply(Tick(level.Three, l.Now.Add(1), 0))
+	}
 	l.Now = l.Now.Add(d)
-	l.Apply(state.EncodeClock(l.Now, d, state.Settings{}))
+	l.Apply(Tick(l.State.Level(), l.Now, d))
+}
+
+// Tick returns a tick with the default settings, in which all clocks agree.
+func Tick(at level.Level, now time.Time, elapsed time.Duration) []byte {
+	return state.Tick{Wall: now, Bucket: now, Elapsed: elapsed}.Encode(at)
 }
 
 // ID returns a new id.
@@ -139,5 +148,5 @@ func (l *Log) Fill(n int) {
 		l.Commit(l.Traffic(min(n, 1000)), nil)
 		l.Pass(time.Minute)
 	}
-	l.Pass(state.DefaultHorizon + time.Second)
+	l.Pass(roster.DefaultHorizon + time.Second)
 }

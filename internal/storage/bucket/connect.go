@@ -73,11 +73,15 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the AWS settings: %w", err)
 	}
-	client := s3.NewFromConfig(settings, func(o *s3.Options) { tune(o, cfg.Endpoint) })
+	clock := new(storeClock)
+	client := s3.NewFromConfig(settings, func(o *s3.Options) {
+		o.HTTPClient = readsDates{o.HTTPClient, clock}
+		tune(o, cfg.Endpoint)
+	})
 	if client.Options().Region == "" {
 		return nil, fmt.Errorf("set AWS_REGION to the region of %s, or give an S3 endpoint", location)
 	}
-	return &S3{client: client, location: location}, nil
+	return &S3{client: client, location: location, clock: clock}, nil
 }
 
 func newHTTPClient() *awshttp.BuildableClient {

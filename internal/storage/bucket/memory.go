@@ -131,3 +131,6 @@ func (m *Memory) List(ctx context.Context, prefix, after string) (page []Object,
 	})
 	return page, more, nil
 }
+
+// Time implements Store.
+func (m *Memory) Time() time.Time { return m.now() }

@@ -28,6 +28,7 @@ var errWrongRange = errors.New("the store sent another range")
 type S3 struct {
 	client   *s3.Client
 	location Location
+	clock    *storeClock
 }
 
 func sendOnce(o *s3.Options) { o.Retryer = aws.NopRetryer{} }

@@ -52,4 +52,7 @@ type Store interface {
 	// A page may be short, but is not empty when there is more. The order is the store's own (by
 	// bytes on S3, by directory on SeaweedFS), so continue only from the last key of a page.
 	List(ctx context.Context, prefix, after string) (page []Object, more bool, err error)
+	// Time returns a time that the store's own clock has reached, by its replies so far, or zero if
+	// none has told. It sends nothing and does not block.
+	Time() time.Time
 }

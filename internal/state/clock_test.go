@@ -1,0 +1,164 @@
+package state_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
+)
+
+const year = 365 * 24 * time.Hour
+
+type clockStep struct {
+	name string
+	data []byte
+	want time.Duration
+}
+
+func checkDestructiveTime(t *testing.T, l *statetest.Log, start time.Time, steps []clockStep) {
+	t.Helper()
+	for _, step := range steps {
+		mustSave(t, l.Apply(step.data))
+		if got := time.Duration(l.State.View().Clock().Now - start.UnixNano()); got != step.want {
+			t.Fatalf("%s: at %v, want %v", step.name, got, step.want)
+		}
+	}
+}
+
+func TestDestructiveTimeNeedsTwoSources(t *testing.T) {
+	l := statetest.New(t)
+	start, s := l.Now, time.Second
+	tick := func(wall, bucket, elapsed time.Duration) []byte {
+		return state.Tick{Wall: start.Add(wall), Bucket: start.Add(bucket), Elapsed: elapsed}.Encode(level.Three)
+	}
+	checkDestructiveTime(t, l, start, []clockStep{
+		{"follows the wall", tick(s, 0, s), s},
+		{"the voters alone gain nothing", tick(year, 2*s, s), 2 * s},
+		{"the bucket alone gains nothing", tick(3*s, year, s), 3 * s},
+		{"elapsed time alone gains nothing", tick(3*s, 3*s, year), 3 * s},
+		{"never goes back", tick(-year, -year, s), 3 * s},
+		{"an outage counts nothing", tick(time.Hour, time.Hour, 0), 3 * s},
+		{"negative time counts nothing", tick(time.Hour, time.Hour, -time.Hour), 3 * s},
+		{"catches up no faster than time passes", tick(time.Hour, time.Hour, s), 5 * s},
+		{"and only as far as the bucket", tick(time.Hour, 16*s, 10*s), 16 * s},
+		{"runs on with no word from the bucket", state.Tick{Wall: start.Add(time.Hour), Elapsed: s}.Encode(level.Three), 17 * s},
+		{"jumps as far as the operator says", confirmClock(l, start.Add(time.Minute)), time.Minute},
+		{"but not past the voters", confirmClock(l, start.Add(year)), time.Hour},
+		{"does not overflow", tick(2*time.Hour, 2*time.Hour, math.MaxInt64), 2 * time.Hour},
+	})
+}
+
+func TestDestructiveTimeAtLevel2(t *testing.T) {
+	l := statetest.NewAt(t, level.Two)
+	start := l.Now
+	tick := func(wall, elapsed time.Duration) []byte { return statetest.Tick(level.Two, start.Add(wall), elapsed) }
+	checkDestructiveTime(t, l, start, []clockStep{
+		{"follows the wall", tick(time.Second, time.Second), time.Second},
+		{"a jump counts twice the time spent", tick(year, time.Second), 3 * time.Second},
+		{"never goes back", tick(-year, time.Second), 3 * time.Second},
+		{"an outage counts nothing", tick(time.Hour, 0), 3 * time.Second},
+		{"negative time counts nothing", tick(time.Hour, -time.Hour), 3 * time.Second},
+		{"jumps as far as the operator says", confirmClock(l, start.Add(time.Minute)), time.Minute},
+		{"but not past the voters", confirmClock(l, start.Add(year)), time.Hour},
+		{"does not overflow", tick(2*time.Hour, math.MaxInt64), 2 * time.Hour},
+	})
+}
+
+func TestAClusterFoundedWithWrongClocksStartsAtTheBucketsTime(t *testing.T) {
+	l := statetest.New(t)
+	l.State = statetest.Genesis()
+	if l.Apply(state.Tick{Wall: l.Now.Add(year)}.Encode(level.Three)); l.State.View().Started() {
+		t.Fatal("the voters alone started the clock")
+	}
+	l.Apply(state.Tick{Wall: l.Now.Add(year), Bucket: l.Now}.Encode(level.Three))
+	if now := l.State.View().Clock().Now; now != l.Now.UnixNano() {
+		t.Fatalf("the clock starts at %v", time.Unix(0, now))
+	}
+	l.Commit(l.Traffic(1), nil)
+}
+
+func TestIDsWorkWhileTheClocksAreWrongAndOnceTheyArePutRight(t *testing.T) {
+	for _, wrong := range []time.Duration{year, -year} {
+		l := statetest.New(t)
+		l.Now = l.Now.Add(time.Hour)
+		l.Apply(state.Tick{Wall: l.Now.Add(wrong), Bucket: l.Now, Elapsed: time.Hour}.Encode(level.Three))
+		mustSave(t, l.Apply(state.EncodeMark(l.IDAt(l.State.View().Clock().Present()))))
+		l.Pass(time.Second)
+		l.Commit(l.Traffic(1), nil)
+	}
+}
+
+// Each history draws outages, new terms, jumps of both clocks, confirmations and other graces. A
+// file that is removed just before any tick is known to be gone when the next is proposed.
+func TestNoClockShortensAGrace(t *testing.T) {
+	type removal struct {
+		stamp     int64
+		goneAt    time.Time
+		grace     time.Duration
+		ticksLeft int
+	}
+	for seed := range uint64(30) {
+		l, random := statetest.New(t), rand.New(rand.NewPCG(seed, 0))
+		truth, skew, grace := l.Now, time.Duration(0), 10*time.Second
+		var waiting []removal
+		for step := range 700 {
+			waiting = append(waiting, removal{stamp: l.State.View().Clock().Now, grace: grace, ticksLeft: 2})
+			elapsed := time.Duration(random.Int64N(int64(500 * time.Millisecond)))
+			truth = truth.Add(elapsed)
+			switch draw := random.IntN(60); {
+			case step >= 500: // All is right again, so the graces must end.
+				skew = max(0, skew)
+			case draw == 0:
+				skew = time.Duration(random.Int64N(int64(2*time.Hour))) - time.Hour
+			case draw == 1:
+				l.Now = l.State.View().Clock().Present()
+				mustSave(t, l.Apply(confirmClock(l, truth.Add(year))))
+			case draw == 2:
+				truth, elapsed, l.Term = truth.Add(time.Minute), 0, l.Term+1
+			case draw == 3:
+				l.State = throughSnapshot(t, l.State)
+			}
+			if step == 500 {
+				skew = 2 * time.Hour
+			}
+			l.Apply(state.Tick{Wall: truth.Add(skew), Bucket: truth.Add(skew), Elapsed: elapsed, Settings: roster.Settings{Grace: grace}}.Encode(level.Three))
+			clock, rest := l.State.View().Clock(), waiting[:0]
+			for _, r := range waiting {
+				if r.ticksLeft--; r.ticksLeft >= 0 {
+					r.goneAt = truth
+				}
+				if r.stamp+int64(clock.Grace) > clock.Now {
+					rest = append(rest, r)
+				} else if waited := truth.Sub(r.goneAt); waited < r.grace {
+					t.Fatalf("seed %d, step %d: an object goes after %v of %v", seed, step, waited, r.grace)
+				}
+			}
+			waiting = rest
+		}
+		if waited := truth.Sub(waiting[0].goneAt); waited > grace+time.Second {
+			t.Errorf("seed %d: an object has waited %v of %v", seed, waited, grace)
+		}
+	}
+}
+
+func TestAnObjectKeepsTheGraceUnderWhichItsFileWasRemoved(t *testing.T) {
+	l := statetest.New(t)
+	stamp := l.State.View().Clock().Now
+	l.Pass(time.Second)
+	for waited := time.Second; waited <= roster.DefaultGrace; waited += 250 * time.Millisecond {
+		clock := l.State.View().Clock()
+		if due := stamp+int64(clock.Grace) <= clock.Now; due != (waited == roster.DefaultGrace) {
+			t.Fatalf("after %v it is due: %v", waited, due)
+		}
+		if running := len(l.State.View().Summary().Graces.Running); running > 40 {
+			t.Fatalf("after %v there are %d countdowns", waited, running)
+		}
+		l.Now = l.Now.Add(250 * time.Millisecond)
+		l.Apply(state.Tick{Wall: l.Now, Elapsed: 250 * time.Millisecond, Settings: roster.Settings{Grace: time.Second}}.Encode(level.Three))
+	}
+}

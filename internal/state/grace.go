@@ -1,0 +1,73 @@
+package state
+
+import (
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+)
+
+// countdownsPerGrace bounds the countdowns. An object outstays its grace by up to that part of it.
+const countdownsPerGrace = 32
+
+// graces measures the grace of objects in elapsed time alone, so that no clock can cut it short.
+//
+// A tombstone is stamped with Clock.Now, which is always a little old, and may then catch up or be
+// confirmed an hour ahead. So each tick starts a countdown for all that was stamped before the tick
+// ahead of it. That one has been applied, so the files are gone from the catalog when the countdown
+// starts. When it ends, Clock.Grace shrinks to let those stamps through.
+type graces struct {
+	// term is that of the last tick. A term's first tick starts no countdown, since the entries
+	// ahead of it may be saved only with it.
+	term uint64
+	// running is oldest first, and is shared with views.
+	running []countdown
+}
+
+// countdown is the time that is left to the stamps before an instant.
+type countdown struct {
+	before int64
+	left   time.Duration
+}
+
+// tick counts down, and returns the clock with the graces ended that have run out.
+func (g graces) tick(clock Clock, term uint64, elapsed, grace time.Duration) (graces, Clock) {
+	next := graces{term: term, running: make([]countdown, 0, len(g.running)+1)}
+	for _, c := range g.running {
+		if c.left = max(0, c.left-elapsed); c.left == 0 && len(next.running) == 0 {
+			clock.Grace = time.Duration(clock.Now-c.before) + 1
+		} else {
+			next.running = append(next.running, c)
+		}
+	}
+	if term == g.term {
+		next.start(countdown{clock.Now, grace})
+	}
+	return next, clock
+}
+
+// start adds a countdown, in place of the last one if that ends soon after the one ahead of it.
+func (g *graces) start(c countdown) {
+	if n := len(g.running); n >= 2 && g.running[n-1].left-g.running[n-2].left <= c.left/countdownsPerGrace {
+		c.left, g.running = max(c.left, g.running[n-1].left), g.running[:n-1]
+	}
+	g.running = append(g.running, c)
+}
+
+func (g graces) proto() *logpb.Graces {
+	if g.term == 0 {
+		return nil
+	}
+	p := &logpb.Graces{Term: g.term}
+	for _, c := range g.running {
+		p.Running = append(p.Running, &logpb.Graces_Countdown{Before: c.before, Left: int64(c.left)})
+	}
+	return p
+}
+
+func gracesFromProto(p *logpb.Graces) graces {
+	g := graces{term: p.GetTerm()}
+	for _, c := range p.GetRunning() {
+		g.running = append(g.running, countdown{c.GetBefore(), time.Duration(c.GetLeft())})
+	}
+	return g
+}

@@ -1,0 +1,46 @@
+package roster
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+)
+
+// Settings say how long the cluster keeps what it could destroy. Each writer is started with its
+// own, and the cluster has the longest of each. So no one writer can shorten them.
+type Settings struct {
+	// Horizon is how long an id stays usable, and its answer remembered.
+	Horizon time.Duration
+	// Grace is how long an object outlives its file.
+	Grace time.Duration
+}
+
+// The settings that stand in for zero.
+const (
+	DefaultHorizon = 15 * time.Minute
+	DefaultGrace   = 15 * time.Minute
+)
+
+// WithDefaults fills in what is zero.
+func (s Settings) WithDefaults() Settings {
+	return Settings{Horizon: cmp.Or(s.Horizon, DefaultHorizon), Grace: cmp.Or(s.Grace, DefaultGrace)}
+}
+
+// Longest returns the longer of each setting.
+func (s Settings) Longest(other Settings) Settings {
+	return Settings{Horizon: max(s.Horizon, other.Horizon), Grace: max(s.Grace, other.Grace)}
+}
+
+// Proto returns the stored form, which is nil for no settings.
+func (s Settings) Proto() *logpb.Settings {
+	if s == (Settings{}) {
+		return nil
+	}
+	return &logpb.Settings{Horizon: int64(s.Horizon), Grace: int64(s.Grace)}
+}
+
+// SettingsFromProto undoes Proto. What is negative becomes zero.
+func SettingsFromProto(p *logpb.Settings) Settings {
+	return Settings{}.Longest(Settings{Horizon: time.Duration(p.GetHorizon()), Grace: time.Duration(p.GetGrace())})
+}
