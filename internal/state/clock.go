@@ -102,6 +102,6 @@ func (s *State) confirmClock(wall int64) {
 	if s.Level() < level.Three {
 		s.clock.Now += jump
 	} else {
-		s.clock = s.clock.advance(time.Duration(jump))
+		s.clock, s.graces.term = s.clock.advance(time.Duration(jump)), 0
 	}
 }

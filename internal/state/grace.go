@@ -17,7 +17,8 @@ const countdownsPerGrace = 32
 // starts. When it ends, Clock.Grace shrinks to let those stamps through.
 type graces struct {
 	// term is that of the last tick. A term's first tick starts no countdown, since the entries
-	// ahead of it may be saved only with it.
+	// ahead of it may be saved only with it. A confirmation clears the term, since it moves Now
+	// past stamps that no tick has followed.
 	term uint64
 	// running is oldest first, and is shared with views.
 	running []countdown
@@ -54,7 +55,7 @@ func (g *graces) start(c countdown) {
 }
 
 func (g graces) proto() *logpb.Graces {
-	if g.term == 0 {
+	if g.term == 0 && len(g.running) == 0 {
 		return nil
 	}
 	p := &logpb.Graces{Term: g.term}
