@@ -15,7 +15,6 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -98,7 +97,7 @@ func startWith(t testing.TB, members roster.Roster, credentials *identity.Creden
 	}}
 	c.replica.Restore(state.New(members))
 	r := &rig{t: t, solo: c, Server: New(Config{Node: service.New(service.Config{Replica: c.replica, Consensus: c}), Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})}
-	_, err := c.Propose(t.Context(), statetest.Tick(level.Newest, time.Now(), 0))
+	_, err := c.Propose(t.Context(), statetest.Tick(members.Level, time.Now(), 0))
 	r.check(err)
 
 	l, err := net.Listen("tcp", "127.0.0.1:0")

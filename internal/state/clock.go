@@ -22,8 +22,10 @@ type Clock struct {
 	// behind it are forgotten.
 	Horizon int64
 	// Grace is how far Now must be past the Now at which a file was removed, for its object to go.
-	// It is the setting, and whatever Now has lately gained on elapsed time: see graces.
 	Grace time.Duration
+	// CountsDown is set from level 3, where Grace is the setting and whatever Now has lately gained
+	// on elapsed time: see graces.
+	CountsDown bool
 }
 
 // Lag returns how far destructive time is behind the wall clock.
@@ -62,8 +64,8 @@ func (s *State) tick(t *logpb.Tick) {
 		return
 	}
 	// A tick that was proposed before the level rose has its settings in the older fields.
-	s.settings = roster.SettingsFromProto(cmp.Or(t.GetSettings(), &logpb.Settings{Horizon: t.GetHorizon(), Grace: t.GetGrace()}))
-	s.clock.Wall = max(0, t.GetWall())
+	s.settings = roster.SettingsFromProto(cmp.Or(t.GetSettings(), &logpb.Settings{Horizon: t.GetHorizon(), Grace: t.GetGrace()})).WithDefaults()
+	s.clock.Wall, s.clock.CountsDown = max(0, t.GetWall()), true
 	switch elapsed := time.Duration(max(0, t.GetElapsed())); {
 	case !s.roster.Formed: // The founder's clock is no majority.
 		return

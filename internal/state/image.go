@@ -81,7 +81,7 @@ func Load(summary *logpb.Summary, maps []*packed.Map, jobParts [][]byte) (*State
 	return &State{
 		position: model.Position{Index: summary.GetIndex(), Term: summary.GetTerm()},
 		roster:   members,
-		clock:    Clock{summary.GetWall(), summary.GetNow(), summary.GetHorizon(), time.Duration(summary.GetGrace())},
+		clock:    Clock{summary.GetWall(), summary.GetNow(), summary.GetHorizon(), time.Duration(summary.GetGrace()), summary.GetSettings() != nil},
 		settings: roster.SettingsFromProto(summary.GetSettings()),
 		graces:   gracesFromProto(summary.GetGraces()),
 		catalog:  catalog.New(maps[0]),

@@ -27,7 +27,7 @@ type data struct {
 	landed map[tableWindow]uint64
 	// rolledUp is when each of a table's rollups landed.
 	rolledUp map[string][]time.Duration
-	// buried holds the key of each file: zero while it is live, and then the destructive time.
+	// buried holds the key of each file: zero while it is live, and then when it left, in time that no clock can move.
 	buried map[string]int64
 	// closed holds the keys that were reserved by a job that has ended, and filled those that have
 	// ever had content.
@@ -149,7 +149,7 @@ func (c *Cluster) checkEdits(view *state.View) {
 			c.data.buried[file.Key] = 0
 		}
 		for _, file := range removed {
-			c.data.buried[file.Key] = view.Clock().Now
+			c.data.buried[file.Key] = int64(c.now)
 		}
 	}
 }
@@ -257,7 +257,7 @@ func (c *Cluster) checkDelete(from *Node, keys []string) {
 		case view == nil: // the probe's own keys, before the founding
 		case file && buried == 0, key == maintenance.HeadKey, slices.Contains(view.Jobs().Checkpoint().GetKeys(), key):
 			c.violate(Once, "%s deleted %s, which is live", from.Name, key)
-		case file && buried+int64(view.Clock().Grace) > view.Clock().Now:
+		case file && time.Duration(buried)+c.Settings.WithDefaults().Grace > c.now:
 			c.violate(Once, "%s deleted %s within its grace", from.Name, key)
 		case !file && key[0] != '_':
 			c.Reached["an orphan is deleted"]++

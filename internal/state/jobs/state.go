@@ -61,6 +61,8 @@ type Clock struct {
 	// Horizon is the time of the oldest id that is still accepted.
 	Horizon int64
 	Grace   time.Duration
+	// CountsDown is set if Grace grows with whatever Now gains on elapsed time, as it does from level 3.
+	CountsDown bool
 }
 
 // Lister lists live files in the order of their minTime.

@@ -126,8 +126,11 @@ func (s *State) buryKey(key string, burial *logpb.Burial, clock Clock) {
 	s.pushTombstone(&s.tombstones, Tombstone{Key: key, At: graceStart(clock), Burial: burial})
 }
 
-// graceStart is later by the destructive clock's lag, which that clock makes up at twice the speed of
-// time. One grace is the most that it can gain, and so all that a wrong Wall can cost.
+// graceStart returns the stamp of a tombstone. Below level 3 it is later by the destructive clock's
+// lag, which that clock makes up at twice the speed of time, and so by one grace at most.
 func graceStart(clock Clock) int64 {
+	if clock.CountsDown {
+		return clock.Now
+	}
 	return plus(clock.Now, min(max(0, clock.Wall-clock.Now), int64(clock.Grace)))
 }
