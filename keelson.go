@@ -135,6 +135,10 @@ func (n *Node) Handle(pattern string, right model.Right, handler http.Handler) {
 	n.server.Handle(pattern, right, handler)
 }
 
+// ToWriter returns a handler that passes each request on to a writer, with the caller's token. Mount
+// it where a reader or compactor is sent what only a writer can take. If it cannot, it answers 503.
+func (n *Node) ToWriter() http.Handler { return n.toWriter }
+
 // HandlerOptions makes a database's own Connect service behave as Keelson's do: requests are
 // bounded and read strictly, and a *model.Refusal gets its code and the Refused detail.
 func HandlerOptions() connect.HandlerOption { return server.HandlerOptions() }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,7 @@ type Node struct {
 	consensus *node.Node
 	service   *service.Service
 	relay     *relay.Relay // nil on a writer, and without credentials
+	toWriter  http.Handler
 	server    *server.Server
 	// used is set by Run or Close, whichever comes first.
 	used, stopped atomic.Bool
@@ -86,6 +88,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	if credentials != nil && c.Role != model.Writer {
 		n.relay = relay.New(n.service, credentials)
 	}
+	n.toWriter = relay.Forward(n.service, credentials)
 	n.server = server.New(server.Config{
 		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.store, Credentials: credentials, Logger: c.Logger,
 	})

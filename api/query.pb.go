@@ -24,16 +24,18 @@ const (
 )
 
 type QueryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Field         string                 `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
-	MinTime       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
-	MaxTime       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
-	Tags          map[string]string      `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Every         *durationpb.Duration   `protobuf:"bytes,6,opt,name=every,proto3" json:"every,omitempty"`
-	Linearizable  bool                   `protobuf:"varint,7,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
-	MinIndex      uint64                 `protobuf:"varint,8,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
-	MaxStaleness  *durationpb.Duration   `protobuf:"bytes,9,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Table        string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Field        string                 `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
+	MinTime      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	Tags         map[string]string      `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Every        *durationpb.Duration   `protobuf:"bytes,6,opt,name=every,proto3" json:"every,omitempty"`
+	Linearizable bool                   `protobuf:"varint,7,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	MinIndex     uint64                 `protobuf:"varint,8,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	MaxStaleness *durationpb.Duration   `protobuf:"bytes,9,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
+	// The caller reads a row's exact_sum, exact_min and exact_max. Without this, an answer that needs one is refused.
+	Exact         bool `protobuf:"varint,10,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,13 +133,26 @@ func (x *QueryRequest) GetMaxStaleness() *durationpb.Duration {
 	return nil
 }
 
+func (x *QueryRequest) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
 type Row struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
-	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	Sum           float64                `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
-	Min           float64                `protobuf:"fixed64,4,opt,name=min,proto3" json:"min,omitempty"`
-	Max           float64                `protobuf:"fixed64,5,opt,name=max,proto3" json:"max,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	Count uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Sum   float64                `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	Min   float64                `protobuf:"fixed64,4,opt,name=min,proto3" json:"min,omitempty"`
+	Max   float64                `protobuf:"fixed64,5,opt,name=max,proto3" json:"max,omitempty"`
+	// How many of the counted points are strings, which the sum, the minimum and the maximum leave out.
+	Strings uint64 `protobuf:"varint,6,opt,name=strings,proto3" json:"strings,omitempty"`
+	// Each is set, in decimal digits, only if the value is an integer that the double above had to round.
+	ExactSum      string `protobuf:"bytes,7,opt,name=exact_sum,json=exactSum,proto3" json:"exact_sum,omitempty"`
+	ExactMin      string `protobuf:"bytes,8,opt,name=exact_min,json=exactMin,proto3" json:"exact_min,omitempty"`
+	ExactMax      string `protobuf:"bytes,9,opt,name=exact_max,json=exactMax,proto3" json:"exact_max,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,10 +222,40 @@ func (x *Row) GetMax() float64 {
 	return 0
 }
 
+func (x *Row) GetStrings() uint64 {
+	if x != nil {
+		return x.Strings
+	}
+	return 0
+}
+
+func (x *Row) GetExactSum() string {
+	if x != nil {
+		return x.ExactSum
+	}
+	return ""
+}
+
+func (x *Row) GetExactMin() string {
+	if x != nil {
+		return x.ExactMin
+	}
+	return ""
+}
+
+func (x *Row) GetExactMax() string {
+	if x != nil {
+		return x.ExactMax
+	}
+	return ""
+}
+
 type QueryResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	Read          *Read                  `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rows  []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Read  *Read                  `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	// Set for a rollup's table. Before this time, the asked range counts every point that was saved below it.
+	WholeUntil    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=whole_until,json=wholeUntil,proto3" json:"whole_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,12 +304,19 @@ func (x *QueryResponse) GetRead() *Read {
 	return nil
 }
 
+func (x *QueryResponse) GetWholeUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.WholeUntil
+	}
+	return nil
+}
+
 var File_keelson_v1_query_proto protoreflect.FileDescriptor
 
 const file_keelson_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/query.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18keelson/v1/catalog.proto\"\xcb\x03\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18keelson/v1/catalog.proto\"\xe1\x03\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x125\n" +
@@ -274,19 +326,27 @@ const file_keelson_v1_query_proto_rawDesc = "" +
 	"\x05every\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05every\x12\"\n" +
 	"\flinearizable\x18\a \x01(\bR\flinearizable\x12\x1b\n" +
 	"\tmin_index\x18\b \x01(\x04R\bminIndex\x12>\n" +
-	"\rmax_staleness\x18\t \x01(\v2\x19.google.protobuf.DurationR\fmaxStaleness\x1a7\n" +
+	"\rmax_staleness\x18\t \x01(\v2\x19.google.protobuf.DurationR\fmaxStaleness\x12\x14\n" +
+	"\x05exact\x18\n" +
+	" \x01(\bR\x05exact\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x81\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf2\x01\n" +
 	"\x03Row\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x01R\x03sum\x12\x10\n" +
 	"\x03min\x18\x04 \x01(\x01R\x03min\x12\x10\n" +
-	"\x03max\x18\x05 \x01(\x01R\x03max\"Z\n" +
+	"\x03max\x18\x05 \x01(\x01R\x03max\x12\x18\n" +
+	"\astrings\x18\x06 \x01(\x04R\astrings\x12\x1b\n" +
+	"\texact_sum\x18\a \x01(\tR\bexactSum\x12\x1b\n" +
+	"\texact_min\x18\b \x01(\tR\bexactMin\x12\x1b\n" +
+	"\texact_max\x18\t \x01(\tR\bexactMax\"\x97\x01\n" +
 	"\rQueryResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.keelson.v1.RowR\x04rows\x12$\n" +
-	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2L\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\x12;\n" +
+	"\vwhole_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"wholeUntil2L\n" +
 	"\fQueryService\x12<\n" +
 	"\x05Query\x12\x18.keelson.v1.QueryRequest\x1a\x19.keelson.v1.QueryResponseB&Z$github.com/tidewell-grid/keelson/apib\x06proto3"
 
@@ -313,21 +373,22 @@ var file_keelson_v1_query_proto_goTypes = []any{
 	(*Read)(nil),                  // 6: keelson.v1.Read
 }
 var file_keelson_v1_query_proto_depIdxs = []int32{
-	4, // 0: keelson.v1.QueryRequest.min_time:type_name -> google.protobuf.Timestamp
-	4, // 1: keelson.v1.QueryRequest.max_time:type_name -> google.protobuf.Timestamp
-	3, // 2: keelson.v1.QueryRequest.tags:type_name -> keelson.v1.QueryRequest.TagsEntry
-	5, // 3: keelson.v1.QueryRequest.every:type_name -> google.protobuf.Duration
-	5, // 4: keelson.v1.QueryRequest.max_staleness:type_name -> google.protobuf.Duration
-	4, // 5: keelson.v1.Row.time:type_name -> google.protobuf.Timestamp
-	1, // 6: keelson.v1.QueryResponse.rows:type_name -> keelson.v1.Row
-	6, // 7: keelson.v1.QueryResponse.read:type_name -> keelson.v1.Read
-	0, // 8: keelson.v1.QueryService.Query:input_type -> keelson.v1.QueryRequest
-	2, // 9: keelson.v1.QueryService.Query:output_type -> keelson.v1.QueryResponse
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4,  // 0: keelson.v1.QueryRequest.min_time:type_name -> google.protobuf.Timestamp
+	4,  // 1: keelson.v1.QueryRequest.max_time:type_name -> google.protobuf.Timestamp
+	3,  // 2: keelson.v1.QueryRequest.tags:type_name -> keelson.v1.QueryRequest.TagsEntry
+	5,  // 3: keelson.v1.QueryRequest.every:type_name -> google.protobuf.Duration
+	5,  // 4: keelson.v1.QueryRequest.max_staleness:type_name -> google.protobuf.Duration
+	4,  // 5: keelson.v1.Row.time:type_name -> google.protobuf.Timestamp
+	1,  // 6: keelson.v1.QueryResponse.rows:type_name -> keelson.v1.Row
+	6,  // 7: keelson.v1.QueryResponse.read:type_name -> keelson.v1.Read
+	4,  // 8: keelson.v1.QueryResponse.whole_until:type_name -> google.protobuf.Timestamp
+	0,  // 9: keelson.v1.QueryService.Query:input_type -> keelson.v1.QueryRequest
+	2,  // 10: keelson.v1.QueryService.Query:output_type -> keelson.v1.QueryResponse
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_query_proto_init() }

@@ -23,13 +23,13 @@ import (
 type badRequest struct{ name, path, body, cause string }
 
 func badLines() []badRequest {
-	const write, good = "/api/v2/write", "wind,turbine=north power=1\n"
+	const write, good = "/api/v2/write?accept_partial=false", "wind,turbine=north power=1\n"
 	return []badRequest{
 		{"no field", write, good + "wind,turbine=north\n", "line 2"},
 		{"not a number", write, good + good + "wind power=fast\n", "line 3"},
 		{"bad timestamp", write, good + "wind power=1 yesterday\n", "line 2"},
 		{"open quote", write, good + "wind note=\"unfinished\n", "line 2"},
-		{"unknown precision", write + "?precision=fortnight", good, "precision"},
+		{"unknown precision", write + "&precision=fortnight", good, "precision"},
 		{"oversized body", write, strings.Repeat(good, 80<<20/len(good)), "large"},
 	}
 }

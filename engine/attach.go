@@ -16,6 +16,7 @@ func Attach(node *keelson.Node) model.Executor { return AttachTo(node, node.Obje
 type Host interface {
 	catalog
 	Role() model.Role
+	ToWriter() http.Handler
 	Handle(pattern string, right model.Right, handler http.Handler)
 }
 
@@ -30,18 +31,17 @@ func AttachTo(node Host, objects Objects) model.Executor {
 	path, query := api.NewQueryServiceHandler(newQueries(node, objects), keelson.HandlerOptions())
 	node.Handle(path, model.ReadRight, query)
 
-	var write http.Handler = http.HandlerFunc(serveMisdirected)
-	if node.Role() == model.Writer {
-		write = newIngest(node, objects)
+	ingest := newIngest(node, objects)
+	for _, d := range []*dialect{&version1, &version2, &version3} {
+		var write http.Handler = ingest.handler(d)
+		if node.Role() != model.Writer {
+			write = node.ToWriter()
+		}
+		node.Handle("POST "+d.path, model.IngestRight, write)
 	}
-	node.Handle("POST /api/v2/write", model.IngestRight, write)
 	node.Handle("GET /ping", model.IngestRight, http.HandlerFunc(servePing))
 	node.Handle("GET /health", model.IngestRight, http.HandlerFunc(serveHealth))
 	return newExecutor(node)
-}
-
-func serveMisdirected(w http.ResponseWriter, _ *http.Request) {
-	writeJSON(w, http.StatusMisdirectedRequest, influxError{Code: "invalid", Message: "only a writer takes line protocol, and this node is not one"})
 }
 
 // servePing and serveHealth answer the connection checks of InfluxDB's clients.

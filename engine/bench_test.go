@@ -51,7 +51,7 @@ func BenchmarkIngest(b *testing.B) {
 	perPoint(b, linesPerFlush, func() (int, error) {
 		w := parsed(b, text)
 		defer w.tables[turbines.Table(0)].Reset()
-		objects, err := (&flusher{catalog: n}).encode([]write{w})
+		objects, err := encode([]write{w}, n.Policy)
 		return len(objects[0].Body), err
 	})
 }

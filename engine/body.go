@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
@@ -63,6 +64,9 @@ func readBody(r *http.Request, text *bytes.Buffer, held *charge) (err error) {
 	}
 	if _, over := errors.AsType[*http.MaxBytesError](err); over {
 		return errTooLarge
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) { // no fault of the lines, so the client is to send them again
+		return fmt.Errorf("nothing was written: the body did not arrive within %v", bodyTimeout)
 	}
 	if err == nil || errors.Is(err, errTooLarge) || errors.Is(err, errBufferFull) {
 		return err

@@ -8,14 +8,17 @@ package engine
 
 import (
 	"context"
-	"fmt"
 	"iter"
-	"runtime"
 	"strings"
-	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
+)
+
+// The levels from which every node can read a file that is packed, or has exact summaries.
+const (
+	packedLevel = 2
+	exactLevel  = 3
 )
 
 // catalog is the part of a Keelson node that the engine uses.
@@ -25,6 +28,7 @@ type catalog interface {
 	Policy(table string) model.Policy
 	Overloaded() bool
 	Level() int
+	Folder() string
 }
 
 // uploader adds data files to the bucket.
@@ -34,52 +38,14 @@ type uploader interface {
 
 func owns(file model.File) bool { return string(file.Meta) == parquetfile.Meta }
 
-// objectKey names a data file. The id makes it unique; the folder only helps people.
-func objectKey(table string, id model.ID) string {
+// objectKey names a data file. The cluster's folder lets the sweep take an orphan, and the id makes the
+// key unique. The table's folder only helps people.
+func objectKey(c catalog, table string, id model.ID) string {
 	folder := strings.Map(func(r rune) rune {
 		if 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || r == '-' {
 			return r
 		}
 		return '_'
 	}, table)
-	return "data/" + folder + "/" + id.String() + ".parquet"
-}
-
-// opener reads a file's footer.
-type opener func(context.Context, model.File) (*parquetfile.Reader, error)
-
-func openerOf(objects model.Objects) opener {
-	return func(ctx context.Context, file model.File) (*parquetfile.Reader, error) {
-		reader, err := parquetfile.Open(ctx, func(ctx context.Context, offset, length int64) ([]byte, error) {
-			return objects.GetRange(ctx, file.Key, offset, length)
-		}, int64(file.Bytes))
-		if err != nil {
-			return nil, fmt.Errorf("reading %s: %w", file.Key, err)
-		}
-		return reader, nil
-	}
-}
-
-// cores limits one kind of work to a share of the machine, so that consensus always finds a core.
-type cores chan struct{}
-
-func quarterOfCores() cores { return make(cores, max(2, runtime.GOMAXPROCS(0)/4)) }
-
-// patience bounds a request's wait for a core. Refusing it then is better than doing the work after
-// its client has given up and sent it again.
-func patience(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, limit, errNoCore)
-}
-
-var errNoCore = model.Refuse(model.Overloaded, "this node is too busy to start on the request")
-
-// onCore does the work once a core is free, unless ctx ends first.
-func onCore[T any](ctx context.Context, c cores, work func() (T, error)) (result T, err error) {
-	select {
-	case c <- struct{}{}:
-		defer func() { <-c }()
-		return work()
-	case <-ctx.Done():
-		return result, context.Cause(ctx)
-	}
+	return c.Folder() + "data/" + folder + "/" + id.String() + ".parquet"
 }

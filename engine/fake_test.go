@@ -3,12 +3,15 @@ package engine
 import (
 	"context"
 	"iter"
+	"maps"
 	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -26,6 +29,8 @@ type fakeNode struct {
 	expired    sync.Map // tables that keep nothing
 	overloaded bool
 	level      int
+	// skew is added to the cluster's clock.
+	skew atomic.Int64
 	// onCommit and onUpload stand between the engine and the real effect, if they are set.
 	onCommit func(change model.Change, apply func()) error
 	onUpload func(apply func()) error
@@ -33,22 +38,30 @@ type fakeNode struct {
 	mu      sync.Mutex
 	index   uint64
 	files   []model.File
+	origins map[string]string
+	grains  map[string]time.Duration
 	objects map[string][]byte
 	fetched int64
 }
 
 func newFakeNode() *fakeNode {
-	n := &fakeNode{policy: model.Policy{Cutoff: math.MinInt64}, objects: map[string][]byte{}}
+	n := &fakeNode{policy: model.Policy{Cutoff: math.MinInt64}, level: exactLevel, origins: map[string]string{}, grains: map[string]time.Duration{}, objects: map[string][]byte{}}
 	n.ingest, n.queries, n.executor = newIngest(n, n), newQueries(n, n), newExecutor(n)
 	return n
 }
 
 func (n *fakeNode) Policy(table string) model.Policy {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	policy := n.policy
+	policy.Wall, policy.Origin, policy.Grain = time.Now().UnixNano()+n.skew.Load(), n.origins[table], n.grains[table]
 	if _, ok := n.expired.Load(table); ok {
-		return model.Policy{Cutoff: math.MaxInt64}
+		policy.Cutoff = math.MaxInt64
 	}
-	return n.policy
+	return policy
 }
+
+func (n *fakeNode) Folder() string { return "cluster/" }
 
 func (n *fakeNode) Overloaded() bool { return n.overloaded }
 
@@ -61,14 +74,34 @@ func (n *fakeNode) Commit(_ context.Context, change model.Change) (model.Positio
 	if n.onCommit != nil {
 		return model.Position{}, n.onCommit(change, func() { n.apply(change) })
 	}
+	return model.Position{}, n.admit(change)
+}
+
+// admit applies a change, unless the log would refuse it.
+func (n *fakeNode) admit(change model.Change) error {
+	if n.Policy("").Wall > change.NotAfter {
+		return model.Refuse(model.Precondition, "late")
+	}
+	for _, file := range change.Add {
+		policy := n.Policy(file.Table)
+		if named := change.Origins[file.Table]; named != "" && policy.Origin != "" && named != policy.Origin {
+			return model.Refuse(model.Precondition, "another origin")
+		}
+		if policy.Door != nil {
+			if _, reason := policy.Door.Closed(file.Span); reason != nil {
+				return model.Refuse(model.Precondition, "closed")
+			}
+		}
+	}
 	n.apply(change)
-	return model.Position{}, nil
+	return nil
 }
 
 func (n *fakeNode) apply(change model.Change) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.index++
+	maps.Copy(n.origins, change.Origins)
 	for _, gone := range change.Remove {
 		n.files = slices.DeleteFunc(n.files, func(f model.File) bool { return f.ID == gone.ID })
 	}
@@ -128,12 +161,16 @@ func (n *fakeNode) land(table string, output model.Output, replaced []model.File
 }
 
 func (n *fakeNode) post(text string) *httptest.ResponseRecorder {
-	return n.serve(httptest.NewRequest(http.MethodPost, "/api/v2/write", strings.NewReader(text)))
+	return n.postTo("/api/v2/write", text)
+}
+
+func (n *fakeNode) postTo(target, text string) *httptest.ResponseRecorder {
+	return n.serve(httptest.NewRequest(http.MethodPost, target, strings.NewReader(text)))
 }
 
 func (n *fakeNode) serve(request *http.Request) *httptest.ResponseRecorder {
 	reply := httptest.NewRecorder()
-	n.ingest.ServeHTTP(reply, request)
+	n.ingest.handler(map[string]*dialect{version1.path: &version1, version2.path: &version2, version3.path: &version3}[request.URL.Path])(reply, request)
 	return reply
 }
 
@@ -180,6 +217,7 @@ func (n *fakeNode) mustRewrite(t failer, files []model.File) {
 // mustRollUp replaces all of one table with the rollup of another.
 func (n *fakeNode) mustRollUp(t failer, task model.RollupTask) {
 	t.Helper()
+	n.grains[task.Into] = task.Window
 	task.Inputs = n.filesOf(task.Table, task.Span)
 	output, err := n.executor.Rollup(context.Background(), n, task)
 	if err != nil {

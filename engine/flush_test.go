@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,12 +23,12 @@ var errLost = errors.New("the reply was lost")
 
 func parsed(t failer, text string) write {
 	t.Helper()
-	parser := points.Parser{Admit: func(string) (int64, error) { return math.MinInt64, nil }}
-	tables, err := parser.Parse([]byte(text))
-	if err != nil {
-		t.Fatalf("%v", err)
+	parser := points.Parser{Precision: time.Nanosecond, Door: func(string) func(int64) error { return func(int64) error { return nil } }}
+	batch := parser.Parse([]byte(text))
+	if batch.Refused > 0 {
+		t.Fatalf("%v", batch.Named)
 	}
-	return write{tables, context.Background(), make(chan error, 1)}
+	return write{tables: batch.Tables, arrived: time.Now().UnixNano(), client: context.Background(), done: make(chan error, 1)}
 }
 
 // postTogether sends the texts during the pause after another flush, and returns their statuses.
@@ -53,7 +54,7 @@ func TestWritesThatArriveTogetherShareOneChange(t *testing.T) {
 	})
 }
 
-func TestRefusedWriteDoesNotFailItsFlush(t *testing.T) {
+func TestLineThatExpiresOnTheWayCostsNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newFakeNode()
 		// The cutoff passes after the engine has checked it.
@@ -68,7 +69,7 @@ func TestRefusedWriteDoesNotFailItsFlush(t *testing.T) {
 			return nil
 		}
 		statuses := postTogether(t, n, "m f=1 1", "m f=2 2\nold f=1 1", "m f=4 3", "m f=8 4")
-		if sum := n.total(t, "m", "f").Sum; fmt.Sprint(statuses) != "[204 422 204 204]" || sum != 13 {
+		if sum := n.total(t, "m", "f").Sum; fmt.Sprint(statuses) != "[204 422 204 204]" || sum != 15 {
 			t.Fatalf("statuses %v, sum %v", statuses, sum)
 		}
 	})
@@ -117,7 +118,7 @@ func TestFailedCommitIsNeitherRepeatedNorCleanedUp(t *testing.T) {
 		(&flusher{n, n, quarterOfCores()}).flush(writes)
 		for _, w := range writes {
 			reply := httptest.NewRecorder()
-			writeError(reply, <-w.done)
+			version2.writeError(reply, <-w.done)
 			status, message, _ := strings.Cut(want, " ")
 			if strconv.Itoa(reply.Code) != status || !strings.Contains(reply.Body.String(), message) || commits != 1 || len(n.objects) != 1 {
 				t.Errorf("%v: %d %s after %d commits, with %d objects", answer, reply.Code, reply.Body, commits, len(n.objects))
@@ -144,18 +145,64 @@ func TestNothingIsCommittedUntilItIsUploaded(t *testing.T) {
 }
 
 func TestWriteWhoseClientHasLeftIsNotSaved(t *testing.T) {
+	for when, arrange := range map[string]func(n *fakeNode, leave func()){
+		"before the flush": func(_ *fakeNode, leave func()) { leave() },
+		"during the upload": func(n *fakeNode, leave func()) {
+			n.onUpload = func(apply func()) error { leave(); apply(); return nil }
+		},
+		"while the commit is held up": func(n *fakeNode, leave func()) {
+			n.onCommit = func(change model.Change, _ func()) error {
+				leave()
+				n.onCommit = nil
+				n.skew.Add(int64(firstLease + time.Second))
+				return n.admit(change)
+			}
+		},
+	} {
+		n, stayed, left := newFakeNode(), parsed(t, "m f=1 1"), parsed(t, "m f=2 2")
+		var leave context.CancelFunc
+		left.client, leave = context.WithCancel(t.Context())
+		arrange(n, leave)
+		(&flusher{n, n, quarterOfCores()}).flush([]write{left, stayed})
+		if sum := n.total(t, "m", "f").Sum; sum != 1 || <-left.done == nil || <-stayed.done != nil {
+			t.Errorf("%s: the sum is %v, or an answer was wrong", when, sum)
+		}
+	}
+}
+
+// The cluster's clock runs on while a writer's machine is suspended, and its own does not.
+func TestWriteIsSavedWithinSecondsOrNever(t *testing.T) {
+	for delay, want := range map[time.Duration]int{3 * time.Second: http.StatusNoContent, 6 * time.Second: http.StatusServiceUnavailable, time.Minute: http.StatusServiceUnavailable} {
+		n := newFakeNode()
+		n.onCommit = func(change model.Change, _ func()) error {
+			n.skew.Add(int64(delay))
+			return n.admit(change)
+		}
+		if reply := n.post("m f=1 1"); reply.Code != want || (len(n.files) == 1) != (want == http.StatusNoContent) {
+			t.Errorf("commits of %v: %d %s, and %d files", delay, reply.Code, reply.Body, len(n.files))
+		}
+	}
+}
+
+// frozen is a door that is closed in some spans. It names the last, which a door is free to do.
+type frozen []model.Span
+
+func (f frozen) Closed(span model.Span) (model.Span, error) {
+	for _, part := range slices.Backward(f) {
+		if part.Overlaps(span) {
+			return part, errors.New("it is frozen")
+		}
+	}
+	return model.Span{}, nil
+}
+
+func TestOnlyTheLinesInAFrozenSpanAreRefused(t *testing.T) {
 	n := newFakeNode()
-	flush := (&flusher{n, n, quarterOfCores()}).flush
-	left, stayed, leaving := parsed(t, "m f=1 1"), parsed(t, "m f=2 2"), parsed(t, "m f=4 3")
-	var leave context.CancelFunc
-	left.client, leave = context.WithCancel(t.Context())
-	leave()
-	flush([]write{left, stayed})
-	leaving.client, leave = context.WithCancel(t.Context())
-	n.onUpload = func(func()) error { leave(); return nil }
-	flush([]write{leaving})
-	if sum := n.total(t, "m", "f").Sum; sum != 2 || <-left.done == nil || <-stayed.done != nil || <-leaving.done == nil {
-		t.Fatalf("the sum is %v, or an answer was wrong", sum)
+	n.policy.Door = frozen{{Min: 10, Max: 19}, {Min: 30, Max: 39}, {Min: 50, Max: 59}}
+	reply := n.post("m f=1 9\nm f=100 10\nm f=2 20\nm f=4 29\nm f=100 39\nm f=8 40\nm f=16 60")
+	if sum := n.total(t, "m", "f").Sum; reply.Code != http.StatusUnprocessableEntity || sum != 31 || len(n.files) != 4 ||
+		!strings.Contains(reply.Body.String(), "line 2: it is frozen; 2 lines were refused (2, 5); saved 5 of 7 lines") {
+		t.Fatalf("%d %s; %d files sum to %v", reply.Code, reply.Body, len(n.files), sum)
 	}
 }
 

@@ -2,15 +2,13 @@ package engine
 
 import (
 	"bytes"
-	"encoding/json"
+	"context"
 	"errors"
 	"io"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/influxdata/line-protocol/v2/lineprotocol"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -25,12 +23,8 @@ const (
 	writePatience = time.Second
 )
 
-var precisions = map[string]lineprotocol.Precision{
-	"": lineprotocol.Nanosecond, "ns": lineprotocol.Nanosecond, "us": lineprotocol.Microsecond,
-	"ms": lineprotocol.Millisecond, "s": lineprotocol.Second,
-}
-
-// ingest serves InfluxDB's write endpoint. A request is saved whole or not at all.
+// ingest serves InfluxDB's write endpoints. Its clients never send a request again after a 4xx, so
+// the good lines of one are saved, together, before the others are named.
 type ingest struct {
 	catalog catalog
 	buffer  *semaphore.Weighted
@@ -43,22 +37,26 @@ func newIngest(c catalog, objects uploader) *ingest {
 	return &ingest{c, semaphore.NewWeighted(bufferBytes), cores, newFlushQueue((&flusher{c, objects, cores}).flush)}
 }
 
-func (in *ingest) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // fails only on a closed connection
-	if err := in.write(r); err != nil {
-		// A client that is still sending would see a reset connection in place of the answer.
-		_, _ = io.CopyN(io.Discard, r.Body, maxBodyBytes)
-		writeError(w, err)
-		return
+func (in *ingest) handler(d *dialect) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // fails only on a closed connection
+		o, err := d.options(r.URL.Query())
+		if err == nil {
+			err = in.write(r, o)
+		}
+		if err != nil {
+			// A client that is still sending would see a reset connection in place of the answer.
+			_, _ = io.CopyN(io.Discard, r.Body, maxBodyBytes)
+			d.writeError(w, err)
+			return
+		}
+		w.WriteHeader(http.StatusNoContent)
 	}
-	w.WriteHeader(http.StatusNoContent)
 }
 
-func (in *ingest) write(r *http.Request) error {
-	precision, ok := precisions[strings.ToLower(r.URL.Query().Get("precision"))]
-	if !ok {
-		return model.Refuse(model.Invalid, "precision %.20q is not one of ns, us, ms and s", r.URL.Query().Get("precision"))
-	}
+var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func (in *ingest) write(r *http.Request, o options) error {
 	if in.catalog.Overloaded() {
 		return model.Refuse(model.Overloaded, "this writer is overloaded")
 	}
@@ -67,71 +65,47 @@ func (in *ingest) write(r *http.Request) error {
 	}
 	held := charge{budget: in.buffer}
 	defer held.release()
-	tables, err := in.parse(r, precision, &held)
-	if err != nil || len(tables) == 0 {
-		return err
-	}
-	return in.queue.save(r.Context(), tables, int(held.bytes))
-}
-
-var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-func (in *ingest) parse(r *http.Request, precision lineprotocol.Precision, held *charge) (map[string]*points.Frame, error) {
 	text := bodyBuffers.Get().(*bytes.Buffer)
 	defer bodyBuffers.Put(text)
 	text.Reset()
-	if err := readBody(r, text, held); err != nil {
-		return nil, err
+	if err := readBody(r, text, &held); err != nil {
+		return err
 	}
-	parser := points.Parser{Precision: precision, Now: time.Now(), Admit: in.admit}
-	waiting, cancel := patience(r.Context(), writePatience)
+	w := write{client: r.Context(), origin: o.origin, bytes: int(held.bytes), arrived: in.catalog.Policy("").Wall}
+	return in.saveLines(w, text.Bytes(), o)
+}
+
+// saveLines reads the text again if the catalog refuses its points. A policy may have changed since
+// they passed the door, and that must cost only the lines which it turns away.
+func (in *ingest) saveLines(w write, text []byte, o options) error {
+	parser := points.Parser{Precision: o.precision, Now: time.Now()}
+	parser.Door = func(table string) func(int64) error { return doorOf(table, in.catalog.Policy(table), o) }
+	var refusal error
+	for tried := -1; ; {
+		batch, err := in.parse(w.client, &parser, text)
+		switch {
+		case err != nil:
+			return err
+		case batch.Refused > 0 && (batch.Taken == 0 || !o.partial):
+			return &linesError{Batch: batch}
+		case batch.Taken == 0:
+			return nil
+		case batch.Refused <= tried:
+			return refusal
+		}
+		w.tables, tried = batch.Tables, batch.Refused
+		refusal = in.queue.save(w)
+		if batch.Reset(); refusal == nil && batch.Refused > 0 {
+			return &linesError{batch, batch.Taken}
+		}
+		if reasonOf(refusal) != model.Precondition {
+			return refusal
+		}
+	}
+}
+
+func (in *ingest) parse(client context.Context, parser *points.Parser, text []byte) (points.Batch, error) {
+	waiting, cancel := patience(client, writePatience)
 	defer cancel()
-	return onCore(waiting, in.cores, func() (map[string]*points.Frame, error) { return parser.Parse(text.Bytes()) })
-}
-
-// admit judges expiry for each request by itself. The catalog judges whole files, so there an
-// expired point would pass or fail by the company that it was flushed in.
-func (in *ingest) admit(table string) (earliest int64, err error) {
-	return in.catalog.Policy(table).Cutoff, model.ValidateTable(table)
-}
-
-// influxError is the body of InfluxDB's errors. Its official clients drop, without telling the
-// caller, an error that says "unable to parse" or "partial write", so no message here does.
-type influxError struct {
-	Code    string `json:"code"`
-	Message string `json:"message"`
-	Line    int    `json:"line,omitempty"`
-}
-
-// writeError answers 429 or 503 if a retry may succeed. Only a 503 can leave the outcome unknown.
-func writeError(w http.ResponseWriter, err error) {
-	status, reply := http.StatusServiceUnavailable, influxError{Code: "unavailable", Message: err.Error()}
-	var reason model.Reason
-	if refusal, ok := errors.AsType[*model.Refusal](err); ok {
-		reason = refusal.Reason
-	}
-	if line, ok := errors.AsType[*points.LineError](err); ok {
-		reason, reply.Line = model.Invalid, line.Line
-		reply.Message += "; nothing was written"
-	}
-	switch {
-	case errors.Is(err, errTooLarge):
-		status, reply.Code = http.StatusRequestEntityTooLarge, "request too large"
-	case errors.Is(err, points.ErrExpired):
-		status, reply.Code = http.StatusUnprocessableEntity, "unprocessable entity"
-	case reason == model.Invalid && !errors.Is(err, errCommitRefused):
-		status, reply.Code = http.StatusBadRequest, "invalid"
-	case reason == model.Overloaded:
-		status, reply.Code = http.StatusTooManyRequests, "too many requests"
-	}
-	if status >= http.StatusTooManyRequests {
-		w.Header().Set("Retry-After", "1")
-	}
-	writeJSON(w, status, reply)
-}
-
-func writeJSON(w http.ResponseWriter, status int, reply any) {
-	w.Header().Set("Content-Type", "application/json; charset=utf-8")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(reply) // fails only if the client has left
+	return onCore(waiting, in.cores, func() (points.Batch, error) { return parser.Parse(text), nil })
 }

@@ -134,11 +134,12 @@ func (w twin) rewrite(t *rapid.T) { w.mustRewrite(t, w.someFiles(t)) }
 
 func (w twin) rollUp(t *rapid.T) {
 	span := model.Span{Min: -8, Max: 7}
-	w.mustRollUp(t, model.RollupTask{Table: "raw", Into: "fine", Window: 2, Span: span})
+	budget := model.Budget{Memory: rapid.SampledFrom([]int64{0, 0, 6000}).Draw(t, "memory")} // the latter takes several passes
+	w.mustRollUp(t, model.RollupTask{Table: "raw", Into: "fine", Window: 2, Span: span, Budget: budget})
 	if files := w.filesOf("fine", span); len(files) > 0 && rapid.Bool().Draw(t, "compact") {
 		w.mustRewrite(t, files)
 	}
-	w.mustRollUp(t, model.RollupTask{Table: "fine", Into: "coarse", Window: 4, Span: span})
+	w.mustRollUp(t, model.RollupTask{Table: "fine", Into: "coarse", Window: 4, Span: span, Budget: budget})
 	w.compare(t, "fine", span, 2)
 	w.compare(t, "coarse", span, 8)
 }
@@ -157,16 +158,16 @@ func (w twin) compare(t *rapid.T, table string, span model.Span, every int64) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	got := map[int64][4]float64{}
+	got := map[int64][5]float64{}
 	for _, row := range rows {
-		got[row.Time.AsTime().UnixNano()] = [4]float64{float64(row.Count), row.Sum, row.Min, row.Max}
+		got[row.Time.AsTime().UnixNano()] = [5]float64{float64(row.Count), row.Sum, row.Min, row.Max, float64(row.Strings)}
 	}
 	if want := w.expect(field, tags, span, every); !maps.Equal(got, want) || len(rows) != len(want) {
 		t.Fatalf("%s of %s:\n got %v\nwant %v", field, table, got, want)
 	}
 }
 
-func (w twin) expect(field string, tags map[string]string, span model.Span, every int64) map[int64][4]float64 {
+func (w twin) expect(field string, tags map[string]string, span model.Span, every int64) map[int64][5]float64 {
 	windows := map[int64][]float64{}
 	for p, value := range w.values {
 		if p.field == field && p.carries(tags) && span.Min <= p.time && p.time <= span.Max {
@@ -174,10 +175,11 @@ func (w twin) expect(field string, tags map[string]string, span model.Span, ever
 			windows[start] = append(windows[start], value)
 		}
 	}
-	rows := map[int64][4]float64{}
+	rows := map[int64][5]float64{}
 	for start, values := range windows {
-		row := [4]float64{float64(len(values))}
+		row := [5]float64{float64(len(values))}
 		numbers := slices.DeleteFunc(values, math.IsNaN)
+		row[4] = float64(len(values) - len(numbers))
 		for _, number := range numbers {
 			row[1], row[2], row[3] = row[1]+number, slices.Min(numbers), slices.Max(numbers)
 		}

@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"maps"
-	"math"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,6 +29,8 @@ const (
 	ObjectGone model.Reason = "object_gone"
 	// ForeignFile says that the range holds a file that the engine did not write and cannot read.
 	ForeignFile model.Reason = "foreign_file"
+	// Inexact says that the answer has an integer that no double holds, and the query did not ask for exact ones.
+	Inexact model.Reason = "inexact"
 )
 
 // queries is the QueryService.
@@ -54,6 +53,7 @@ type query struct {
 	tags      map[string]string
 	// every is zero for one row in all.
 	every time.Duration
+	exact bool
 }
 
 // Query implements api.QueryServiceHandler.
@@ -85,7 +85,7 @@ func (s *queries) serve(ctx context.Context, request *api.QueryRequest) (*api.Qu
 }
 
 func parseQuery(request *api.QueryRequest) (q query, err error) {
-	q = query{field: request.Field, tags: request.Tags, every: request.Every.AsDuration()}
+	q = query{field: request.Field, tags: request.Tags, every: request.Every.AsDuration(), exact: request.Exact}
 	q.selection.Table = request.Table
 	if err := model.ValidateTable(request.Table); err != nil {
 		return q, err
@@ -116,7 +116,9 @@ func (s *queries) answer(ctx context.Context, q query) (*api.QueryResponse, erro
 }
 
 func (s *queries) read(ctx context.Context, q query) (*api.QueryResponse, error) {
-	listing, label, err := s.catalog.Scan(ctx, q.selection, q.freshness)
+	result := newAggregate(q.selection.Span, q.every, s.catalog.Policy(q.selection.Table).Grain)
+	selection := model.Selection{Table: q.selection.Table, Span: result.reach()}
+	listing, label, err := s.catalog.Scan(ctx, selection, q.freshness)
 	if err != nil {
 		return nil, err
 	}
@@ -125,16 +127,17 @@ func (s *queries) read(ctx context.Context, q query) (*api.QueryResponse, error)
 	if err != nil {
 		return nil, err
 	}
-	result := aggregate{every: q.every, earliest: math.MaxInt64, windows: map[int64]*points.Summary{}}
-	reading := scan{
-		open: s.open, files: files, span: q.selection.Span,
-		field: q.field, tags: q.tags, memory: s.memory, visit: result.add,
-	}
+	reading := scan{open: s.open, files: files, span: selection.Span, field: q.field, memory: s.memory, visit: result.add}
+	reading.want = func(row points.Row) bool { return model.Carries(q.tags, row.Series.Tag) }
 	if err := reading.run(ctx); err != nil {
 		return nil, err
 	}
+	rows, err := result.rows(q.exact)
+	if err != nil {
+		return nil, err
+	}
 	label, err = aged(label, time.Since(listed), q.freshness)
-	return &api.QueryResponse{Rows: result.rows(), Read: api.ReadOf(label)}, err
+	return &api.QueryResponse{Rows: rows, Read: api.ReadOf(label), WholeUntil: api.OptionalTimeOf(label.WholeUntil)}, err
 }
 
 func collectReadable(listed iter.Seq[model.File]) (files []model.File, err error) {
@@ -160,45 +163,4 @@ func aged(label model.Read, reading time.Duration, demand model.Freshness) (mode
 		return label, model.Refuse(model.Stale, "after %v of reading the answer is up to %v stale, and maxStaleness is %v", reading, label.Staleness, *demand.MaxStaleness)
 	}
 	return label, nil
-}
-
-// aggregate builds the rows of an answer.
-type aggregate struct {
-	every    time.Duration
-	earliest int64
-	windows  map[int64]*points.Summary
-}
-
-func (a *aggregate) add(frame *points.Frame) error {
-	for _, field := range frame.Fields {
-		for _, cell := range field.Cells {
-			var start int64
-			if at := frame.Rows[cell.Row].Time; a.every > 0 {
-				start = points.WindowStart(at, a.every)
-			} else {
-				a.earliest = min(a.earliest, at)
-			}
-			summary := a.windows[start]
-			if summary == nil {
-				if len(a.windows) == maxQueryRows {
-					return model.Refuse(model.Invalid, "the answer has over %d rows: narrow the time range or raise every", maxQueryRows)
-				}
-				summary = new(points.Summary)
-				a.windows[start] = summary
-			}
-			summary.Add(cell)
-		}
-	}
-	return nil
-}
-
-func (a *aggregate) rows() (rows []*api.Row) {
-	for _, start := range slices.Sorted(maps.Keys(a.windows)) {
-		s := a.windows[start]
-		if a.every == 0 {
-			start = a.earliest
-		}
-		rows = append(rows, &api.Row{Time: api.TimeOf(start), Count: s.Count, Sum: s.Sum, Min: s.Min, Max: s.Max})
-	}
-	return rows
 }

@@ -2,14 +2,20 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"math/big"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"pgregory.net/rapid"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -21,11 +27,12 @@ func TestQueryFailsWholeOnAFileThatItCannotRead(t *testing.T) {
 		"gone from the bucket": func(n *fakeNode, file *model.File) { delete(n.objects, file.Key) },
 		"did not write":        func(_ *fakeNode, file *model.File) { file.Meta = nil },
 		"unexpected EOF":       func(n *fakeNode, file *model.File) { n.objects[file.Key] = n.objects[file.Key][:9] },
-		"format version is 3": func(n *fakeNode, file *model.File) {
-			n.objects[file.Key] = bytes.Replace(n.objects[file.Key], []byte(`"version":1`), []byte(`"version":3`), 1)
-		},
-		"checksum": func(n *fakeNode, file *model.File) {
+		"fails its checksum": func(n *fakeNode, file *model.File) {
 			n.objects[file.Key] = bytes.Replace(n.objects[file.Key], []byte("marker"), []byte("market"), 1)
+		},
+		"format version is 4": func(n *fakeNode, file *model.File) {
+			n.objects[file.Key] = bytes.Replace(released(t, "fresh"), []byte(`"version":1`), []byte(`"version":4`), 1)
+			file.Bytes = uint64(len(n.objects[file.Key]))
 		},
 	} {
 		n := newFakeNode()
@@ -60,6 +67,77 @@ func TestBadQueriesAreRefused(t *testing.T) {
 		if _, err := n.query(request); connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s: %v", cause, err)
 		}
+	}
+}
+
+func TestAQueryThatCutsARollupsWindowIsRefused(t *testing.T) {
+	n := newFakeNode()
+	n.mustWrite(t, "m f=1 100\nm f=1 109\nm f=1 110\nm f=1 125")
+	n.mustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: 10, Span: model.AllTime()})
+	for _, c := range []struct {
+		from, to, every int64
+		want            string
+	}{
+		{100, 129, 10, "[2 1 1]"}, {100, 129, 20, "[3 1]"}, {110, 119, 0, "[1]"},
+		{95, 135, 0, "[4]"}, // the windows that it cuts are empty
+		{101, 129, 0, "cuts this rollup's window"}, {100, 120, 0, "cuts this rollup's window"}, {111, 112, 0, "cuts this rollup's window"},
+		{100, 129, 15, "every is 15ns"}, {100, 129, 5, "every is 5ns"},
+	} {
+		rows, err := n.query(&api.QueryRequest{Table: "r", Field: "f", MinTime: api.TimeOf(c.from), MaxTime: api.TimeOf(c.to), Every: durationpb.New(time.Duration(c.every))})
+		var counts []uint64
+		for _, row := range rows {
+			counts = append(counts, row.Count)
+		}
+		if got := fmt.Sprint(counts, err); !strings.Contains(got, c.want) {
+			t.Errorf("%v: %s", c, got)
+		}
+	}
+}
+
+func TestIntegersAreExactOrRefusedInEveryTier(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		n, text := newFakeNode(), "m f=\"N/A\" 0\n"
+		var values []*big.Int
+		sum := new(big.Int)
+		for i := range rapid.IntRange(1, 8).Draw(t, "points") {
+			value, suffix := big.NewInt(rapid.Int64().Draw(t, "integer")), "i"
+			if rapid.Bool().Draw(t, "unsigned") {
+				value, suffix = new(big.Int).SetUint64(rapid.Uint64().Draw(t, "value")), "u"
+			}
+			values, text = append(values, value), text+fmt.Sprintf("m,t=%d f=%v%s %d\n", i%2, value, suffix, i+1)
+			sum.Add(sum, value)
+		}
+		n.mustWrite(t, text)
+		n.mustRollUp(t, model.RollupTask{Table: "m", Into: "fine", Window: 4, Span: model.AllTime()})
+		n.mustRewrite(t, n.filesOf("fine", model.AllTime()))
+		n.mustRollUp(t, model.RollupTask{Table: "fine", Into: "coarse", Window: 8, Span: model.AllTime()})
+		want := fmt.Sprint(sum, slices.MinFunc(values, (*big.Int).Cmp), slices.MaxFunc(values, (*big.Int).Cmp))
+		for _, table := range []string{"m", "fine", "coarse"} {
+			rows, err := n.query(&api.QueryRequest{Table: table, Field: "f"})
+			if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == Inexact {
+				if rows, err = n.query(&api.QueryRequest{Table: table, Field: "f", Exact: true}); err == nil && rows[0].ExactSum+rows[0].ExactMin+rows[0].ExactMax == "" {
+					t.Fatalf("%s: %v was refused", table, rows)
+				}
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			full := func(exact string, near float64) string { return cmp.Or(exact, strconv.FormatFloat(near, 'f', 0, 64)) }
+			r := rows[0]
+			if got := full(r.ExactSum, r.Sum) + " " + full(r.ExactMin, r.Min) + " " + full(r.ExactMax, r.Max); got != want || r.Strings != 1 || r.Count != uint64(len(values)+1) {
+				t.Fatalf("%s: %v, want %s", table, r, want)
+			}
+		}
+	})
+}
+
+func TestLargeFloatsAreNotTakenForIntegers(t *testing.T) {
+	n := newFakeNode()
+	n.mustWrite(t, "m f=1e18,g=1e308 1\nm f=1,g=1e308 11")
+	n.mustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: 10, Span: model.AllTime()})
+	if f, g := n.total(t, "r", "f"), n.total(t, "r", "g"); f.Sum != 1e18 || !math.IsInf(g.Sum, 1) {
+		t.Fatal(f, g)
 	}
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -17,14 +18,20 @@ const (
 	flushBytes = 16 << 20
 )
 
-// write is one request's points, by table.
+// write is one request's points.
 type write struct {
 	tables map[string]*points.Frame
-	client context.Context
-	done   chan error
+	origin origin
+	bytes  int
+	// arrived is by the cluster's clock.
+	arrived int64
+	client  context.Context
+	done    chan error
 }
 
-func (w write) wanted() bool { return w.client.Err() == nil }
+func (w write) abandoned() bool { return w.client.Err() != nil }
+
+func byArrival(a, b write) int { return cmp.Compare(a.arrived, b.arrived) }
 
 // flushQueue groups the writes that arrive close together. Flushes may overlap and land in any
 // order: none of their writes has been answered, so no client can tell which came first.
@@ -44,11 +51,11 @@ func newFlushQueue(flush func([]write)) *flushQueue {
 
 // save returns the outcome of the flush that takes the write. It waits for that even after the
 // client has left, because the points take memory until then.
-func (q *flushQueue) save(client context.Context, tables map[string]*points.Frame, bytes int) error {
-	w := write{tables, client, make(chan error, 1)}
+func (q *flushQueue) save(w write) error {
+	w.done = make(chan error, 1)
 	q.mu.Lock()
-	q.writes, q.bytes = append(q.writes, w), q.bytes+bytes
-	for table := range tables {
+	q.writes, q.bytes = append(q.writes, w), q.bytes+w.bytes
+	for table := range w.tables {
 		q.tables[table] = true
 	}
 	if !q.pausing {
@@ -57,11 +64,7 @@ func (q *flushQueue) save(client context.Context, tables map[string]*points.Fram
 		q.start()
 	}
 	q.mu.Unlock()
-	err := <-w.done
-	for _, frame := range tables {
-		frame.Reset()
-	}
-	return err
+	return <-w.done
 }
 
 // startAndPause needs the lock.

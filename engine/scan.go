@@ -12,12 +12,22 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// readAhead is how many files a scan opens ahead of need, to hide the bucket's latency.
-	readAhead = 32
-	// maxSplits ends the halving of a pass when single rows are what fills the memory.
-	maxSplits = 16
-)
+// maxSplits ends the halving of a share when single rows are what fills the memory.
+const maxSplits = 16
+
+// share is the rows whose hash of series and time ends in the given bits. The zero value is all.
+type share struct {
+	splits uint
+	bits   uint64
+}
+
+func (s share) halves() (first, second share) {
+	return share{s.splits + 1, s.bits}, share{s.splits + 1, s.bits | 1<<s.splits}
+}
+
+func (s share) holds(seed maphash.Seed, series points.Series, time int64) bool {
+	return s.splits == 0 || maphash.Comparable(seed, points.Row{Series: series, Time: time})&(1<<s.splits-1) == s.bits
+}
 
 // scanMemory sizes a scan's frames, in bytes.
 type scanMemory struct {
@@ -45,9 +55,14 @@ type scan struct {
 	files []model.File
 	span  model.Span
 	// field is empty for every field.
-	field  string
-	tags   map[string]string
+	field string
+	// want picks rows by their series and time. It is nil for every row.
+	want   func(points.Row) bool
 	memory scanMemory
+	// emptyRows also hands on the rows that have no cell left, for a caller that counts rows.
+	emptyRows bool
+	// opened, if set, is shown each file.
+	opened func(*parquetfile.Reader)
 	// visit must not keep the frame.
 	visit func(*points.Frame) error
 
@@ -58,11 +73,10 @@ type scan struct {
 	held points.Frame
 }
 
-// pass is one sweep, over the points in span whose hash ends in the given bits.
+// pass is one sweep, over a share of the points in span.
 type pass struct {
-	span   model.Span
-	splits uint
-	bits   uint64
+	span model.Span
+	share
 }
 
 // rowGroup is a part of a file that a sweep has yet to decode.
@@ -98,6 +112,9 @@ func (s *scan) sweep(ctx context.Context, p *pass) error {
 			if err != nil {
 				return err
 			}
+			if s.opened != nil {
+				s.opened(reader)
+			}
 			groups, files = withGroupsOf(groups, &files[0], reader, p.span), files[1:]
 			continue
 		}
@@ -128,11 +145,8 @@ func withGroupsOf(groups []rowGroup, file *model.File, reader *parquetfile.Reade
 }
 
 func (s *scan) decode(ctx context.Context, p *pass, g rowGroup) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
 	filter := parquetfile.Filter{Field: s.field, Version: g.file.Index, Keep: func(row points.Row) bool {
-		return s.inPass(p, row) && model.Carries(s.tags, row.Series.Tag) && !g.file.Hides(row.Time, row.Series.Tag)
+		return s.inPass(p, row) && (s.want == nil || s.want(row)) && !g.file.Hides(row.Time, row.Series.Tag)
 	}}
 	if err := s.decoder.Decode(ctx, g.reader, g.number, filter, &s.held); err != nil {
 		return fmt.Errorf("reading %s: %w", g.file.Key, err)
@@ -142,6 +156,10 @@ func (s *scan) decode(ctx context.Context, p *pass, g rowGroup) error {
 
 // settle hands on the rows before a time, which no row group that is still to come can hold.
 func (s *scan) settle(p *pass, before int64) error {
+	if s.held.OnlySummaries() { // which nothing overwrites
+		defer s.held.Reset()
+		return s.visit(&s.held)
+	}
 	var final points.Frame
 	defer final.Reset()
 	s.held.DropOverwritten()
@@ -155,15 +173,19 @@ func (s *scan) settle(p *pass, before int64) error {
 // split leaves half of the pass's points, from a time on, to a later pass.
 func (s *scan) split(p *pass, from int64) {
 	p.span.Min = max(p.span.Min, from)
-	s.passes = append(s.passes, pass{p.span, p.splits + 1, p.bits | 1<<p.splits})
-	p.splits++
+	first, second := p.halves()
+	p.share, s.passes = first, append(s.passes, pass{p.span, second})
 	s.keep(func(row points.Row) bool { return s.inPass(p, row) }, nil)
 }
 
 // keep goes on holding the chosen rows, and moves the others to a frame unless that is nil.
 func (s *scan) keep(chosen func(points.Row) bool, others *points.Frame) {
 	var kept points.Frame
-	s.held.Scatter(func(row points.Row) *points.Frame {
+	scatter := s.held.Scatter
+	if s.emptyRows {
+		scatter = s.held.ScatterAll
+	}
+	scatter(func(row points.Row) *points.Frame {
 		if chosen(row) {
 			return &kept
 		}
@@ -174,28 +196,5 @@ func (s *scan) keep(chosen func(points.Row) bool, others *points.Frame) {
 }
 
 func (s *scan) inPass(p *pass, row points.Row) bool {
-	row.Version = 0
-	return p.span.Holds(row.Time) && (p.splits == 0 || maphash.Comparable(s.seed, row)&(1<<p.splits-1) == p.bits)
-}
-
-// openAhead returns a function that opens the files in turn.
-func openAhead(ctx context.Context, open opener, files []model.File) (next func() (*parquetfile.Reader, error)) {
-	type opened struct {
-		reader *parquetfile.Reader
-		err    error
-	}
-	var started []chan opened
-	return func() (*parquetfile.Reader, error) {
-		for ; len(files) > 0 && len(started) < readAhead; files = files[1:] {
-			file, result := files[0], make(chan opened, 1)
-			started = append(started, result)
-			go func() {
-				reader, err := open(ctx, file)
-				result <- opened{reader, err}
-			}()
-		}
-		result := <-started[0]
-		started = started[1:]
-		return result.reader, result.err
-	}
+	return p.span.Holds(row.Time) && p.holds(s.seed, row.Series, row.Time)
 }

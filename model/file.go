@@ -84,6 +84,12 @@ type Change struct {
 	Add []File
 	// Remove holds files as they were listed.
 	Remove []File
+
+	// NotAfter, unless zero, is the latest reading of Policy.Wall at which the change may be applied.
+	NotAfter int64
+	// Origins says, by table, where the added rows come from. A table keeps the first origin that it is
+	// given, and refuses a change that names another. Below level 3 this and NotAfter are left out.
+	Origins map[string]string
 }
 
 // Position is a place in the log.

@@ -7,10 +7,27 @@ type Policy struct {
 	// Cutoff is the earliest time that has not expired, or math.MinInt64. A file that ends before
 	// it is refused.
 	Cutoff int64
-	// Window is the table's rollup window, or zero. Adding a file makes each window that it spans
-	// due again.
+	// Window is the narrowest window of the table's rollups, or zero. Adding a file makes each window
+	// that it spans due again.
 	Window time.Duration
+	// Grain is the window of the rollup that fills the table, or zero if it holds raw rows.
+	Grain time.Duration
+	// StripeTag is the tag by which to spread the table's series over files, if one has been chosen.
+	StripeTag string
+	// Door knows where else a write is refused. It is nil if the node has no state.
+	Door Door
+	// Origin is what a change has named for the table, or empty.
+	Origin string
 	// Stale is set while the node is too far behind to know the policies, as when it has just
 	// started. A write that it took then might hold expired rows, which no rollup would count.
 	Stale bool
+	// Wall is the cluster's clock in Unix nanoseconds, as far as the node has heard. Change.NotAfter goes by it.
+	Wall int64
+}
+
+// Door tells which times a table takes no write for, since a rollup could not count it.
+type Door interface {
+	// Closed returns a part of the span that is closed, and why. The reason is nil if none is. A
+	// file that overlaps such a part is refused, even if it has no row there.
+	Closed(Span) (part Span, reason error)
 }

@@ -60,15 +60,16 @@ type Rewritten struct {
 }
 
 // Check returns an error unless the account explains why the outputs have so many rows. Without an
-// account, it can only tell that rows which nothing hides have not all vanished.
+// account, or if an input states no rows, it can only tell that rows which nothing hides have not all vanished.
 func (r Rewritten) Check(inputs []File, outputs []Output) error {
 	var read, written uint64
 	var hiding bool
+	counted := !r.Uncounted
 	for i := range outputs {
 		written += outputs[i].Rows
 	}
 	for i := range inputs {
-		read += inputs[i].Rows
+		read, counted = read+inputs[i].Rows, counted && inputs[i].Rows > 0
 		hiding = hiding || len(inputs[i].PendingDeletes)+len(inputs[i].Expired) > 0
 	}
 	hidden := r.Expired
@@ -80,7 +81,7 @@ func (r Rewritten) Check(inputs []File, outputs []Output) error {
 		return nil
 	case !hiding && (hidden > 0 || read > 0 && len(outputs) == 0):
 		return fmt.Errorf("a rewrite kept %d of %d rows, of which no delete or expiry hides any", written, read)
-	case !r.Uncounted && read != written+hidden+r.Merged:
+	case counted && read != written+hidden+r.Merged:
 		return fmt.Errorf("a rewrite's rows do not add up: its inputs have %d, but it wrote %d, hid %d and merged %d", read, written, hidden, r.Merged)
 	}
 	return nil

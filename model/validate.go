@@ -15,8 +15,9 @@ const (
 	MaxTableBytes = 255
 	MaxShardBytes = 255
 	// MaxKeyBytes leaves room for the bucket prefix within the 1,024 bytes of an S3 key.
-	MaxKeyBytes  = 768
-	MaxMetaBytes = 1024
+	MaxKeyBytes    = 768
+	MaxMetaBytes   = 1024
+	MaxOriginBytes = 1024
 	// MaxChangeFiles bounds the files that one change adds and, separately, those it removes.
 	MaxChangeFiles = 20_000
 )

@@ -39,6 +39,13 @@ type Inspector interface {
 	Inspect(ctx context.Context, objects Objects, file File) error
 }
 
+// Describer is an Executor that can tell what an object holds when no catalog lists it, so that
+// what a restore has dropped can be taken back.
+type Describer interface {
+	// Describe returns a *Refusal unless the object is a sound file of raw rows, and names its table.
+	Describe(ctx context.Context, objects Objects, key string, size int64) (File, error)
+}
+
 // ErrNoObject says that a key is not in the bucket.
 var ErrNoObject = errors.New("no such object")
 

@@ -3,9 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
+	"math"
+	"strconv"
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine"
 )
 
 type queryCommand struct {
@@ -22,20 +25,46 @@ func (c *queryCommand) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	answer, err := call(ctx, s, s.Query.Query, &api.QueryRequest{
+	request := &api.QueryRequest{
 		Table: c.Table, Field: c.Field, Tags: tags, Every: optionalDuration(c.Every),
 		MinTime: optionalTime(c.From), MaxTime: optionalTime(c.To),
 		Linearizable: c.Linearizable, MinIndex: c.MinIndex, MaxStaleness: optionalDuration(c.MaxStaleness),
-	})
+	}
+	answer, err := call(ctx, s, s.Query.Query, request)
+	// A node of an earlier release does not know the option, so it is sent only to one that asks for it.
+	if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == engine.Inexact {
+		request.Exact = true
+		answer, err = call(ctx, s, s.Query.Query, request)
+	}
 	if err != nil {
 		return err
 	}
 	return s.show(answer, func() {
 		rows := newTable(s.Out, "TIME", "COUNT", "SUM", "MIN", "MAX", "MEAN")
 		for _, r := range answer.Rows {
-			rows.row(r.Time.AsTime(), r.Count, r.Sum, r.Min, r.Max, r.Sum/float64(r.Count))
+			rows.row(cellsOfRow(r)...)
 		}
 		rows.flush()
 		fmt.Fprintf(s.Err, "%s (%s)\n", count(len(answer.Rows), "row"), describeRead(answer.Read.Model()))
 	})
+}
+
+// cellsOfRow leaves strings out of all but the count.
+func cellsOfRow(r *api.Row) []any {
+	numbers := r.Count - r.Strings
+	if numbers == 0 {
+		return []any{r.Time.AsTime(), r.Count, "", "", "", ""}
+	}
+	return []any{r.Time.AsTime(), r.Count, inFull(r.Sum, r.ExactSum), inFull(r.Min, r.ExactMin), inFull(r.Max, r.ExactMax), r.Sum / float64(numbers)}
+}
+
+// inFull shows every digit of what may be an integer, where a table would round it.
+func inFull(value float64, exact string) any {
+	switch {
+	case exact != "":
+		return exact
+	case value == math.Trunc(value) && math.Abs(value) < 0x1p105:
+		return strconv.FormatFloat(value, 'f', 0, 64)
+	}
+	return value
 }

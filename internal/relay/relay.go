@@ -1,6 +1,6 @@
-// Package relay gets a change from a reader or compactor to a writer, in a cluster with credentials.
+// Package relay gets a change from a reader or compactor to a writer, where the log's own link cannot.
 //
-// A change that comes with a token is passed on with it. The writer checks the token as if the caller
+// With credentials, a change that comes with a token is passed on with it. The writer checks the token as if the caller
 // had come to it, so it takes nothing on this node's word. The holder of a certificate is told where
 // the writers are.
 package relay
@@ -42,6 +42,10 @@ type Relay struct {
 
 // New returns the relay of a node that has credentials.
 func New(node *service.Service, credentials *identity.Credentials) *Relay {
+	return &Relay{node, credentials, &http.Client{Transport: transportToWriters(credentials)}}
+}
+
+func transportToWriters(credentials *identity.Credentials) *http.Transport {
 	config := credentials.ClientTLS()
 	// Another reader may have taken a dead writer's address, and must not be given the token.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -51,7 +55,7 @@ func New(node *service.Service, credentials *identity.Credentials) *Relay {
 		}
 		return err
 	}
-	return &Relay{node, credentials, &http.Client{Transport: rpc.NewTransport(config)}}
+	return rpc.NewTransport(config)
 }
 
 // Commit saves a change of the program that embeds the node, with the token beside the node's certificate.
@@ -98,21 +102,25 @@ func (r *Relay) Intercept(next connect.UnaryFunc) connect.UnaryFunc {
 func (r *Relay) NameWriters(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		if req.Header.Get("Authorization") == "" && rpc.Changes(req.URL.Path) {
-			var addresses []string
-			for _, writer := range r.writers() {
-				addresses = append(addresses, writer.Address)
-			}
-			slices.Sort(addresses) // the same on every node, whoever leads
-			w.Header().Set(rpc.WritersHeader, strings.Join(addresses, ","))
+			nameWriters(w, r.node)
 		}
 		next.ServeHTTP(w, req)
 	})
 }
 
-// writers returns the voters, the leader first.
-func (r *Relay) writers() []roster.Member {
-	leader := r.node.Status().Leader
-	writers := slices.DeleteFunc(r.node.Replica().Roster().Writers(), func(m roster.Member) bool { return !m.Votes() })
+func nameWriters(w http.ResponseWriter, node *service.Service) {
+	var addresses []string
+	for _, writer := range writersOf(node) {
+		addresses = append(addresses, writer.Address)
+	}
+	slices.Sort(addresses) // the same on every node, whoever leads
+	w.Header().Set(rpc.WritersHeader, strings.Join(addresses, ","))
+}
+
+// writersOf returns the voters, the leader first.
+func writersOf(node *service.Service) []roster.Member {
+	leader := node.Status().Leader
+	writers := slices.DeleteFunc(node.Replica().Roster().Writers(), func(m roster.Member) bool { return !m.Votes() })
 	if i := slices.IndexFunc(writers, func(m roster.Member) bool { return m.Name == leader }); i > 0 {
 		writers[0], writers[i] = writers[i], writers[0]
 	}
@@ -121,7 +129,7 @@ func (r *Relay) writers() []roster.Member {
 
 // call tries each writer at most once. Further retries are the caller's.
 func (r *Relay) call(ctx context.Context, authorization, procedure string, request, response proto.Message) error {
-	writers := r.writers()
+	writers := writersOf(r.node)
 	if len(writers) == 0 {
 		return model.Refuse(model.NoMajority, "this node knows of no writer yet: %s", r.node.Waiting())
 	}

@@ -18,9 +18,15 @@ import (
 type Filter struct {
 	// Field is empty to pick every field.
 	Field string
+	// NoCells fetches no field, for a caller that only looks at the rows in Keep.
+	NoCells bool
 	// Version is given to rows that do not store their own.
 	Version uint64
 	Keep    func(points.Row) bool
+}
+
+func (f Filter) wants(c column) bool {
+	return !c.holdsCells() || !f.NoCells && (c == cellsColumn || f.Field == "" || c.Name == f.Field)
 }
 
 // Decoder holds the memory that decoding reuses. The zero value is ready.
@@ -42,8 +48,11 @@ type tagColumn struct {
 
 // Decode appends the chosen points of a row group to the frame. After an error the frame is useless.
 func (d *Decoder) Decode(ctx context.Context, r *Reader, group int, filter Filter, frame *points.Frame) (err error) {
-	wanted := func(c column) bool { return c.kind() == 0 || filter.Field == "" || c.Name == filter.Field }
-	if !slices.ContainsFunc(r.columns, func(c column) bool { return c.holdsCells() && wanted(c) }) {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	wanted := filter.wants
+	if !filter.NoCells && !slices.ContainsFunc(r.columns, func(c column) bool { return c.holdsCells() && wanted(c) }) {
 		return nil
 	}
 	g := r.groups[group]

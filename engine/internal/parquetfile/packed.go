@@ -14,7 +14,10 @@ import (
 // with fresh names give it more columns than a file can have. Its rollup could then never land. So
 // such a file is packed: one column holds each row's series, and another all of its cells.
 const (
-	packedVersion = 2
+	// maxSlots bounds rows times columns, which is what encoding costs however few are filled, unless
+	// one slot in sparseSlots is.
+	maxSlots    = 1 << 27
+	sparseSlots = 16
 
 	seriesRole = "series"
 	// A value of cellsRole is, for each cell: its field's name as counted bytes, its kind, and then
@@ -24,10 +27,10 @@ const (
 
 var seriesColumn, cellsColumn = column{"_series", seriesRole}, column{"_cells", cellsRole}
 
-// Fit returns the schema, packed if it is too wide or includes a packed file. The first release
-// cannot read a packed file.
-func (s Schema) Fit() Schema {
-	if len(s) <= maxColumns && !s[cellsColumn] {
+// Fit returns the schema for so many rows and cells: packed if it is too wide or too sparse, or
+// includes a packed file. The first release cannot read a packed file.
+func (s Schema) Fit(rows, cells uint64) Schema {
+	if len(s) <= maxColumns && rows*uint64(len(s)) <= max(maxSlots, sparseSlots*cells) && !s[cellsColumn] {
 		return s
 	}
 	packed := Schema{seriesColumn: true, cellsColumn: true}
@@ -37,13 +40,6 @@ func (s Schema) Fit() Schema {
 		}
 	}
 	return packed
-}
-
-func (s Schema) version() int {
-	if s[cellsColumn] {
-		return packedVersion
-	}
-	return FormatVersion
 }
 
 func packCells(values []parquet.Value, frame *points.Frame, positions []uint32) {

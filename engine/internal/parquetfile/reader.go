@@ -1,32 +1,21 @@
 package parquetfile
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"slices"
 
 	"github.com/parquet-go/parquet-go"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// tailBytes are fetched on opening. They hold the footer, and the whole of a small file.
-	tailBytes       = 512 << 10
-	parallelFetches = 8
-)
-
-// Fetch reads a range of an object.
-type Fetch func(ctx context.Context, offset, length int64) ([]byte, error)
-
 // Reader reads a file, fetching only the columns and row groups that are asked for.
 type Reader struct {
-	fetch   Fetch
-	tail    extent
+	object  object
+	table   string
 	columns []column
 	groups  []rowGroup
 }
@@ -39,46 +28,60 @@ type rowGroup struct {
 
 type chunk struct {
 	*parquet.FileColumnChunk
-	offset, length int64
-}
-
-// extent is a fetched range of the object, addressed by the object's own offsets.
-type extent struct {
-	offset int64
-	data   []byte
-}
-
-func (e extent) ReadAt(p []byte, offset int64) (int, error) {
-	return bytes.NewReader(e.data).ReadAt(p, offset-e.offset)
-}
-
-// readerAt serves the library while it reads the footer, which may be longer than the tail.
-type readerAt func(offset, length int64) (extent, error)
-
-func (read readerAt) ReadAt(p []byte, offset int64) (int, error) {
-	e, err := read(offset, int64(len(p)))
-	if err != nil {
-		return 0, err
-	}
-	return e.ReadAt(p, offset)
+	bytes byteRange
 }
 
 // Open reads the footer of an object of the given size.
 func Open(ctx context.Context, fetch Fetch, size int64) (_ *Reader, err error) {
-	r := &Reader{fetch: fetch, tail: extent{offset: size}}
-	if r.tail, err = r.extent(ctx, max(0, size-tailBytes), min(size, tailBytes)); err != nil {
+	r := new(Reader)
+	if r.object, err = openObject(ctx, fetch, size); err != nil {
 		return nil, err
 	}
-	source := readerAt(func(offset, length int64) (extent, error) { return r.extent(ctx, offset, length) })
 	defer recoverDamage(&err)
-	file, err := parquet.OpenFile(source, size,
+	file, err := parquet.OpenFile(&r.object.tail, size,
 		parquet.SkipMagicBytes(true), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
 	if err != nil {
 		return nil, err
 	}
-	if r.columns, err = columnsOf(file); err != nil {
+	l, err := layoutOf(file)
+	if err != nil {
 		return nil, err
 	}
+	r.table, r.columns = l.Table, l.Columns
+	if r.groups, err = groupsOf(file); err != nil {
+		return nil, err
+	}
+	switch {
+	case r.object.seal.length > 0:
+	case l.Sealed:
+		return nil, errors.New("the file is damaged: its seal is gone")
+	default:
+		if _, err := r.object.from(ctx, file.Metadata().RowGroups[0].Columns[0].ColumnIndexOffset); err != nil {
+			return nil, err
+		}
+		if err := r.crossCheck(file); err != nil {
+			return nil, fmt.Errorf("the file is damaged: %w", err)
+		}
+	}
+	return r, nil
+}
+
+func layoutOf(file *parquet.File) (l layout, err error) {
+	footer, _ := file.Lookup(footerKey)
+	if err := json.Unmarshal([]byte(footer), &l); err != nil {
+		return l, fmt.Errorf("reading the footer's %q key: %w", footerKey, err)
+	}
+	if l.Version < plainVersion || l.Version > exactVersion {
+		return l, fmt.Errorf("the format version is %d, and this build reads only %d to %d", l.Version, plainVersion, exactVersion)
+	}
+	if len(l.Columns) != len(file.Root().Columns()) || len(l.Columns) == 0 || l.Columns[0].Role != timeRole ||
+		slices.ContainsFunc(l.Columns, func(c column) bool { return !c.known() }) {
+		return l, fmt.Errorf("the footer's %q key does not match the schema", footerKey)
+	}
+	return l, nil
+}
+
+func groupsOf(file *parquet.File) (groups []rowGroup, err error) {
 	for i, group := range file.RowGroups() {
 		g := rowGroup{rows: int(group.NumRows())}
 		for j, c := range group.ColumnChunks() {
@@ -87,31 +90,16 @@ func Open(ctx context.Context, fetch Fetch, size int64) (_ *Reader, err error) {
 			if meta.DictionaryPageOffset != 0 {
 				offset = meta.DictionaryPageOffset
 			}
-			g.chunks = append(g.chunks, chunk{c.(*parquet.FileColumnChunk), offset, meta.TotalCompressedSize})
+			g.chunks = append(g.chunks, chunk{c.(*parquet.FileColumnChunk), byteRange{offset, offset + meta.TotalCompressedSize}})
 		}
 		first, last, ok := g.chunks[0].Bounds()
 		if !ok {
 			return nil, errors.New("a row group has no bounds on its time")
 		}
 		g.span = model.Span{Min: first.Int64(), Max: last.Int64()}
-		r.groups = append(r.groups, g)
+		groups = append(groups, g)
 	}
-	return r, nil
-}
-
-func columnsOf(file *parquet.File) ([]column, error) {
-	footer, _ := file.Lookup(footerKey)
-	var l layout
-	if err := json.Unmarshal([]byte(footer), &l); err != nil {
-		return nil, fmt.Errorf("reading the footer's %q key: %w", footerKey, err)
-	}
-	if l.Version != FormatVersion && l.Version != packedVersion {
-		return nil, fmt.Errorf("the format version is %d, and this build reads only %d and %d", l.Version, FormatVersion, packedVersion)
-	}
-	if len(l.Columns) != len(file.Root().Columns()) || len(l.Columns) == 0 || l.Columns[0].Role != timeRole {
-		return nil, fmt.Errorf("the footer's %q key does not match the schema", footerKey)
-	}
-	return l.Columns, nil
+	return groups, nil
 }
 
 // Spans returns the span of each row group.
@@ -123,38 +111,54 @@ func (r *Reader) Spans() []model.Span {
 	return spans
 }
 
-func (r *Reader) extent(ctx context.Context, offset, length int64) (extent, error) {
-	if offset >= r.tail.offset {
-		return r.tail, nil
+// Rows returns the number of rows that are stored.
+func (r *Reader) Rows() (rows uint64) {
+	for _, group := range r.groups {
+		rows += uint64(group.rows)
 	}
-	data, err := r.fetch(ctx, offset, length)
-	if err == nil && int64(len(data)) != length {
-		err = io.ErrUnexpectedEOF
+	return rows
+}
+
+// Slots returns rows times columns, which the file's cells cannot exceed unless it is packed.
+func (r *Reader) Slots() uint64 { return r.Rows() * uint64(len(r.columns)) }
+
+// Table returns the table that the file was written for, or nothing if it does not say.
+func (r *Reader) Table() string { return r.table }
+
+// MaySummarise reports whether the file is a rollup's, or is packed and so does not say.
+func (r *Reader) MaySummarise() bool {
+	return slices.ContainsFunc(r.columns, func(c column) bool { return c == cellsColumn || c.kind().Summarises() })
+}
+
+// Has reports whether the file has a column for a tag, and one for a field, of that name.
+func (r *Reader) Has(name string) (tag, field bool) {
+	for _, c := range r.columns {
+		if c.Name == name {
+			tag, field = tag || c.Role == tagRole, field || c.kind() != 0
+		}
 	}
-	return extent{offset, data}, err
+	return tag, field
 }
 
 // fetchChunks returns, by column, the bytes of the wanted columns of a row group.
 func (r *Reader) fetchChunks(ctx context.Context, group rowGroup, wanted func(column) bool) ([]extent, error) {
-	extents := make([]extent, len(r.columns))
-	fetches, ctx := errgroup.WithContext(ctx)
-	fetches.SetLimit(parallelFetches)
-	for i, c := range group.chunks {
-		switch {
-		case !wanted(r.columns[i]):
-		case c.offset >= r.tail.offset:
-			extents[i] = r.tail
-		default:
-			fetches.Go(func() (err error) {
-				extents[i], err = r.extent(ctx, c.offset, c.length)
-				return err
-			})
+	var ranges []byteRange
+	for i, c := range r.columns {
+		if wanted(c) {
+			ranges = append(ranges, group.chunks[i].bytes)
 		}
 	}
-	return extents, fetches.Wait()
+	fetched, err := r.object.getAll(ctx, ranges)
+	extents := make([]extent, len(r.columns))
+	for i, c := range r.columns {
+		if wanted(c) {
+			extents[i], fetched = fetched[0], fetched[1:]
+		}
+	}
+	return extents, err
 }
 
-// recoverDamage keeps a damaged footer, which has no checksum, from ending the process.
+// recoverDamage keeps damage to a file that has no seal from ending the process.
 func recoverDamage(err *error) {
 	if cause := recover(); cause != nil {
 		*err = fmt.Errorf("the file is damaged: %v", cause)

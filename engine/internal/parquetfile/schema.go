@@ -2,7 +2,8 @@
 // "time" column, a column for each tag and a column for each field.
 //
 // A row group is sorted by series and time, and holds each point once. The footer's "keelson" key
-// gives the format version and says which columns are tags.
+// gives the format version and says which columns are tags. A seal before the footer holds checksums
+// of every byte.
 package parquetfile
 
 import (
@@ -16,8 +17,12 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
-// FormatVersion is the layout of every file that is not packed.
-const FormatVersion = 1
+// A file has the lowest version whose readers understand all of its columns.
+const (
+	plainVersion  = 1
+	packedVersion = 2
+	exactVersion  = 3 // has a part of a summary that only an exact one has
+)
 
 // Meta marks these files in the catalog. It leaves out the version on purpose: a file of an unknown
 // version must fail a rollup, not be left out of it as another database's.
@@ -29,6 +34,9 @@ const footerKey = "keelson"
 type layout struct {
 	Version int      `json:"version"`
 	Columns []column `json:"columns"`
+	// Table and Sealed are absent from the files of the first two releases, which ignore them.
+	Table  string `json:"table,omitempty"`
+	Sealed bool   `json:"sealed,omitempty"`
 }
 
 // column is a leaf of the Parquet schema: a tag, one kind of a field's values, or a part of a Row.
@@ -62,6 +70,14 @@ var fieldRoles = [...]fieldRole{
 	points.Sum:      {"sum", "_sum", parquet.Leaf(parquet.DoubleType), doubleValue},
 	points.Min:      {"min", "_min", parquet.Leaf(parquet.DoubleType), doubleValue},
 	points.Max:      {"max", "_max", parquet.Leaf(parquet.DoubleType), doubleValue},
+
+	points.TextCount:    {"strings", "_strings", parquet.Int(64), integerValue},
+	points.IntegerCount: {"integers", "_integers", parquet.Int(64), integerValue},
+	points.SumRest:      {"sum_rest", "_sum_rest", parquet.Leaf(parquet.DoubleType), doubleValue},
+	points.MinInteger:   {"min_integer", "_min_integer", parquet.Int(64), integerValue},
+	points.MinUnsigned:  {"min_unsigned", "_min_unsigned", parquet.Uint(64), integerValue},
+	points.MaxInteger:   {"max_integer", "_max_integer", parquet.Int(64), integerValue},
+	points.MaxUnsigned:  {"max_unsigned", "_max_unsigned", parquet.Uint(64), integerValue},
 }
 
 func doubleValue(bits uint64) parquet.Value  { return parquet.DoubleValue(math.Float64frombits(bits)) }
@@ -75,6 +91,10 @@ func (c column) kind() points.Kind {
 
 // holdsCells tells the columns of fields from those that make up a points.Row.
 func (c column) holdsCells() bool { return c.kind() != 0 || c == cellsColumn }
+
+func (c column) known() bool {
+	return c.holdsCells() || slices.Contains([]string{timeRole, versionRole, tagRole, seriesRole}, c.Role)
+}
 
 // rank puts the time first, then the tags, the fields and the version.
 func (c column) rank() int {
@@ -106,14 +126,16 @@ func (c column) node() parquet.Node {
 // Schema is the set of columns of a file to be written.
 type Schema map[column]bool
 
-// SchemaOf returns the columns that the frame's points need when they are first saved.
-func SchemaOf(frame *points.Frame) Schema {
-	schema := Schema{{"time", timeRole}: true}
+// NewSchema returns the columns that every file has.
+func NewSchema() Schema { return Schema{{"time", timeRole}: true} }
+
+// Add adds the columns that the frame's points need.
+func (s Schema) Add(frame *points.Frame) {
 	tags := map[string]bool{}
 	for _, row := range frame.Rows {
 		for name := range row.Series.Tags() {
 			if !tags[name] {
-				tags[name], schema[column{name, tagRole}] = true, true
+				tags[name], s[column{name, tagRole}] = true, true
 			}
 		}
 	}
@@ -121,11 +143,10 @@ func SchemaOf(frame *points.Frame) Schema {
 		var seen [len(fieldRoles)]bool
 		for _, cell := range field.Cells {
 			if !seen[cell.Kind] {
-				seen[cell.Kind], schema[column{name, fieldRoles[cell.Kind].name}] = true, true
+				seen[cell.Kind], s[column{name, fieldRoles[cell.Kind].name}] = true, true
 			}
 		}
 	}
-	return schema
 }
 
 // RewriteSchema returns the columns that every rewritten file has, which keep its rows' versions.
@@ -138,6 +159,31 @@ func (s Schema) Include(file *Reader) {
 	for _, c := range file.columns {
 		s[c] = true
 	}
+}
+
+// IncludeRollup adds every column that a rollup of the file may need.
+func (s Schema) IncludeRollup(file *Reader, exact bool) {
+	for _, c := range file.columns {
+		if kind := c.kind(); kind != 0 {
+			for _, part := range kind.Parts(exact) {
+				s[column{c.Name, fieldRoles[part].name}] = true
+			}
+		} else if c.Role != versionRole {
+			s[c] = true
+		}
+	}
+}
+
+func (s Schema) version() int {
+	for c := range s {
+		if c.kind() > points.Max {
+			return exactVersion
+		}
+	}
+	if s[cellsColumn] {
+		return packedVersion
+	}
+	return plainVersion
 }
 
 func (s Schema) sorted() []column {

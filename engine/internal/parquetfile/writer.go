@@ -22,22 +22,23 @@ const (
 	pageBytes      = 64 << 10
 )
 
-// Writer encodes one file in memory.
+// Writer encodes one file. It holds the bytes that have not been taken.
 type Writer struct {
 	columns []column
 	body    bytes.Buffer
+	sealer  sealer
 	parquet *parquet.GenericWriter[any]
 	output  model.Output
 	values  []parquet.Value
 }
 
-// NewWriter starts a file.
-func NewWriter(schema Schema) (*Writer, error) {
+// NewWriter starts a file of a table.
+func NewWriter(table string, schema Schema) (*Writer, error) {
 	if len(schema) > maxColumns {
-		return nil, fmt.Errorf("a file may have at most %d columns, not %d", maxColumns, len(schema))
+		return nil, fmt.Errorf("a file of %d columns must be packed, which needs `keelson upgrade finish`", len(schema))
 	}
 	w := &Writer{columns: schema.sorted(), output: model.Output{Meta: []byte(Meta), Span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}}
-	footer, err := json.Marshal(layout{schema.version(), w.columns})
+	footer, err := json.Marshal(layout{Version: schema.version(), Columns: w.columns, Table: table, Sealed: true})
 	if err != nil {
 		return nil, err
 	}
@@ -51,8 +52,8 @@ func NewWriter(schema Schema) (*Writer, error) {
 }
 
 // Encode returns a file of one row group.
-func Encode(schema Schema, frame *points.Frame) (model.Output, error) {
-	w, err := NewWriter(schema)
+func Encode(table string, schema Schema, frame *points.Frame) (model.Output, error) {
+	w, err := NewWriter(table, schema)
 	if err != nil {
 		return model.Output{}, err
 	}
@@ -92,12 +93,22 @@ func (w *Writer) Write(frame *points.Frame) error {
 	return w.parquet.Flush()
 }
 
-// Finish ends the file. One that would have no rows has no body.
+// Held returns the number of bytes that Take would.
+func (w *Writer) Held() int { return w.body.Len() }
+
+// Take returns the next bytes of the file, which are valid until the writer is used again.
+func (w *Writer) Take() []byte {
+	data := w.body.Next(w.body.Len())
+	w.sealer.add(data)
+	return data
+}
+
+// Finish ends the file, and returns the bytes that were not taken. A file with no rows has none.
 func (w *Writer) Finish() (model.Output, error) {
 	if err := w.parquet.Close(); err != nil || w.output.Rows == 0 {
 		return model.Output{}, err
 	}
-	w.output.Body = w.body.Bytes()
+	w.output.Body = w.sealer.seal(w.body.Bytes())
 	return w.output, nil
 }
 

@@ -11,7 +11,7 @@ import (
 // writers. The numbers are stored in files.
 type Kind uint8
 
-// The kinds of line protocol, then the four parts of a Summary.
+// The kinds of line protocol, then the parts of a Summary.
 const (
 	Float Kind = iota + 1
 	Integer
@@ -22,10 +22,30 @@ const (
 	Sum
 	Min
 	Max
+	// Only an exact summary has the rest. A bound that no double holds takes the place of Min or Max.
+	TextCount
+	IntegerCount
+	SumRest
+	MinInteger
+	MinUnsigned
+	MaxInteger
+	MaxUnsigned
 )
 
-// summarises reports whether the kind stands for other points. Such cells add up, never replace.
-func (k Kind) summarises() bool { return k >= Count }
+// Summarises reports whether the kind stands for other points. Such cells add up, never replace.
+func (k Kind) Summarises() bool { return k >= Count }
+
+// Parts returns the kinds that a summary of this one may be stored as, exactly or not.
+func (k Kind) Parts(exact bool) []Kind {
+	parts := []Kind{Count, Sum, Min, Max}
+	switch {
+	case !exact || k == Float || slices.Contains(parts, k):
+		return parts
+	case k == Text || k == TextCount:
+		return []Kind{Count, TextCount}
+	}
+	return append(parts, IntegerCount, SumRest, MinInteger, MinUnsigned, MaxInteger, MaxUnsigned)
+}
 
 // Row is the place and the age of some cells.
 type Row struct {
@@ -92,6 +112,14 @@ func (f *Frame) Field(name string) *Field {
 	return field
 }
 
+// Cells returns the number of cells in all fields.
+func (f *Frame) Cells() (cells int) {
+	for _, field := range f.Fields {
+		cells += len(field.Cells)
+	}
+	return cells
+}
+
 // Size estimates the frame's memory in bytes.
 func (f *Frame) Size() int {
 	const rowSize, cellSize = 32, 16
@@ -112,14 +140,21 @@ func (f *Frame) Reset() {
 }
 
 // Scatter appends each row that has a cell to the frame that target picks for it, unless that is nil.
-func (f *Frame) Scatter(target func(Row) *Frame) {
+func (f *Frame) Scatter(target func(Row) *Frame) { f.scatter(f.usedRows(), target) }
+
+// ScatterAll is Scatter for every row, with or without a cell.
+func (f *Frame) ScatterAll(target func(Row) *Frame) {
+	f.scatter(slices.Repeat([]bool{true}, len(f.Rows)), target)
+}
+
+func (f *Frame) scatter(chosen []bool, target func(Row) *Frame) {
 	type place struct {
 		frame *Frame
 		row   uint32
 	}
 	places := make([]place, len(f.Rows))
-	for i, used := range f.usedRows() {
-		if !used {
+	for i := range f.Rows {
+		if !chosen[i] {
 			continue
 		}
 		if to := target(f.Rows[i]); to != nil {
@@ -156,6 +191,16 @@ func (f *Frame) usedRows() []bool {
 	return used
 }
 
+// OnlySummaries reports whether no cell of the frame can be overwritten.
+func (f *Frame) OnlySummaries() bool {
+	for _, field := range f.Fields {
+		if slices.ContainsFunc(field.Cells, func(cell Cell) bool { return !cell.Kind.Summarises() }) {
+			return false
+		}
+	}
+	return true
+}
+
 // DropOverwritten leaves one cell for each point: that of the highest version, and within a
 // version the last to arrive.
 //
@@ -171,7 +216,7 @@ func (f *Frame) DropOverwritten() {
 	for _, field := range f.Fields {
 		for i, cell := range field.Cells {
 			winner := &winners[first[cell.Row]]
-			if !cell.Kind.summarises() &&
+			if !cell.Kind.Summarises() &&
 				(*winner == 0 || f.Rows[cell.Row].Version >= f.Rows[field.Cells[*winner-1].Row].Version) {
 				*winner = i + 1
 			}
@@ -180,7 +225,7 @@ func (f *Frame) DropOverwritten() {
 		for i, cell := range field.Cells {
 			if winner := &winners[first[cell.Row]]; *winner == i+1 {
 				kept, *winner = append(kept, cell), 0
-			} else if cell.Kind.summarises() {
+			} else if cell.Kind.Summarises() {
 				kept = append(kept, cell)
 			}
 		}

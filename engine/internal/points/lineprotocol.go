@@ -4,219 +4,195 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"math"
-	"slices"
 	"time"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 )
 
-// The limits of one request. Those of a key, a string and a time are InfluxDB's.
+// The limits of one request. A line that would pass one is refused, and the others are not.
 const (
-	MaxTables    = 1000
-	MaxColumns   = 1000
-	maxKeyBytes  = 65535 // a field's name with its series
-	maxTextBytes = 64 << 10
-	minTime      = math.MinInt64 + 2
-	maxTime      = math.MaxInt64 - 1
+	MaxTables  = 1000
+	MaxColumns = 1000 // the names of a table's tags and fields
+	// MaxSlots bounds a table's lines times its columns, which is what encoding costs however few are filled.
+	MaxSlots = 1 << 27
+	// After maxMalformed lines the text is taken not to be line protocol, and the rest is not read.
+	maxMalformed = 100_000
+	// maxNamed refused lines are described, each in up to excerptRunes of its text and of its cause.
+	maxNamed     = 1000
+	excerptRunes = 300
 )
 
 // Parser reads InfluxDB line protocol.
 type Parser struct {
-	Precision lineprotocol.Precision
+	// Precision is the unit of timestamps, or Guessed.
+	Precision time.Duration
 	// Now is the time of the lines that name none.
 	Now time.Time
-	// Admit vets a table when it is first named, and returns the earliest time that it accepts.
-	Admit func(table string) (earliest int64, err error)
+	// Door is called when a table is first named. What it returns judges each line, by its time.
+	Door func(table string) func(at int64) error
 
-	tables map[string]*Frame
-	floors map[*Frame]int64
-	tags   []tag
-	series []byte
+	batch  Batch
+	tables map[string]*table
+	line   line
 }
 
-type tag struct{ name, value []byte }
-
-// ErrExpired marks a line that is older than its table accepts.
-var ErrExpired = errors.New("is past the table's retention")
-
-// LineError names the first line that was refused.
-type LineError struct {
-	Line  int
-	Cause error
+// Batch is what became of a request's lines.
+type Batch struct {
+	// Tables holds the points of the lines that were taken.
+	Tables         map[string]*Frame
+	Taken, Refused int
+	// Closed counts the refused lines that were sound, and that a table's door turned away.
+	Closed int
+	// Named describes the first of the refused lines.
+	Named []RefusedLine
+	// Unread is the line from which on nothing was read, or zero.
+	Unread int
 }
 
-func (e *LineError) Error() string { return fmt.Sprintf("line %d: %.300v", e.Line, e.Cause) }
-func (e *LineError) Unwrap() error { return e.Cause }
-
-// Parse returns the points of the text by table, or a *LineError. It keeps no reference to the text.
-func (p *Parser) Parse(text []byte) (map[string]*Frame, error) {
-	p.tables, p.floors = map[string]*Frame{}, map[*Frame]int64{}
-	lines := &lineCounter{rest: bytes.TrimPrefix(text, []byte("\uFEFF"))}
-	for decoder := lineprotocol.NewDecoder(lines); decoder.Next(); {
-		line := lines.begun
-		if err := p.parseLine(decoder); err != nil {
-			if syntax, ok := errors.AsType[*lineprotocol.DecodeError](err); ok {
-				err = syntax.Err
-			}
-			if bytes.Contains(text, []byte("\r")) && !bytes.Contains(text, []byte("\n")) {
-				err = fmt.Errorf("lines must end in LF or CRLF, not in a carriage return alone: %w", err)
-			}
-			return nil, &LineError{line, err}
-		}
+// Reset recycles the memory of the points.
+func (b *Batch) Reset() {
+	for _, frame := range b.Tables {
+		frame.Reset()
 	}
-	return p.tables, nil
 }
 
-func (p *Parser) parseLine(decoder *lineprotocol.Decoder) error {
-	table, err := decoder.Measurement()
-	if err != nil {
-		return err
-	}
-	frame, err := p.frame(table)
-	if err != nil {
-		return err
-	}
-	if err := p.parseTags(decoder); err != nil {
-		return err
-	}
-	if err := p.parseFields(decoder, frame); err != nil {
-		return err
-	}
-	at, err := decoder.Time(p.Precision, p.Now)
-	switch {
-	case err != nil:
-		return fmt.Errorf("%w (the precision is %v)", err, p.Precision)
-	case at.UnixNano() < minTime || at.UnixNano() > maxTime:
-		return fmt.Errorf("the timestamp is outside %d to %d ns", minTime, maxTime)
-	case at.UnixNano() < p.floors[frame]:
-		return fmt.Errorf("the time %s %w (the precision is %v)", at.UTC().Format(time.RFC3339Nano), ErrExpired, p.Precision)
-	}
-	frame.AddRow(Row{Series: Series(p.series), Time: at.UnixNano()})
-	return nil
+// RefusedLine is counted from one, with blank lines and comments.
+type RefusedLine struct {
+	Number      int
+	Text, Cause string
 }
 
-func (p *Parser) frame(table []byte) (*Frame, error) {
-	if frame := p.tables[string(table)]; frame != nil {
-		return frame, nil
-	}
-	if len(p.tables) == MaxTables {
-		return nil, fmt.Errorf("a request may name at most %d tables", MaxTables)
-	}
-	floor, err := p.Admit(string(table))
-	frame := new(Frame)
-	p.tables[string(table)], p.floors[frame] = frame, floor
-	return frame, err
+// ErrClosed marks a door's refusal of a line that has no fault in itself.
+var ErrClosed = errors.New("the table does not take it")
+
+// table is the part of a request that is for one table.
+type table struct {
+	name  string
+	door  func(at int64) error
+	frame Frame
+	tags  map[string]bool
 }
 
-// parseTags leaves the line's series in p.series.
-func (p *Parser) parseTags(decoder *lineprotocol.Decoder) error {
-	count := 0
-	for ; ; count++ {
-		name, value, err := decoder.NextTag()
-		if err != nil {
-			return err
-		}
-		if name == nil {
+// Parse takes the good lines of the text, each whole or not at all. It keeps no reference to the text.
+func (p *Parser) Parse(text []byte) Batch {
+	p.batch, p.tables = Batch{Tables: map[string]*Frame{}}, map[string]*table{}
+	feed := &lineFeed{rest: bytes.TrimPrefix(text, []byte("\uFEFF"))}
+	for malformed := 0; p.parseUntilMalformed(feed); {
+		if malformed++; malformed == maxMalformed && len(feed.rest) > 0 {
+			p.batch.Unread = feed.number + 1
 			break
 		}
-		if count == MaxColumns {
-			return fmt.Errorf("a line may have at most %d tags", MaxColumns)
-		}
-		if count == len(p.tags) {
-			p.tags = append(p.tags, tag{})
-		}
-		// The decoder reuses its buffer.
-		p.tags[count] = tag{append(p.tags[count].name[:0], name...), append(p.tags[count].value[:0], value...)}
 	}
-	tags := p.tags[:count]
-	slices.SortFunc(tags, func(a, b tag) int { return bytes.Compare(a.name, b.name) })
-	p.series = p.series[:0]
-	for i, tag := range tags {
-		if string(tag.name) == "time" {
-			return errors.New(`a tag may not be named "time"`)
+	return p.batch
+}
+
+// parseUntilMalformed reports whether it met a malformed line, after which a decoder is of no use.
+func (p *Parser) parseUntilMalformed(feed *lineFeed) bool {
+	for decoder := lineprotocol.NewDecoder(feed); decoder.Next(); {
+		entry := feed.place
+		if err := p.line.read(decoder, p.Precision, p.Now); err != nil {
+			p.refuse(entry, explain(entry, err))
+			feed.skip(entry)
+			return true
 		}
-		if i > 0 && bytes.Equal(tag.name, tags[i-1].name) {
-			return fmt.Errorf("the tag %q appears twice", tag.name)
+		if err := p.take(&p.line); err != nil {
+			p.refuse(entry, err)
 		}
-		p.series = AppendTag(p.series, tag.name, tag.value)
+	}
+	return false
+}
+
+func explain(entry place, err error) error {
+	if syntax, ok := errors.AsType[*lineprotocol.DecodeError](err); ok {
+		err = syntax.Err
+	}
+	if bytes.Contains(entry.firstLine(), []byte("\r")) {
+		return fmt.Errorf("lines must end in LF or CRLF, not in a carriage return alone: %w", err)
+	}
+	return err
+}
+
+func (p *Parser) refuse(entry place, cause error) {
+	if p.batch.Refused++; errors.Is(cause, ErrClosed) {
+		p.batch.Closed++
+	}
+	if len(p.batch.Named) < maxNamed {
+		p.batch.Named = append(p.batch.Named, RefusedLine{entry.number, fmt.Sprintf("%.*s", excerptRunes, entry.firstLine()), fmt.Sprintf("%.*v", excerptRunes, cause)})
+	}
+}
+
+var errTooManyTables = fmt.Errorf("a request may name at most %d tables", MaxTables)
+
+func (p *Parser) take(l *line) error {
+	t := p.tables[string(l.table)]
+	if t == nil {
+		if len(p.tables) == MaxTables {
+			return errTooManyTables
+		}
+		name := string(l.table)
+		t = &table{name: name, door: p.Door(name), tags: map[string]bool{}}
+		p.tables[name] = t
+	}
+	if err := t.door(l.time); err != nil {
+		return err
+	}
+	if err := t.add(l); err != nil {
+		return err
+	}
+	if p.batch.Taken++; len(t.frame.Rows) == 1 {
+		p.batch.Tables[t.name] = &t.frame
 	}
 	return nil
 }
 
-// parseFields adds cells for the row that the frame will get next.
-func (p *Parser) parseFields(decoder *lineprotocol.Decoder, frame *Frame) error {
-	for row := uint32(len(frame.Rows)); ; {
-		name, value, err := decoder.NextField()
-		if err != nil || name == nil {
-			return err
-		}
-		if len(p.series)+len(name) > maxKeyBytes {
-			return fmt.Errorf("the tags and a field's name may take at most %d bytes", maxKeyBytes)
-		}
-		field := frame.Fields[string(name)]
-		if field == nil {
-			if string(name) == "time" {
-				return errors.New(`a field may not be named "time"`)
-			}
-			if len(frame.Fields) == MaxColumns {
-				return fmt.Errorf("a request may name at most %d fields of a table", MaxColumns)
-			}
-			field = frame.Field(string(name))
-		} else if last := len(field.Cells) - 1; field.Cells[last].Row == row {
-			field.Cells = field.Cells[:last] // named twice on this line
-		}
-		if err := field.addValue(row, value); err != nil {
-			return fmt.Errorf("field %q: %w", name, err)
+var (
+	errTooWide   = fmt.Errorf("a request may name at most %d tags and fields of a table", MaxColumns)
+	errTooSparse = fmt.Errorf("a request's lines for a table, times the tags and fields that they name, may be at most %d", MaxSlots)
+)
+
+// add changes nothing unless the line fits.
+func (t *table) add(l *line) error {
+	freshTags, freshFields := 0, 0
+	for _, tag := range l.tags {
+		if !t.tags[string(tag.name)] {
+			freshTags++
 		}
 	}
-}
-
-func (f *Field) addValue(row uint32, value lineprotocol.Value) error {
-	switch value.Kind() {
-	case lineprotocol.Float:
-		f.Add(row, Float, math.Float64bits(value.FloatV()))
-	case lineprotocol.Int:
-		f.Add(row, Integer, uint64(value.IntV()))
-	case lineprotocol.Uint:
-		f.Add(row, Unsigned, value.UintV())
-	case lineprotocol.Bool:
-		var bit uint64
-		if value.BoolV() {
-			bit = 1
+	for i := range l.values {
+		v := &l.values[i]
+		if v.field = t.frame.Fields[string(v.name)]; v.field == nil {
+			freshFields++
 		}
-		f.Add(row, Boolean, bit)
-	default:
-		if len(value.BytesV()) > maxTextBytes {
-			return fmt.Errorf("a string may take at most %d bytes", maxTextBytes)
+	}
+	switch columns := len(t.tags) + freshTags + len(t.frame.Fields) + freshFields; {
+	case columns > MaxColumns:
+		return errTooWide
+	case columns*(len(t.frame.Rows)+1) > MaxSlots:
+		return errTooSparse
+	}
+	if freshTags > 0 {
+		for _, tag := range l.tags {
+			t.tags[string(tag.name)] = true
 		}
-		f.AddText(row, value.StringV())
+	}
+	row := t.frame.AddRow(Row{Series: Series(l.series), Time: l.time})
+	for i := range l.values {
+		t.addValue(row, &l.values[i])
 	}
 	return nil
 }
 
-// lineCounter feeds the decoder no further than the end of a line. The decoder reads only when it
-// must, so once it has found an entry, begun is that entry's line. The decoder itself tells the
-// line of syntax errors only.
-type lineCounter struct {
-	rest    []byte
-	begun   int
-	midLine bool
-}
-
-func (c *lineCounter) Read(buffer []byte) (int, error) {
-	if len(c.rest) == 0 {
-		return 0, io.EOF
+func (t *table) addValue(row uint32, v *value) {
+	field := v.field
+	if field == nil {
+		field = t.frame.Field(string(v.name))
 	}
-	if !c.midLine {
-		c.begun++
+	if last := len(field.Cells) - 1; last >= 0 && field.Cells[last].Row == row {
+		field.Cells = field.Cells[:last] // named twice on this line
 	}
-	piece := c.rest[:min(len(c.rest), len(buffer))]
-	end := bytes.IndexByte(piece, '\n')
-	if c.midLine = end < 0; !c.midLine {
-		piece = piece[:end+1]
+	if v.kind == Text {
+		field.AddText(row, v.text)
+	} else {
+		field.Add(row, v.kind, v.bits)
 	}
-	c.rest = c.rest[len(piece):]
-	return copy(buffer, piece), nil
 }

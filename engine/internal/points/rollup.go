@@ -1,28 +1,33 @@
 package points
 
 import (
-	"fmt"
+	"iter"
 	"math"
 	"time"
+	"unsafe"
 )
 
-const (
-	// maxSummaries bounds the memory of a Rollup.
-	maxSummaries = 1 << 23
-	// maxSpread is how many rows a field's slice may grow by for each of its cells.
-	maxSpread = 4
-)
+// maxSpread is how many rows a field's slice may grow by for each of its cells.
+const maxSpread = 4
 
 // WindowStart returns the start of the window, aligned to the Unix epoch, that holds the time.
 func WindowStart(at int64, window time.Duration) int64 {
+	into := intoWindow(at, window)
+	return max(at, math.MinInt64+into) - into
+}
+
+// WindowEnd returns the last instant of that window.
+func WindowEnd(at int64, window time.Duration) int64 {
+	left := int64(window) - 1 - intoWindow(at, window)
+	return min(at, math.MaxInt64-left) + left
+}
+
+func intoWindow(at int64, window time.Duration) int64 {
 	into := at % int64(window)
 	if into < 0 {
 		into += int64(window)
 	}
-	if at < math.MinInt64+into {
-		return math.MinInt64
-	}
-	return at - into
+	return into
 }
 
 // Rollup keeps a summary of each field of each series in each window.
@@ -47,7 +52,7 @@ func NewRollup(window time.Duration) *Rollup {
 }
 
 // Add takes in every cell of the frame.
-func (r *Rollup) Add(frame *Frame) error {
+func (r *Rollup) Add(frame *Frame) {
 	rows := make([]uint32, len(frame.Rows))
 	for i, row := range frame.Rows {
 		row = Row{Series: row.Series, Time: WindowStart(row.Time, r.window)}
@@ -66,11 +71,17 @@ func (r *Rollup) Add(frame *Frame) error {
 		}
 		r.held -= s.len()
 		s.add(field.Cells, rows, len(r.rowOf))
-		if r.held += s.len(); r.held > maxSummaries {
-			return fmt.Errorf("the rollup has over %d summaries, each of one field of one series in one window", maxSummaries)
-		}
+		r.held += s.len()
 	}
-	return nil
+}
+
+// Rows returns the number of pairs of a series and a window.
+func (r *Rollup) Rows() int { return len(r.result.Rows) }
+
+// Size estimates the rollup's memory in bytes.
+func (r *Rollup) Size() int {
+	const mapEntrySize = 64
+	return r.result.Size() + r.Rows()*mapEntrySize + r.held*int(unsafe.Sizeof(Summary{}))
 }
 
 func (s *summaries) len() int { return len(s.dense) + len(s.sparse) }
@@ -103,16 +114,37 @@ func (s *summaries) beyond(row uint32) *Summary {
 	return s.sparse[row]
 }
 
-// Finish returns the summaries, timed at the start of their windows. It ends the rollup's use.
-func (r *Rollup) Finish() *Frame {
-	for name, s := range r.fields {
-		field := r.result.Field(name)
-		for row := range s.dense {
-			s.dense[row].store(field, uint32(row))
-		}
-		for row, summary := range s.sparse {
-			summary.store(field, row)
+// Frames yields the summaries, timed at the start of their windows, in frames of about so many bytes.
+// A frame is valid until the next. Exact frames may have kinds that earlier releases cannot read.
+func (r *Rollup) Frames(bytes int, exact bool) iter.Seq[*Frame] {
+	return func(yield func(*Frame) bool) {
+		step := max(1, r.Rows()/(1+r.Size()/bytes))
+		var frame Frame
+		defer frame.Reset()
+		for first := 0; first < r.Rows(); first += step {
+			frame.Reset()
+			r.fill(&frame, uint32(first), uint32(min(first+step, r.Rows())), exact)
+			if !yield(&frame) {
+				return
+			}
 		}
 	}
-	return &r.result
+}
+
+// fill gives an empty frame the rows from first up to end.
+func (r *Rollup) fill(frame *Frame, first, end uint32, exact bool) {
+	for _, row := range r.result.Rows[first:end] {
+		frame.AddRow(row)
+	}
+	for name, s := range r.fields {
+		field := frame.Field(name)
+		for row := first; row < min(end, uint32(len(s.dense))); row++ {
+			s.dense[row].store(field, row-first, exact)
+		}
+		for row, summary := range s.sparse {
+			if first <= row && row < end {
+				summary.store(field, row-first, exact)
+			}
+		}
+	}
 }

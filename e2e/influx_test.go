@@ -1,0 +1,84 @@
+package e2e_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	influxdb "github.com/influxdata/influxdb-client-go/v2"
+
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestInfluxDBsClientLosesNoGoodPoint(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
+	c.keelson("policy", "retention", "wind", "30d", "--yes")
+	reader, token := c.Nodes(model.Reader)[0], c.issue("token", "gateway", "--right", "ingest")
+	gateway := influxdb.NewClientWithOptions(reader.URL(), token, influxdb.DefaultOptions().SetTLSConfig(c.outsider()).SetUseGZip(true))
+	defer gateway.Close()
+
+	// The batching writer is the one that never sends a batch again. It is aimed at a reader.
+	points, batching := readings(hoursAgo(1), 10), gateway.WriteAPI("tidewell", "prod")
+	failures := batching.Errors()
+	batching.WriteRecord("wind,turbine=rebooted power=1 12")
+	for _, p := range influxPoints(points) {
+		batching.WritePoint(p)
+	}
+	batching.Flush()
+	select {
+	case err := <-failures:
+		if !strings.Contains(err.Error(), "line 1: the time 1970") {
+			t.Error(err)
+		}
+	case <-c.ctx().Done():
+		t.Fatal("the client's caller was not told of the line that was refused")
+	}
+	c.check(holdsExactly(c.ctx(), c.client(c.leader()), "wind", time.Second, points))
+
+	// A certificate cannot be passed on, and a 503 makes a client keep its batch.
+	if status, answer, err := c.post(c.ctx(), reader.URL()+"/api/v2/write", "text/plain", strings.NewReader("wind power=1")); status != http.StatusServiceUnavailable {
+		t.Errorf("with a certificate: %d %s %v", status, answer, err)
+	}
+}
+
+func TestAReaderPassesEachVersionsWritesToAWriterThatIsUp(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 3, Readers: 1})
+	c.writersBut(c.leader())[0].Kill()
+	points := readings(hoursAgo(1), 3)
+	for i, p := range points {
+		path := []string{"/write?db=farm", "/api/v2/write?bucket=farm", "/api/v3/write_lp?db=farm"}[i%3]
+		c.eventually(path+" is saved", func(ctx context.Context) error {
+			status, answer, err := c.post(ctx, c.Nodes(model.Reader)[0].URL()+path, "text/plain", strings.NewReader(lineProtocol("wind", []point{p})))
+			if status/100 == 4 {
+				t.Fatalf("%s: %d %s", path, status, answer)
+			} else if status != http.StatusNoContent {
+				return fmt.Errorf("%d %s: %w", status, answer, err)
+			}
+			return nil
+		})
+	}
+	c.check(holdsExactly(c.ctx(), c.client(c.leader()), "wind", time.Second, points))
+}
+
+func TestTheQueryCommandShowsStringsAndLargeIntegersRightly(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	c.check(c.postLines(c.ctx(), c.leader(), "wind kw=10,wh=9007199254740993i 1\nwind kw=\"N/A\",wh=2i 2"))
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	for _, table := range []string{"wind", "wind_1m"} {
+		for field, want := range map[string]string{"kw": " 2 10 10 10 10", "wh": " 2 9007199254740995 2 9007199254740993 "} {
+			c.eventually(table+" shows "+field, func(context.Context) error {
+				if got := strings.Join(strings.Fields(c.keelson("query", table, field)), " "); !strings.Contains(got, want) {
+					return fmt.Errorf("it shows %s", got)
+				}
+				return nil
+			})
+		}
+	}
+}

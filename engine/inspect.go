@@ -1,0 +1,68 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Inspect refuses every file. Only a writer makes one, from points that it has parsed, and no reading
+// of a stranger's Parquet is both cheap and sure.
+func (*executor) Inspect(_ context.Context, _ model.Objects, file model.File) error {
+	return model.Refuse(model.Denied, "file %s has the meta %q of the built-in engine's files: send its points to /api/v2/write, or use the admin right", file.ID, file.Meta)
+}
+
+// Match counts stored rows, as a rewrite does: one that was written twice may count twice.
+func (e *executor) Match(ctx context.Context, objects model.Objects, files []model.File, d model.Delete) (model.Match, error) {
+	return onCore(ctx, e.cores, func() (match model.Match, err error) {
+		tags, fields := map[string]bool{}, map[string]bool{}
+		err = eachFile(ctx, openerOf(objects), files, func(file *model.File, reader *parquetfile.Reader) error {
+			for name := range d.Tags {
+				tag, field := reader.Has(name)
+				tags[name], fields[name] = tags[name] || tag, fields[name] || field
+			}
+			return eachRow(ctx, file, reader, d.Span, func(row points.Row) {
+				if d.Hides(row.Time, row.Series.Tag) && !file.Hides(row.Time, row.Series.Tag) {
+					match.Rows++
+				}
+			})
+		})
+		match.Fields = slices.DeleteFunc(slices.Sorted(maps.Keys(fields)), func(name string) bool { return tags[name] || !fields[name] })
+		return match, err
+	})
+}
+
+// Describe goes by the footer alone.
+func (*executor) Describe(ctx context.Context, objects model.Objects, key string, size int64) (model.File, error) {
+	id, err := model.KeyID(key)
+	if err != nil {
+		return model.File{}, err
+	}
+	var unread error
+	reader, err := parquetfile.Open(ctx, func(ctx context.Context, offset, length int64) (data []byte, err error) {
+		data, unread = objects.GetRange(ctx, key, offset, length)
+		return data, unread
+	}, size)
+	switch {
+	case unread != nil:
+		return model.File{}, unread
+	case err == nil && reader.MaySummarise():
+		err = errors.New("it may be a rollup's")
+	case err == nil && reader.Table() == "":
+		err = errors.New("it does not name its table")
+	}
+	if err != nil {
+		return model.File{}, model.Refuse(model.Invalid, "%s cannot be taken for a table's points: %v", key, err)
+	}
+	file := model.File{ID: id, Key: key, Table: reader.Table(), Rows: reader.Rows(), Bytes: uint64(size), Meta: []byte(parquetfile.Meta)}
+	file.Span = reader.Spans()[0]
+	for _, span := range reader.Spans() {
+		file.Span = model.Span{Min: min(file.Span.Min, span.Min), Max: max(file.Span.Max, span.Max)}
+	}
+	return file, nil
+}

@@ -1,0 +1,111 @@
+package parquetfile
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// tailBytes are fetched on opening. They hold the footer, and the whole of a small file.
+	tailBytes = 512 << 10
+	// Neighbouring ranges share a request of up to joinedBytes.
+	joinedBytes     = 8 << 20
+	parallelFetches = 8
+)
+
+// Fetch reads a range of an object.
+type Fetch func(ctx context.Context, offset, length int64) ([]byte, error)
+
+// object gives out only bytes that the file's seal, if it has one, vouches for.
+type object struct {
+	fetch Fetch
+	tail  extent
+	seal  seal
+}
+
+// byteRange excludes its end.
+type byteRange struct{ start, end int64 }
+
+// extent is a fetched range of the object, addressed by the object's own offsets.
+type extent struct {
+	offset int64
+	data   []byte
+}
+
+func (e extent) end() int64 { return e.offset + int64(len(e.data)) }
+
+func (e extent) ReadAt(p []byte, offset int64) (int, error) {
+	return bytes.NewReader(e.data).ReadAt(p, offset-e.offset)
+}
+
+// openObject fetches a tail that holds the footer.
+func openObject(ctx context.Context, fetch Fetch, size int64) (o object, err error) {
+	o = object{fetch: fetch, tail: extent{offset: size}}
+	if o.seal, err = readSeal(size, func(offset int64) ([]byte, error) { return o.from(ctx, offset) }); err != nil {
+		return o, err
+	}
+	return o, o.seal.check(o.tail)
+}
+
+// from returns the object from an offset to its end, and keeps that as its tail.
+func (o *object) from(ctx context.Context, offset int64) ([]byte, error) {
+	if offset < 0 || offset > o.tail.end() {
+		return nil, errors.New("the file is damaged: its footer points outside it")
+	}
+	if offset < o.tail.offset {
+		more, err := o.get(ctx, byteRange{max(0, offset-tailBytes) / blockBytes * blockBytes, o.tail.offset})
+		if err != nil {
+			return nil, err
+		}
+		o.tail = extent{more.offset, append(slices.Clip(more.data), o.tail.data...)}
+	}
+	return o.tail.data[offset-o.tail.offset:], nil
+}
+
+func (o *object) get(ctx context.Context, r byteRange) (extent, error) {
+	data, err := o.fetch(ctx, r.start, r.end-r.start)
+	if err != nil {
+		return extent{}, err
+	}
+	if int64(len(data)) != r.end-r.start {
+		return extent{}, io.ErrUnexpectedEOF
+	}
+	e := extent{r.start, data}
+	return e, o.seal.check(e)
+}
+
+// getAll returns an extent for each of the ranges, which are in order.
+func (o *object) getAll(ctx context.Context, ranges []byteRange) ([]extent, error) {
+	extents := make([]extent, len(ranges))
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(parallelFetches)
+	for i := 0; i < len(ranges); {
+		if ranges[i].start >= o.tail.offset {
+			extents[i] = o.tail
+			i++
+			continue
+		}
+		first, joined := i, o.blocksOf(ranges[i])
+		for i++; i < len(ranges) && ranges[i].start <= min(joined.end, o.tail.offset-1) && joined.end-joined.start < joinedBytes; i++ {
+			joined.end = o.blocksOf(ranges[i]).end
+		}
+		served := extents[first:i]
+		fetches.Go(func() error {
+			e, err := o.get(ctx, joined)
+			for i := range served {
+				served[i] = e
+			}
+			return err
+		})
+	}
+	return extents, fetches.Wait()
+}
+
+func (o *object) blocksOf(r byteRange) byteRange {
+	return byteRange{r.start / blockBytes * blockBytes, min(blocksIn(r.end)*blockBytes, o.tail.end())}
+}

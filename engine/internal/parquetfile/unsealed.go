@@ -1,0 +1,55 @@
+package parquetfile
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// crossCheck stands in for a seal in the files of the first two releases. They say twice whatever
+// a reader relies on, so one flipped bit makes the two copies disagree. The page index must be in the tail.
+func (r *Reader) crossCheck(file *parquet.File) error {
+	for i, want := range parquetSchema(r.columns).Fields() {
+		if got := file.Schema().Fields()[i]; got.Name() != want.Name() || got.Optional() != want.Optional() ||
+			got.Repeated() || got.Type().Kind() != want.Type().Kind() {
+			return fmt.Errorf("its column %q is not as the footer's %q key says", got.Name(), footerKey)
+		}
+	}
+	if r.Rows() != uint64(file.NumRows()) || r.Rows() == 0 {
+		return errors.New("its row groups do not add up")
+	}
+	next := int64(len("PAR1"))
+	for i, group := range r.groups {
+		chunks := file.Metadata().RowGroups[i].Columns
+		if span, err := spanOfPages(group.chunks[0]); err != nil || span != group.span {
+			return fmt.Errorf("row group %d has two spans", i)
+		}
+		for j, c := range group.chunks {
+			if meta := &chunks[j].MetaData; c.bytes.start != next || meta.NumValues != int64(group.rows) || meta.Codec != format.Snappy {
+				return fmt.Errorf("column %q of row group %d is misdescribed", r.columns[j].Name, i)
+			}
+			next = c.bytes.end
+		}
+	}
+	if next > file.Size() {
+		return errors.New("its data runs past its end")
+	}
+	return nil
+}
+
+func spanOfPages(times chunk) (model.Span, error) {
+	span := model.Span{Min: math.MaxInt64, Max: math.MinInt64}
+	index, err := times.ColumnIndex()
+	if err != nil {
+		return span, err
+	}
+	for page := range index.NumPages() {
+		span = model.Span{Min: min(span.Min, index.MinValue(page).Int64()), Max: max(span.Max, index.MaxValue(page).Int64())}
+	}
+	return span, nil
+}

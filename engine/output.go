@@ -1,0 +1,55 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// spillBytes of an output are handed to its sink without waiting for the rest.
+const spillBytes = 8 << 20
+
+// output is a file on its way to a sink. The sink may wait for the bucket, so it is called off the core.
+type output struct {
+	file    *parquetfile.Writer
+	stripes model.Stripes
+	turn    *turn
+	sink    model.Sink
+	begun   model.OutputWriter
+}
+
+func (o *output) write(ctx context.Context, frame *points.Frame) error {
+	if err := o.file.Write(frame); err != nil || o.file.Held() < spillBytes {
+		return err
+	}
+	data := o.file.Take()
+	if err := o.leaveCore(); err != nil {
+		return err
+	}
+	if _, err := o.begun.Write(data); err != nil {
+		return err
+	}
+	return o.turn.begin(ctx)
+}
+
+// finish returns the number of rows written.
+func (o *output) finish() (uint64, error) {
+	rest, err := o.file.Finish()
+	if err != nil || rest.Rows == 0 {
+		return 0, err
+	}
+	if err := o.leaveCore(); err != nil {
+		return 0, err
+	}
+	rest.Stripes = o.stripes
+	return rest.Rows, o.begun.Finish(rest)
+}
+
+func (o *output) leaveCore() (err error) {
+	if o.turn.end(); o.begun == nil {
+		o.begun, err = o.sink.Create()
+	}
+	return err
+}

@@ -1,0 +1,67 @@
+package relay
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httputil"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/rpc"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Forward returns a handler that passes any request on to a writer, as it arrives. The writer sees a
+// caller that hangs up. Without credentials, give nil.
+func Forward(node *service.Service, credentials *identity.Credentials) http.Handler {
+	f := &forwarder{node: node, scheme: "http", transport: rpc.NewTransport(nil)}
+	if credentials != nil {
+		f.scheme, f.transport = "https", transportToWriters(credentials)
+	}
+	return &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: f, ErrorHandler: f.fail}
+}
+
+type forwarder struct {
+	node      *service.Service
+	scheme    string
+	transport http.RoundTripper
+}
+
+// RoundTrip tries the writers in random order, until one takes a connection. The body is read only then.
+func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
+	switch {
+	case r.Header.Get(rpc.FromHeader) != "":
+		return nil, errors.New("it has been passed on already")
+	case f.scheme == "https" && r.Header.Get("Authorization") == "":
+		return nil, errors.New("a certificate proves nothing beyond its own connection: use a token, or call a writer")
+	}
+	writers, failure := writersOf(f.node), errors.New("it knows of no writer yet")
+	for _, i := range rand.Perm(len(writers)) {
+		attempt := r.Clone(r.Context())
+		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = f.scheme, writers[i].Address, ""
+		attempt.Header.Set(rpc.FromHeader, f.node.Status().Self.Name)
+		if r.Body != nil {
+			attempt.Body = io.NopCloser(r.Body)
+		}
+		response, err := f.transport.RoundTrip(attempt)
+		if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Unreachable {
+			return response, err
+		}
+		failure = err
+	}
+	return nil, failure
+}
+
+// fail answers 503, after which clients keep what they sent and try again.
+func (f *forwarder) fail(w http.ResponseWriter, _ *http.Request, err error) {
+	message := "this node is not a writer, and could not pass the request to one: " + err.Error()
+	nameWriters(w, f.node)
+	w.Header().Set("Retry-After", "1")
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(http.StatusServiceUnavailable)
+	_ = json.NewEncoder(w).Encode(map[string]string{"code": "unavailable", "message": message, "error": message}) // fails only if the client has left
+}
