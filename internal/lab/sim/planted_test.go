@@ -1,12 +1,8 @@
 package sim
 
 import (
-	"cmp"
-	"encoding/json"
 	"flag"
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -15,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/lab/patch"
 )
 
 var (
@@ -38,28 +35,23 @@ type plant struct {
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for i, p := range slices.Concat(essentialPlants, basicPlants, releasedBugs, missingRules) {
 		t.Run(p.name, func(t *testing.T) {
-			overlay := p.overlay(t) // Even a plant that is skipped must still fit the code.
+			patched := p.patch(t) // Even a plant that is skipped must still fit the code.
 			need.Long(t)
 			if i >= len(essentialPlants) && !*everyPlant {
 				t.Skip("run with -plants")
 			}
 			if p.promise != "" {
-				t.Run("seeds", func(t *testing.T) { p.searchSeeds(t, overlay) })
+				t.Run("seeds", func(t *testing.T) { p.searchSeeds(t, patched) })
 			}
 			if len(p.scripts) > 0 && *everyPlant {
-				t.Run("scripts", func(t *testing.T) { p.runScripts(t, overlay) })
+				t.Run("scripts", func(t *testing.T) { p.runScripts(t, patched) })
 			}
 		})
 	}
 }
 
-func testOver(t *testing.T, overlay string, args ...string) string {
-	output, _ := exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", overlay, "-vet=off", "-count=1"}, args...)...).CombinedOutput()
-	return string(output)
-}
-
-func (p plant) searchSeeds(t *testing.T, overlay string) {
-	output := testOver(t, overlay, "-timeout", "0", "-run", "^TestSeeds$", ".", "-seeds", fmt.Sprint(*plantSeeds), "-failures", "1", "-promise", p.promise)
+func (p plant) searchSeeds(t *testing.T, patched *patch.Patch) {
+	output := patched.Test("-run", "^TestSeeds$", ".", "-seeds", fmt.Sprint(*plantSeeds), "-failures", "1", "-promise", p.promise)
 	caught := regexp.MustCompile(`seed (\d+) breaks `+p.promise+`.*`).FindAllStringSubmatch(output, -1)
 	if caught == nil {
 		t.Fatalf("%s did not catch it:\n%s", p.promise, output)
@@ -67,8 +59,8 @@ func (p plant) searchSeeds(t *testing.T, overlay string) {
 	t.Log(slices.MinFunc(caught, func(a, b []string) int { return must(strconv.Atoi(a[1])) - must(strconv.Atoi(b[1])) })[0])
 }
 
-func (p plant) runScripts(t *testing.T, overlay string) {
-	output := testOver(t, overlay, "-run", "^Test("+strings.Join(p.scripts, "|")+")$", "../../cluster/voter")
+func (p plant) runScripts(t *testing.T, patched *patch.Patch) {
+	output := patched.Test("-run", "^Test("+strings.Join(p.scripts, "|")+")$", "../../cluster/voter")
 	for _, script := range p.scripts {
 		if !strings.Contains(output, "--- FAIL: Test"+script+" ") {
 			t.Errorf("%s did not catch it", script)
@@ -77,23 +69,10 @@ func (p plant) runScripts(t *testing.T, overlay string) {
 	t.Log(output)
 }
 
-// overlay writes the patched files, and returns the file that tells the go command of them.
-func (p plant) overlay(t *testing.T) string {
-	dir, replace := t.TempDir(), map[string]string{}
-	write := func(name string, data []byte) string {
-		path := filepath.Join(dir, name)
-		if err := os.WriteFile(path, data, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return path
+func (p plant) patch(t *testing.T) *patch.Patch {
+	patched := patch.New(t)
+	for _, e := range p.edits {
+		patched.Replace(filepath.Join("..", "..", e.file), e.old, e.replacement)
 	}
-	for i, e := range p.edits {
-		original := must(filepath.Abs(filepath.Join("..", "..", e.file)))
-		source := string(must(os.ReadFile(cmp.Or(replace[original], original))))
-		if n := strings.Count(source, e.old); n != 1 {
-			t.Fatalf("%s has %q %d times; fit the plant to the code", e.file, e.old, n)
-		}
-		replace[original] = write(fmt.Sprint(i, ".go"), []byte(strings.Replace(source, e.old, e.replacement, 1)))
-	}
-	return write("overlay.json", must(json.Marshal(map[string]any{"Replace": replace})))
+	return patched
 }

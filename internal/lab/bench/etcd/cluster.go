@@ -215,8 +215,11 @@ func (c *cluster) commandLine(m *member) []string {
 		"--listen-client-urls", c.url(m.clientAddress), "--advertise-client-urls", c.url(m.clientAddress),
 		"--listen-peer-urls", c.url(m.peerAddress), "--initial-advertise-peer-urls", m.peerURL,
 	}, serverFlags, role)
-	if c.timeouts == "tuned" {
+	switch c.timeouts {
+	case "tuned":
 		argv = append(argv, "--heartbeat-interval=30", "--election-timeout=300")
+	case "fastest":
+		argv = append(argv, "--heartbeat-interval=10", "--election-timeout=100")
 	}
 	if c.setup.Realistic {
 		argv = append(argv, "--auto-tls", "--peer-auto-tls")

@@ -25,7 +25,7 @@ type command struct {
 	bench.Options `embed:""`
 
 	Keelson  []string `type:"existingfile" placeholder:"PROGRAM" help:"Measure these keelson programs first, in the same run, with --small-readers."`
-	Timeouts []string `default:"default,tuned" enum:"default,tuned" help:"etcd's heartbeat and election timeouts: default (100 and 1,000 ms) or tuned (30 and 300 ms)."`
+	Timeouts []string `default:"default,tuned,fastest" enum:"default,tuned,fastest" help:"etcd's heartbeat and election timeouts: default (100 and 1,000 ms), tuned (30 and 300 ms) or fastest (10 and 100 ms)."`
 
 	Voters   []string `and:"given" placeholder:"HOST:PORT" help:"Measure only the running etcd that has these voters."`
 	Learners []string `and:"given" placeholder:"HOST:PORT" help:"Its learners."`
