@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tidewell-grid/keelson/internal/lab/s3server/disk"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
@@ -52,6 +53,7 @@ type listedObject struct {
 type listedPrefix struct{ Prefix string }
 
 func (s *Server) listObjects(w http.ResponseWriter, r *request) error {
+	machine.Sleep(r.Context(), s.manners.ListTime)
 	query, err := parseListQuery(r.query)
 	if err != nil {
 		return err

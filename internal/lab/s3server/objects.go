@@ -32,6 +32,11 @@ func (s *Server) putObject(w http.ResponseWriter, r *request) error {
 	if err != nil {
 		return err
 	}
+	end, err := s.manners.beginPut(s.disk, r, condition)
+	if err != nil {
+		return err
+	}
+	defer end()
 	content, err := s.disk.Receive(body)
 	if err != nil {
 		return err

@@ -2,7 +2,7 @@
 //
 // It has Amazon S3's semantics and status codes for the calls that it offers, and answers 501 to
 // the rest. It knows nothing about terms and has no fault hooks, so what passes on it relies only
-// on what S3 itself promises.
+// on what S3 itself promises. On request it takes the liberties that real stores take (Manners).
 package s3server
 
 import (
@@ -31,7 +31,8 @@ type Config struct {
 	// Buckets are created if they are absent. Clients can create more.
 	Buckets []string
 	// Logger receives internal errors. The default is slog's.
-	Logger *slog.Logger
+	Logger  *slog.Logger
+	Manners Manners
 }
 
 // Server is an http.Handler for S3 requests in path style. Serve it directly: a ServeMux would
@@ -41,6 +42,7 @@ type Server struct {
 	logger      *slog.Logger
 	disk        *disk.Disk
 	uploads     uploads
+	manners     mannerly
 
 	serving sync.RWMutex // read-locked by each request, and locked for good by Close
 	close   func() error
@@ -60,7 +62,7 @@ func open(fileSystem vfs.FS, cfg Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{credentials: cfg.Credentials, logger: cmp.Or(cfg.Logger, slog.Default()), disk: storage}
-	s.uploads.byID = map[string]*upload{}
+	s.uploads.byID, s.manners.Manners = map[string]*upload{}, cfg.Manners
 	s.close = sync.OnceValue(func() error {
 		s.serving.Lock()
 		return storage.Close()
