@@ -10,15 +10,18 @@ import (
 	"context"
 	"iter"
 	"strings"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// The levels from which every node can read a file that is packed, or has exact summaries.
+// The levels from which every node can read a file that is packed or has exact summaries, and a
+// change that has a lease or origins.
 const (
 	packedLevel = 2
 	exactLevel  = 3
+	leaseLevel  = 3
 )
 
 // catalog is the part of a Keelson node that the engine uses.
@@ -28,6 +31,7 @@ type catalog interface {
 	Policy(table string) model.Policy
 	Overloaded() bool
 	Level() int
+	Now() time.Time
 	Folder() string
 }
 

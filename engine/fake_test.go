@@ -54,12 +54,14 @@ func (n *fakeNode) Policy(table string) model.Policy {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	policy := n.policy
-	policy.Wall, policy.Origin, policy.Grain = time.Now().UnixNano()+n.skew.Load(), n.origins[table], n.grains[table]
+	policy.Origin, policy.Grain = n.origins[table], n.grains[table]
 	if _, ok := n.expired.Load(table); ok {
 		policy.Cutoff = math.MaxInt64
 	}
 	return policy
 }
+
+func (n *fakeNode) Now() time.Time { return time.Now().Add(time.Duration(n.skew.Load())) }
 
 func (n *fakeNode) Folder() string { return "cluster/" }
 
@@ -79,7 +81,7 @@ func (n *fakeNode) Commit(_ context.Context, change model.Change) (model.Positio
 
 // admit applies a change, unless the log would refuse it.
 func (n *fakeNode) admit(change model.Change) error {
-	if n.Policy("").Wall > change.NotAfter {
+	if change.NotAfter != 0 && n.Now().UnixNano() > change.NotAfter {
 		return model.Refuse(model.Precondition, "late")
 	}
 	for _, file := range change.Add {

@@ -41,7 +41,7 @@ var (
 	// errNotTogether says that each of some writes could be saved, but not in one change.
 	errNotTogether = errors.New("the writes cannot share a change")
 	// errCommitRefused marks a refusal that is not the client's fault, whatever its reason: the cluster
-	// may be halted, or this writer's clock wrong. InfluxDB's clients drop the points after a 400 or 422.
+	// may be halted. InfluxDB's clients drop the points after a 400 or 422.
 	errCommitRefused = errors.New("nothing was written")
 )
 
@@ -87,8 +87,10 @@ func dropAbandoned(writes []write) (wanted []write) {
 // save returns a *model.Refusal only if none of the points can ever appear.
 func (f *flusher) save(ctx context.Context, writes []write) (err error) {
 	var change model.Change
-	if change.Origins, err = f.origins(writes); err != nil {
-		return err
+	if f.catalog.Level() >= leaseLevel {
+		if change.Origins, err = f.origins(writes); err != nil {
+			return err
+		}
 	}
 	objects, err := onCore(ctx, f.cores, func() ([]tableObject, error) { return encode(writes, f.catalog.Policy) })
 	if err != nil {
@@ -136,7 +138,7 @@ func (f *flusher) uploadAll(ctx context.Context, objects []tableObject) ([]model
 // upload takes a fresh key for each attempt, since a failed one may still land and keys are written once.
 func (f *flusher) upload(ctx context.Context, object tableObject) (model.File, error) {
 	for attempt := 1; ; attempt++ {
-		id := model.NewID()
+		id := model.NewIDAt(f.catalog.Now())
 		file := object.File(id, objectKey(f.catalog, object.table, id), object.table)
 		err := f.objects.Upload(ctx, file.Key, object.Body)
 		if err == nil || attempt == uploadAttempts || !pause(ctx, time.Duration(attempt)*retryPause) {
@@ -148,23 +150,25 @@ func (f *flusher) upload(ctx context.Context, object tableObject) (model.File, e
 // commit relies on the node to repeat a change, with its id, while the outcome is in doubt. It makes
 // another only after a refusal, since one that is in doubt could overtake the next.
 func (f *flusher) commit(ctx context.Context, change model.Change, writes []write) error {
-	latest := slices.MinFunc(writes, byArrival).arrived + int64(flushTimeout)
+	latest := slices.MinFunc(writes, byArrival).arrived.Add(flushTimeout)
 	for lease := firstLease; ; lease *= 2 {
-		wall := f.catalog.Policy("").Wall
+		now := f.catalog.Now()
 		switch {
 		case slices.ContainsFunc(writes, write.abandoned):
 			return errAbandoned
-		case wall > latest || ctx.Err() != nil:
+		case now.After(latest) || ctx.Err() != nil:
 			return errTooLate
 		}
-		change.ID, change.NotAfter = model.NewID(), min(wall+int64(lease), latest)
+		if change.ID = model.NewIDAt(now); f.catalog.Level() >= leaseLevel {
+			change.NotAfter = min(now.Add(lease).UnixNano(), latest.UnixNano())
+		}
 		_, err := f.catalog.Commit(ctx, change)
 		switch {
 		case err == nil:
 			return nil
 		case reasonOf(err) == "":
 			return fmt.Errorf("the points may or may not have been saved, and writing them again is safe: %w", err)
-		case reasonOf(err) != model.Precondition || f.catalog.Policy("").Wall <= change.NotAfter:
+		case reasonOf(err) != model.Precondition || change.NotAfter == 0 || f.catalog.Now().UnixNano() <= change.NotAfter:
 			return fmt.Errorf("%w: %w", errCommitRefused, err)
 		}
 	}

@@ -28,7 +28,7 @@ func parsed(t failer, text string) write {
 	if batch.Refused > 0 {
 		t.Fatalf("%v", batch.Named)
 	}
-	return write{tables: batch.Tables, arrived: time.Now().UnixNano(), client: context.Background(), done: make(chan error, 1)}
+	return write{tables: batch.Tables, arrived: time.Now(), client: context.Background(), done: make(chan error, 1)}
 }
 
 // postTogether sends the texts during the pause after another flush, and returns their statuses.

@@ -71,14 +71,14 @@ func (in *ingest) write(r *http.Request, o options) error {
 	if err := readBody(r, text, &held); err != nil {
 		return err
 	}
-	w := write{client: r.Context(), origin: o.origin, bytes: int(held.bytes), arrived: in.catalog.Policy("").Wall}
+	w := write{client: r.Context(), origin: o.origin, bytes: int(held.bytes), arrived: in.catalog.Now()}
 	return in.saveLines(w, text.Bytes(), o)
 }
 
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since
 // they passed the door, and that must cost only the lines which it turns away.
 func (in *ingest) saveLines(w write, text []byte, o options) error {
-	parser := points.Parser{Precision: o.precision, Now: time.Now()}
+	parser := points.Parser{Precision: o.precision, Now: stampFor(w.arrived)}
 	parser.Door = func(table string) func(int64) error { return doorOf(table, in.catalog.Policy(table), o) }
 	var refusal error
 	for tried := -1; ; {
@@ -102,6 +102,13 @@ func (in *ingest) saveLines(w write, text []byte, o options) error {
 			return refusal
 		}
 	}
+}
+
+// stampFor returns the time of lines that name none. The cluster's clock moves in steps, within which
+// writes would overwrite each other, so it only corrects a writer's own clock that is far off.
+func stampFor(cluster time.Time) time.Time {
+	own := time.Now()
+	return own.Add(cluster.Sub(own).Round(30 * time.Second))
 }
 
 func (in *ingest) parse(client context.Context, parser *points.Parser, text []byte) (points.Batch, error) {

@@ -260,6 +260,11 @@ func TestLineWithoutATimeTakesTheWritersClock(t *testing.T) {
 	if at := n.total(t, "m", "f").Time.AsTime(); at.Before(before) || at.After(time.Now()) {
 		t.Fatal(at)
 	}
+	n.skew.Store(int64(-time.Hour))
+	n.mustWrite(t, "fast f=1")
+	if at := n.total(t, "fast", "f").Time.AsTime(); at.After(n.Now()) {
+		t.Fatalf("a writer whose clock is an hour ahead wrote at %v", at)
+	}
 }
 
 func TestOnlyTheExpiredLineIsRefused(t *testing.T) {

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -24,14 +23,14 @@ type write struct {
 	origin origin
 	bytes  int
 	// arrived is by the cluster's clock.
-	arrived int64
+	arrived time.Time
 	client  context.Context
 	done    chan error
 }
 
 func (w write) abandoned() bool { return w.client.Err() != nil }
 
-func byArrival(a, b write) int { return cmp.Compare(a.arrived, b.arrived) }
+func byArrival(a, b write) int { return a.arrived.Compare(b.arrived) }
 
 // flushQueue groups the writes that arrive close together. Flushes may overlap and land in any
 // order: none of their writes has been answered, so no client can tell which came first.

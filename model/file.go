@@ -85,10 +85,11 @@ type Change struct {
 	// Remove holds files as they were listed.
 	Remove []File
 
-	// NotAfter, unless zero, is the latest reading of Policy.Wall at which the change may be applied.
+	// NotAfter, unless zero, is the latest time by the cluster's clock at which the change may be
+	// applied, in Unix nanoseconds. It and Origins need level 3.
 	NotAfter int64
 	// Origins says, by table, where the added rows come from. A table keeps the first origin that it is
-	// given, and refuses a change that names another. Below level 3 this and NotAfter are left out.
+	// given until it is dropped, and refuses a change that names another.
 	Origins map[string]string
 }
 

@@ -21,8 +21,6 @@ type Policy struct {
 	// Stale is set while the node is too far behind to know the policies, as when it has just
 	// started. A write that it took then might hold expired rows, which no rollup would count.
 	Stale bool
-	// Wall is the cluster's clock in Unix nanoseconds, as far as the node has heard. Change.NotAfter goes by it.
-	Wall int64
 }
 
 // Door tells which times a table takes no write for, since a rollup could not count it.

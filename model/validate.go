@@ -39,6 +39,11 @@ func (c Change) Validate() error {
 	case max(len(c.Add), len(c.Remove)) > MaxChangeFiles:
 		return Refuse(Invalid, "the change adds %d files and removes %d; the limit is %d of each", len(c.Add), len(c.Remove), MaxChangeFiles)
 	}
+	for table, origin := range c.Origins {
+		if ValidateTable(table) != nil || origin == "" || validateText("origin", origin, MaxOriginBytes) != nil {
+			return Refuse(Invalid, "each origin needs a table, and 1 to %d printable bytes", MaxOriginBytes)
+		}
+	}
 	seen := make(map[ID]struct{}, len(c.Add)+len(c.Remove))
 	check := func(list string, files []File, validate func(*File) error) error {
 		for i := range files {

@@ -2,15 +2,18 @@ package state
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // A change is encoded by hand, because every replica decodes every one, and generated code would
 // make seven allocations a file. Numbers are uvarints, and text follows its length.
 //
-//	command   0, with which no protobuf message starts; the format as a byte; the id; change
+//	command   0, with which no protobuf message starts; the format as a byte; the id; from level 3 on, terms; change
+//	terms     NotAfter, number of origins, each one's table and origin, in order of table
 //	change    number of additions, number of removals, additions, removals
 //	span      minTime as 8 bytes, maxTime - minTime
 //	identity  id, table, span
@@ -24,7 +27,14 @@ const (
 )
 
 func encodeChange(c model.Change) []byte {
-	data := append(append(make([]byte, 0, 32+128*len(c.Add)+64*len(c.Remove)), 0, level1Format), c.ID[:]...)
+	data := append(append(make([]byte, 0, 48+128*len(c.Add)+64*len(c.Remove)), 0, level1Format), c.ID[:]...)
+	if c.NotAfter != 0 || len(c.Origins) > 0 {
+		data[1] = byte(formatOf(level.Three))
+		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(c.NotAfter)), uint64(len(c.Origins)))
+		for _, table := range slices.Sorted(maps.Keys(c.Origins)) {
+			data = appendText(appendText(data, table), c.Origins[table])
+		}
+	}
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(len(c.Add))), uint64(len(c.Remove)))
 	for i := range c.Add {
 		f := &c.Add[i]
@@ -57,18 +67,27 @@ func appendText[T string | []byte](data []byte, text T) []byte {
 	return append(binary.AppendUvarint(data, uint64(len(text))), text...)
 }
 
-// cutChange splits a command that encodeChange wrote.
-func cutChange(data []byte) (id model.ID, change []byte, ok bool) {
-	if len(data) < 2+len(id) || data[0] != 0 || data[1] != level1Format {
-		return id, nil, false
+// encodedChange is a command that encodeChange wrote.
+type encodedChange struct {
+	id     model.ID
+	format uint32
+	rest   []byte
+}
+
+func cutChange(data []byte) (c encodedChange, ok bool) {
+	if len(data) < 2+len(c.id) || data[0] != 0 || data[1] != level1Format && uint32(data[1]) != formatOf(level.Three) {
+		return c, false
 	}
-	return model.ID(data[2:]), data[2+len(id):], true
+	return encodedChange{model.ID(data[2:]), uint32(data[1]), data[2+len(c.id):]}, true
 }
 
 // change decodes a change, and reports whether it was well formed. The next call overwrites the files.
-func (d *decoder) change(data []byte) (add, remove []model.File, ok bool) {
+func (d *decoder) change(encoded encodedChange) (c model.Change, ok bool) {
 	clear(d.files)
-	*d = decoder{data: data, text: string(data), files: d.files[:0]}
+	*d = decoder{data: encoded.rest, text: string(encoded.rest), files: d.files[:0]}
+	if c.ID = encoded.id; encoded.format != level1Format {
+		c.NotAfter, c.Origins = int64(d.number()), d.origins()
+	}
 	added, removed := d.count(minFileBytes), d.count(minFileBytes)
 	d.files = slices.Grow(d.files, added+removed)[:added+removed]
 	for i := range d.files {
@@ -85,7 +104,19 @@ func (d *decoder) change(data []byte) (add, remove []model.File, ok bool) {
 			f.Expired = append(f.Expired, d.span())
 		}
 	}
-	return d.files[:added], d.files[added:], !d.failed && d.at == len(data)
+	c.Add, c.Remove = d.files[:added], d.files[added:]
+	return c, !d.failed && d.at == len(d.data)
+}
+
+func (d *decoder) origins() (origins map[string]string) {
+	for range d.count(2) {
+		if origins == nil {
+			origins = map[string]string{}
+		}
+		table := d.string()
+		origins[table] = d.string()
+	}
+	return origins
 }
 
 // decoder reads fields. Once one is malformed, the rest are nonsense.

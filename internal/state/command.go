@@ -71,7 +71,7 @@ func EncodeRoster(cmd *logpb.RosterCommand) []byte {
 // MayPropose reports whether a reader or compactor may cause a command: any that a client may, and
 // for a compactor its claims. Those all carry an id. A leader's own commands never do.
 func MayPropose(role model.Role, data []byte) bool {
-	if _, _, ok := cutChange(data); ok {
+	if _, ok := cutChange(data); ok {
 		return true
 	}
 	var cmd logpb.Command

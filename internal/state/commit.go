@@ -10,12 +10,17 @@ import (
 )
 
 // commit applies a client's change, whole or not at all.
-func (s *State) commit(id model.ID, data []byte) error {
-	add, remove, ok := s.decoder.change(data)
+func (s *State) commit(encoded encodedChange) error {
+	if err := checkFormat(encoded.format, s.Level()); err != nil {
+		return err
+	}
+	change, ok := s.decoder.change(encoded)
 	if !ok {
 		return model.Refuse(model.Invalid, "the change is malformed")
 	}
-	change := model.Change{ID: id, Add: add, Remove: remove}
+	if change.NotAfter != 0 && s.clock.Wall > change.NotAfter {
+		return model.Refuse(model.Precondition, "the change was to be applied by %s, and it is %s", jobs.FormatTime(change.NotAfter), jobs.FormatTime(s.clock.Wall))
+	}
 	if !s.follows() {
 		if err := change.Validate(); err != nil {
 			return err

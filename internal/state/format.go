@@ -87,19 +87,26 @@ func unsupported(cmd *logpb.Command) error {
 
 // checkLevel refuses a command of a level that the cluster has not reached.
 func checkLevel(cmd *logpb.Command, at level.Level) error {
-	if cmd.Version <= formatOf(max(at, level.Oldest)) || cmd.GetRaise() != nil {
+	if cmd.GetRaise() != nil {
+		return nil
+	}
+	return checkFormat(cmd.Version, at)
+}
+
+func checkFormat(format uint32, at level.Level) error {
+	if format <= formatOf(max(at, level.Oldest)) {
 		return nil
 	}
 	return model.Refuse(model.Precondition, "this needs level %d and the cluster is at level %d: upgrade every node, and run `keelson upgrade finish`",
-		cmd.Version-level1Format+uint32(level.One), at)
+		format-level1Format+uint32(level.One), at)
 }
 
 // CheckProposal refuses a command that would halt a member of a cluster at that level, or that two
 // builds would apply differently. Call it before a command enters the log. A level never falls, so
 // one from a replica that lags is safe.
 func CheckProposal(at level.Level, data []byte) error {
-	if _, _, ok := cutChange(data); ok || len(data) == 0 {
-		return nil
+	if change, ok := cutChange(data); ok || len(data) == 0 {
+		return checkFormat(change.format, at)
 	}
 	cmd, err := decode(data)
 	if err != nil {

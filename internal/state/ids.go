@@ -54,11 +54,11 @@ func (s *State) once(id model.ID, data []byte, apply func() error) Outcome {
 // Answered returns the answer to a change of files that has been applied already, under the same id
 // and with the same body. It is what a second copy in the log would get.
 func (s *State) Answered(data []byte) (Outcome, bool) {
-	id, _, isChange := cutChange(data)
-	if !isChange || s.clock.expired(id) {
+	change, isChange := cutChange(data)
+	if !isChange || s.clock.expired(change.id) {
 		return Outcome{}, false
 	}
-	first, body, found := s.ids.answer(id)
+	first, body, found := s.ids.answer(change.id)
 	return first, found && body == xxhash.Sum64(data)
 }
 

@@ -77,8 +77,8 @@ func (s *State) apply(e Entry) Outcome {
 	if len(e.Data) == 0 && !e.Reconfigures {
 		return s.outcome(nil)
 	}
-	if id, change, ok := cutChange(e.Data); ok && !e.Reconfigures {
-		return s.once(id, e.Data, func() error { return s.commit(id, change) })
+	if change, ok := cutChange(e.Data); ok && !e.Reconfigures {
+		return s.once(change.id, e.Data, func() error { return s.commit(change) })
 	}
 	cmd, err := decode(e.Data)
 	if err != nil {

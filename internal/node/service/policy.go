@@ -16,7 +16,6 @@ func (s *Service) Policy(table string) model.Policy {
 	view, read := s.replica.Read(time.Now())
 	policy := model.Policy{Cutoff: math.MinInt64, Stale: read.Staleness > policyStaleness}
 	if view != nil {
-		policy.Wall = view.Clock().Wall
 		policy.Cutoff, policy.Window = view.Jobs().Bounds(table, jobs.Clock(view.Clock()))
 	}
 	return policy

@@ -1,0 +1,43 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func adding(l *statetest.Log, table string) model.Change {
+	return model.Change{ID: l.ID(), Add: []model.File{l.File(table, "s", model.Span{Min: 1, Max: 2})}}
+}
+
+func TestAChangeIsAppliedOnlyWithinItsLease(t *testing.T) {
+	l := statetest.New(t)
+	prompt, late := adding(l, "wind"), adding(l, "wind")
+	prompt.NotAfter = l.Now.Add(2 * time.Second).UnixNano()
+	late.NotAfter = prompt.NotAfter
+	first := l.Apply(l.Encode(prompt))
+	l.Pass(3 * time.Second)
+	if again := l.Apply(l.Encode(prompt)); first.Refusal != nil || again.Index != first.Index || again.Refusal != nil {
+		t.Errorf("it was answered %v, and after its lease %v", first, again)
+	}
+	if outcome := l.Apply(l.Encode(late)); outcome.Refusal == nil || outcome.Refusal.Reason != model.Precondition {
+		t.Errorf("a late change was answered %v", outcome)
+	}
+	late.ID, late.NotAfter = l.ID(), l.Now.UnixNano()
+	if outcome := l.Apply(l.Encode(late)); outcome.Refusal != nil {
+		t.Errorf("its files cannot be committed under a new lease: %v", outcome.Refusal)
+	}
+}
+
+func TestALeaseNeverReachesAnEarlierRelease(t *testing.T) {
+	l := statetest.NewAt(t, level.Two)
+	change := adding(l, "wind")
+	change.NotAfter = l.Now.Add(time.Hour).UnixNano()
+	if data := l.Encode(change); state.CheckProposal(level.Two, data) == nil || state.CheckProposal(level.Three, data) != nil {
+		t.Error("it may be proposed at level 2, or not at level 3")
+	}
+}
