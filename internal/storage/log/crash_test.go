@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -222,3 +224,44 @@ func TestTwoTornBatchesDoNotAddUpToOne(t *testing.T) {
 		t.Fatalf("got %s, %v", describe(got), err)
 	}
 }
+
+// The histories above meet this only when a compaction outruns the rest of Pebble's Open. Its edit
+// of the manifest is written and not synced, and no write-ahead log has been made yet. The next Open
+// then has nothing to flush and keeps that manifest. It reads the edit from the page cache and deletes
+// the inputs, which the manifest on the disk still names.
+func TestAManifestThatWasNeverSyncedIsNotBuiltUpon(t *testing.T) {
+	files := disk.NewMemory()
+	must(t, on(files).Create(level.One))
+	var syncs atomic.Int32 // of a manifest, since the log was opened: the first is a flush's
+	var failed atomic.Bool
+	files.Before = func(op disk.Op, path string) error {
+		if op == disk.OpSync && manifest.MatchString(path) && syncs.Add(1) == 2 && !failed.Swap(true) {
+			return syscall.EIO
+		}
+		return nil
+	}
+	var saved []Record
+	for index := uint64(1); !failed.Load(); index++ {
+		if index > 100 {
+			t.Fatal("nothing was compacted")
+		}
+		syncs.Store(2)
+		s, _ := open(t, on(files))
+		saved = append(saved, write(1, index, index, 10))
+		must(t, errors.Join(s.Append(saved[index-1]), s.Trim(index-1), s.Close()))
+		syncs.Store(0)
+		_, _ = read(on(files)) // This flushes the record, and at times compacts.
+	}
+	for path, data := range filesOf(t, files) {
+		if strings.HasSuffix(path, ".log") && len(data) == 0 {
+			must(t, files.Remove(path))
+		}
+	}
+	_, err := read(on(files))
+	must(t, errors.Join(err, files.SyncDir("log")))
+	if got, err := read(on(files.AfterPowerCut(disk.KeepNothing{}))); err != nil || !holds(got, sum(saved...), uint64(len(saved)-1)) {
+		t.Fatalf("a power cut left %s, %v", describe(got), err)
+	}
+}
+
+var manifest = regexp.MustCompile(`MANIFEST-\d+$`)

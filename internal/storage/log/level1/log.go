@@ -3,11 +3,13 @@
 package level1
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"regexp"
 	"sync/atomic"
 	"syscall"
@@ -35,7 +37,9 @@ type Log struct {
 	highest uint64
 }
 
-var fileName = regexp.MustCompile(`^(\d+\.(log|sst)|(MANIFEST|OPTIONS)-\d+|marker\..+|.+\.dbtmp|LOCK|` + countFile + `(\.tmp)?)$`)
+var fileName = regexp.MustCompile(`^(\d+\.(log|sst)|(MANIFEST|OPTIONS)-\d+(\.tmp)?|marker\..+|.+\.dbtmp|LOCK|` + countFile + `(\.tmp)?)$`)
+
+var manifestName = regexp.MustCompile(`^MANIFEST-\d+$`)
 
 // Owns says whether a file of this name belongs to a log of level 1.
 func Owns(name string) bool { return fileName.MatchString(name) }
@@ -66,8 +70,7 @@ func (d Dir) Open(play func(record.Record) error) (*Log, error) {
 }
 
 func (l *Log) open(d Dir, play func(record.Record) error) error {
-	// A process may have died between a change of names and its sync.
-	if err := d.FS.SyncDir(d.Path); err != nil {
+	if err := d.settle(); err != nil {
 		return err
 	}
 	synced, err := readCount(d.FS, d.Path)
@@ -99,6 +102,30 @@ func (l *Log) open(d Dir, play func(record.Record) error) error {
 	l.last.Store(last)
 	l.count, err = createCount(d.FS, d.Path, l.halter, last)
 	return err
+}
+
+// settle makes durable what Pebble is about to build on. The last process may have ended between a
+// change and its sync, and Pebble deletes whatever the manifest that it reads does not name. A sync
+// would not do for that file: after one has failed, Linux keeps the pages and never writes them.
+func (d Dir) settle() error {
+	names, err := d.FS.List(d.Path)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !manifestName.MatchString(name) {
+			continue
+		}
+		path := filepath.Join(d.Path, name)
+		data, err := disk.ReadFile(d.FS, path)
+		if err == nil {
+			err = disk.WriteFile(d.FS, path, bytes.NewReader(data))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return d.FS.SyncDir(d.Path)
 }
 
 func (d Dir) options(h *halter) *pebble.Options {
