@@ -3,6 +3,7 @@
 package model
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -39,9 +40,14 @@ type File struct {
 	Bytes uint64
 	// Meta is opaque to Keelson.
 	Meta []byte
+	// Striping covers the file's series.
+	Striping Striping
 
 	// Index is the log index at which the file was added. Listings set it.
 	Index uint64
+	// AsOf is the log index up to which its rows reflect deletes and expiries, or zero if that is
+	// Index. It is lower for a job's output, and higher once the file was found to hide no row.
+	AsOf uint64
 	// PendingDeletes must be honoured by every read of the file. Listings set it.
 	PendingDeletes []Delete
 	// Expired holds the spans in which retention has dropped other files. Reads must hide this
@@ -49,11 +55,14 @@ type File struct {
 	Expired []Span
 }
 
+// Seen returns the index after which a delete or an expiry hides rows of the file.
+func (f *File) Seen() uint64 { return cmp.Or(f.AsOf, f.Index) }
+
 // Hides reports whether a pending delete or an expiry has taken a row from the file. The function
 // returns the value of one of the row's tags, or "" if the row lacks it.
 func (f *File) Hides(time int64, tag func(key string) string) bool {
 	for i := range f.PendingDeletes {
-		if d := &f.PendingDeletes[i]; d.Span.Holds(time) && Carries(d.Tags, tag) {
+		if d := &f.PendingDeletes[i]; d.Span.Holds(time) && Carries(d.Tags, tag) && d.Striping.Holds(tag) {
 			return true
 		}
 	}
@@ -76,6 +85,8 @@ type Delete struct {
 	Index uint64
 	Span  Span
 	Tags  map[string]string
+	// Striping narrows it further. Only a rollup by stripes makes such a delete, in its target.
+	Striping Striping
 }
 
 // Change adds and removes files atomically. Retries of it must keep its ID.

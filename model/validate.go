@@ -73,6 +73,9 @@ func (f *File) validate() error {
 	if err := ValidateShard(f.Shard); err != nil {
 		return err
 	}
+	if err := ValidateStripeTag(f.Striping.Tag); err != nil {
+		return err
+	}
 	if len(f.Meta) > MaxMetaBytes {
 		return Refuse(Invalid, "meta has %d bytes; the limit is %d", len(f.Meta), MaxMetaBytes)
 	}
@@ -104,6 +107,9 @@ func ValidateTable(name string) error {
 
 // ValidateShard returns an Invalid refusal unless name, which may be empty, can name a shard.
 func ValidateShard(name string) error { return validateText("shard", name, MaxShardBytes) }
+
+// ValidateStripeTag returns an Invalid refusal unless series can be spread by a tag of that name.
+func ValidateStripeTag(name string) error { return validateText("stripe tag", name, MaxShardBytes) }
 
 // KeyID returns the id in a file's key, or an Invalid refusal if no file can have the key.
 func KeyID(key string) (ID, error) {

@@ -39,19 +39,25 @@ func (s *State) commit(encoded encodedChange) error {
 		live.PendingDeletes, live.Expired = named.PendingDeletes, named.Expired
 		change.Remove[i] = live
 	}
-	if err := s.jobs.Admit(change.Add, change.Remove, jobs.Clock(s.clock)); err != nil {
+	if err := s.jobs.Admit(change.Add, change.Remove, s.env()); err != nil {
 		return err
 	}
 	for i := range change.Add {
 		s.ids.use(change.Add[i].ID)
 	}
 	s.catalog.Swap(change.Add, change.Remove)
-	s.jobs.Record(change.Add, change.Remove, s.position, jobs.Clock(s.clock))
+	s.jobs.Record(change.Add, change.Remove, s.env())
 	return nil
 }
 
+func (s *State) env() jobs.Env {
+	return jobs.Env{At: s.position, Level: s.Level(), Clock: jobs.Clock(s.clock), Catalog: jobFiles{s}}
+}
+
 func (s *State) applyJobs(cmd *logpb.JobsCommand, requested bool) error {
-	err := s.jobs.Apply(cmd, jobs.Env{At: s.position, Level: s.Level(), Clock: jobs.Clock(s.clock), Catalog: jobFiles{s}, Requested: requested})
+	env := s.env()
+	env.Requested = requested
+	err := s.jobs.Apply(cmd, env)
 	if wall := cmd.GetOrder().GetConfirmClock(); err == nil && wall != 0 {
 		s.confirmClock(wall)
 	}
@@ -64,6 +70,12 @@ type jobFiles struct{ s *State }
 func (j jobFiles) Files(selection model.Selection) iter.Seq[model.File] {
 	return j.s.catalog.Freeze().Files(catalog.Query{Selection: selection})
 }
+
+func (j jobFiles) AddedAfter(table string, index uint64) iter.Seq[model.File] {
+	return j.s.catalog.Freeze().Files(catalog.Query{Selection: model.Selection{Table: table, Span: model.AllTime()}, AddedAfter: index})
+}
+
+func (j jobFiles) Revise(file model.File) { j.s.catalog.Revise(file) }
 
 func (j jobFiles) Lookup(table string, id model.ID, span model.Span) (model.File, bool) {
 	return j.s.catalog.Lookup(table, id, span)

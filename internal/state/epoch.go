@@ -3,7 +3,6 @@ package state
 import (
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -30,7 +29,7 @@ func (s *State) BeginEpoch(e Epoch, lost []model.File) {
 	s.ids.floor = 0
 	s.catalog.Begin(e.Index)
 	s.catalog.Swap(nil, lost)
-	s.jobs.BeginEpoch(&logpb.LastIntent{Term: e.Term, Nonce: e.Nonce, Index: e.Index}, lost, jobs.Clock(s.clock))
+	s.jobs.BeginEpoch(&logpb.LastIntent{Term: e.Term, Nonce: e.Nonce, Index: e.Index}, lost, s.env())
 }
 
 // Refound gives the first state of an epoch to the writer that founds it. The level stays,

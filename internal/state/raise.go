@@ -17,4 +17,7 @@ func (s *State) raise(to level.Level) {
 	if to > s.roster.Level {
 		s.roster.Level, s.roster.Raised = to, s.position.Index
 	}
+	if s.Level() >= level.Three {
+		s.jobs.Raise(s.env())
+	}
 }

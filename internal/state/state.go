@@ -48,7 +48,7 @@ func New(r roster.Roster) *State {
 		catalog:  catalog.New(&packed.Map{}),
 		ids:      memory{records: &packed.Map{}},
 		voids:    &packed.Map{},
-		jobs:     jobs.New(),
+		jobs:     jobs.New(r.Level),
 	}
 }
 
@@ -61,11 +61,15 @@ func (s *State) Level() level.Level { return s.roster.Level }
 // Edits returns what the last entry did to the catalog. The next Apply overwrites it.
 func (s *State) Edits() catalog.Edits { return s.catalog.Edits() }
 
+// Hidden returns the deletes and expiries that the last entry added.
+func (s *State) Hidden() []jobs.Hidden { return s.jobs.Hidden() }
+
 // Apply applies the next entry. On a writer it accepts any data. It never takes time in proportion
 // to the catalog.
 func (s *State) Apply(e Entry) Outcome {
 	s.position = model.Position{Index: e.Index, Term: e.Term}
 	s.catalog.Begin(e.Index)
+	s.jobs.Begin()
 	outcome := s.apply(e)
 	if len(e.Data) > 0 && (outcome.Refusal != nil || outcome.Expired || outcome.Index != e.Index) {
 		s.voids.Insert(packed.Record{Key: voidKey(e.Index)})

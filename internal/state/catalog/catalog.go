@@ -43,6 +43,12 @@ func (c *Catalog) Swap(add, remove []model.File) {
 	}
 }
 
+// Revise stores a new AsOf for a file that Lookup has returned. It is no edit, since the file stays.
+func (c *Catalog) Revise(f model.File) {
+	encode(&c.scratch, &f, f.Index)
+	c.files.Put(c.scratch)
+}
+
 // Lookup is View.Lookup, and faster for files that are named in the order of a listing.
 func (c *Catalog) Lookup(table string, id model.ID, span model.Span) (model.File, bool) {
 	c.scratch.Key = appendKey(c.scratch.Key[:0], table, id, span)

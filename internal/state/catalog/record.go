@@ -16,14 +16,21 @@ import (
 // A file is one packed record:
 //
 //	key    table, 0, class, minTime, id
-//	label  the object's key, with marks in the place of the id and the shard
-//	value  uvarint duration, rows, bytes, index and length of shard; shard; meta
+//	label  the object's key, with marks in the place of the id and the shard; a mark and the stripe tag
+//	value  uvarint duration, rows, bytes, index, and flags with the length of shard; varint AsOf - index;
+//	       8 bytes of stripes; shard; meta
 //
+// AsOf and the stripes are there only if flagged, which no record is below level 3.
 // Neighbours share most of the key and usually the whole label, which leaves about 50 bytes.
 // Names hold no control characters, so the separator and the marks are unambiguous.
 const (
 	idMark    = 0
 	shardMark = 1
+	tagMark   = 2
+
+	// The flags lie above the longest shard.
+	hasAsOf    = model.MaxShardBytes + 1
+	hasStripes = hasAsOf << 1
 
 	// placeBytes is the length of minTime and id, which order a listing.
 	placeBytes = 8 + len(model.ID{})
@@ -72,9 +79,23 @@ func encode(r *packed.Record, f *model.File, index uint64) {
 	}
 	r.Label = append(append(r.Label, idMark), f.Key[name+ulid.EncodedSize:]...)
 
+	flags := uint64(len(f.Shard))
+	if f.AsOf != 0 && f.AsOf != index {
+		flags |= hasAsOf
+	}
+	if !f.Striping.All() {
+		flags |= hasStripes
+	}
 	r.Value = r.Value[:0]
-	for _, n := range [...]uint64{duration(f.Span), f.Rows, f.Bytes, index, uint64(len(f.Shard))} {
+	for _, n := range [...]uint64{duration(f.Span), f.Rows, f.Bytes, index, flags} {
 		r.Value = binary.AppendUvarint(r.Value, n)
+	}
+	if flags&hasAsOf != 0 {
+		r.Value = binary.AppendVarint(r.Value, int64(f.AsOf-index))
+	}
+	if flags&hasStripes != 0 {
+		r.Label = append(append(r.Label, tagMark), f.Striping.Tag...)
+		r.Value = binary.LittleEndian.AppendUint64(r.Value, uint64(f.Striping.Stripes))
 	}
 	r.Value = append(append(r.Value, f.Shard...), f.Meta...)
 }
@@ -94,6 +115,8 @@ type row struct {
 	place              [placeBytes]byte
 	span               model.Span
 	rows, bytes, index uint64
+	asOf               uint64
+	stripes            model.Stripes
 	label, shard, meta []byte
 }
 
@@ -109,8 +132,16 @@ func (r *row) read(record *packed.Record) {
 	r.span.Min = instant(binary.BigEndian.Uint64(r.place[:]))
 	r.span.Max = r.span.Min + int64(next())
 	r.rows, r.bytes, r.index = next(), next(), next()
-	length := next()
-	length = min(length, uint64(len(rest)))
+	flags := next()
+	r.asOf, r.stripes = 0, 0
+	if flags&hasAsOf != 0 {
+		offset, width := binary.Varint(rest)
+		r.asOf, rest = r.index+uint64(offset), rest[max(0, width):]
+	}
+	if flags&hasStripes != 0 && len(rest) >= 8 {
+		r.stripes, rest = model.Stripes(binary.LittleEndian.Uint64(rest)), rest[8:]
+	}
+	length := min(flags%hasAsOf, uint64(len(rest)))
 	r.label, r.shard, r.meta = record.Label, rest[:length], rest[length:]
 }
 
@@ -118,11 +149,16 @@ func (r *row) id() model.ID { return model.ID(r.place[8:]) }
 
 // file returns a copy that shares no memory with the catalog.
 func (r *row) file(table string) model.File {
-	f := model.File{ID: r.id(), Table: table, Span: r.span, Rows: r.rows, Bytes: r.bytes, Index: r.index}
+	f := model.File{ID: r.id(), Table: table, Span: r.span, Rows: r.rows, Bytes: r.bytes, Index: r.index, AsOf: r.asOf}
 	var id [ulid.EncodedSize]byte
 	_ = f.ID.MarshalTextTo(id[:]) // fails only for a buffer of another size
 
 	directory, suffix, _ := bytes.Cut(r.label, []byte{idMark})
+	if r.stripes != 0 {
+		var tag []byte
+		suffix, tag, _ = bytes.Cut(suffix, []byte{tagMark})
+		f.Striping = model.Striping{Tag: string(tag), Stripes: r.stripes}
+	}
 	text := append(make([]byte, 0, 256), r.shard...)
 	if before, after, ok := bytes.Cut(directory, []byte{shardMark}); ok {
 		text, directory = append(append(text, before...), r.shard...), after

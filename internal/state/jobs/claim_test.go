@@ -21,6 +21,7 @@ func TestALandingStaysInsideItsClaim(t *testing.T) {
 		output := &logpb.JobResult_Output{Key: claim.Outputs[0], Shard: claim.Shard, MinTime: span.Min, MaxTime: span.Max}
 		edit(output)
 		result := dropping(later) // which only the leader's jobs can do
+		result.ReadIndex = p.index()
 		result.Rewritten, result.Outputs = []*logpb.JobResult_Input{jobs.InputOf(input)}, []*logpb.JobResult_Output{output}
 		return p.send(p.ID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: &logpb.JobEnd{Id: claim.Id, Result: result}}})
 	}

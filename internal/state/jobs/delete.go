@@ -1,9 +1,8 @@
 package jobs
 
 import (
-	"math"
 	"slices"
-	"sort"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,68 +16,15 @@ const (
 	maxTagBytes = 1024
 )
 
-// PendingDelete is a delete that some live file may still be subject to.
-type PendingDelete struct {
-	model.Delete
-	Record *logpb.RowDelete
-}
-
-func pendingDelete(record *logpb.RowDelete) PendingDelete {
-	d := PendingDelete{model.Delete{Index: record.Index, Span: SpanOf(record)}, record}
-	copy(d.ID[:], record.Id)
-	if len(record.Tags) > 0 {
-		d.Tags = make(map[string]string, len(record.Tags))
-		for _, tag := range record.Tags {
-			d.Tags[tag.Name] = tag.Value
-		}
-	}
-	return d
-}
-
-// Touches reports whether the delete may hide rows of a file of its table.
-func (d *PendingDelete) Touches(f *model.File) bool {
-	return f.Index < d.Index && d.Span.Overlaps(f.Span) && (d.Record.Shard == nil || *d.Record.Shard == f.Shard)
-}
-
-// Covers reports whether the delete hides every row of a file of its table.
-func (d *PendingDelete) Covers(f *model.File) bool {
-	return d.Touches(f) && len(d.Tags) == 0 && d.Span.Covers(f.Span)
-}
-
-// deletesAfter returns the pending deletes that came after an index.
-func (t *Table) deletesAfter(index uint64) []PendingDelete {
-	return t.Deletes[sort.Search(len(t.Deletes), func(i int) bool { return t.Deletes[i].Index > index }):]
-}
-
-// Annotate tells a file of the table which of its rows a read must hide.
-func (t *Table) Annotate(f *model.File) {
-	f.PendingDeletes, f.Expired = nil, t.expiredOf(f)
-	deletes := t.deletesAfter(f.Index)
-	for i := range deletes {
-		if deletes[i].Touches(f) {
-			f.PendingDeletes = append(f.PendingDeletes, deletes[i].Delete)
-		}
-	}
-}
-
-// expiredOf returns the parts of a file that have expired since it was added.
-func (t *Table) expiredOf(f *model.File) (spans []model.Span) {
-	for s := range t.expired.within(f.Span) {
-		if s.Index > f.Index {
-			spans = append(spans, Clip(s.Span, f.Span))
-		}
-	}
-	return spans
-}
-
-// checkUnchanged refuses to replace a file with a copy if rows of it were hidden after the copy
-// read it. The copy is added at a later index than what hid them, so they would return.
-func (t *Table) checkUnchanged(file model.File, readIndex uint64) error {
-	file.Index = max(file.Index, readIndex)
-	if t.Annotate(&file); len(file.PendingDeletes)+len(file.Expired) > 0 {
-		return model.Refuse(model.Conflict, "rows of file %s were deleted or expired after it was read", file.ID)
-	}
-	return nil
+// Reach is what an order does to one table.
+type Reach struct {
+	Table string
+	// Hidden, if it is not nil, takes rows at once.
+	Hidden *logpb.RowDelete
+	// Remade holds the windows that are rolled up again.
+	Remade []model.Span
+	// Kept holds the windows that go on counting deleted rows, as the caller chose.
+	Kept []model.Span
 }
 
 func validateDelete(d *logpb.RowDelete) error {
@@ -103,82 +49,174 @@ func validateDelete(d *logpb.RowDelete) error {
 	return model.ValidateShard(d.GetShard())
 }
 
-// addDelete hides the rows at once. Their windows change now, and not when the files are rewritten.
-func (s *State) addDelete(table string, d *logpb.RowDelete, env Env) error {
-	if len(s.Table(table).Deletes) >= MaxDeletes {
-		return model.Refuse(model.Overloaded, "table %q has %d pending deletes, which is the limit", table, MaxDeletes)
+// deletePlan finds what a delete does to a table and to every rollup above it, cleared or not.
+//
+// From the windows that it covers whole, it takes the matching series, which is all that making them
+// again would do. A window that it cuts must be made again. Where that cannot be, the caller chooses.
+type deletePlan struct {
+	*View
+	files   Lister
+	delete  *logpb.RowDelete
+	reaches []Reach
+}
+
+func (v *View) planDelete(table string, d *logpb.RowDelete, files Lister) ([]Reach, error) {
+	p, span := deletePlan{View: v, files: files, delete: d}, SpanOf(d)
+	var err error
+	if r := v.Table(table).Rollup; r == nil {
+		p.reaches = []Reach{{Table: table, Hidden: p.over(span, d.Shard)}}
+		err = p.climb(table, span, d.Shard == nil)
+	} else if err = p.checkNoneBelow(r, span); err == nil {
+		err = p.reach(r, span, d.Shard == nil || *d.Shard == model.RollupShard)
 	}
-	if err := s.checkRoom(table); err != nil {
-		return err
+	if err != nil {
+		return nil, err
 	}
+	return p.reaches, v.checkRoomToErase(p.reaches)
+}
+
+// over returns the delete's predicate for one table.
+func (p *deletePlan) over(span model.Span, shard *string) *logpb.RowDelete {
+	return &logpb.RowDelete{Id: p.delete.Id, MinTime: span.Min, MaxTime: span.Max, Shard: shard, Tags: p.delete.Tags}
+}
+
+// checkNoneBelow refuses to delete a rollup's rows while a later revision could bring them back.
+func (p *deletePlan) checkNoneBelow(r *Tier, span model.Span) error {
+	for below := range p.chain(r.Into) {
+		if held, found := p.holds(p.files, below.Source, r.align(span)); found {
+			return model.Refuse(model.Precondition, "table %q is rolled up from %q, which still has rows at %s; delete from %q, which reaches every rollup above it",
+				r.Into, below.Source, FormatTime(held.Min), p.Root(r.Into))
+		}
+	}
+	return nil
+}
+
+// climb reaches the rollups of a table. A rollup's rows mix the shards, and may have lost their tags,
+// so not every delete can be applied to them directly.
+func (p *deletePlan) climb(table string, span model.Span, direct bool) error {
+	for r := range p.RollupsOf(table) {
+		if err := p.reach(r, span, direct && (len(p.delete.Tags) == 0 || !p.delete.Opaque)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *deletePlan) reach(r *Tier, span model.Span, direct bool) error {
+	reach, ordered := Reach{Table: r.Into}, len(p.reaches) == 0
+	whole, cuts := split(span, r.Window)
+	if !direct {
+		whole, cuts = model.Span{Min: 1}, []model.Span{r.align(span)}
+	}
+	for _, cut := range cuts {
+		stuck, found := p.stuck(r, cut, ordered)
+		switch {
+		case !found:
+		case p.delete.Cut == logpb.RowDelete_CUT_KEEP:
+			reach.Kept = append(reach.Kept, cut)
+		case p.delete.Cut == logpb.RowDelete_CUT_WIDEN && direct:
+			span = Hull(span, cut)
+			whole, _ = split(span, r.Window)
+		default:
+			return p.refuseCut(r, stuck, direct)
+		}
+		if !ordered && p.mayHold(r, cut, p.files) && !r.allFrozen(cut) {
+			reach.Remade = append(reach.Remade, cut)
+		}
+	}
+	if whole.Min <= whole.Max && (ordered || p.mayHold(r, whole, p.files)) {
+		reach.Hidden = p.over(whole, nil)
+	}
+	p.reaches = append(p.reaches, reach)
+	return p.climb(r.Into, span, direct)
+}
+
+// stuck returns windows of a span that hold rows, and that nothing will make again.
+func (p *deletePlan) stuck(r *Tier, span model.Span, ordered bool) (model.Span, bool) {
+	fixed := []model.Span{span}
+	if !ordered && !r.Cleared {
+		fixed = slices.Collect(r.frozenWithin(span))
+	}
+	for _, windows := range fixed {
+		if held, found := p.holds(p.files, r.Into, windows); found {
+			return r.align(held), true
+		}
+	}
+	return model.Span{}, false
+}
+
+func (r *Tier) allFrozen(span model.Span) bool {
+	for range r.frozen.gaps(span, r.Window) {
+		return false
+	}
+	return true
+}
+
+func (p *deletePlan) refuseCut(r *Tier, stuck model.Span, direct bool) error {
+	why := "its raw rows are gone"
+	if r.Cleared {
+		why = "that rollup is cleared"
+	}
+	if !direct {
+		return model.Refuse(model.Precondition, "rollup %q counts rows %s, and cannot be made again there since %s. Its rows do not tell this shard or these tags from others: "+
+			"choose the cut \"keep\" to leave it as it is, and delete from it by itself", r.Into, formatSpan(stuck), why)
+	}
+	return model.Refuse(model.Precondition, "the range cuts the window %s of rollup %q, which cannot be made again since %s. Give whole windows of %s, or choose the cut: "+
+		"\"widen\" takes the matching series from all of that window, and \"keep\" leaves it as it is", formatSpan(stuck), r.Into, why, time.Duration(r.Window))
+}
+
+func (v *View) checkRoomToErase(reaches []Reach) error {
+	if len(v.erasures) >= MaxErasures {
+		return model.Refuse(model.Overloaded, "%d deletes have not finished, which is the limit", MaxErasures)
+	}
+	for _, reach := range reaches {
+		if reach.Hidden != nil && len(v.Table(reach.Table).Deletes) >= MaxDeletes {
+			return model.Refuse(model.Overloaded, "table %q has %d pending deletes, which is the limit", reach.Table, MaxDeletes)
+		}
+	}
+	return v.checkRoom(reaches[0].Table)
+}
+
+// erase carries out a plan in one entry.
+func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env Env) {
 	d.Index, d.At = env.At.Index, env.Clock.Wall
-	t := s.edit(table)
-	t.Deletes = append(slices.Clip(t.Deletes), pendingDelete(d))
-	if t.Rollup != nil {
-		t.markData(SpanOf(d), env)
+	erasure := &logpb.Erasure{Table: reaches[0].Table, Delete: proto.CloneOf(d)}
+	for _, reach := range reaches {
+		if reach.Hidden != nil {
+			s.hide(reach.Table, reach.Hidden, env)
+		}
+		for _, span := range reach.Remade {
+			s.remake(s.Table(reach.Table).Rollup, span, env)
+		}
+		erasure.Parts = append(erasure.Parts, &logpb.Erasure_Part{Table: reach.Table, Remade: len(reach.Remade) > 0, Kept: len(reach.Kept) > 0})
 	}
-	return nil
+	s.erasures = append(slices.Clip(s.erasures), erasure)
+	s.finishErasures(erasure.Table, env)
 }
 
-// findDelete returns the place in its table of the delete that a job carries out.
-func (s *State) findDelete(job *logpb.Job) (int, error) {
-	i := slices.IndexFunc(s.Table(job.Table).Deletes, func(d PendingDelete) bool { return d.Index == job.Cause })
-	if i < 0 {
-		return 0, model.Refuse(model.Conflict, "no delete is pending at index %d", job.Cause)
+// remake makes dirty the windows of a span that may count deleted rows. Unless the rollup is cleared, the
+// delete is not finished until they have landed.
+func (s *State) remake(r *Tier, span model.Span, env Env) {
+	owe := func(held model.Span) {
+		if !held.Overlaps(span) {
+			return
+		}
+		change := changeAt(Clip(held, span), env)
+		if !r.Cleared {
+			change.owed = env.At.Index
+		}
+		s.mark(r, change)
 	}
-	return i, nil
-}
-
-// landDelete drops the files that a delete covers and replaces those that were rewritten. The
-// landing that ends the first pass over its files is the delete's one run. A pass that leaves no
-// file retires it, for good: the files that existed at its index can only become fewer.
-func (s *State) landDelete(job *logpb.Job, result *logpb.JobResult, env Env) error {
-	i, err := s.findDelete(job)
-	if err != nil {
-		return err
+	if extent, found := env.Catalog.Extent(r.Into); found {
+		// An extent may end well after the last file.
+		if open := (model.Span{Min: Window(env.Clock.Wall, r.Window).Min, Max: extent.Max}); open.Min <= open.Max && !hasFiles(env.Catalog, r.Into, open) {
+			extent.Max = open.Min - 1
+		}
+		owe(extent)
 	}
-	d := s.Table(job.Table).Deletes[i]
-	dropped, err := inputFiles(env.Catalog, job.Table, result.Dropped)
-	if err != nil {
-		return err
+	for _, job := range s.open {
+		if job.Into == r.Into {
+			owe(SpanOf(job))
+		}
 	}
-	if slices.ContainsFunc(dropped, func(f model.File) bool { return !d.Covers(&f) }) {
-		return model.Refuse(model.Invalid, "the delete does not cover a file that the job drops")
-	}
-	add, rewritten, err := s.rewrittenFiles(job, result, env)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(rewritten, func(f model.File) bool { return d.Covers(&f) }) {
-		return model.Refuse(model.Invalid, "the job rewrites a file that it should drop")
-	}
-	remove := append(dropped, rewritten...) //nolint:gocritic // dropped is not used again
-	if err := s.swap(add, remove, env); err != nil {
-		return err
-	}
-
-	d.Record = proto.CloneOf(d.Record)
-	d.Record.Files += uint64(len(remove))
-	d.Record.Bytes += totalBytes(remove)
-	t := s.edit(job.Table)
-	t.Deletes = slices.Clone(t.Deletes)
-	t.Deletes[i] = d
-	if result.Foreign == nil {
-		return nil
-	}
-	if d.Record.Foreign == 0 && !d.Record.Revision {
-		s.recordRun(job, env, &logpb.Run{MinTime: d.Span.Min, MaxTime: d.Span.Max, InputIndex: d.Index, Files: d.Record.Files, Bytes: d.Record.Bytes})
-	}
-	if d.Record.Foreign = *result.Foreign; d.Record.Foreign == 0 {
-		t.Deletes = slices.Delete(t.Deletes, i, i+1)
-		s.tidy(t)
-	}
-	return nil
-}
-
-// Preview returns a delete as it would stand if it were applied now.
-func Preview(record *logpb.RowDelete) PendingDelete {
-	d := pendingDelete(record)
-	d.Index = math.MaxUint64
-	return d
 }

@@ -1,6 +1,9 @@
 package jobs
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -10,28 +13,68 @@ import (
 //
 // It holds the sweep, because the objects that the lost history saved now look like orphans. It
 // forgets the checkpoints, which that history may have deleted.
-func (s *State) BeginEpoch(restore *logpb.LastIntent, lost []model.File, clock Clock) {
+func (s *State) BeginEpoch(restore *logpb.LastIntent, lost []model.File, env Env) {
 	s.halt, s.gated, s.intents, s.checkpoints = "", true, []*logpb.LastIntent{restore}, nil
 	s.holdSweep(true)
-	// A lost rollup is made again. The rollup of lost raw data is frozen: it is the better record.
-	for _, file := range lost {
-		if source := s.feeder(s.Table(file.Table)); source != nil {
-			s.edit(source.Name).markDirty(file.Span, restore.Index, clock.Wall)
+	s.rules().lose(lost, env)
+	s.mirror()
+}
+
+// lose keeps the rollups from shrinking when files have left the catalog with no delete or expiry.
+func (s *State) lose(lost []model.File, env Env) {
+	if len(lost) == 0 {
+		return
+	}
+	spans, roots := map[string]timeline{}, map[string]bool{}
+	for i := range lost {
+		if name := lost[i].Table; !s.Table(name).HidesAll(&lost[i]) {
+			gone := spans[name]
+			gone.add(lost[i].Span)
+			spans[name], roots[s.Root(name)] = gone, true
 		}
 	}
-	for _, file := range lost {
-		if s.Table(file.Table).Rollup != nil {
-			s.freezeLanded(s.edit(file.Table), file.Span, restore.Index)
+	for _, root := range slices.Sorted(maps.Keys(roots)) {
+		for r := range s.RollupsOf(root) {
+			s.repair(r, spans[root], spans, env)
 		}
 	}
 }
 
-// freezeLanded freezes the windows of a span whose rollups are current, joined to those just before.
-func (s *State) freezeLanded(t *Table, span model.Span, index uint64) {
-	for landed := range s.current(t, align(span, t.Rollup.Window)) {
-		if before, found := t.frozen.last(landed.Min); found && plus(before.Max, 1) >= landed.Min {
-			landed = Hull(landed, before.Span)
+// repair decides a rollup's windows, given the spans in which its source lacks rows for good. There, the
+// windows that hold rows are the better record, and freeze. A window that has lost a file of its own is
+// made again from what the source has left. If that is not all, the same goes for the rollups above.
+func (s *State) repair(r *Tier, damagedBelow timeline, lost map[string]timeline, env Env) {
+	table := r.Into
+	for below := range damagedBelow.within(model.AllTime()) {
+		span := r.align(below.Span)
+		s.forfeit(r, span)
+		for file := range s.Table(table).visible(env.Catalog, table, span) {
+			s.freeze(r, Clip(r.align(file.Span), span), env)
 		}
-		t.frozen.put(Stretch{Span: landed, Index: index})
+	}
+	r = s.edit(table).Rollup
+	gone := lost[table]
+	var damaged timeline
+	for own := range gone.within(model.AllTime()) {
+		span := r.align(own.Span)
+		if r.Cleared {
+			damaged.add(span)
+		}
+		for _, cause := range []*timeline{&r.frozen, &damagedBelow} {
+			for part := range cause.within(span) {
+				damaged.add(Clip(r.align(part.Span), span))
+				r.short.add(Clip(r.align(part.Span), span))
+			}
+		}
+	}
+	for above := range s.RollupsOf(table) {
+		s.repair(above, damaged, lost, env)
+	}
+	for own := range gone.within(model.AllTime()) {
+		change := changeAt(own.Span, env)
+		if !r.Cleared {
+			change.owed = env.At.Index
+		}
+		s.mark(r, change)
 	}
 }

@@ -18,6 +18,14 @@ const Lease = 2 * time.Minute
 // Open returns the open jobs, oldest first. The caller must not change them.
 func (v *View) Open() []*logpb.Job { return v.open }
 
+// MaxOpen is the bound on the open jobs of each kind, at the cluster's level.
+func (v *View) MaxOpen() int {
+	if v.early {
+		return level2MaxOpen
+	}
+	return MaxOpen
+}
+
 // Job returns an open job, or nil.
 func (v *View) Job(id []byte) *logpb.Job {
 	if i := slices.IndexFunc(v.open, func(job *logpb.Job) bool { return bytes.Equal(job.Id, id) }); i >= 0 {
@@ -28,10 +36,17 @@ func (v *View) Job(id []byte) *logpb.Job {
 
 // Collide reports whether two jobs may not be open together.
 func Collide(a, b *logpb.Job) bool {
-	if a.Kind == Collection && b.Kind == Collection {
+	switch {
+	case a.Kind != b.Kind || a.Table != b.Table || a.Into != b.Into:
+		return false
+	case a.Kind == Collection:
 		return shareTombstones(a, b)
+	case len(a.Inputs)+len(b.Inputs) > 0:
+		return SpanOf(a).Overlaps(SpanOf(b)) && slices.ContainsFunc(a.Inputs, func(id []byte) bool {
+			return slices.ContainsFunc(b.Inputs, func(other []byte) bool { return bytes.Equal(id, other) })
+		})
 	}
-	return a.Kind == b.Kind && a.Table == b.Table && a.Shard == b.Shard && SpanOf(a).Overlaps(SpanOf(b)) &&
+	return a.Shard == b.Shard && SpanOf(a).Overlaps(SpanOf(b)) && StripingOf(a).Overlaps(StripingOf(b)) &&
 		(a.Kind != Delete || a.Cause == b.Cause)
 }
 
@@ -40,7 +55,11 @@ func (s *State) intend(intent *logpb.Intent, env Env) error {
 	if err := checkTerm(intent.GetTerm(), env); err != nil {
 		return err
 	}
-	if err := s.openAll(intent.GetJobs(), env, s.checkIntended); err != nil {
+	if intent.GetEach() {
+		for _, job := range intent.GetJobs() {
+			_ = s.openAll([]*logpb.Job{job}, env, s.checkLeaders) // the leader sees that it is not open
+		}
+	} else if err := s.openAll(intent.GetJobs(), env, s.checkLeaders); err != nil {
 		return err
 	}
 	earlier := s.intents
@@ -55,18 +74,12 @@ func (s *State) intend(intent *logpb.Intent, env Env) error {
 	return nil
 }
 
-// checkIntended holds the rule of each kind of job that a leader may open.
-func (s *State) checkIntended(job *logpb.Job, env Env) error {
+// checkLeaders holds the rule of each kind of job that a leader may open.
+func (s *State) checkLeaders(job *logpb.Job, env Env) error {
 	job.LeaseEnd = 0
 	switch job.Kind {
-	case Retention:
-		return s.checkPolicy(job)
-	case Rollup:
-		job.InputIndex = s.Table(job.Table).InputIndex(SpanOf(job))
-		return s.checkRollup(job)
-	case Delete:
-		_, err := s.findDelete(job)
-		return err
+	case Retention, Rollup, Delete:
+		return s.rules().checkIntended(job, env)
 	case Collection:
 		return s.checkCollection(job, env)
 	case Sweep:
@@ -77,10 +90,22 @@ func (s *State) checkIntended(job *logpb.Job, env Env) error {
 	return model.Refuse(model.Invalid, "a leader cannot intend a job of kind %s", KindName(job.Kind))
 }
 
+func (s *State) checkIntended(job *logpb.Job, _ Env) error {
+	switch {
+	case job.Kind == Retention:
+		return s.checkRetention(job)
+	case job.Kind == Rollup:
+		return s.openRollup(job)
+	case len(job.Inputs) > MaxInputs:
+		return model.Refuse(model.Invalid, "a job rewrites %d files; the limit is %d", len(job.Inputs), MaxInputs)
+	}
+	return nil
+}
+
 // claim opens a compactor's job. It belongs to no term, so it survives a change of leader.
 func (s *State) claim(claim *logpb.Job, env Env) error {
 	return s.openAll([]*logpb.Job{claim}, env, func(job *logpb.Job, env Env) error {
-		if job.Kind != Compaction {
+		if job.Kind != Compaction || job.Into != "" || len(job.Inputs) > 0 {
 			return model.Refuse(model.Invalid, "only a compaction can be claimed")
 		}
 		job.LeaseEnd = plus(env.Clock.Now, int64(Lease))
@@ -97,7 +122,7 @@ func (s *State) openAll(batch []*logpb.Job, env Env, check func(*logpb.Job, Env)
 		if err := check(job, env); err != nil {
 			return err
 		}
-		if err := checkFits(job, open); err != nil {
+		if err := s.checkFits(job, open); err != nil {
 			return err
 		}
 		if err := reserve(job, env.Catalog); err != nil {
@@ -110,7 +135,7 @@ func (s *State) openAll(batch []*logpb.Job, env Env, check func(*logpb.Job, Env)
 	return nil
 }
 
-func checkFits(job *logpb.Job, open []*logpb.Job) error {
+func (s *State) checkFits(job *logpb.Job, open []*logpb.Job) error {
 	ofKind := 0
 	for _, other := range open {
 		if bytes.Equal(job.Id, other.Id) || Collide(job, other) {
@@ -120,7 +145,7 @@ func checkFits(job *logpb.Job, open []*logpb.Job) error {
 			ofKind++
 		}
 	}
-	if ofKind >= MaxOpen {
+	if ofKind >= s.MaxOpen() {
 		return model.Refuse(model.Overloaded, "%d jobs of kind %s are open, which is the limit", ofKind, KindName(job.Kind))
 	}
 	return nil

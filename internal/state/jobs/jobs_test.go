@@ -1,6 +1,7 @@
 package jobs_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -23,9 +25,20 @@ type planner struct {
 	t testing.TB
 }
 
-func newPlanner(t testing.TB) *planner { return &planner{statetest.New(t), t} }
+func newPlanner(t testing.TB) *planner { return plannerAt(t, level.Newest) }
+
+func plannerAt(t testing.TB, at level.Level) *planner { return &planner{statetest.NewAt(t, at), t} }
+
+// atEachLevel runs a test under the old rules and under the new.
+func atEachLevel(t *testing.T, test func(*testing.T, *planner)) {
+	for _, at := range []level.Level{level.Two, level.Three} {
+		t.Run(fmt.Sprint("level ", at), func(t *testing.T) { test(t, plannerAt(t, at)) })
+	}
+}
 
 func (p *planner) jobs() *jobs.View { return p.State.View().Jobs() }
+
+func (p *planner) index() uint64 { return p.State.Position().Index }
 
 func (p *planner) send(id model.ID, command *logpb.JobsCommand) error {
 	data, err := state.EncodeJobs(id, command)
@@ -75,7 +88,15 @@ func (p *planner) add(table string, span model.Span) model.File {
 }
 
 func (p *planner) job(kind jobs.Kind, table string, span model.Span) *logpb.Job {
-	return &logpb.Job{Id: p.ID().Bytes(), Kind: kind, Table: table, MinTime: span.Min, MaxTime: span.Max, Cause: p.jobs().Table(table).Policy(kind).GetIndex()}
+	job := &logpb.Job{Kind: kind, Table: table, MinTime: span.Min, MaxTime: span.Max}
+	switch work := p.jobs(); kind {
+	case jobs.Retention:
+		job.Cause = work.Table(table).Retention.GetIndex()
+	case jobs.Rollup:
+		job = work.NewRollupJob(work.Table(work.Table(table).Targets[0]).Rollup, span, model.Striping{})
+	}
+	job.Id = p.ID().Bytes()
+	return job
 }
 
 func (p *planner) intend(term uint64, batch ...*logpb.Job) error {
@@ -156,41 +177,43 @@ func TestRetentionIsCheckedWhenItLands(t *testing.T) {
 }
 
 func TestAWindowLandsOnceForItsInputs(t *testing.T) {
-	p := newPlanner(t)
-	p.must(p.rollUp("raw", "sums", time.Minute))
-	window := p.minuteAgo(time.Hour)
-	first := p.add("raw", window)
-	job := p.job(jobs.Rollup, "raw", window)
-	output := p.File("sums", model.RollupShard, window)
-	job.Outputs = []string{output.Key}
-	p.open(job)
-	p.refused(p.intend(p.Term, p.job(jobs.Rollup, "raw", window)), model.Conflict, "is open")
-	if p.Apply(p.Encode(model.Change{Add: []model.File{output}})).Err() == nil {
-		t.Error("a client registered a reserved key")
-	}
+	atEachLevel(t, func(t *testing.T, p *planner) {
+		p.must(p.rollUp("raw", "sums", time.Minute))
+		window := p.minuteAgo(time.Hour)
+		first := p.add("raw", window)
+		job := p.job(jobs.Rollup, "raw", window)
+		output := p.File("sums", model.RollupShard, window)
+		job.Outputs = []string{output.Key}
+		p.open(job)
+		p.refused(p.intend(p.Term, p.job(jobs.Rollup, "raw", window)), model.Conflict, "is open")
+		if p.Apply(p.Encode(model.Change{Add: []model.File{output}})).Err() == nil {
+			t.Error("a client registered a reserved key")
+		}
 
-	result := func(key string, span model.Span) *logpb.JobResult {
-		return &logpb.JobResult{InputIndex: first.Index, Outputs: []*logpb.JobResult_Output{{Key: key, Shard: model.RollupShard, MinTime: span.Min, MaxTime: span.Max}}}
-	}
-	p.refused(p.end(job, result(first.Key, window)), model.Invalid, "did not reserve")
-	p.refused(p.end(job, result(output.Key, p.minuteAgo(0))), model.Invalid, "outside")
-	p.refused(p.end(job, &logpb.JobResult{InputIndex: first.Index - 1}), model.Conflict, "input index")
-	p.must(p.end(job, result(output.Key, window)))
-	p.refused(p.intend(p.Term, p.job(jobs.Rollup, "raw", window)), model.Conflict, "already landed")
+		result := func(key string, span model.Span) *logpb.JobResult {
+			return &logpb.JobResult{InputIndex: first.Index, ReadIndex: p.index(), Outputs: []*logpb.JobResult_Output{{Key: key, Shard: model.RollupShard, MinTime: span.Min, MaxTime: span.Max}}}
+		}
+		p.refused(p.end(job, result(first.Key, window)), model.Invalid, "did not reserve")
+		p.refused(p.end(job, result(output.Key, p.minuteAgo(0))), model.Invalid, "outside")
+		p.refused(p.end(job, &logpb.JobResult{InputIndex: first.Index - 1}), model.Conflict, "input index")
+		p.must(p.end(job, result(output.Key, window)))
+		p.refused(p.intend(p.Term, p.job(jobs.Rollup, "raw", window)), model.Conflict, "already landed")
+	})
 }
 
 func TestADeleteDropsOnlyWhatItCovers(t *testing.T) {
-	p := newPlanner(t)
-	window := p.minuteAgo(0)
-	covered, wider := p.add("raw", window), p.add("raw", model.Span{Min: window.Min - 1, Max: window.Max})
-	p.must(p.delete("raw", window))
-	job := p.job(jobs.Delete, "raw", window)
-	job.Cause = p.State.Position().Index
-	later := p.add("raw", window)
-	p.open(job)
-	p.refused(p.end(job, dropping(wider)), model.Invalid, "does not cover")
-	p.refused(p.end(job, dropping(later)), model.Invalid, "does not cover")
-	p.must(p.end(job, dropping(covered)))
+	atEachLevel(t, func(_ *testing.T, p *planner) {
+		window := p.minuteAgo(0)
+		covered, wider := p.add("raw", window), p.add("raw", model.Span{Min: window.Min - 1, Max: window.Max})
+		p.must(p.delete("raw", window))
+		job := p.job(jobs.Delete, "raw", window)
+		job.Cause = p.State.Position().Index
+		later := p.add("raw", window)
+		p.open(job)
+		p.refused(p.end(job, dropping(wider)), model.Invalid, "does not cover")
+		p.refused(p.end(job, dropping(later)), model.Invalid, "does not cover")
+		p.must(p.end(job, dropping(covered)))
+	})
 }
 
 func TestNothingIsDeletedEarlyOrCondemnedWhileItCouldLive(t *testing.T) {
@@ -216,25 +239,26 @@ func TestNothingIsDeletedEarlyOrCondemnedWhileItCouldLive(t *testing.T) {
 }
 
 func TestAClientsSwapDoesNotUncoverExpiredRows(t *testing.T) {
-	p := newPlanner(t)
-	old := p.minuteAgo(2 * time.Hour)
-	stale, spare := p.add("raw", jobs.Hull(old, p.minuteAgo(0))), p.add("raw", jobs.Hull(old, p.minuteAgo(0)))
-	correction := p.add("raw", old)
-	p.must(p.retain("raw", time.Hour))
-	p.must(p.end(p.open(p.job(jobs.Retention, "raw", old)), dropping(correction)))
+	atEachLevel(t, func(_ *testing.T, p *planner) {
+		old := p.minuteAgo(2 * time.Hour)
+		stale, spare := p.add("raw", jobs.Hull(old, p.minuteAgo(0))), p.add("raw", jobs.Hull(old, p.minuteAgo(0)))
+		correction := p.add("raw", old)
+		p.must(p.retain("raw", time.Hour))
+		p.must(p.end(p.open(p.job(jobs.Retention, "raw", old)), dropping(correction)))
 
-	swap := func(listed model.File) error {
-		return p.Apply(p.Encode(model.Change{Add: []model.File{p.File("raw", "0", listed.Span)}, Remove: []model.File{listed}})).Err()
-	}
-	p.refused(swap(stale), model.Conflict, "expired")
-	p.Commit(nil, []model.File{spare}) // with no copy, nothing can return
-	for _, listed := range slices.Collect(p.State.View().Files(model.Selection{Table: "raw", Span: model.AllTime()})) {
-		p.must(swap(listed))
-	}
+		swap := func(listed model.File) error {
+			return p.Apply(p.Encode(model.Change{Add: []model.File{p.File("raw", "0", listed.Span)}, Remove: []model.File{listed}})).Err()
+		}
+		p.refused(swap(stale), model.Conflict, "expired")
+		p.Commit(nil, []model.File{spare}) // with no copy, nothing can return
+		for _, listed := range slices.Collect(p.State.View().Files(model.Selection{Table: "raw", Span: model.AllTime()})) {
+			p.must(swap(listed))
+		}
+	})
 }
 
-func TestARestoreKeepsTheRollupOfRawDataThatIsLost(t *testing.T) {
-	p := newPlanner(t)
+func TestARestoreAtLevel2KeepsTheRollupOfRawDataThatIsLost(t *testing.T) {
+	p := plannerAt(t, level.Two)
 	p.must(p.rollUp("raw", "sums", time.Minute))
 	rolled, waiting := p.minuteAgo(time.Hour), p.minuteAgo(time.Minute)
 	lost := []model.File{p.add("raw", rolled), p.add("raw", waiting)}
@@ -263,15 +287,19 @@ func TestNoKeyIsBothCondemnableAndRegistrable(t *testing.T) {
 }
 
 func TestRollupPoliciesThatWouldMiscountAreRefused(t *testing.T) {
-	p := newPlanner(t)
-	p.must(p.rollUp("raw", "minutes", time.Minute))
-	p.must(p.rollUp("minutes", "hours", time.Hour))
-	p.refused(p.rollUp("raw", "raw", time.Minute), model.Invalid, "cycle")
-	p.refused(p.rollUp("hours", "raw", 24*time.Hour), model.Invalid, "cycle")
-	p.refused(p.rollUp("other", "minutes", time.Minute), model.Precondition, `rollups of "raw"`)
-	p.refused(p.rollUp("minutes", "odd", 90*time.Second), model.Precondition, "not a multiple")
-	p.refused(p.rollUp("raw", "minutes", 7*time.Minute), model.Precondition, "not a multiple")
+	atEachLevel(t, func(_ *testing.T, p *planner) {
+		p.must(p.rollUp("raw", "minutes", time.Minute))
+		p.must(p.rollUp("minutes", "hours", time.Hour))
+		p.refused(p.rollUp("raw", "raw", time.Minute), model.Invalid, "cycle")
+		p.refused(p.rollUp("hours", "raw", 24*time.Hour), model.Invalid, "cycle")
+		p.refused(p.rollUp("other", "minutes", time.Minute), model.Precondition, `rollups of "raw"`)
+		p.refused(p.rollUp("minutes", "odd", 90*time.Second), model.Precondition, "not a multiple")
+		p.refused(p.rollUp("raw", "minutes", 7*time.Minute), model.Precondition, "not a multiple")
+	})
+}
 
+func TestLevel2WidensARollupInPlace(t *testing.T) {
+	p := plannerAt(t, level.Two)
 	p.must(p.rollUp("raw", "minutes", 30*time.Second))
 	p.add("minutes", p.minuteAgo(0))
 	p.refused(p.rollUp("raw", "minutes", 10*time.Second), model.Precondition, "cannot be split")
@@ -279,44 +307,46 @@ func TestRollupPoliciesThatWouldMiscountAreRefused(t *testing.T) {
 }
 
 func TestPendingDeletesAreBounded(t *testing.T) {
-	p := newPlanner(t)
-	for range jobs.MaxDeletes {
-		p.must(p.delete("raw", model.AllTime()))
-	}
-	p.refused(p.delete("raw", model.AllTime()), model.Overloaded, "limit")
-	p.must(p.delete("other", model.AllTime()))
+	atEachLevel(t, func(_ *testing.T, p *planner) {
+		for range jobs.MaxDeletes {
+			p.must(p.delete("raw", model.AllTime()))
+		}
+		p.refused(p.delete("raw", model.AllTime()), model.Overloaded, "limit")
+		p.must(p.delete("other", model.AllTime()))
+	})
 }
 
 func TestScatteredWindowsAreBoundedAndNoneIsLost(t *testing.T) {
-	p := newPlanner(t)
-	p.must(p.rollUp("raw", "sums", time.Minute))
-	var files []model.File
-	for i := range model.MaxChangeFiles {
-		files = append(files, p.File("raw", "0", p.minuteAgo(time.Duration(1+i*7919%model.MaxChangeFiles)*2*time.Minute)))
-	}
-	p.Commit(files, nil)
-	table := p.jobs().Table("raw")
-	if n := len(slices.Collect(table.Due(math.MinInt64, p.Now.UnixNano()))); n >= len(files) {
-		t.Errorf("%d stretches are kept", n)
-	}
-	if slices.ContainsFunc(files, func(f model.File) bool { return table.InputIndex(f.Span) == 0 }) {
-		t.Error("a window was lost")
-	}
+	atEachLevel(t, func(t *testing.T, p *planner) {
+		p.must(p.rollUp("raw", "sums", time.Minute))
+		var files []model.File
+		for i := range model.MaxChangeFiles {
+			files = append(files, p.File("raw", "0", p.minuteAgo(time.Duration(1+i*7919%model.MaxChangeFiles)*2*time.Minute)))
+		}
+		p.Commit(files, nil)
+		table := p.jobs().Table("sums").Rollup
+		if n := len(p.due("sums")); n >= len(files) {
+			t.Errorf("%d stretches are kept", n)
+		}
+		if slices.ContainsFunc(files, func(f model.File) bool { return table.InputIndex(f.Span) == 0 }) {
+			t.Error("a window was lost")
+		}
+	})
 }
 
 func TestTheEndsOfTimeAreWindowsToo(t *testing.T) {
-	p := newPlanner(t)
-	p.must(p.rollUp("raw", "sums", 7*time.Second))
-	p.add("raw", model.AllTime())
-	p.must(p.retain("raw", math.MaxInt64))
-	table := p.jobs().Table("raw")
-	due := slices.Collect(table.Due(math.MinInt64, p.Now.UnixNano()))
-	if len(due) != 1 || due[0].Min != math.MinInt64 || table.InputIndex(model.Span{Min: math.MaxInt64, Max: math.MaxInt64}) == 0 {
-		t.Errorf("due: %v", due)
-	}
-	if late := p.jobs().Late(table, jobs.Rollup, p.State.View(), p.Now); late > time.Second {
-		t.Errorf("a file that has just arrived is %s late", late)
-	}
+	atEachLevel(t, func(t *testing.T, p *planner) {
+		p.must(p.rollUp("raw", "sums", 7*time.Second))
+		p.add("raw", model.AllTime())
+		p.must(p.retain("raw", math.MaxInt64))
+		table, due := p.jobs().Table("sums").Rollup, p.due("sums")
+		if len(due) != 1 || due[0].Min != math.MinInt64 || table.InputIndex(model.Span{Min: math.MaxInt64, Max: math.MaxInt64}) == 0 {
+			t.Errorf("due: %v", due)
+		}
+		if late := p.jobs().RollupLate(table, p.Now); late > time.Second {
+			t.Errorf("a file that has just arrived is %s late", late)
+		}
+	})
 }
 
 func encoded(v *jobs.View) (parts [][]byte) {
@@ -346,40 +376,43 @@ func busyState(p *planner, files int) {
 }
 
 func TestAViewNeverChangesAndSurvivesStorage(t *testing.T) {
-	p := newPlanner(t)
-	busyState(p, 10_000)
-	view := p.jobs()
-	before := encoded(view)
+	atEachLevel(t, func(t *testing.T, p *planner) {
+		busyState(p, 10_000)
+		view := p.jobs()
+		before := encoded(view)
 
-	loaded, err := jobs.Load(encoded(view))
-	p.must(err)
-	if !slices.EqualFunc(encoded(loaded.Freeze()), before, slices.Equal) {
-		t.Error("the loaded state differs")
-	}
+		loaded, err := jobs.Load(encoded(view))
+		p.must(err)
+		if !slices.EqualFunc(encoded(loaded.Freeze()), before, slices.Equal) {
+			t.Error("the loaded state differs")
+		}
 
-	file := p.add("raw", p.minuteAgo(5*time.Minute))
-	p.Commit(nil, []model.File{file})
-	p.must(p.delete("raw", model.AllTime()))
-	p.Pass(roster.DefaultGrace)
-	collect := p.job(jobs.Collection, "", model.Span{})
-	collect.CollectBelow = 9000
-	p.must(p.end(p.open(collect), &logpb.JobResult{}))
-	if !slices.EqualFunc(encoded(view), before, slices.Equal) {
-		t.Error("the view has changed")
-	}
-	left := slices.Collect(p.jobs().Tombstones())
-	if len(left) != 1001 || left[0].Number != 9000 || left[1000].Key != file.Key {
-		t.Errorf("%d tombstones are left, from %v", len(left), left[0])
-	}
+		file := p.add("raw", p.minuteAgo(5*time.Minute))
+		p.Commit(nil, []model.File{file})
+		p.must(p.delete("raw", model.AllTime()))
+		p.Pass(roster.DefaultGrace)
+		collect := p.job(jobs.Collection, "", model.Span{})
+		collect.CollectBelow = 9000
+		p.must(p.end(p.open(collect), &logpb.JobResult{}))
+		if !slices.EqualFunc(encoded(view), before, slices.Equal) {
+			t.Error("the view has changed")
+		}
+		left := slices.Collect(p.jobs().Tombstones())
+		if len(left) != 1001 || left[0].Number != 9000 || left[1000].Key != file.Key {
+			t.Errorf("%d tombstones are left, from %v", len(left), left[0])
+		}
+	})
 }
 
 func FuzzLoad(f *testing.F) {
-	p := newPlanner(f)
-	busyState(p, 3)
-	parts := encoded(p.jobs())
-	f.Add(parts[0], parts[1], parts[2], parts[3])
-	f.Fuzz(func(t *testing.T, a, b, c, d []byte) {
-		s, err := jobs.Load([][]byte{a, b, c, d})
+	between := []byte("--part--")
+	for _, at := range []level.Level{level.Two, level.Three} {
+		p := plannerAt(f, at)
+		busyState(p, 3)
+		f.Add(bytes.Join(encoded(p.jobs()), between))
+	}
+	f.Fuzz(func(t *testing.T, parts []byte) {
+		s, err := jobs.Load(bytes.Split(parts, between))
 		if err != nil {
 			return
 		}
@@ -404,13 +437,14 @@ func BenchmarkCommitHooks(b *testing.B) {
 			}
 			s, err := jobs.Load(encoded(p.jobs()))
 			p.must(err)
-			files, clock := p.Traffic(1<<16), jobs.Clock(p.State.View().Clock())
+			files, env := p.Traffic(1<<16), jobs.Env{Clock: jobs.Clock(p.State.View().Clock())}
 			for i := 0; b.Loop(); i++ {
 				add := files[i%len(files):][:1]
-				if err := s.Admit(add, nil, clock); err != nil {
+				if err := s.Admit(add, nil, env); err != nil {
 					b.Fatal(err)
 				}
-				if s.Record(add, nil, model.Position{Index: uint64(i + 1)}, clock); i%perView == 0 {
+				env.At.Index++
+				if s.Record(add, nil, env); i%perView == 0 {
 					s.Freeze()
 				}
 			}

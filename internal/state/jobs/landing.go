@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -26,6 +25,7 @@ func (s *State) end(end *logpb.JobEnd, env Env) error {
 		s.gated = s.gated || job.Kind != Compaction
 	}
 	s.open = without(s.open, func(open *logpb.Job) bool { return open == job })
+	s.finishErasures(written(job), env)
 	switch {
 	case end.Failure != "":
 		s.setBack(job, end.Failure, env)
@@ -37,18 +37,18 @@ func (s *State) end(end *logpb.JobEnd, env Env) error {
 
 func (s *State) land(job *logpb.Job, result *logpb.JobResult, env Env) error {
 	if job.Kind == Compaction {
-		return s.landCompaction(job, result, env)
+		return s.rules().landCompaction(job, result, env)
 	}
 	if err := checkTerm(job.Term, env); err != nil {
 		return err
 	}
 	switch job.Kind {
 	case Retention:
-		return s.landRetention(job, result, env)
+		return s.rules().landRetention(job, result, env)
 	case Rollup:
-		return s.landRollup(job, result, env)
+		return s.rules().landRollup(job, result, env)
 	case Delete:
-		return s.landDelete(job, result, env)
+		return s.rules().landDelete(job, result, env)
 	case Collection:
 		s.landCollection(job)
 		return nil
@@ -60,49 +60,26 @@ func (s *State) land(job *logpb.Job, result *logpb.JobResult, env Env) error {
 	return model.Refuse(model.Invalid, "a job of kind %s cannot land", KindName(job.Kind))
 }
 
-// landCompaction swaps files for one that holds the same rows, so it changes no window's inputs.
-func (s *State) landCompaction(job *logpb.Job, result *logpb.JobResult, env Env) error {
-	add, remove, err := s.rewrittenFiles(job, result, env)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(remove, func(f model.File) bool { return f.Shard != job.Shard || !SpanOf(job).Covers(f.Span) }) {
-		return model.Refuse(model.Invalid, "the compaction replaces a file outside its claim")
-	}
-	if env.Level >= level.Two && slices.ContainsFunc(add, func(f model.File) bool { return f.Shard != job.Shard }) {
-		return model.Refuse(model.Invalid, "the compaction adds a file outside its claim")
-	}
-	return s.swap(add, remove, env)
-}
-
-// swap changes the catalog in a way that no rollup needs to follow.
+// swap changes the catalog for a job.
 func (s *State) swap(add, remove []model.File, env Env) error {
 	if err := s.checkBurial(len(remove)); err != nil {
 		return err
 	}
 	if len(add)+len(remove) > 0 {
 		env.Catalog.Swap(add, remove)
-		s.bury(remove, env.Clock)
+		s.changedFiles(add, remove, env)
 	}
 	return nil
 }
 
-// rewrittenFiles returns the outputs of a rewrite and its inputs, which must be as it read them.
-func (s *State) rewrittenFiles(job *logpb.Job, result *logpb.JobResult, env Env) (add, remove []model.File, err error) {
-	if remove, err = inputFiles(env.Catalog, job.Table, result.Rewritten); err != nil {
-		return nil, nil, err
-	}
-	if len(remove) < len(result.Rewritten) {
-		return nil, nil, model.Refuse(model.Conflict, "a file that the job rewrote is no longer live")
-	}
-	t := s.Table(job.Table)
-	for _, file := range remove {
-		if err := t.checkUnchanged(file, result.ReadIndex); err != nil {
-			return nil, nil, err
+// changedFiles follows every change to the catalog.
+func (s *State) changedFiles(add, remove []model.File, env Env) {
+	for _, files := range [...][]model.File{add, remove} {
+		for name := range byTable(files) {
+			s.touch(name)
 		}
 	}
-	add, err = outputFiles(job, result, job.Table, func(f *model.File) bool { return len(remove) > 0 && HullOf(remove).Covers(f.Span) })
-	return add, remove, err
+	s.bury(remove, env.Clock)
 }
 
 // InputOf names a file in a job's result.
@@ -140,7 +117,7 @@ func outputFiles(job *logpb.Job, result *logpb.JobResult, table string, fits fun
 		}
 		unused = without(unused, func(key string) bool { return key == output.Key })
 		id, _ := model.KeyID(output.Key) // checked when it was reserved
-		file := model.File{ID: id, Key: output.Key, Table: table, Shard: output.Shard, Span: SpanOf(output), Rows: output.Rows, Bytes: output.Bytes, Meta: output.Meta}
+		file := model.File{ID: id, Key: output.Key, Table: table, Shard: output.Shard, Span: SpanOf(output), Rows: output.Rows, Bytes: output.Bytes, Meta: output.Meta, Striping: StripingOf(output)}
 		if err := file.Validate(); err != nil {
 			return nil, err
 		}

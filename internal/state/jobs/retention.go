@@ -3,6 +3,7 @@ package jobs
 import (
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -12,37 +13,65 @@ import (
 // Cutoff is the instant before which rows have expired under a retention policy.
 func Cutoff(policy *logpb.Policy, now int64) int64 { return plus(now, -policy.Keep) }
 
-// Bounds returns what a write to a table must respect: the instant before which it is refused as
-// expired, which is math.MinInt64 without retention, and the rollup window, or zero. A window that
-// has begun to expire and is frozen is refused whole, since its rollup could not count the write.
-func (v *View) Bounds(table string, clock Clock) (cutoff int64, window time.Duration) {
-	return v.Table(table).bounds(clock)
+func (t *Table) cutoff(now int64) int64 {
+	if t.Retention == nil {
+		return math.MinInt64
+	}
+	return Cutoff(t.Retention, now)
 }
 
-func (t *Table) bounds(clock Clock) (cutoff int64, window time.Duration) {
-	window = time.Duration(t.Rollup.GetWindow())
-	if t.Retention == nil {
-		return math.MinInt64, window
-	}
-	cutoff = Cutoff(t.Retention, clock.Now)
-	if window > 0 {
-		if expiring := Window(cutoff-1, t.Rollup.Window); t.frozen.overlaps(expiring) {
-			cutoff = plus(expiring.Max, 1)
+// ExpiryGrain is the size of the windows by which a table expires: the widest of its own and its rollups'.
+// A row of a rollup stands for its whole window, and a window that has lost a part of its raw rows can
+// neither take a late point nor give up a deleted one.
+func (v *View) ExpiryGrain(t *Table) int64 {
+	grain := max(1, int64(t.Grain))
+	for r := range v.RollupsOf(t.Name) {
+		if !r.Cleared {
+			grain = max(grain, r.Window)
 		}
 	}
-	return cutoff, window
+	return grain
 }
 
-// Expirable yields the files that retention may drop, with the span that allows it: one that is
-// past the cutoff and in which every rollup is current.
+// Past returns the whole windows of a table that a retention is past.
+func (v *View) Past(t *Table, retention *logpb.Policy, now int64) model.Span {
+	return Through(plus(Window(Cutoff(retention, now), v.ExpiryGrain(t)).Min, -1))
+}
+
+// holders returns the rollups whose dirty windows keep a table's rows: those that have yet to read
+// them, and those that have yet to deliver more.
+func (v *View) holders(t *Table) []*Tier {
+	above := slices.DeleteFunc(slices.Collect(v.RollupsOf(t.Name)), func(r *Tier) bool { return r.Cleared })
+	return slices.AppendSeq(above, v.feeders(t.Name))
+}
+
+// ExpirableSpans yields, in order, the spans that retention may take now.
+func (v *View) ExpirableSpans(t *Table, now int64) iter.Seq[model.Span] {
+	return func(yield func(model.Span) bool) {
+		if t.Retention != nil {
+			yieldCurrent(v.holders(t), v.Past(t, t.Retention, now), v.ExpiryGrain(t), yield)
+		}
+	}
+}
+
+func yieldCurrent(rollups []*Tier, span model.Span, grain int64, yield func(model.Span) bool) bool {
+	if len(rollups) == 0 {
+		return yield(span)
+	}
+	for current := range rollups[0].dirty.gaps(span, grain) {
+		if !yieldCurrent(rollups[1:], current, grain, yield) {
+			return false
+		}
+	}
+	return true
+}
+
+// Expirable yields the files that retention may drop, with the span that allows it.
 func (v *View) Expirable(t *Table, files Lister, now int64) iter.Seq2[model.Span, model.File] {
 	return func(yield func(model.Span, model.File) bool) {
-		if t.Retention == nil {
-			return
-		}
-		for current := range v.current(t, Through(Cutoff(t.Retention, now)-1)) {
-			for file := range files.Files(model.Selection{Table: t.Name, Span: current}) {
-				if current.Covers(file.Span) && !yield(current, file) {
+		for span := range v.ExpirableSpans(t, now) {
+			for file := range files.Files(model.Selection{Table: t.Name, Span: span}) {
+				if span.Covers(file.Span) && !yield(span, file) {
 					return
 				}
 			}
@@ -50,69 +79,106 @@ func (v *View) Expirable(t *Table, files Lister, now int64) iter.Seq2[model.Span
 	}
 }
 
-// Late is how long the oldest due work of a policy has waited, by the caller's clock. It needs no
-// leader, so it rises when there is none. Files that wait for a rollup count against the rollup.
-func (v *View) Late(t *Table, kind Kind, files Lister, now time.Time) time.Duration {
-	switch {
-	case t.Policy(kind) == nil:
-	case kind == Rollup:
-		return t.rollupLate(now.UnixNano())
-	default:
-		for _, file := range v.Expirable(t, files, now.UnixNano()) {
-			// A file is not due before its policy was set, or before it was made.
-			due := max(plus(file.Span.Max, t.Retention.Keep), t.Retention.At, file.ID.Timestamp().UnixNano())
-			return max(0, now.Sub(time.Unix(0, due)))
+// RetentionLate is how long a table's oldest expired file has waited, by the caller's clock. If that is for
+// a late rollup, it returns that too.
+func (v *View) RetentionLate(t *Table, files Lister, now time.Time) (late time.Duration, heldBy *Tier) {
+	if t.Retention == nil {
+		return 0, nil
+	}
+	waited := func(span model.Span, made int64) time.Duration {
+		// Nothing is due before its policy was set, or before it was made.
+		due := max(plus(Window(span.Max, v.ExpiryGrain(t)).Max, t.Retention.Keep), t.Retention.At, made)
+		return max(0, now.Sub(time.Unix(0, due)))
+	}
+	for _, file := range v.Expirable(t, files, now.UnixNano()) {
+		late = waited(file.Span, file.ID.Timestamp().UnixNano())
+		break
+	}
+	past := v.Past(t, t.Retention, now.UnixNano())
+	for _, r := range v.holders(t) {
+		waiting, found := r.dirty.first(past)
+		if !found {
+			continue
+		}
+		if held, found := v.holds(files, t.Name, Clip(align(waiting.Span, v.ExpiryGrain(t)), past)); found {
+			if wait := min(waited(model.Span{Min: held.Min, Max: held.Min}, waiting.since), v.RollupLate(r, now)); wait > late {
+				late, heldBy = wait, r
+			}
 		}
 	}
-	return 0
+	return late, heldBy
 }
 
-// landRetention drops files, and expires the span that they covered.
+func (s *State) checkRetention(job *logpb.Job) error {
+	if policy := s.Table(job.Table).Retention; policy == nil || policy.Index != job.Cause || policy.Paused {
+		return errPolicyChanged(job)
+	}
+	return nil
+}
+
+// landRetention expires the job's windows, and drops files that lie within them.
 //
-// Expiring the span matters when a dropped file overrode a point of one that lives on: without it,
-// the older value would return. It also freezes the span's windows.
+// Expiring hides the rows that other files hold there. It also keeps an older value from returning when
+// the file that overrode it goes. The span reaches as far back as it may, so that there is seldom more
+// than one.
 func (s *State) landRetention(job *logpb.Job, result *logpb.JobResult, env Env) error {
-	if err := s.checkPolicy(job); err != nil {
+	if err := s.checkRetention(job); err != nil {
 		return err
 	}
 	remove, err := inputFiles(env.Catalog, job.Table, result.Dropped)
-	if err != nil || len(remove) == 0 {
+	if err != nil {
 		return err
 	}
-	t, span := s.Table(job.Table), HullOf(remove)
-	if span.Max >= Cutoff(t.Retention, env.Clock.Now) {
-		return model.Refuse(model.Conflict, "rows up to %s have not expired", FormatTime(span.Max))
+	t, span := s.Table(job.Table), SpanOf(job)
+	if len(remove) > 0 {
+		span = Hull(span, HullOf(remove))
 	}
-	current, found := s.currentAround(t, span)
-	if !found {
-		return model.Refuse(model.Conflict, "a rollup of the expired files is not current")
+	expired, err := s.expirableAround(t, span, env.Clock.Now)
+	if err != nil {
+		return err
 	}
 	if err := s.swap(nil, remove, env); err != nil {
 		return err
 	}
-	s.edit(job.Table).expire(span, current.Min, env.At.Index)
+	t = s.edit(job.Table)
+	t.expired.put(Stretch{Span: expired, Index: env.At.Index})
+	s.noteExpiry(job.Table, expired)
+	s.freezeAbove(job.Table, expired, env)
+	if r := s.Table(job.Table).Rollup; r != nil {
+		r.short.cut(expired)
+	}
 	s.recordRun(job, env, &logpb.Run{MinTime: span.Min, MaxTime: span.Max, InputIndex: job.Index, Files: uint64(len(remove)), Bytes: totalBytes(remove)})
+	s.tidy(job.Table, env)
 	return nil
 }
 
-// currentAround returns the stretch of current rollups that ends with a span and covers it.
-func (v *View) currentAround(t *Table, span model.Span) (model.Span, bool) {
-	for current := range v.current(t, Through(span.Max)) {
-		if current.Covers(span) {
-			return current, true
+// expirableAround returns the expirable span that covers another, and ends with its last window.
+func (v *View) expirableAround(t *Table, span model.Span, now int64) (model.Span, error) {
+	if !v.Past(t, t.Retention, now).Covers(span) {
+		return span, model.Refuse(model.Conflict, "rows up to %s have not expired", FormatTime(span.Max))
+	}
+	for expirable := range v.ExpirableSpans(t, now) {
+		if expirable.Covers(span) {
+			return Clip(expirable, Through(Window(span.Max, v.ExpiryGrain(t)).Max)), nil
 		}
 	}
-	return model.Span{}, false
+	return span, model.Refuse(model.Conflict, "a rollup of the expired files is not current")
 }
 
-// expire joins a span to those that expired before it, so that there is seldom more than one. All
-// that lies between is past the cutoff too, and it goes back no further than rollups are current.
-func (t *Table) expire(span model.Span, currentFrom int64, index uint64) {
-	if oldest, found := t.expired.first(Through(span.Min)); found {
-		span.Min = max(oldest.Min, currentFrom)
-	}
-	t.expired.put(Stretch{Span: span, Index: index})
-	if t.Rollup != nil {
-		t.frozen.put(Stretch{Span: span, Index: index})
+// freezeAbove freezes the windows whose raw rows a table has lost. A window that reaches beyond the span
+// and has no row yet stays open, or the present one could take no more writes.
+func (s *State) freezeAbove(table string, span model.Span, env Env) {
+	for r := range s.RollupsOf(table) {
+		whole, cuts := split(span, r.Window)
+		if whole.Min <= whole.Max {
+			s.freeze(r, whole, env)
+		}
+		for _, cut := range cuts {
+			if _, held := s.holds(env.Catalog, r.Into, cut); held {
+				s.freeze(r, cut, env)
+			} else {
+				s.forfeit(r, cut)
+			}
+		}
 	}
 }

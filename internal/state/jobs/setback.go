@@ -87,6 +87,13 @@ func (s *State) clearSetbacks(job *logpb.Job, clock Clock) {
 	s.setbacks = without(s.setbacks, func(b *logpb.Setback) bool { return Collide(b.Job, job) || lapsed(b, clock) })
 }
 
+// forgetSetbacks forgets the failures of a policy that has changed.
+func (s *State) forgetSetbacks(kind Kind, table, into string) {
+	if len(s.setbacks) > 0 {
+		s.setbacks = without(s.setbacks, func(b *logpb.Setback) bool { return b.Job.Kind == kind && b.Job.Table == table && b.Job.Into == into })
+	}
+}
+
 // retry makes a failed job due at once.
 func (s *State) retry(id []byte) error {
 	named := func(b *logpb.Setback) bool { return bytes.Equal(b.Id, id) }

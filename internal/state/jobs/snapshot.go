@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -20,6 +21,9 @@ type Part struct {
 
 func (v *View) queues() []*queue {
 	queues := []*queue{&v.tombstones, &v.runs, &v.orders}
+	if !v.early {
+		queues = append(queues, &v.erased)
+	}
 	for i := range v.holds {
 		queues = append(queues, &v.holds[i].kept)
 	}
@@ -28,17 +32,21 @@ func (v *View) queues() []*queue {
 
 // Parts returns the view's stored form. Equal states have equal parts.
 func (v *View) Parts() []Part {
-	parts := []Part{{Encode: func() []byte { return marshal(v.proto()) }}}
+	chunks := v.tableChunks()
+	parts := []Part{{Encode: func() []byte { return marshal(v.proto(len(chunks))) }}}
 	for _, t := range v.queues() {
 		for _, c := range t.full {
 			parts = append(parts, Part{c.digest, func() []byte { return c.data }})
 		}
 		parts = append(parts, Part{Encode: func() []byte { return t.tail }})
 	}
+	for _, c := range chunks {
+		parts = append(parts, Part{c.digest, func() []byte { return c.data }})
+	}
 	return parts
 }
 
-func (v *View) proto() *logpb.JobsState {
+func (v *View) proto(chunks int) *logpb.JobsState {
 	stored := &logpb.JobsState{Open: v.open, Setbacks: v.setbacks, Intents: v.intents, Sweep: v.sweep, Gated: v.gated, Halt: v.halt, Checkpoints: v.checkpoints}
 	stored.Requeued = v.requeued
 	for _, h := range v.holds {
@@ -47,30 +55,18 @@ func (v *View) proto() *logpb.JobsState {
 	for _, t := range v.queues() {
 		stored.Queues = append(stored.Queues, &logpb.JobsState_Queue{First: t.first, End: t.end})
 	}
-	for t := range v.Tables() {
-		table := &logpb.TableState{
-			Name: t.Name, Retention: t.Retention, Rollup: t.Rollup,
-			Dirty: t.dirty.proto(), Expired: t.expired.proto(), Source: t.source, Grain: t.grain,
-			Frozen: t.frozen.proto(), Uncounted: t.Uncounted,
-		}
-		for _, d := range t.Deletes {
-			table.Deletes = append(table.Deletes, d.Record)
-		}
-		stored.Tables = append(stored.Tables, table)
+	for _, t := range v.old.sorted() {
+		stored.Tables = append(stored.Tables, t.proto())
 	}
-	return stored
-}
-
-func (t *timeline) proto() (stored []*logpb.TableState_Stretch) {
-	for s := range t.within(model.AllTime()) {
-		stored = append(stored, &logpb.TableState_Stretch{MinTime: s.Min, MaxTime: s.Max, Index: s.Index, Since: s.since})
+	if !v.early {
+		stored.TableChunks, stored.Erasures = new(uint32(chunks)), v.erasures
 	}
 	return stored
 }
 
 // Load returns the state that has the given encoded parts, and takes ownership of them.
 func Load(parts [][]byte) (*State, error) {
-	s := New()
+	s := New(level.Newest)
 	if err := s.load(parts); err != nil {
 		return nil, fmt.Errorf("load the maintenance state: %w", err)
 	}
@@ -91,6 +87,7 @@ func (s *State) load(parts [][]byte) (err error) {
 	for _, h := range stored.Holds {
 		s.holds = append(s.holds, hold{Hold: h})
 	}
+	s.early = stored.TableChunks == nil
 	if stored.Sweep == nil || len(stored.Queues) != len(s.queues()) {
 		return errMissingPart
 	}
@@ -100,11 +97,6 @@ func (s *State) load(parts [][]byte) (err error) {
 	for _, b := range s.setbacks {
 		if b.Job == nil || len(b.Id) != len(model.ID{}) {
 			return errMissingPart
-		}
-	}
-	for _, table := range stored.Tables {
-		if err := s.edit(table.Name).load(table); err != nil {
-			return fmt.Errorf("table %q: %w", table.Name, err)
 		}
 	}
 	parts = parts[1:]
@@ -117,30 +109,8 @@ func (s *State) load(parts [][]byte) (err error) {
 			return err
 		}
 	}
-	if len(parts) > 0 {
+	if len(parts) != int(stored.GetTableChunks()) {
 		return errMissingPart
 	}
-	return nil
-}
-
-func (t *Table) load(stored *logpb.TableState) error {
-	t.Retention, t.Rollup, t.source, t.grain = stored.Retention, stored.Rollup, stored.Source, stored.Grain
-	rolledUp, fed := t.Rollup != nil || len(stored.Dirty)+len(stored.Frozen) > 0, t.source != ""
-	if rolledUp && t.Rollup.GetWindow() <= 0 || fed && t.grain <= 0 {
-		return errors.New("a rollup has no window")
-	}
-	for _, record := range stored.Deletes {
-		t.Deletes = append(t.Deletes, pendingDelete(record))
-	}
-	t.dirty.load(stored.Dirty)
-	t.expired.load(stored.Expired)
-	t.frozen.load(stored.Frozen)
-	t.Uncounted = stored.Uncounted
-	return nil
-}
-
-func (t *timeline) load(stored []*logpb.TableState_Stretch) {
-	for _, s := range stored {
-		t.put(Stretch{SpanOf(s), s.Index, s.Since})
-	}
+	return s.loadTables(&stored, parts)
 }

@@ -2,7 +2,9 @@ package jobs
 
 import (
 	"math"
+	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -12,6 +14,22 @@ func SpanOf(m interface {
 	GetMaxTime() int64
 }) model.Span {
 	return model.Span{Min: m.GetMinTime(), Max: m.GetMaxTime()}
+}
+
+// StripingOf returns the striping of a job or any other message that has one.
+func StripingOf(m interface{ GetStriping() *logpb.Striping }) model.Striping {
+	if s := (model.Striping{Tag: m.GetStriping().GetTag(), Stripes: model.Stripes(m.GetStriping().GetStripes())}); !s.All() {
+		return s
+	}
+	return model.Striping{}
+}
+
+// StripingProto undoes StripingOf.
+func StripingProto(s model.Striping) *logpb.Striping {
+	if s.All() {
+		return nil
+	}
+	return &logpb.Striping{Tag: s.Tag, Stripes: uint64(s.Stripes)}
 }
 
 // Window returns the window of the given size, aligned to the Unix epoch, that holds an instant.
@@ -31,6 +49,23 @@ func align(span model.Span, size int64) model.Span {
 		return first
 	}
 	return Hull(first, Window(span.Max, size))
+}
+
+// split returns the windows that a span covers, with Min above Max if there are none, and those at its ends
+// that it cuts.
+func split(span model.Span, size int64) (whole model.Span, cuts []model.Span) {
+	whole = span
+	first, last := Window(span.Min, size), Window(span.Max, size)
+	if first == last && first != span {
+		return model.Span{Min: 1}, []model.Span{first}
+	}
+	if first.Min != span.Min {
+		whole.Min, cuts = first.Max+1, append(cuts, first)
+	}
+	if last.Max != span.Max {
+		whole.Max, cuts = last.Min-1, append(cuts, last)
+	}
+	return whole, cuts
 }
 
 // Hull returns the shortest span that covers both.
@@ -56,4 +91,12 @@ func plus(a, b int64) int64 {
 	default:
 		return sum
 	}
+}
+
+// FormatTime renders Unix nanoseconds for a message.
+func FormatTime(nanos int64) string { return time.Unix(0, nanos).UTC().Format(time.RFC3339Nano) }
+
+// formatSpan renders whole windows for a message.
+func formatSpan(span model.Span) string {
+	return "from " + FormatTime(span.Min) + " until " + FormatTime(plus(span.Max, 1))
 }

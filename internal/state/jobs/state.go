@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidwall/btree"
-
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -35,12 +33,23 @@ const (
 const (
 	// MaxFiles bounds the files that one job removes, and the keys that it condemns.
 	MaxFiles = 4096
+	// MaxInputs bounds the files that one job of a delete names for rewriting.
+	MaxInputs = 256
 	// MaxOpen bounds the open jobs of each kind, so that no kind can crowd out another.
-	MaxOpen = 256
+	MaxOpen = 1024
 	// MaxDeletes bounds a table's pending deletes.
 	MaxDeletes = 1024
+	// MaxErasures bounds the deletes that have not finished, in all tables.
+	MaxErasures = 16_384
+	// MaxTables bounds the tables that have a policy, a rollup's rows or a pending delete. It lets 100,000
+	// tables have three rollups each.
+	MaxTables = 400_000
+	// MaxRollups bounds the rollups above one table, at every height.
+	MaxRollups = 32
 
-	maxTables     = 16_384
+	// maxPending leaves room beside the users' deletes for the revisions by which rollups land.
+	maxPending    = 2 * MaxDeletes
+	maxErased     = 100_000
 	maxStretches  = 16_384
 	maxTombstones = 32_000_000
 	maxSetbacks   = 1024
@@ -80,6 +89,10 @@ type Catalog interface {
 	Spend(model.ID) error
 	// Swap removes live files and adds valid ones.
 	Swap(add, remove []model.File)
+	// Revise stores a live file's new AsOf.
+	Revise(model.File)
+	// AddedAfter yields the live files that were added after an index, and reads few of the others.
+	AddedAfter(table string, index uint64) iter.Seq[model.File]
 }
 
 // Env is what surrounds the command that is being applied.
@@ -94,7 +107,15 @@ type Env struct {
 
 // View is the state at one index. It never changes.
 type View struct {
-	directory
+	tables directory[Table]
+	// early is set below level 3. The tables are then a mirror of old.
+	early bool
+	old   directory[level2Table]
+
+	// erasures holds the users' deletes that have not finished, and erased the latest that have.
+	erasures []*logpb.Erasure
+	erased   queue
+
 	open     []*logpb.Job
 	setbacks []*logpb.Setback
 	// intents holds the latest intent of each recent term.
@@ -115,20 +136,41 @@ type View struct {
 // State is changed by one goroutine, in the order of the log.
 type State struct {
 	View
-	editor
-	scratch []byte
+	hidden []Hidden
+	// unmirrored names the old tables that have changed since mirror last ran.
+	unmirrored []string
+	scratch    []byte
 }
 
 // New returns the state of a new cluster.
-func New() *State {
-	view := View{directory: directory{slots: btree.NewMap[string, int](treeDegree)}, sweep: &logpb.Sweep{}}
-	return &State{View: view, editor: editor{byName: make(map[string]*Table)}}
+func New(at level.Level) *State {
+	return &State{View: View{early: at < level.Three, sweep: &logpb.Sweep{}}}
+}
+
+// rules is what differs between the levels: all that concerns the rows of tables.
+type rules interface {
+	admit(add, remove []model.File, env Env) error
+	record(add, remove []model.File, env Env)
+	lose(lost []model.File, env Env)
+	obey(*logpb.Order, Env) error
+	checkIntended(*logpb.Job, Env) error
+	landRetention(*logpb.Job, *logpb.JobResult, Env) error
+	landRollup(*logpb.Job, *logpb.JobResult, Env) error
+	landDelete(*logpb.Job, *logpb.JobResult, Env) error
+	landCompaction(*logpb.Job, *logpb.JobResult, Env) error
+}
+
+func (s *State) rules() rules {
+	if s.early {
+		return level2{s}
+	}
+	return s
 }
 
 // Freeze returns the present state in constant time.
 func (s *State) Freeze() *View {
-	s.generation++
-	s.sharedPages = true
+	s.tables.freeze()
+	s.old.freeze()
 	return new(s.View)
 }
 
@@ -140,15 +182,21 @@ func (s *State) Apply(command *logpb.JobsCommand, env Env) error {
 	if env.Requested && s.isLeaders(command) {
 		return model.Refuse(model.Denied, "only the leader may open or end its jobs, or halt the cluster")
 	}
+	defer s.mirror()
 	switch change := command.GetChange().(type) {
 	case *logpb.JobsCommand_Order:
-		return s.obey(change.Order, env)
+		return s.takeOrder(change.Order, env)
 	case *logpb.JobsCommand_Intent:
 		return s.intend(change.Intent, env)
 	case *logpb.JobsCommand_Claim:
 		return s.claim(change.Claim, env)
 	case *logpb.JobsCommand_End:
 		return s.end(change.End, env)
+	case *logpb.JobsCommand_Ends_:
+		for _, end := range change.Ends.GetEnds() {
+			_ = s.end(end, env) // the leader sees that the job is still open
+		}
+		return nil
 	case *logpb.JobsCommand_Halt_:
 		err := checkTerm(change.Halt.GetTerm(), env)
 		if err == nil {
@@ -161,7 +209,7 @@ func (s *State) Apply(command *logpb.JobsCommand, env Env) error {
 
 func (s *State) isLeaders(command *logpb.JobsCommand) bool {
 	ended := s.Job(command.GetEnd().GetId())
-	return command.GetIntent() != nil || command.GetHalt() != nil || ended != nil && ended.Kind != Compaction
+	return command.GetIntent() != nil || command.GetEnds() != nil || command.GetHalt() != nil || ended != nil && ended.Kind != Compaction
 }
 
 // Halt says why the cluster refuses all changes. It is empty if it does not.

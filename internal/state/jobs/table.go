@@ -1,6 +1,11 @@
 package jobs
 
 import (
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -8,59 +13,126 @@ import (
 // Table is what maintenance knows about one table. One that a View returns never changes.
 type Table struct {
 	Name string
-	// Retention and Rollup are nil unless the policy is set.
-	Retention, Rollup *logpb.Policy
-	// Deletes are pending, in the order of the log.
-	Deletes []PendingDelete
-	// Uncounted is the number of files that were added to frozen windows.
-	Uncounted uint64
-
-	// dirty holds the whole windows that wait for a rollup, each with its input index. None of
-	// them is frozen.
-	dirty timeline
-	// expired holds the spans in which retention has dropped files, with the index at which it
-	// last did.
-	expired timeline
-	// frozen holds the spans whose rollups cannot be made again, since raw data has expired or was
-	// lost. A window that overlaps one is never rolled up.
-	frozen timeline
-	// source is the table that was last rolled up into this one, by windows of size grain.
-	source string
-	grain  int64
-
-	slot       int
-	generation uint64
-}
-
-func newTable(name string) *Table {
-	return &Table{Name: name, dirty: newTimeline(), expired: newTimeline(), frozen: newTimeline()}
+	// Retention is nil unless it is set.
+	Retention *logpb.Policy
+	// Rollup fills this table, and Grain is its window. A table without one holds raw rows.
+	Rollup *Tier
+	Grain  time.Duration
+	// Targets names, in order, the tables that this one is rolled up into. Some may be cleared.
+	Targets []string
+	// StripeTag is the tag by which compaction should spread the series over files.
+	StripeTag string
+	// Origin names where the table's points come from, so that those of another are not mixed in.
+	Origin string
+	hiding
 }
 
 // blank stands for every table that maintenance knows nothing about.
-var blank = newTable("")
+var blank = &Table{}
 
-// Policy returns the table's policy of one kind, or nil.
-func (t *Table) Policy(kind Kind) *logpb.Policy {
-	switch kind {
-	case Retention:
-		return t.Retention
-	case Rollup:
-		return t.Rollup
+// Table never returns nil.
+func (v *View) Table(name string) *Table { return v.tables.get(name, blank) }
+
+// Tables yields the tables that maintenance knows of, in no useful order.
+func (v *View) Tables() iter.Seq[*Table] { return v.tables.root.values(0) }
+
+// SortedTables is Tables by name.
+func (v *View) SortedTables() []*Table { return v.tables.sorted() }
+
+// TableCount counts what Tables yields.
+func (v *View) TableCount() int { return v.tables.size }
+
+// Changed yields the names of the known tables whose record or files differ from those of an earlier
+// view, or all of them if that is nil. It takes time in proportion to what it yields.
+func (v *View) Changed(since *View) iter.Seq[string] {
+	var before *branch[Table]
+	if since != nil {
+		before = since.tables.root
 	}
-	return nil
+	return func(yield func(string) bool) { differences(v.tables.root, before, 0, yield) }
+}
+
+// edit returns a table that may be changed, and creates it if need be.
+func (s *State) edit(name string) *Table {
+	if s.Table(name) == blank {
+		name = strings.Clone(name) // it may be a slice of a large command
+	}
+	return s.tables.edit(name, blank, func(t *Table) *Table {
+		if t = new(*t); t.Name == "" {
+			t.Name = name
+		}
+		t.expired.shared = true
+		if t.Rollup != nil {
+			t.Rollup = new(*t.Rollup)
+			t.Rollup.dirty.shared, t.Rollup.frozen.shared, t.Rollup.short.shared = true, true, true
+		}
+		return t
+	})
+}
+
+// touch makes Changed yield a table whose files have changed.
+func (s *State) touch(name string) {
+	if s.Table(name) != blank {
+		s.edit(name)
+	}
 }
 
 // checkRoom refuses to know of more tables than the limit.
-func (s *State) checkRoom(name string) error {
-	if s.Table(name) == blank && s.TableCount() >= maxTables {
-		return model.Refuse(model.Overloaded, "%d tables have policies or pending deletes, which is the limit", maxTables)
+func (v *View) checkRoom(names ...string) error {
+	unknown := slices.DeleteFunc(names, func(name string) bool { return v.Table(name) != blank })
+	if len(unknown) > 0 && v.TableCount()+len(unknown) > MaxTables {
+		return model.Refuse(model.Overloaded, "%d tables have policies or pending deletes, and the limit is %d: drop some", v.TableCount(), MaxTables)
 	}
 	return nil
 }
 
-// tidy forgets a table about which there is nothing to remember.
-func (s *State) tidy(t *Table) {
-	if t.Retention == nil && t.Rollup == nil && len(t.Deletes) == 0 && t.expired.len() == 0 && t.source == "" {
-		s.forget(t)
+// tidy forgets what no longer bears on any row: a cleared rollup that has none, and then a table about
+// which there is nothing to remember.
+func (s *State) tidy(name string, env Env) {
+	t := s.Table(name)
+	if t == blank || len(t.Targets) > 0 || t.Rollup != nil && !t.Rollup.Cleared {
+		return
 	}
+	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == ""
+	if t.Rollup == nil && !unused {
+		return
+	}
+	if (t.Rollup != nil || t.expired.len() > 0) && hasFiles(env.Catalog, name, model.AllTime()) {
+		return
+	}
+	if s.unlink(name, env); unused {
+		s.tables.delete(name)
+	}
+}
+
+func hasFiles(files Lister, table string, span model.Span) bool {
+	for range files.Files(model.Selection{Table: table, Span: span}) {
+		return true
+	}
+	return false
+}
+
+// maxPassedOver bounds the hidden files that one search for a visible row looks past.
+const maxPassedOver = 1024
+
+// visible yields the files that may show a row within a span.
+func (t *Table) visible(files Lister, name string, span model.Span) iter.Seq[model.File] {
+	return func(yield func(model.File) bool) {
+		passed := 0
+		for file := range files.Files(model.Selection{Table: name, Span: span}) {
+			if passed < maxPassedOver && t.hides(&file, Clip(file.Span, span)) {
+				passed++
+			} else if !yield(file) {
+				return
+			}
+		}
+	}
+}
+
+// holds returns the span of the first file of a table that may show a row within a span.
+func (v *View) holds(files Lister, table string, span model.Span) (model.Span, bool) {
+	for file := range v.Table(table).visible(files, table, span) {
+		return Clip(file.Span, span), true
+	}
+	return model.Span{}, false
 }

@@ -15,10 +15,22 @@ type Stretch struct {
 	Index uint64
 	// since is when the stretch began to wait for a rollup.
 	since int64
+	// Striping covers the series that have changed.
+	Striping model.Striping
+	// owed is set while the stretch's rollup rows are wrong, and not only old: they count deleted rows, or
+	// a file of them is lost. It is the index that a job must have read to put that right.
+	owed uint64
+}
+
+func (s Stretch) isOwed() bool { return s.owed != 0 }
+
+// with adds another change to a dirty stretch.
+func (s Stretch) with(o Stretch) Stretch {
+	return Stretch{s.Span, max(s.Index, o.Index), min(s.since, o.since), s.Striping.Union(o.Striping), max(s.owed, o.owed)}
 }
 
 // timeline is a set of disjoint stretches. It holds spans and not windows, so a file that reaches
-// from 1970 to today costs as little as any other.
+// from 1970 to today costs as little as any other. The zero value is empty.
 type timeline struct {
 	byEnd *btree.Map[int64, Stretch]
 	// shared is set while a view holds byEnd too.
@@ -27,8 +39,6 @@ type timeline struct {
 	// same window as the one before, and then the tree need not be copied. Its Index is zero for none.
 	hot Stretch
 }
-
-func newTimeline() timeline { return timeline{byEnd: btree.NewMap[int64, Stretch](treeDegree)} }
 
 func (t *timeline) isHot(span model.Span) bool { return t.hot.Index != 0 && t.hot.Span == span }
 
@@ -41,9 +51,12 @@ func (t *timeline) current(s Stretch) Stretch {
 
 // own returns the tree, up to date and ready to be changed.
 func (t *timeline) own() *btree.Map[int64, Stretch] {
-	if t.shared {
-		t.byEnd, t.shared = t.byEnd.Copy(), false
+	if t.byEnd == nil {
+		t.byEnd = btree.NewMap[int64, Stretch](treeDegree)
+	} else if t.shared {
+		t.byEnd = t.byEnd.Copy()
 	}
+	t.shared = false
 	if t.hot.Index != 0 {
 		t.byEnd.Set(t.hot.Max, t.hot)
 		t.hot = Stretch{}
@@ -51,11 +64,19 @@ func (t *timeline) own() *btree.Map[int64, Stretch] {
 	return t.byEnd
 }
 
-func (t *timeline) len() int { return t.byEnd.Len() }
+func (t *timeline) len() int {
+	if t.byEnd == nil {
+		return 0
+	}
+	return t.byEnd.Len()
+}
 
 // within yields, in order and uncut, the stretches that overlap a span.
 func (t *timeline) within(span model.Span) iter.Seq[Stretch] {
 	return func(yield func(Stretch) bool) {
+		if t.byEnd == nil {
+			return
+		}
 		t.byEnd.Ascend(span.Min, func(_ int64, s Stretch) bool { return s.Min <= span.Max && yield(t.current(s)) })
 	}
 }
@@ -76,7 +97,7 @@ func (t *timeline) overlaps(span model.Span) bool {
 // last returns the latest stretch that begins at or before an instant.
 func (t *timeline) last(instant int64) (Stretch, bool) {
 	last, found := t.first(model.Span{Min: instant, Max: instant})
-	if !found {
+	if !found && t.byEnd != nil {
 		t.byEnd.Descend(instant, func(_ int64, s Stretch) bool {
 			last, found = t.current(s), true
 			return false
@@ -112,6 +133,43 @@ func (t *timeline) put(s Stretch) {
 		t.own().Set(s.Max, s)
 	}
 	t.hot = s
+}
+
+// add puts a span into a timeline that only tells what is in it, joined to those that it meets.
+func (t *timeline) add(span model.Span) {
+	if s, found := t.first(span); found && s.Covers(span) {
+		return
+	}
+	for s := range t.within(model.Span{Min: plus(span.Min, -1), Max: plus(span.Max, 1)}) {
+		span = Hull(span, s.Span)
+	}
+	t.put(Stretch{Span: span, Index: 1})
+}
+
+// blend adds a change to the stretches that it overlaps, and fills the gaps between them.
+func (t *timeline) blend(change Stretch) {
+	if t.isHot(change.Span) {
+		t.hot = t.hot.with(change)
+		return
+	}
+	held := t.cut(change.Span)
+	t.put(change)
+	for _, old := range held {
+		t.put(old.with(change))
+	}
+}
+
+// joinNeighbours widens a span until marking it adds no stretch. The clean windows that it takes
+// in are rolled up once more, which costs time and nothing else.
+func (t *timeline) joinNeighbours(span model.Span) model.Span {
+	for _, end := range []int64{span.Min, span.Max} {
+		neighbour, found := t.last(end)
+		if !found {
+			neighbour, _ = t.first(model.AllTime())
+		}
+		span = Hull(span, neighbour.Span)
+	}
+	return span
 }
 
 // cut empties a span, and returns what it held.

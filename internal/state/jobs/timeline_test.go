@@ -11,7 +11,7 @@ import (
 func TestATimelineEqualsAMapOfInstants(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const reach = 40
-		line, want := newTimeline(), map[int64]uint64{}
+		line, want := timeline{}, map[int64]uint64{}
 		draw := func() model.Span {
 			start := rapid.Int64Range(-reach, reach).Draw(t, "min")
 			return model.Span{Min: start, Max: rapid.Int64Range(start, reach).Draw(t, "max")}

@@ -85,6 +85,60 @@ func (JobKind) EnumDescriptor() ([]byte, []int) {
 	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0}
 }
 
+// Cut is what becomes of a rollup's window that the delete takes a part of, and that cannot be
+// made again.
+type RowDelete_Cut int32
+
+const (
+	// The delete is refused.
+	RowDelete_CUT_UNSPECIFIED RowDelete_Cut = 0
+	// The matching series go from the whole window.
+	RowDelete_CUT_WIDEN RowDelete_Cut = 1
+	// The window stays as it is.
+	RowDelete_CUT_KEEP RowDelete_Cut = 2
+)
+
+// Enum value maps for RowDelete_Cut.
+var (
+	RowDelete_Cut_name = map[int32]string{
+		0: "CUT_UNSPECIFIED",
+		1: "CUT_WIDEN",
+		2: "CUT_KEEP",
+	}
+	RowDelete_Cut_value = map[string]int32{
+		"CUT_UNSPECIFIED": 0,
+		"CUT_WIDEN":       1,
+		"CUT_KEEP":        2,
+	}
+)
+
+func (x RowDelete_Cut) Enum() *RowDelete_Cut {
+	p := new(RowDelete_Cut)
+	*p = x
+	return p
+}
+
+func (x RowDelete_Cut) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RowDelete_Cut) Descriptor() protoreflect.EnumDescriptor {
+	return file_keelson_log_v1_jobs_proto_enumTypes[1].Descriptor()
+}
+
+func (RowDelete_Cut) Type() protoreflect.EnumType {
+	return &file_keelson_log_v1_jobs_proto_enumTypes[1]
+}
+
+func (x RowDelete_Cut) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RowDelete_Cut.Descriptor instead.
+func (RowDelete_Cut) EnumDescriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{5, 0}
+}
+
 type JobsCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Change:
@@ -94,6 +148,7 @@ type JobsCommand struct {
 	//	*JobsCommand_Claim
 	//	*JobsCommand_End
 	//	*JobsCommand_Halt_
+	//	*JobsCommand_Ends_
 	Change        isJobsCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -181,6 +236,15 @@ func (x *JobsCommand) GetHalt() *JobsCommand_Halt {
 	return nil
 }
 
+func (x *JobsCommand) GetEnds() *JobsCommand_Ends {
+	if x != nil {
+		if x, ok := x.Change.(*JobsCommand_Ends_); ok {
+			return x.Ends
+		}
+	}
+	return nil
+}
+
 type isJobsCommand_Change interface {
 	isJobsCommand_Change()
 }
@@ -206,6 +270,10 @@ type JobsCommand_Halt_ struct {
 	Halt *JobsCommand_Halt `protobuf:"bytes,5,opt,name=halt,proto3,oneof"`
 }
 
+type JobsCommand_Ends_ struct {
+	Ends *JobsCommand_Ends `protobuf:"bytes,6,opt,name=ends,proto3,oneof"`
+}
+
 func (*JobsCommand_Order) isJobsCommand_Change() {}
 
 func (*JobsCommand_Intent) isJobsCommand_Change() {}
@@ -215,6 +283,8 @@ func (*JobsCommand_Claim) isJobsCommand_Change() {}
 func (*JobsCommand_End) isJobsCommand_Change() {}
 
 func (*JobsCommand_Halt_) isJobsCommand_Change() {}
+
+func (*JobsCommand_Ends_) isJobsCommand_Change() {}
 
 // Order is what an operator asks for.
 type Order struct {
@@ -236,7 +306,12 @@ type Order struct {
 	//	*Order_Hold
 	//	*Order_ReleaseHold
 	//	*Order_SweptPrefix
+	//	*Order_Reopen
+	//	*Order_Drop
+	//	*Order_StripeTag
 	Action isOrder_Action `protobuf_oneof:"action"`
+	// Which of the table's rollups to clear, pause or resume. It may be left out if there is one.
+	Into string `protobuf:"bytes,15,opt,name=into,proto3" json:"into,omitempty"`
 	// Set at apply.
 	Index         uint64 `protobuf:"varint,11,opt,name=index,proto3" json:"index,omitempty"`
 	At            int64  `protobuf:"varint,12,opt,name=at,proto3" json:"at,omitempty"`
@@ -401,6 +476,40 @@ func (x *Order) GetSweptPrefix() *SweptPrefix {
 	return nil
 }
 
+func (x *Order) GetReopen() *Span {
+	if x != nil {
+		if x, ok := x.Action.(*Order_Reopen); ok {
+			return x.Reopen
+		}
+	}
+	return nil
+}
+
+func (x *Order) GetDrop() []byte {
+	if x != nil {
+		if x, ok := x.Action.(*Order_Drop); ok {
+			return x.Drop
+		}
+	}
+	return nil
+}
+
+func (x *Order) GetStripeTag() string {
+	if x != nil {
+		if x, ok := x.Action.(*Order_StripeTag); ok {
+			return x.StripeTag
+		}
+	}
+	return ""
+}
+
+func (x *Order) GetInto() string {
+	if x != nil {
+		return x.Into
+	}
+	return ""
+}
+
 func (x *Order) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
@@ -466,6 +575,21 @@ type Order_SweptPrefix struct {
 	SweptPrefix *SweptPrefix `protobuf:"bytes,42,opt,name=swept_prefix,json=sweptPrefix,proto3,oneof"`
 }
 
+type Order_Reopen struct {
+	// Rolls a span up again from what the table holds, frozen or not.
+	Reopen *Span `protobuf:"bytes,16,opt,name=reopen,proto3,oneof"`
+}
+
+type Order_Drop struct {
+	// Deletes the table's rows, its retention and the rollup that fills it. It holds the id of that delete.
+	Drop []byte `protobuf:"bytes,17,opt,name=drop,proto3,oneof"`
+}
+
+type Order_StripeTag struct {
+	// The tag by which compaction spreads the table's series over files.
+	StripeTag string `protobuf:"bytes,18,opt,name=stripe_tag,json=stripeTag,proto3,oneof"`
+}
+
 func (*Order_Set) isOrder_Action() {}
 
 func (*Order_Clear) isOrder_Action() {}
@@ -488,6 +612,117 @@ func (*Order_ReleaseHold) isOrder_Action() {}
 
 func (*Order_SweptPrefix) isOrder_Action() {}
 
+func (*Order_Reopen) isOrder_Action() {}
+
+func (*Order_Drop) isOrder_Action() {}
+
+func (*Order_StripeTag) isOrder_Action() {}
+
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MinTime       int64                  `protobuf:"varint,1,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime       int64                  `protobuf:"varint,2,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Span) GetMinTime() int64 {
+	if x != nil {
+		return x.MinTime
+	}
+	return 0
+}
+
+func (x *Span) GetMaxTime() int64 {
+	if x != nil {
+		return x.MaxTime
+	}
+	return 0
+}
+
+// Striping picks series by the hash of one tag. Absent, it picks them all.
+type Striping struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tag           string                 `protobuf:"bytes,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Stripes       uint64                 `protobuf:"fixed64,2,opt,name=stripes,proto3" json:"stripes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Striping) Reset() {
+	*x = Striping{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Striping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Striping) ProtoMessage() {}
+
+func (x *Striping) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Striping.ProtoReflect.Descriptor instead.
+func (*Striping) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Striping) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *Striping) GetStripes() uint64 {
+	if x != nil {
+		return x.Stripes
+	}
+	return 0
+}
+
 // Policy is a retention, which has keep, or a rollup, which has into, window and delay.
 type Policy struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -497,16 +732,18 @@ type Policy struct {
 	Window int64                  `protobuf:"varint,4,opt,name=window,proto3" json:"window,omitempty"`
 	Delay  int64                  `protobuf:"varint,5,opt,name=delay,proto3" json:"delay,omitempty"`
 	// Set at apply.
-	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
-	At            int64  `protobuf:"varint,7,opt,name=at,proto3" json:"at,omitempty"`
-	Paused        bool   `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
+	Index  uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	At     int64  `protobuf:"varint,7,opt,name=at,proto3" json:"at,omitempty"`
+	Paused bool   `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
+	// A rollup begins with the window that holds this instant. Absent, it takes all of time.
+	From          *int64 `protobuf:"varint,9,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[2]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +755,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[2]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +768,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{2}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Policy) GetKind() JobKind {
@@ -590,7 +827,14 @@ func (x *Policy) GetPaused() bool {
 	return false
 }
 
-// RowDelete is a predicate over the files that were added before its index.
+func (x *Policy) GetFrom() int64 {
+	if x != nil && x.From != nil {
+		return *x.From
+	}
+	return 0
+}
+
+// RowDelete is a predicate over the files that have not seen its index.
 type RowDelete struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -608,14 +852,24 @@ type RowDelete struct {
 	Files uint64 `protobuf:"varint,9,opt,name=files,proto3" json:"files,omitempty"`
 	Bytes uint64 `protobuf:"varint,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Once a pass has ended: the files that it left because the executor does not own them.
-	Foreign       uint64 `protobuf:"varint,11,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	Foreign uint64        `protobuf:"varint,11,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	Cut     RowDelete_Cut `protobuf:"varint,12,opt,name=cut,proto3,enum=keelson.log.v1.RowDelete_Cut" json:"cut,omitempty"`
+	// The rollups may not keep their rows' tags, so a delete by tag cannot be applied to them.
+	Opaque bool `protobuf:"varint,13,opt,name=opaque,proto3" json:"opaque,omitempty"`
+	// The rows removed so far.
+	Rows uint64 `protobuf:"varint,14,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Of a revision: the series that it replaces, and the ids of the files that replace them.
+	Striping *Striping `protobuf:"bytes,15,opt,name=striping,proto3" json:"striping,omitempty"`
+	Spared   [][]byte  `protobuf:"bytes,16,rep,name=spared,proto3" json:"spared,omitempty"`
+	// Of a revision: what it hides counts rows that a user has deleted.
+	Erases        bool `protobuf:"varint,17,opt,name=erases,proto3" json:"erases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RowDelete) Reset() {
 	*x = RowDelete{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +881,7 @@ func (x *RowDelete) String() string {
 func (*RowDelete) ProtoMessage() {}
 
 func (x *RowDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +894,7 @@ func (x *RowDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowDelete.ProtoReflect.Descriptor instead.
 func (*RowDelete) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{3}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RowDelete) GetId() []byte {
@@ -720,20 +974,151 @@ func (x *RowDelete) GetForeign() uint64 {
 	return 0
 }
 
-// Intent opens a leader's jobs, all or none.
+func (x *RowDelete) GetCut() RowDelete_Cut {
+	if x != nil {
+		return x.Cut
+	}
+	return RowDelete_CUT_UNSPECIFIED
+}
+
+func (x *RowDelete) GetOpaque() bool {
+	if x != nil {
+		return x.Opaque
+	}
+	return false
+}
+
+func (x *RowDelete) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *RowDelete) GetStriping() *Striping {
+	if x != nil {
+		return x.Striping
+	}
+	return nil
+}
+
+func (x *RowDelete) GetSpared() [][]byte {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
+func (x *RowDelete) GetErases() bool {
+	if x != nil {
+		return x.Erases
+	}
+	return false
+}
+
+// Erasure follows a user's delete through all the tables that it reaches.
+type Erasure struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Table  string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Delete *RowDelete             `protobuf:"bytes,2,opt,name=delete,proto3" json:"delete,omitempty"`
+	// The ordered table comes first.
+	Parts []*Erasure_Part `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Once no live file counts its rows: the index and time, and the number of the next tombstone.
+	Finished      uint64 `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
+	FinishedAt    int64  `protobuf:"varint,5,opt,name=finished_at,json=finishedAt,proto3" json:"finished_at,omitempty"`
+	Tombstones    uint64 `protobuf:"varint,6,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasure) Reset() {
+	*x = Erasure{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasure) ProtoMessage() {}
+
+func (x *Erasure) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
+func (*Erasure) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Erasure) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Erasure) GetDelete() *RowDelete {
+	if x != nil {
+		return x.Delete
+	}
+	return nil
+}
+
+func (x *Erasure) GetParts() []*Erasure_Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Erasure) GetFinished() uint64 {
+	if x != nil {
+		return x.Finished
+	}
+	return 0
+}
+
+func (x *Erasure) GetFinishedAt() int64 {
+	if x != nil {
+		return x.FinishedAt
+	}
+	return 0
+}
+
+func (x *Erasure) GetTombstones() uint64 {
+	if x != nil {
+		return x.Tombstones
+	}
+	return 0
+}
+
+// Intent opens a leader's jobs.
 type Intent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// Tells this term from the same term of another history.
-	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Jobs          []*Job `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Jobs  []*Job `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// A job that is refused is left out. Otherwise it refuses them all.
+	Each          bool `protobuf:"varint,4,opt,name=each,proto3" json:"each,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +1130,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +1143,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{4}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Intent) GetTerm() uint64 {
@@ -780,6 +1165,13 @@ func (x *Intent) GetJobs() []*Job {
 		return x.Jobs
 	}
 	return nil
+}
+
+func (x *Intent) GetEach() bool {
+	if x != nil {
+		return x.Each
+	}
+	return false
 }
 
 type Job struct {
@@ -805,14 +1197,19 @@ type Job struct {
 	At         int64  `protobuf:"varint,13,opt,name=at,proto3" json:"at,omitempty"`
 	InputIndex uint64 `protobuf:"varint,14,opt,name=input_index,json=inputIndex,proto3" json:"input_index,omitempty"`
 	// On the destructive clock. Only a claim has it.
-	LeaseEnd      int64 `protobuf:"varint,15,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
+	LeaseEnd int64 `protobuf:"varint,15,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
+	// Of a rollup: its target, and the series that it makes.
+	Into     string    `protobuf:"bytes,16,opt,name=into,proto3" json:"into,omitempty"`
+	Striping *Striping `protobuf:"bytes,17,opt,name=striping,proto3" json:"striping,omitempty"`
+	// Of a delete: the ids of the files that it rewrites.
+	Inputs        [][]byte `protobuf:"bytes,18,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1221,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1234,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{5}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Job) GetId() []byte {
@@ -952,6 +1349,27 @@ func (x *Job) GetLeaseEnd() int64 {
 	return 0
 }
 
+func (x *Job) GetInto() string {
+	if x != nil {
+		return x.Into
+	}
+	return ""
+}
+
+func (x *Job) GetStriping() *Striping {
+	if x != nil {
+		return x.Striping
+	}
+	return nil
+}
+
+func (x *Job) GetInputs() [][]byte {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
 // JobEnd closes a job. With a result it lands; with a failure it is tried again later.
 type JobEnd struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -966,7 +1384,7 @@ type JobEnd struct {
 
 func (x *JobEnd) Reset() {
 	*x = JobEnd{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1396,7 @@ func (x *JobEnd) String() string {
 func (*JobEnd) ProtoMessage() {}
 
 func (x *JobEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1409,7 @@ func (x *JobEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEnd.ProtoReflect.Descriptor instead.
 func (*JobEnd) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{6}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JobEnd) GetId() []byte {
@@ -1041,14 +1459,19 @@ type JobResult struct {
 	Cursor  string   `protobuf:"bytes,9,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Next    int64    `protobuf:"varint,10,opt,name=next,proto3" json:"next,omitempty"`
 	// Of a checkpoint, which may also condemn orphans among the objects of checkpoints.
-	Checkpoint    *Checkpoint `protobuf:"bytes,15,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint *Checkpoint `protobuf:"bytes,15,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Read, and found to hold no hidden row.
+	Unchanged []*JobResult_Input `protobuf:"bytes,16,rep,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// The rows that the outputs leave out, by the delete that hid them.
+	Removed       []*JobResult_Removal `protobuf:"bytes,17,rep,name=removed,proto3" json:"removed,omitempty"`
+	Passes        []*JobResult_Pass    `protobuf:"bytes,18,rep,name=passes,proto3" json:"passes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobResult) Reset() {
 	*x = JobResult{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1483,7 @@ func (x *JobResult) String() string {
 func (*JobResult) ProtoMessage() {}
 
 func (x *JobResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1496,7 @@ func (x *JobResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
 func (*JobResult) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JobResult) GetReadIndex() uint64 {
@@ -1153,6 +1576,27 @@ func (x *JobResult) GetCheckpoint() *Checkpoint {
 	return nil
 }
 
+func (x *JobResult) GetUnchanged() []*JobResult_Input {
+	if x != nil {
+		return x.Unchanged
+	}
+	return nil
+}
+
+func (x *JobResult) GetRemoved() []*JobResult_Removal {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *JobResult) GetPasses() []*JobResult_Pass {
+	if x != nil {
+		return x.Passes
+	}
+	return nil
+}
+
 // Checkpoint is a snapshot in the bucket.
 type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1170,7 +1614,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1626,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1639,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{8}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetIndex() uint64 {
@@ -1249,7 +1693,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1705,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1718,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{9}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Setback) GetJob() *Job {
@@ -1321,25 +1765,30 @@ func (x *Setback) GetId() []byte {
 
 // Run is an effect that landed.
 type Run struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	Kind          JobKind                `protobuf:"varint,3,opt,name=kind,proto3,enum=keelson.log.v1.JobKind" json:"kind,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	MinTime       int64                  `protobuf:"varint,5,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
-	MaxTime       int64                  `protobuf:"varint,6,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
-	InputIndex    uint64                 `protobuf:"varint,7,opt,name=input_index,json=inputIndex,proto3" json:"input_index,omitempty"`
-	Index         uint64                 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
-	At            int64                  `protobuf:"varint,9,opt,name=at,proto3" json:"at,omitempty"`
-	Files         uint64                 `protobuf:"varint,10,opt,name=files,proto3" json:"files,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,11,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Table      string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Node       string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Kind       JobKind                `protobuf:"varint,3,opt,name=kind,proto3,enum=keelson.log.v1.JobKind" json:"kind,omitempty"`
+	Term       uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	MinTime    int64                  `protobuf:"varint,5,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime    int64                  `protobuf:"varint,6,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	InputIndex uint64                 `protobuf:"varint,7,opt,name=input_index,json=inputIndex,proto3" json:"input_index,omitempty"`
+	Index      uint64                 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	At         int64                  `protobuf:"varint,9,opt,name=at,proto3" json:"at,omitempty"`
+	Files      uint64                 `protobuf:"varint,10,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes      uint64                 `protobuf:"varint,11,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Of a rollup.
+	Into     string    `protobuf:"bytes,12,opt,name=into,proto3" json:"into,omitempty"`
+	Striping *Striping `protobuf:"bytes,13,opt,name=striping,proto3" json:"striping,omitempty"`
+	// Of a delete.
+	Rows          uint64 `protobuf:"varint,14,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1800,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[10]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1813,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Run) GetTable() string {
@@ -1444,6 +1893,27 @@ func (x *Run) GetBytes() uint64 {
 	return 0
 }
 
+func (x *Run) GetInto() string {
+	if x != nil {
+		return x.Into
+	}
+	return ""
+}
+
+func (x *Run) GetStriping() *Striping {
+	if x != nil {
+		return x.Striping
+	}
+	return nil
+}
+
+func (x *Run) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 // LastIntent is the latest intent of one leader.
 type LastIntent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1456,7 +1926,7 @@ type LastIntent struct {
 
 func (x *LastIntent) Reset() {
 	*x = LastIntent{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1938,7 @@ func (x *LastIntent) String() string {
 func (*LastIntent) ProtoMessage() {}
 
 func (x *LastIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[11]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1951,7 @@ func (x *LastIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastIntent.ProtoReflect.Descriptor instead.
 func (*LastIntent) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{11}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LastIntent) GetTerm() uint64 {
@@ -1521,7 +1991,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +2003,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[12]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +2016,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{12}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Sweep) GetHeld() bool {
@@ -1586,26 +2056,30 @@ func (x *Sweep) GetPrefixes() []string {
 
 // JobsState is the first part of a snapshot. The chunks of its queues follow, in the same order.
 type JobsState struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Tables      []*TableState          `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
-	Open        []*Job                 `protobuf:"bytes,2,rep,name=open,proto3" json:"open,omitempty"`
-	Setbacks    []*Setback             `protobuf:"bytes,3,rep,name=setbacks,proto3" json:"setbacks,omitempty"`
-	Intents     []*LastIntent          `protobuf:"bytes,4,rep,name=intents,proto3" json:"intents,omitempty"`
-	Sweep       *Sweep                 `protobuf:"bytes,5,opt,name=sweep,proto3" json:"sweep,omitempty"`
-	Gated       bool                   `protobuf:"varint,6,opt,name=gated,proto3" json:"gated,omitempty"`
-	Halt        string                 `protobuf:"bytes,7,opt,name=halt,proto3" json:"halt,omitempty"`
-	Queues      []*JobsState_Queue     `protobuf:"bytes,8,rep,name=queues,proto3" json:"queues,omitempty"`
-	Checkpoints []*Checkpoint          `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Below level 3.
+	Tables      []*TableState      `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	Open        []*Job             `protobuf:"bytes,2,rep,name=open,proto3" json:"open,omitempty"`
+	Setbacks    []*Setback         `protobuf:"bytes,3,rep,name=setbacks,proto3" json:"setbacks,omitempty"`
+	Intents     []*LastIntent      `protobuf:"bytes,4,rep,name=intents,proto3" json:"intents,omitempty"`
+	Sweep       *Sweep             `protobuf:"bytes,5,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	Gated       bool               `protobuf:"varint,6,opt,name=gated,proto3" json:"gated,omitempty"`
+	Halt        string             `protobuf:"bytes,7,opt,name=halt,proto3" json:"halt,omitempty"`
+	Queues      []*JobsState_Queue `protobuf:"bytes,8,rep,name=queues,proto3" json:"queues,omitempty"`
+	Checkpoints []*Checkpoint      `protobuf:"bytes,15,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// Each has a queue, behind all the others.
-	Holds         []*Hold   `protobuf:"bytes,40,rep,name=holds,proto3" json:"holds,omitempty"`
-	Requeued      *Requeued `protobuf:"bytes,41,opt,name=requeued,proto3" json:"requeued,omitempty"`
+	Holds    []*Hold   `protobuf:"bytes,40,rep,name=holds,proto3" json:"holds,omitempty"`
+	Requeued *Requeued `protobuf:"bytes,41,opt,name=requeued,proto3" json:"requeued,omitempty"`
+	// From level 3, when the last parts are this many chunks of tables.
+	TableChunks   *uint32    `protobuf:"varint,16,opt,name=table_chunks,json=tableChunks,proto3,oneof" json:"table_chunks,omitempty"`
+	Erasures      []*Erasure `protobuf:"bytes,17,rep,name=erasures,proto3" json:"erasures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobsState) Reset() {
 	*x = JobsState{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +2091,7 @@ func (x *JobsState) String() string {
 func (*JobsState) ProtoMessage() {}
 
 func (x *JobsState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[13]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +2104,7 @@ func (x *JobsState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsState.ProtoReflect.Descriptor instead.
 func (*JobsState) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JobsState) GetTables() []*TableState {
@@ -1710,17 +2184,345 @@ func (x *JobsState) GetRequeued() *Requeued {
 	return nil
 }
 
+func (x *JobsState) GetTableChunks() uint32 {
+	if x != nil && x.TableChunks != nil {
+		return *x.TableChunks
+	}
+	return 0
+}
+
+func (x *JobsState) GetErasures() []*Erasure {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
+type TableChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tables        []*TableRecord         `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableChunk) Reset() {
+	*x = TableChunk{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableChunk) ProtoMessage() {}
+
+func (x *TableChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableChunk.ProtoReflect.Descriptor instead.
+func (*TableChunk) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TableChunk) GetTables() []*TableRecord {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+type TableRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Retention     *Policy                `protobuf:"bytes,2,opt,name=retention,proto3" json:"retention,omitempty"`
+	Deletes       []*RowDelete           `protobuf:"bytes,3,rep,name=deletes,proto3" json:"deletes,omitempty"`
+	Expired       []*Stretch             `protobuf:"bytes,4,rep,name=expired,proto3" json:"expired,omitempty"`
+	Rollup        *RollupRecord          `protobuf:"bytes,5,opt,name=rollup,proto3" json:"rollup,omitempty"`
+	Targets       []string               `protobuf:"bytes,6,rep,name=targets,proto3" json:"targets,omitempty"`
+	StripeTag     string                 `protobuf:"bytes,7,opt,name=stripe_tag,json=stripeTag,proto3" json:"stripe_tag,omitempty"`
+	Origin        string                 `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableRecord) Reset() {
+	*x = TableRecord{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableRecord) ProtoMessage() {}
+
+func (x *TableRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
+func (*TableRecord) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *TableRecord) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TableRecord) GetRetention() *Policy {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *TableRecord) GetDeletes() []*RowDelete {
+	if x != nil {
+		return x.Deletes
+	}
+	return nil
+}
+
+func (x *TableRecord) GetExpired() []*Stretch {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
+func (x *TableRecord) GetRollup() *RollupRecord {
+	if x != nil {
+		return x.Rollup
+	}
+	return nil
+}
+
+func (x *TableRecord) GetTargets() []string {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+func (x *TableRecord) GetStripeTag() string {
+	if x != nil {
+		return x.StripeTag
+	}
+	return ""
+}
+
+func (x *TableRecord) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+// RollupRecord is kept by the rollup's target.
+type RollupRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Policy        *Policy                `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	Source        string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Cleared       bool                   `protobuf:"varint,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	Dirty         []*Stretch             `protobuf:"bytes,4,rep,name=dirty,proto3" json:"dirty,omitempty"`
+	Frozen        []*Stretch             `protobuf:"bytes,5,rep,name=frozen,proto3" json:"frozen,omitempty"`
+	Short         []*Stretch             `protobuf:"bytes,6,rep,name=short,proto3" json:"short,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollupRecord) Reset() {
+	*x = RollupRecord{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollupRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollupRecord) ProtoMessage() {}
+
+func (x *RollupRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollupRecord.ProtoReflect.Descriptor instead.
+func (*RollupRecord) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RollupRecord) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *RollupRecord) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *RollupRecord) GetCleared() bool {
+	if x != nil {
+		return x.Cleared
+	}
+	return false
+}
+
+func (x *RollupRecord) GetDirty() []*Stretch {
+	if x != nil {
+		return x.Dirty
+	}
+	return nil
+}
+
+func (x *RollupRecord) GetFrozen() []*Stretch {
+	if x != nil {
+		return x.Frozen
+	}
+	return nil
+}
+
+func (x *RollupRecord) GetShort() []*Stretch {
+	if x != nil {
+		return x.Short
+	}
+	return nil
+}
+
+type Stretch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MinTime       int64                  `protobuf:"varint,1,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime       int64                  `protobuf:"varint,2,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Since         int64                  `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	Striping      *Striping              `protobuf:"bytes,5,opt,name=striping,proto3" json:"striping,omitempty"`
+	Owed          uint64                 `protobuf:"varint,6,opt,name=owed,proto3" json:"owed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stretch) Reset() {
+	*x = Stretch{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stretch) ProtoMessage() {}
+
+func (x *Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
+func (*Stretch) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Stretch) GetMinTime() int64 {
+	if x != nil {
+		return x.MinTime
+	}
+	return 0
+}
+
+func (x *Stretch) GetMaxTime() int64 {
+	if x != nil {
+		return x.MaxTime
+	}
+	return 0
+}
+
+func (x *Stretch) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Stretch) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Stretch) GetStriping() *Striping {
+	if x != nil {
+		return x.Striping
+	}
+	return nil
+}
+
+func (x *Stretch) GetOwed() uint64 {
+	if x != nil {
+		return x.Owed
+	}
+	return 0
+}
+
+// TableState is a table below level 3.
 type TableState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Retention     *Policy                `protobuf:"bytes,2,opt,name=retention,proto3" json:"retention,omitempty"`
 	Rollup        *Policy                `protobuf:"bytes,3,opt,name=rollup,proto3" json:"rollup,omitempty"`
 	Deletes       []*RowDelete           `protobuf:"bytes,4,rep,name=deletes,proto3" json:"deletes,omitempty"`
-	Dirty         []*TableState_Stretch  `protobuf:"bytes,5,rep,name=dirty,proto3" json:"dirty,omitempty"`
-	Expired       []*TableState_Stretch  `protobuf:"bytes,6,rep,name=expired,proto3" json:"expired,omitempty"`
+	Dirty         []*Stretch             `protobuf:"bytes,5,rep,name=dirty,proto3" json:"dirty,omitempty"`
+	Expired       []*Stretch             `protobuf:"bytes,6,rep,name=expired,proto3" json:"expired,omitempty"`
 	Source        string                 `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
 	Grain         int64                  `protobuf:"varint,8,opt,name=grain,proto3" json:"grain,omitempty"`
-	Frozen        []*TableState_Stretch  `protobuf:"bytes,9,rep,name=frozen,proto3" json:"frozen,omitempty"`
+	Frozen        []*Stretch             `protobuf:"bytes,9,rep,name=frozen,proto3" json:"frozen,omitempty"`
 	Uncounted     uint64                 `protobuf:"varint,10,opt,name=uncounted,proto3" json:"uncounted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1728,7 +2530,7 @@ type TableState struct {
 
 func (x *TableState) Reset() {
 	*x = TableState{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +2542,7 @@ func (x *TableState) String() string {
 func (*TableState) ProtoMessage() {}
 
 func (x *TableState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[14]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +2555,7 @@ func (x *TableState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableState.ProtoReflect.Descriptor instead.
 func (*TableState) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{14}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TableState) GetName() string {
@@ -1784,14 +2586,14 @@ func (x *TableState) GetDeletes() []*RowDelete {
 	return nil
 }
 
-func (x *TableState) GetDirty() []*TableState_Stretch {
+func (x *TableState) GetDirty() []*Stretch {
 	if x != nil {
 		return x.Dirty
 	}
 	return nil
 }
 
-func (x *TableState) GetExpired() []*TableState_Stretch {
+func (x *TableState) GetExpired() []*Stretch {
 	if x != nil {
 		return x.Expired
 	}
@@ -1812,7 +2614,7 @@ func (x *TableState) GetGrain() int64 {
 	return 0
 }
 
-func (x *TableState) GetFrozen() []*TableState_Stretch {
+func (x *TableState) GetFrozen() []*Stretch {
 	if x != nil {
 		return x.Frozen
 	}
@@ -1826,6 +2628,51 @@ func (x *TableState) GetUncounted() uint64 {
 	return 0
 }
 
+// Ends closes many of the leader's jobs. One that is refused stays open, and spoils no other.
+type JobsCommand_Ends struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ends          []*JobEnd              `protobuf:"bytes,1,rep,name=ends,proto3" json:"ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobsCommand_Ends) Reset() {
+	*x = JobsCommand_Ends{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobsCommand_Ends) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobsCommand_Ends) ProtoMessage() {}
+
+func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobsCommand_Ends.ProtoReflect.Descriptor instead.
+func (*JobsCommand_Ends) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *JobsCommand_Ends) GetEnds() []*JobEnd {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
 // Halt stops all changes: the leader of this term found that the log has been rolled back.
 type JobsCommand_Halt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1837,7 +2684,7 @@ type JobsCommand_Halt struct {
 
 func (x *JobsCommand_Halt) Reset() {
 	*x = JobsCommand_Halt{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2696,7 @@ func (x *JobsCommand_Halt) String() string {
 func (*JobsCommand_Halt) ProtoMessage() {}
 
 func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[15]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2709,7 @@ func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsCommand_Halt.ProtoReflect.Descriptor instead.
 func (*JobsCommand_Halt) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{0, 1}
 }
 
 func (x *JobsCommand_Halt) GetTerm() uint64 {
@@ -1889,7 +2736,7 @@ type RowDelete_Tag struct {
 
 func (x *RowDelete_Tag) Reset() {
 	*x = RowDelete_Tag{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2748,7 @@ func (x *RowDelete_Tag) String() string {
 func (*RowDelete_Tag) ProtoMessage() {}
 
 func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[16]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2761,7 @@ func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowDelete_Tag.ProtoReflect.Descriptor instead.
 func (*RowDelete_Tag) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{3, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *RowDelete_Tag) GetName() string {
@@ -1931,6 +2778,198 @@ func (x *RowDelete_Tag) GetValue() string {
 	return ""
 }
 
+type Erasure_Part struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Some of its windows are made again; some were left to count deleted rows, as the caller chose.
+	Remade bool `protobuf:"varint,2,opt,name=remade,proto3" json:"remade,omitempty"`
+	Kept   bool `protobuf:"varint,3,opt,name=kept,proto3" json:"kept,omitempty"`
+	// What was removed, once the table has no more to remove.
+	Rows          uint64 `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
+	Files         uint64 `protobuf:"varint,5,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes         uint64 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasure_Part) Reset() {
+	*x = Erasure_Part{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasure_Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasure_Part) ProtoMessage() {}
+
+func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasure_Part.ProtoReflect.Descriptor instead.
+func (*Erasure_Part) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *Erasure_Part) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Erasure_Part) GetRemade() bool {
+	if x != nil {
+		return x.Remade
+	}
+	return false
+}
+
+func (x *Erasure_Part) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
+}
+
+func (x *Erasure_Part) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Erasure_Part) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Erasure_Part) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type JobResult_Removal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Delete        uint64                 `protobuf:"varint,1,opt,name=delete,proto3" json:"delete,omitempty"`
+	Rows          uint64                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobResult_Removal) Reset() {
+	*x = JobResult_Removal{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobResult_Removal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobResult_Removal) ProtoMessage() {}
+
+func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobResult_Removal.ProtoReflect.Descriptor instead.
+func (*JobResult_Removal) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *JobResult_Removal) GetDelete() uint64 {
+	if x != nil {
+		return x.Delete
+	}
+	return 0
+}
+
+func (x *JobResult_Removal) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+// Pass says that, of the files which were live at read_index, a delete touches no more than
+// those that the executor does not own.
+type JobResult_Pass struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Delete        uint64                 `protobuf:"varint,1,opt,name=delete,proto3" json:"delete,omitempty"`
+	Foreign       uint64                 `protobuf:"varint,2,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobResult_Pass) Reset() {
+	*x = JobResult_Pass{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobResult_Pass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobResult_Pass) ProtoMessage() {}
+
+func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobResult_Pass.ProtoReflect.Descriptor instead.
+func (*JobResult_Pass) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 1}
+}
+
+func (x *JobResult_Pass) GetDelete() uint64 {
+	if x != nil {
+		return x.Delete
+	}
+	return 0
+}
+
+func (x *JobResult_Pass) GetForeign() uint64 {
+	if x != nil {
+		return x.Foreign
+	}
+	return 0
+}
+
 type JobResult_Input struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1942,7 +2981,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2993,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[17]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +3006,7 @@ func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Input.ProtoReflect.Descriptor instead.
 func (*JobResult_Input) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 2}
 }
 
 func (x *JobResult_Input) GetId() []byte {
@@ -2000,13 +3039,14 @@ type JobResult_Output struct {
 	Rows          uint64                 `protobuf:"varint,5,opt,name=rows,proto3" json:"rows,omitempty"`
 	Bytes         uint64                 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Meta          []byte                 `protobuf:"bytes,7,opt,name=meta,proto3" json:"meta,omitempty"`
+	Striping      *Striping              `protobuf:"bytes,8,opt,name=striping,proto3" json:"striping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +3058,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[18]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +3071,7 @@ func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult_Output.ProtoReflect.Descriptor instead.
 func (*JobResult_Output) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{7, 1}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{10, 3}
 }
 
 func (x *JobResult_Output) GetKey() string {
@@ -2083,6 +3123,13 @@ func (x *JobResult_Output) GetMeta() []byte {
 	return nil
 }
 
+func (x *JobResult_Output) GetStriping() *Striping {
+	if x != nil {
+		return x.Striping
+	}
+	return nil
+}
+
 type JobsState_Queue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
@@ -2093,7 +3140,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +3152,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +3165,7 @@ func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsState_Queue.ProtoReflect.Descriptor instead.
 func (*JobsState_Queue) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{13, 0}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *JobsState_Queue) GetFirst() uint64 {
@@ -2135,89 +3182,24 @@ func (x *JobsState_Queue) GetEnd() uint64 {
 	return 0
 }
 
-type TableState_Stretch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MinTime       int64                  `protobuf:"varint,1,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
-	MaxTime       int64                  `protobuf:"varint,2,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Since         int64                  `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TableState_Stretch) Reset() {
-	*x = TableState_Stretch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TableState_Stretch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TableState_Stretch) ProtoMessage() {}
-
-func (x *TableState_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TableState_Stretch.ProtoReflect.Descriptor instead.
-func (*TableState_Stretch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{14, 0}
-}
-
-func (x *TableState_Stretch) GetMinTime() int64 {
-	if x != nil {
-		return x.MinTime
-	}
-	return 0
-}
-
-func (x *TableState_Stretch) GetMaxTime() int64 {
-	if x != nil {
-		return x.MaxTime
-	}
-	return 0
-}
-
-func (x *TableState_Stretch) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *TableState_Stretch) GetSince() int64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
 var File_keelson_log_v1_jobs_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\"\xbd\x02\n" +
+	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\"\xa9\x03\n" +
 	"\vJobsCommand\x12-\n" +
 	"\x05order\x18\x01 \x01(\v2\x15.keelson.log.v1.OrderH\x00R\x05order\x120\n" +
 	"\x06intent\x18\x02 \x01(\v2\x16.keelson.log.v1.IntentH\x00R\x06intent\x12+\n" +
 	"\x05claim\x18\x03 \x01(\v2\x13.keelson.log.v1.JobH\x00R\x05claim\x12*\n" +
 	"\x03end\x18\x04 \x01(\v2\x16.keelson.log.v1.JobEndH\x00R\x03end\x126\n" +
-	"\x04halt\x18\x05 \x01(\v2 .keelson.log.v1.JobsCommand.HaltH\x00R\x04halt\x1a2\n" +
+	"\x04halt\x18\x05 \x01(\v2 .keelson.log.v1.JobsCommand.HaltH\x00R\x04halt\x126\n" +
+	"\x04ends\x18\x06 \x01(\v2 .keelson.log.v1.JobsCommand.EndsH\x00R\x04ends\x1a2\n" +
+	"\x04Ends\x12*\n" +
+	"\x04ends\x18\x01 \x03(\v2\x16.keelson.log.v1.JobEndR\x04ends\x1a2\n" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xf3\x04\n" +
+	"\x06change\"\xee\x05\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -2234,11 +3216,22 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\rconfirm_clock\x18\x0e \x01(\x03H\x00R\fconfirmClock\x12*\n" +
 	"\x04hold\x18( \x01(\v2\x14.keelson.log.v1.HoldH\x00R\x04hold\x12#\n" +
 	"\frelease_hold\x18) \x01(\fH\x00R\vreleaseHold\x12@\n" +
-	"\fswept_prefix\x18* \x01(\v2\x1b.keelson.log.v1.SweptPrefixH\x00R\vsweptPrefix\x12\x14\n" +
+	"\fswept_prefix\x18* \x01(\v2\x1b.keelson.log.v1.SweptPrefixH\x00R\vsweptPrefix\x12.\n" +
+	"\x06reopen\x18\x10 \x01(\v2\x14.keelson.log.v1.SpanH\x00R\x06reopen\x12\x14\n" +
+	"\x04drop\x18\x11 \x01(\fH\x00R\x04drop\x12\x1f\n" +
+	"\n" +
+	"stripe_tag\x18\x12 \x01(\tH\x00R\tstripeTag\x12\x12\n" +
+	"\x04into\x18\x0f \x01(\tR\x04into\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02atB\b\n" +
 	"\x06actionB\v\n" +
-	"\t_if_index\"\xc9\x01\n" +
+	"\t_if_index\"<\n" +
+	"\x04Span\x12\x19\n" +
+	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
+	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\"6\n" +
+	"\bStriping\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x18\n" +
+	"\astripes\x18\x02 \x01(\x06R\astripes\"\xeb\x01\n" +
 	"\x06Policy\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.keelson.log.v1.JobKindR\x04kind\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\x03R\x04keep\x12\x12\n" +
@@ -2247,7 +3240,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05delay\x18\x05 \x01(\x03R\x05delay\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\a \x01(\x03R\x02at\x12\x16\n" +
-	"\x06paused\x18\b \x01(\bR\x06paused\"\xe2\x02\n" +
+	"\x06paused\x18\b \x01(\bR\x06paused\x12\x17\n" +
+	"\x04from\x18\t \x01(\x03H\x00R\x04from\x88\x01\x01B\a\n" +
+	"\x05_from\"\xde\x04\n" +
 	"\tRowDelete\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\bmin_time\x18\x02 \x01(\x03R\aminTime\x12\x19\n" +
@@ -2260,15 +3255,43 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05files\x18\t \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\n" +
 	" \x01(\x04R\x05bytes\x12\x18\n" +
-	"\aforeign\x18\v \x01(\x04R\aforeign\x1a/\n" +
+	"\aforeign\x18\v \x01(\x04R\aforeign\x12/\n" +
+	"\x03cut\x18\f \x01(\x0e2\x1d.keelson.log.v1.RowDelete.CutR\x03cut\x12\x16\n" +
+	"\x06opaque\x18\r \x01(\bR\x06opaque\x12\x12\n" +
+	"\x04rows\x18\x0e \x01(\x04R\x04rows\x124\n" +
+	"\bstriping\x18\x0f \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x16\n" +
+	"\x06spared\x18\x10 \x03(\fR\x06spared\x12\x16\n" +
+	"\x06erases\x18\x11 \x01(\bR\x06erases\x1a/\n" +
 	"\x03Tag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05valueB\b\n" +
-	"\x06_shard\"[\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"7\n" +
+	"\x03Cut\x12\x13\n" +
+	"\x0fCUT_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tCUT_WIDEN\x10\x01\x12\f\n" +
+	"\bCUT_KEEP\x10\x02B\b\n" +
+	"\x06_shard\"\xee\x02\n" +
+	"\aErasure\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x121\n" +
+	"\x06delete\x18\x02 \x01(\v2\x19.keelson.log.v1.RowDeleteR\x06delete\x122\n" +
+	"\x05parts\x18\x03 \x03(\v2\x1c.keelson.log.v1.Erasure.PartR\x05parts\x12\x1a\n" +
+	"\bfinished\x18\x04 \x01(\x04R\bfinished\x12\x1f\n" +
+	"\vfinished_at\x18\x05 \x01(\x03R\n" +
+	"finishedAt\x12\x1e\n" +
+	"\n" +
+	"tombstones\x18\x06 \x01(\x04R\n" +
+	"tombstones\x1a\x88\x01\n" +
+	"\x04Part\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
+	"\x06remade\x18\x02 \x01(\bR\x06remade\x12\x12\n" +
+	"\x04kept\x18\x03 \x01(\bR\x04kept\x12\x12\n" +
+	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x14\n" +
+	"\x05files\x18\x05 \x01(\x04R\x05files\x12\x14\n" +
+	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\"o\n" +
 	"\x06Intent\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12'\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x13.keelson.log.v1.JobR\x04jobs\"\xc1\x03\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x13.keelson.log.v1.JobR\x04jobs\x12\x12\n" +
+	"\x04each\x18\x04 \x01(\bR\x04each\"\xa3\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.keelson.log.v1.JobKindR\x04kind\x12\x12\n" +
@@ -2289,12 +3312,15 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x02at\x18\r \x01(\x03R\x02at\x12\x1f\n" +
 	"\vinput_index\x18\x0e \x01(\x04R\n" +
 	"inputIndex\x12\x1b\n" +
-	"\tlease_end\x18\x0f \x01(\x03R\bleaseEnd\"\x81\x01\n" +
+	"\tlease_end\x18\x0f \x01(\x03R\bleaseEnd\x12\x12\n" +
+	"\x04into\x18\x10 \x01(\tR\x04into\x124\n" +
+	"\bstriping\x18\x11 \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x16\n" +
+	"\x06inputs\x18\x12 \x03(\fR\x06inputs\"\x81\x01\n" +
 	"\x06JobEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.keelson.log.v1.JobResultR\x06result\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x1a\n" +
-	"\bunsealed\x18\x04 \x01(\bR\bunsealed\"\xb9\x05\n" +
+	"\bunsealed\x18\x04 \x01(\bR\bunsealed\"\x94\b\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x01 \x01(\x04R\treadIndex\x12\x1f\n" +
@@ -2311,11 +3337,20 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	" \x01(\x03R\x04next\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x0f \x01(\v2\x1a.keelson.log.v1.CheckpointR\n" +
-	"checkpoint\x1aJ\n" +
+	"checkpoint\x12=\n" +
+	"\tunchanged\x18\x10 \x03(\v2\x1f.keelson.log.v1.JobResult.InputR\tunchanged\x12;\n" +
+	"\aremoved\x18\x11 \x03(\v2!.keelson.log.v1.JobResult.RemovalR\aremoved\x126\n" +
+	"\x06passes\x18\x12 \x03(\v2\x1e.keelson.log.v1.JobResult.PassR\x06passes\x1a5\n" +
+	"\aRemoval\x12\x16\n" +
+	"\x06delete\x18\x01 \x01(\x04R\x06delete\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\x04R\x04rows\x1a8\n" +
+	"\x04Pass\x12\x16\n" +
+	"\x06delete\x18\x01 \x01(\x04R\x06delete\x12\x18\n" +
+	"\aforeign\x18\x02 \x01(\x04R\aforeign\x1aJ\n" +
 	"\x05Input\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\bmin_time\x18\x02 \x01(\x03R\aminTime\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x04R\x06length\x1a\xa4\x01\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\x1a\xda\x01\n" +
 	"\x06Output\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x19\n" +
@@ -2323,7 +3358,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bmax_time\x18\x04 \x01(\x03R\amaxTime\x12\x12\n" +
 	"\x04rows\x18\x05 \x01(\x04R\x04rows\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\x12\x12\n" +
-	"\x04meta\x18\a \x01(\fR\x04metaB\n" +
+	"\x04meta\x18\a \x01(\fR\x04meta\x124\n" +
+	"\bstriping\x18\b \x01(\v2\x18.keelson.log.v1.StripingR\bstripingB\n" +
 	"\n" +
 	"\b_foreign\"x\n" +
 	"\n" +
@@ -2339,7 +3375,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x0e\n" +
-	"\x02id\x18\x06 \x01(\fR\x02id\"\x99\x02\n" +
+	"\x02id\x18\x06 \x01(\fR\x02id\"\xf7\x02\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12+\n" +
@@ -2353,7 +3389,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x02at\x18\t \x01(\x03R\x02at\x12\x14\n" +
 	"\x05files\x18\n" +
 	" \x01(\x04R\x05files\x12\x14\n" +
-	"\x05bytes\x18\v \x01(\x04R\x05bytes\"L\n" +
+	"\x05bytes\x18\v \x01(\x04R\x05bytes\x12\x12\n" +
+	"\x04into\x18\f \x01(\tR\x04into\x124\n" +
+	"\bstriping\x18\r \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x12\n" +
+	"\x04rows\x18\x0e \x01(\x04R\x04rows\"L\n" +
 	"\n" +
 	"LastIntent\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
@@ -2364,7 +3403,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x03R\x04next\x12\x18\n" +
 	"\afounded\x18\x04 \x01(\x03R\afounded\x12\x1a\n" +
-	"\bprefixes\x18( \x03(\tR\bprefixes\"\xb4\x04\n" +
+	"\bprefixes\x18( \x03(\tR\bprefixes\"\xa2\x05\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -2376,28 +3415,53 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06queues\x18\b \x03(\v2\x1f.keelson.log.v1.JobsState.QueueR\x06queues\x12<\n" +
 	"\vcheckpoints\x18\x0f \x03(\v2\x1a.keelson.log.v1.CheckpointR\vcheckpoints\x12*\n" +
 	"\x05holds\x18( \x03(\v2\x14.keelson.log.v1.HoldR\x05holds\x124\n" +
-	"\brequeued\x18) \x01(\v2\x18.keelson.log.v1.RequeuedR\brequeued\x1a/\n" +
+	"\brequeued\x18) \x01(\v2\x18.keelson.log.v1.RequeuedR\brequeued\x12&\n" +
+	"\ftable_chunks\x18\x10 \x01(\rH\x00R\vtableChunks\x88\x01\x01\x123\n" +
+	"\berasures\x18\x11 \x03(\v2\x17.keelson.log.v1.ErasureR\berasures\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"\xa8\x04\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03endB\x0f\n" +
+	"\r_table_chunks\"A\n" +
+	"\n" +
+	"TableChunk\x123\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xc6\x02\n" +
+	"\vTableRecord\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
+	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
+	"\adeletes\x18\x03 \x03(\v2\x19.keelson.log.v1.RowDeleteR\adeletes\x121\n" +
+	"\aexpired\x18\x04 \x03(\v2\x17.keelson.log.v1.StretchR\aexpired\x124\n" +
+	"\x06rollup\x18\x05 \x01(\v2\x1c.keelson.log.v1.RollupRecordR\x06rollup\x12\x18\n" +
+	"\atargets\x18\x06 \x03(\tR\atargets\x12\x1d\n" +
+	"\n" +
+	"stripe_tag\x18\a \x01(\tR\tstripeTag\x12\x16\n" +
+	"\x06origin\x18\b \x01(\tR\x06origin\"\xff\x01\n" +
+	"\fRollupRecord\x12.\n" +
+	"\x06policy\x18\x01 \x01(\v2\x16.keelson.log.v1.PolicyR\x06policy\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
+	"\acleared\x18\x03 \x01(\bR\acleared\x12-\n" +
+	"\x05dirty\x18\x04 \x03(\v2\x17.keelson.log.v1.StretchR\x05dirty\x12/\n" +
+	"\x06frozen\x18\x05 \x03(\v2\x17.keelson.log.v1.StretchR\x06frozen\x12-\n" +
+	"\x05short\x18\x06 \x03(\v2\x17.keelson.log.v1.StretchR\x05short\"\xb5\x01\n" +
+	"\aStretch\x12\x19\n" +
+	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
+	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\x124\n" +
+	"\bstriping\x18\x05 \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x12\n" +
+	"\x04owed\x18\x06 \x01(\x04R\x04owed\"\x9a\x03\n" +
 	"\n" +
 	"TableState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x12.\n" +
 	"\x06rollup\x18\x03 \x01(\v2\x16.keelson.log.v1.PolicyR\x06rollup\x123\n" +
-	"\adeletes\x18\x04 \x03(\v2\x19.keelson.log.v1.RowDeleteR\adeletes\x128\n" +
-	"\x05dirty\x18\x05 \x03(\v2\".keelson.log.v1.TableState.StretchR\x05dirty\x12<\n" +
-	"\aexpired\x18\x06 \x03(\v2\".keelson.log.v1.TableState.StretchR\aexpired\x12\x16\n" +
+	"\adeletes\x18\x04 \x03(\v2\x19.keelson.log.v1.RowDeleteR\adeletes\x12-\n" +
+	"\x05dirty\x18\x05 \x03(\v2\x17.keelson.log.v1.StretchR\x05dirty\x121\n" +
+	"\aexpired\x18\x06 \x03(\v2\x17.keelson.log.v1.StretchR\aexpired\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x14\n" +
-	"\x05grain\x18\b \x01(\x03R\x05grain\x12:\n" +
-	"\x06frozen\x18\t \x03(\v2\".keelson.log.v1.TableState.StretchR\x06frozen\x12\x1c\n" +
+	"\x05grain\x18\b \x01(\x03R\x05grain\x12/\n" +
+	"\x06frozen\x18\t \x03(\v2\x17.keelson.log.v1.StretchR\x06frozen\x12\x1c\n" +
 	"\tuncounted\x18\n" +
-	" \x01(\x04R\tuncounted\x1ak\n" +
-	"\aStretch\x12\x19\n" +
-	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
-	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since*\xc4\x01\n" +
+	" \x01(\x04R\tuncounted*\xc4\x01\n" +
 	"\aJobKind\x12\x18\n" +
 	"\x14JOB_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12JOB_KIND_RETENTION\x10\x01\x12\x13\n" +
@@ -2420,81 +3484,116 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_jobs_proto_rawDescData
 }
 
-var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
-	(JobKind)(0),               // 0: keelson.log.v1.JobKind
-	(*JobsCommand)(nil),        // 1: keelson.log.v1.JobsCommand
-	(*Order)(nil),              // 2: keelson.log.v1.Order
-	(*Policy)(nil),             // 3: keelson.log.v1.Policy
-	(*RowDelete)(nil),          // 4: keelson.log.v1.RowDelete
-	(*Intent)(nil),             // 5: keelson.log.v1.Intent
-	(*Job)(nil),                // 6: keelson.log.v1.Job
-	(*JobEnd)(nil),             // 7: keelson.log.v1.JobEnd
-	(*JobResult)(nil),          // 8: keelson.log.v1.JobResult
-	(*Checkpoint)(nil),         // 9: keelson.log.v1.Checkpoint
-	(*Setback)(nil),            // 10: keelson.log.v1.Setback
-	(*Run)(nil),                // 11: keelson.log.v1.Run
-	(*LastIntent)(nil),         // 12: keelson.log.v1.LastIntent
-	(*Sweep)(nil),              // 13: keelson.log.v1.Sweep
-	(*JobsState)(nil),          // 14: keelson.log.v1.JobsState
-	(*TableState)(nil),         // 15: keelson.log.v1.TableState
-	(*JobsCommand_Halt)(nil),   // 16: keelson.log.v1.JobsCommand.Halt
-	(*RowDelete_Tag)(nil),      // 17: keelson.log.v1.RowDelete.Tag
-	(*JobResult_Input)(nil),    // 18: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),   // 19: keelson.log.v1.JobResult.Output
-	(*JobsState_Queue)(nil),    // 20: keelson.log.v1.JobsState.Queue
-	(*TableState_Stretch)(nil), // 21: keelson.log.v1.TableState.Stretch
-	(*Hold)(nil),               // 22: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),        // 23: keelson.log.v1.SweptPrefix
-	(*Collection)(nil),         // 24: keelson.log.v1.Collection
-	(*Requeued)(nil),           // 25: keelson.log.v1.Requeued
+	(JobKind)(0),              // 0: keelson.log.v1.JobKind
+	(RowDelete_Cut)(0),        // 1: keelson.log.v1.RowDelete.Cut
+	(*JobsCommand)(nil),       // 2: keelson.log.v1.JobsCommand
+	(*Order)(nil),             // 3: keelson.log.v1.Order
+	(*Span)(nil),              // 4: keelson.log.v1.Span
+	(*Striping)(nil),          // 5: keelson.log.v1.Striping
+	(*Policy)(nil),            // 6: keelson.log.v1.Policy
+	(*RowDelete)(nil),         // 7: keelson.log.v1.RowDelete
+	(*Erasure)(nil),           // 8: keelson.log.v1.Erasure
+	(*Intent)(nil),            // 9: keelson.log.v1.Intent
+	(*Job)(nil),               // 10: keelson.log.v1.Job
+	(*JobEnd)(nil),            // 11: keelson.log.v1.JobEnd
+	(*JobResult)(nil),         // 12: keelson.log.v1.JobResult
+	(*Checkpoint)(nil),        // 13: keelson.log.v1.Checkpoint
+	(*Setback)(nil),           // 14: keelson.log.v1.Setback
+	(*Run)(nil),               // 15: keelson.log.v1.Run
+	(*LastIntent)(nil),        // 16: keelson.log.v1.LastIntent
+	(*Sweep)(nil),             // 17: keelson.log.v1.Sweep
+	(*JobsState)(nil),         // 18: keelson.log.v1.JobsState
+	(*TableChunk)(nil),        // 19: keelson.log.v1.TableChunk
+	(*TableRecord)(nil),       // 20: keelson.log.v1.TableRecord
+	(*RollupRecord)(nil),      // 21: keelson.log.v1.RollupRecord
+	(*Stretch)(nil),           // 22: keelson.log.v1.Stretch
+	(*TableState)(nil),        // 23: keelson.log.v1.TableState
+	(*JobsCommand_Ends)(nil),  // 24: keelson.log.v1.JobsCommand.Ends
+	(*JobsCommand_Halt)(nil),  // 25: keelson.log.v1.JobsCommand.Halt
+	(*RowDelete_Tag)(nil),     // 26: keelson.log.v1.RowDelete.Tag
+	(*Erasure_Part)(nil),      // 27: keelson.log.v1.Erasure.Part
+	(*JobResult_Removal)(nil), // 28: keelson.log.v1.JobResult.Removal
+	(*JobResult_Pass)(nil),    // 29: keelson.log.v1.JobResult.Pass
+	(*JobResult_Input)(nil),   // 30: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),  // 31: keelson.log.v1.JobResult.Output
+	(*JobsState_Queue)(nil),   // 32: keelson.log.v1.JobsState.Queue
+	(*Hold)(nil),              // 33: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),       // 34: keelson.log.v1.SweptPrefix
+	(*Collection)(nil),        // 35: keelson.log.v1.Collection
+	(*Requeued)(nil),          // 36: keelson.log.v1.Requeued
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
-	2,  // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
-	5,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
-	6,  // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
-	7,  // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
-	16, // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
-	3,  // 5: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
-	0,  // 6: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
-	0,  // 7: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
-	0,  // 8: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
-	4,  // 9: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	22, // 10: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	23, // 11: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
-	0,  // 12: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	17, // 13: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
-	6,  // 14: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
-	0,  // 15: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	24, // 16: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
-	8,  // 17: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	18, // 18: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	18, // 19: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	19, // 20: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	9,  // 21: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	6,  // 22: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,  // 23: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	15, // 24: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	6,  // 25: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	10, // 26: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	12, // 27: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	13, // 28: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	20, // 29: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	9,  // 30: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	22, // 31: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	25, // 32: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	3,  // 33: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	3,  // 34: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	4,  // 35: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	21, // 36: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.TableState.Stretch
-	21, // 37: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.TableState.Stretch
-	21, // 38: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.TableState.Stretch
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	3,  // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
+	9,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
+	10, // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
+	11, // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
+	25, // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
+	24, // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
+	6,  // 6: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
+	0,  // 7: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
+	0,  // 8: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
+	0,  // 9: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
+	7,  // 10: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
+	33, // 11: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	34, // 12: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	4,  // 13: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
+	0,  // 14: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
+	26, // 15: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	1,  // 16: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
+	5,  // 17: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
+	7,  // 18: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
+	27, // 19: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	10, // 20: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
+	0,  // 21: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
+	35, // 22: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	5,  // 23: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
+	12, // 24: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
+	30, // 25: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	30, // 26: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	31, // 27: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	13, // 28: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	30, // 29: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	28, // 30: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	29, // 31: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	10, // 32: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,  // 33: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	5,  // 34: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
+	23, // 35: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	10, // 36: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	14, // 37: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	16, // 38: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	17, // 39: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	32, // 40: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	13, // 41: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	33, // 42: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	36, // 43: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	8,  // 44: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	20, // 45: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	6,  // 46: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	7,  // 47: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	22, // 48: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	21, // 49: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	6,  // 50: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	22, // 51: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	22, // 52: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	22, // 53: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	5,  // 54: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	6,  // 55: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	6,  // 56: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	7,  // 57: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	22, // 58: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	22, // 59: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	22, // 60: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	11, // 61: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,  // 62: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -2509,6 +3608,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*JobsCommand_Claim)(nil),
 		(*JobsCommand_End)(nil),
 		(*JobsCommand_Halt_)(nil),
+		(*JobsCommand_Ends_)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[1].OneofWrappers = []any{
 		(*Order_Set)(nil),
@@ -2522,16 +3622,21 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*Order_Hold)(nil),
 		(*Order_ReleaseHold)(nil),
 		(*Order_SweptPrefix)(nil),
+		(*Order_Reopen)(nil),
+		(*Order_Drop)(nil),
+		(*Order_StripeTag)(nil),
 	}
-	file_keelson_log_v1_jobs_proto_msgTypes[3].OneofWrappers = []any{}
-	file_keelson_log_v1_jobs_proto_msgTypes[7].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[4].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[5].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[10].OneofWrappers = []any{}
+	file_keelson_log_v1_jobs_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   21,
+			NumEnums:      2,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,186 @@
+package jobs
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Admit refuses a client's change if it adds a file that could not be maintained, removes one without
+// naming all of its pending deletes, or replaces one without naming its expired spans. The files to
+// remove are the catalog's records, with the PendingDeletes and Expired that the client named.
+func (s *State) Admit(add, remove []model.File, env Env) error {
+	if err := s.halted(); err != nil {
+		return err
+	}
+	if err := s.rules().admit(add, remove, env); err != nil {
+		return err
+	}
+	for name, files := range byTable(remove) {
+		err := s.Table(name).checkNamed(files)
+		if err == nil && len(add) > 0 {
+			err = s.Table(name).checkExpiredNamed(files)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.checkBurial(len(remove))
+}
+
+func (s *State) admit(add, _ []model.File, env Env) error {
+	for name, files := range byTable(add) {
+		t := s.Table(name)
+		if t == blank {
+			continue
+		}
+		for i := range files {
+			if cutoff := t.cutoff(env.Clock.Now); files[i].Span.Max < cutoff {
+				return model.Refuse(model.Precondition, "file %s has already expired: it ends at %s, and table %q keeps nothing before %s",
+					files[i].ID, FormatTime(files[i].Span.Max), name, FormatTime(cutoff))
+			}
+			if _, reason := s.closed(name, files[i].Span, env.Catalog); reason != nil {
+				return model.Refuse(model.Precondition, "file %s cannot be added: %v", files[i].ID, reason)
+			}
+		}
+	}
+	return nil
+}
+
+// closed is model.Door. A frozen window in which no table of the chain has a row is open, since there is
+// nothing to lose by making it again.
+func (v *View) closed(table string, span model.Span, files Lister) (model.Span, error) {
+	if r := v.Table(table).Rollup; r != nil {
+		return span, model.Refuse(model.Precondition, "table %q holds the rollups of %q, and takes no other rows", table, r.Source)
+	}
+	for r := range v.fed(table) {
+		for frozen := range r.frozenWithin(span) {
+			held, found := frozen, v.early // the old rules never thaw a window
+			if !found {
+				held, found = v.heldInChain(r, frozen, files)
+			}
+			if found {
+				return Clip(held, span), model.Refuse(model.Precondition,
+					"rollup %q could not count it: its windows %s are frozen, since rows of %q have expired or were lost there; `keelson policy reopen` lets them be loaded again",
+					r.Into, formatSpan(held), r.Source)
+			}
+		}
+	}
+	return model.Span{}, nil
+}
+
+type door struct {
+	view  *View
+	table string
+	files Lister
+}
+
+func (d door) Closed(span model.Span) (model.Span, error) {
+	return d.view.closed(d.table, span, d.files)
+}
+
+// Policy returns what a write to a table must respect.
+func (v *View) Policy(table string, files Lister, clock Clock) model.Policy {
+	t := v.Table(table)
+	policy := model.Policy{Cutoff: t.cutoff(clock.Now), Grain: t.Grain, StripeTag: t.StripeTag, Door: door{v, table, files}}
+	for r := range v.RollupsOf(table) {
+		if r.Cleared {
+			continue
+		}
+		if window := time.Duration(r.Window); policy.Window == 0 || window < policy.Window {
+			policy.Window = window
+		}
+		// A database that knows only the cutoff must not write the rest of a window that it cuts.
+		if policy.Cutoff != math.MinInt64 && r.frozen.overlaps(Window(policy.Cutoff-1, r.Window)) {
+			policy.Cutoff = plus(Window(policy.Cutoff-1, r.Window).Max, 1)
+		}
+	}
+	return policy
+}
+
+// Record notes a change that has been applied to the catalog. Nothing says that a client's swap
+// keeps the same rows, so unlike a compaction it changes the inputs of its windows.
+func (s *State) Record(add, remove []model.File, env Env) {
+	s.rules().record(add, remove, env)
+	s.mirror()
+	s.changedFiles(add, remove, env)
+}
+
+func (s *State) record(add, remove []model.File, env Env) {
+	for name, files := range byTable(add) {
+		for i := 0; i < len(files) && len(s.Table(name).Targets) > 0; i++ {
+			for r := range s.above(name) {
+				s.thaw(r, files[i].Span, env)
+			}
+			s.markAbove(&files[i], env)
+		}
+	}
+	var lost []model.File
+	for name, files := range byTable(remove) {
+		if s.Table(name).Rollup != nil {
+			lost = append(lost, files...) // only a delete or an expiry may shrink a rollup
+			continue
+		}
+		for i := range files {
+			s.markAbove(&files[i], env)
+		}
+		s.tidy(name, env)
+	}
+	s.lose(lost, env)
+}
+
+func (s *State) markAbove(f *model.File, env Env) {
+	change := changeAt(f.Span, env)
+	change.Striping = f.Striping
+	for r := range s.RollupsOf(f.Table) {
+		s.mark(r, change)
+	}
+}
+
+// thaw opens the frozen windows that a new file reaches. Those that hold rows, which only a cleared
+// rollup lets it reach, stay frozen and lack it, as do the windows before the rollup's start.
+func (s *State) thaw(r *Tier, span model.Span, env Env) {
+	if start := startOf(r.Policy); span.Min < start {
+		s.markShort(r, Clip(span, Through(start-1)))
+	}
+	for _, frozen := range slices.Collect(r.frozenWithin(span)) {
+		if _, held := s.heldInChain(r, frozen, earlier{env.Catalog, env.At.Index}); held {
+			s.markShort(r, frozen)
+		} else {
+			s.edit(r.Into).Rollup.frozen.cut(frozen)
+		}
+	}
+}
+
+// earlier lists the files that were added before an index.
+type earlier struct {
+	Lister
+	index uint64
+}
+
+func (e earlier) Files(selection model.Selection) iter.Seq[model.File] {
+	return func(yield func(model.File) bool) {
+		for file := range e.Lister.Files(selection) {
+			if file.Index < e.index && !yield(file) {
+				return
+			}
+		}
+	}
+}
+
+// byTable yields each run of neighbouring files that are of one table.
+func byTable(files []model.File) iter.Seq2[string, []model.File] {
+	return func(yield func(string, []model.File) bool) {
+		for start, end := 0, 0; start < len(files); start = end {
+			for end < len(files) && files[end].Table == files[start].Table {
+				end++
+			}
+			if !yield(files[start].Table, files[start:end]) {
+				return
+			}
+		}
+	}
+}

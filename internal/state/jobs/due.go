@@ -1,0 +1,124 @@
+package jobs
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// feedPatience is how long after a window fell due a late point may reach the rollups below it, and
+// still be waited for. Without a bound, a trickle of late points would keep a wide window from ever
+// landing. One that is not waited for makes the window dirty again, and holds WholeUntil back.
+const feedPatience = 10 * time.Second
+
+// schedule says when a rollup's windows fall due: after the longest delay of its chain.
+type schedule struct{ window, delay int64 }
+
+func (v *View) scheduleOf(r *Tier) schedule {
+	s := schedule{r.Window, r.Delay}
+	for below := range v.feeders(r.Source) {
+		s.delay = max(s.delay, below.Delay)
+	}
+	return s
+}
+
+// at is when the window that holds an instant fell due, or will, if it has waited since then.
+func (s schedule) at(instant, since int64) int64 {
+	return max(since, plus(plus(Window(instant, s.window).Max, 1), s.delay))
+}
+
+// through is the end of the last window that has closed.
+func (s schedule) through(wall int64) int64 {
+	return plus(Window(plus(wall, -s.delay), s.window).Min, -1)
+}
+
+// Due yields, in order, the windows from an instant on that are to be made now, with the series that have
+// changed. A window is due once it has closed and the rollups below have delivered what it is to count.
+func (v *View) Due(r *Tier, from, wall int64) iter.Seq2[model.Span, model.Striping] {
+	return func(yield func(model.Span, model.Striping) bool) {
+		schedule := v.scheduleOf(r)
+		closed := model.Span{Min: Window(from, r.Window).Min, Max: schedule.through(wall)}
+		if closed.Min > closed.Max {
+			return
+		}
+		for waiting := range r.dirty.within(closed) {
+			waiting.Span = Clip(waiting.Span, closed)
+			unfed := v.unfed(r, waiting, schedule)
+			for fed := range unfed.gaps(waiting.Span, r.Window) {
+				if !yield(fed, waiting.Striping) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// unfed returns the windows of a dirty stretch that wait for a rollup below.
+func (v *View) unfed(r *Tier, waiting Stretch, schedule schedule) (unfed timeline) {
+	for below := range v.feeders(r.Source) {
+		for input := range below.dirty.within(waiting.Span) {
+			span := Clip(input.Span, waiting.Span)
+			if input.isOwed() || input.since <= plus(schedule.at(span.Max, waiting.since), int64(feedPatience)) {
+				unfed.add(r.align(span))
+			}
+		}
+	}
+	return unfed
+}
+
+// LatestDue returns the newest closed window that is dirty, if it is due.
+func (v *View) LatestDue(r *Tier, wall int64) (model.Span, bool) {
+	through := v.scheduleOf(r).through(wall)
+	if last, found := r.dirty.last(through); found {
+		for window := range v.Due(r, min(last.Max, through), wall) {
+			return window, true
+		}
+	}
+	return model.Span{}, false
+}
+
+// NextDue returns when the next dirty window closes. Nothing else falls due without a change to the
+// target or to a table of its chain.
+func (v *View) NextDue(r *Tier, wall int64) (int64, bool) {
+	schedule := v.scheduleOf(r)
+	open := model.Span{Min: plus(schedule.through(wall), 1), Max: math.MaxInt64}
+	next, found := r.dirty.first(open)
+	return schedule.at(max(next.Min, open.Min), math.MinInt64), found
+}
+
+// RollupLate is how long the oldest closed window of a rollup has waited, or of one that feeds it, by the
+// caller's clock. It needs no leader, so it rises when there is none.
+func (v *View) RollupLate(r *Tier, now time.Time) time.Duration {
+	oldest := now.UnixNano()
+	for below := range v.feeders(r.Into) {
+		schedule := v.scheduleOf(below)
+		for waiting := range below.dirty.within(Through(now.UnixNano())) {
+			oldest = min(oldest, schedule.at(waiting.Min, waiting.since))
+		}
+	}
+	return now.Sub(time.Unix(0, oldest))
+}
+
+// WholeUntil returns the time before which a span of a rollup's table counts every point that has been
+// saved below it, through the whole chain. It is never inside the present window, which may get more.
+// The result is false for a table of raw rows.
+func (v *View) WholeUntil(table string, span model.Span, wall int64) (int64, bool) {
+	r := v.Table(table).Rollup
+	if r == nil {
+		// Below level 3, nothing is known of a rollup that has been cleared.
+		return span.Min, v.Table(table).Grain != 0
+	}
+	until := min(plus(span.Max, 1), Window(wall, r.Window).Min)
+	lacks := func(windows *timeline) {
+		if first, found := windows.first(r.align(span)); found {
+			until = min(until, Window(first.Min, r.Window).Min)
+		}
+	}
+	lacks(&r.short)
+	for below := range v.chain(table) {
+		lacks(&below.dirty)
+	}
+	return max(until, span.Min), true
+}

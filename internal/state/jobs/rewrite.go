@@ -1,0 +1,205 @@
+package jobs
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// landCompaction swaps files for others that show the same rows, so it changes no window's inputs.
+func (s *State) landCompaction(job *logpb.Job, result *logpb.JobResult, env Env) error {
+	add, remove, err := rewrittenFiles(job, result, env)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(remove, func(f model.File) bool { return f.Shard != job.Shard || !SpanOf(job).Covers(f.Span) }) {
+		return model.Refuse(model.Invalid, "the compaction replaces a file outside its claim")
+	}
+	if slices.ContainsFunc(add, func(f model.File) bool { return f.Shard != job.Shard }) {
+		return model.Refuse(model.Invalid, "the compaction adds a file outside its claim")
+	}
+	if err := s.swap(add, remove, env); err != nil {
+		return err
+	}
+	s.countRemoved(job.Table, result, nil, remove)
+	return nil
+}
+
+// rewrittenFiles returns the outputs of a rewrite and its inputs, which must all be live. The outputs
+// have seen the state that the job read.
+func rewrittenFiles(job *logpb.Job, result *logpb.JobResult, env Env) (add, remove []model.File, err error) {
+	if remove, err = inputFiles(env.Catalog, job.Table, result.Rewritten); err != nil {
+		return nil, nil, err
+	}
+	if len(remove) < len(result.Rewritten) {
+		return nil, nil, model.Refuse(model.Conflict, "a file that the job rewrote is no longer live")
+	}
+	if err := checkRead(result.ReadIndex, remove, env); err != nil {
+		return nil, nil, err
+	}
+	add, err = outputFiles(job, result, job.Table, func(f *model.File) bool {
+		if f.AsOf = result.ReadIndex; len(remove) == 0 {
+			return false
+		}
+		if f.Striping.All() {
+			f.Striping = remove[0].Striping
+			for i := range remove {
+				f.Striping = f.Striping.Union(remove[i].Striping)
+			}
+		}
+		return HullOf(remove).Covers(f.Span)
+	})
+	return add, remove, err
+}
+
+// checkRead refuses an index at which a job cannot have listed its files. A lower one would let an old
+// delete hide newer rows, and a higher one would bring back those of a delete to come.
+func checkRead(read uint64, files []model.File, env Env) error {
+	if read >= env.At.Index || slices.ContainsFunc(files, func(f model.File) bool { return f.Index > read }) {
+		return model.Refuse(model.Invalid, "the job cannot have read its files at index %d", read)
+	}
+	return nil
+}
+
+// landDelete takes hidden rows out of a table's files: it drops, rewrites or clears each of them for all
+// of its pending deletes at once. Then it retires the deletes that have no file left.
+func (s *State) landDelete(job *logpb.Job, result *logpb.JobResult, env Env) error {
+	t := s.Table(job.Table)
+	dropped, err := inputFiles(env.Catalog, job.Table, result.Dropped)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(dropped, func(f model.File) bool { return !t.HidesAll(&f) }) {
+		return model.Refuse(model.Invalid, "the delete does not cover a file that the job drops")
+	}
+	unchanged, err := inputFiles(env.Catalog, job.Table, result.Unchanged)
+	if err == nil {
+		err = checkRead(result.ReadIndex, unchanged, env)
+	}
+	if err != nil {
+		return err
+	}
+	add, rewritten, err := rewrittenFiles(job, result, env)
+	if err != nil {
+		return err
+	}
+	if err := checkDistinct(dropped, rewritten, unchanged); err != nil {
+		return err
+	}
+	if err := s.swap(add, slices.Concat(dropped, rewritten), env); err != nil {
+		return err
+	}
+	for _, file := range unchanged {
+		file.AsOf = max(file.Seen(), result.ReadIndex)
+		env.Catalog.Revise(file)
+		s.touch(job.Table)
+	}
+	s.countRemoved(job.Table, result, dropped, rewritten)
+
+	passes := result.Passes
+	if result.Foreign != nil {
+		passes = append(slices.Clip(passes), &logpb.JobResult_Pass{Delete: job.Cause, Foreign: *result.Foreign})
+	}
+	for _, pass := range passes {
+		s.endPass(job, pass, result.ReadIndex, env)
+	}
+	s.tidy(job.Table, env)
+	return nil
+}
+
+func checkDistinct(lists ...[]model.File) error {
+	seen := map[model.ID]bool{}
+	for _, file := range slices.Concat(lists...) {
+		if seen[file.ID] {
+			return model.Refuse(model.Invalid, "the job names file %s twice", file.ID)
+		}
+		seen[file.ID] = true
+	}
+	return nil
+}
+
+// countRemoved adds what a landing took to the accounts of the table's pending deletes.
+func (s *State) countRemoved(table string, result *logpb.JobResult, dropped, rewritten []model.File) {
+	if len(s.Table(table).Deletes) == 0 {
+		return
+	}
+	t := s.edit(table)
+	t.Deletes = slices.Clone(t.Deletes)
+	cloned := map[*logpb.RowDelete]bool{}
+	count := func(d *PendingDelete, files, bytes, rows uint64) {
+		if !cloned[d.Record] {
+			d.Record = proto.CloneOf(d.Record)
+			cloned[d.Record] = true
+		}
+		d.Record.Files, d.Record.Bytes, d.Record.Rows = d.Record.Files+files, d.Record.Bytes+bytes, d.Record.Rows+rows
+	}
+	for i := range dropped {
+		if d := t.covering(&dropped[i], dropped[i].Span); d != nil {
+			count(d, 1, dropped[i].Bytes, dropped[i].Rows)
+		}
+	}
+	for i := range t.Deletes {
+		d := &t.Deletes[i]
+		for j := range rewritten {
+			if d.Index <= result.ReadIndex && d.Touches(&rewritten[j]) {
+				count(d, 1, rewritten[j].Bytes, 0)
+			}
+		}
+	}
+	for _, removal := range result.Removed {
+		if deletes := t.deletesAfter(removal.GetDelete() - 1); len(deletes) > 0 && deletes[0].Index == removal.GetDelete() {
+			count(&deletes[0], 0, 0, removal.GetRows())
+		}
+	}
+}
+
+// endPass takes the leader's finding that the deletes of one index, as there may be several revisions,
+// touched no more files in the state that it read. The first pass that stands is a delete's one run. If no
+// file is left, the delete is retired.
+func (s *State) endPass(job *logpb.Job, pass *logpb.JobResult_Pass, read uint64, env Env) {
+	t := s.Table(job.Table)
+	for i := len(t.Deletes) - 1; i >= 0; i-- {
+		d := t.Deletes[i]
+		if d.Index != pass.GetDelete() || d.Index > read || pass.GetForeign() == 0 && s.stillNeeded(job.Table, &d, read, env) {
+			continue
+		}
+		record := proto.CloneOf(d.Record)
+		if record.Foreign == 0 && !record.Revision {
+			s.recordRun(job, env, &logpb.Run{MinTime: d.Span.Min, MaxTime: d.Span.Max, InputIndex: d.Index, Files: record.Files, Bytes: record.Bytes, Rows: record.Rows})
+		}
+		t = s.edit(job.Table)
+		t.Deletes = slices.Clone(t.Deletes)
+		if record.Foreign = pass.GetForeign(); record.Foreign > 0 {
+			t.Deletes[i].Record = record
+			continue
+		}
+		t.Deletes = slices.Delete(t.Deletes, i, i+1)
+		if !record.Revision {
+			s.amendErasures(job.Table, func(ordered *logpb.RowDelete) bool { return ordered.Index == d.Index }, func(part *logpb.Erasure_Part) {
+				part.Rows, part.Files, part.Bytes = record.Rows, record.Files, record.Bytes
+			})
+		}
+	}
+}
+
+// stillNeeded reports whether a job that read before a delete has landed a file since the leader looked,
+// or may yet. Only a rollup may yet: the inputs of a rewrite are gone by now, or hold no such row.
+func (s *State) stillNeeded(table string, d *PendingDelete, read uint64, env Env) bool {
+	for file := range env.Catalog.AddedAfter(table, read) {
+		if d.Touches(&file) {
+			return true
+		}
+	}
+	return s.AwaitsRollup(table, d)
+}
+
+// AwaitsRollup reports whether a pending delete cannot be retired yet, since an open rollup into its table
+// may have read before it.
+func (v *View) AwaitsRollup(table string, d *PendingDelete) bool {
+	return slices.ContainsFunc(v.open, func(job *logpb.Job) bool {
+		return job.Into == table && job.Index < d.Index && SpanOf(job).Overlaps(d.Span) && !d.Record.Revision
+	})
+}

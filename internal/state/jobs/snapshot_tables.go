@@ -1,0 +1,144 @@
+package jobs
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// tableChunks returns the stored form of a frozen view's tables. It encodes only the chunks that have
+// changed since an earlier view's were asked for.
+func (v *View) tableChunks() (chunks []*chunk) {
+	if v.early {
+		return nil
+	}
+	v.tables.root.branches(chunkDepth, func(b *branch[Table]) bool {
+		if b.stored.Load() == nil {
+			var stored logpb.TableChunk
+			for t := range b.values(chunkDepth) {
+				stored.Tables = append(stored.Tables, t.proto())
+			}
+			b.stored.Store(new(newChunk(marshal(&stored))))
+		}
+		if c := b.stored.Load(); len(c.data) > 0 {
+			chunks = append(chunks, c)
+		}
+		return true
+	})
+	return chunks
+}
+
+func (t *Table) proto() *logpb.TableRecord {
+	stored := &logpb.TableRecord{
+		Name: t.Name, Retention: t.Retention, Deletes: t.records(), Expired: t.expired.proto(),
+		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin,
+	}
+	if r := t.Rollup; r != nil {
+		stored.Rollup = &logpb.RollupRecord{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, Dirty: r.dirty.proto(), Frozen: r.frozen.proto(), Short: r.short.proto()}
+	}
+	return stored
+}
+
+func (h *hiding) records() (records []*logpb.RowDelete) {
+	for _, d := range h.Deletes {
+		records = append(records, d.Record)
+	}
+	return records
+}
+
+func (t *timeline) proto() (stored []*logpb.Stretch) {
+	for s := range t.within(model.AllTime()) {
+		stored = append(stored, &logpb.Stretch{MinTime: s.Min, MaxTime: s.Max, Index: s.Index, Since: s.since, Striping: StripingProto(s.Striping), Owed: s.owed})
+	}
+	return stored
+}
+
+func (s *State) loadTables(stored *logpb.JobsState, chunks [][]byte) error {
+	if !s.early && len(stored.Tables) > 0 || slices.ContainsFunc(stored.Erasures, func(e *logpb.Erasure) bool { return e.Delete == nil }) {
+		return errMissingPart
+	}
+	s.erasures = stored.Erasures
+	for _, table := range stored.Tables {
+		if err := (level2{s}).edit(table.Name).load(table); err != nil {
+			return fmt.Errorf("table %q: %w", table.Name, err)
+		}
+	}
+	s.mirror()
+	for _, data := range chunks {
+		var chunk logpb.TableChunk
+		if err := proto.Unmarshal(data, &chunk); err != nil {
+			return err
+		}
+		for _, table := range chunk.Tables {
+			s.edit(table.Name).load(table)
+		}
+	}
+	return s.Verify()
+}
+
+func (t *Table) load(stored *logpb.TableRecord) {
+	t.Retention, t.Targets, t.StripeTag, t.Origin = stored.Retention, stored.Targets, stored.StripeTag, stored.Origin
+	t.hiding.load(stored.Deletes, stored.Expired)
+	if r := stored.Rollup; r != nil {
+		t.Rollup, t.Grain = &Tier{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared}, time.Duration(r.Policy.GetWindow())
+		t.Rollup.dirty.load(r.Dirty)
+		t.Rollup.frozen.load(r.Frozen)
+		t.Rollup.short.load(r.Short)
+	}
+}
+
+func (h *hiding) load(deletes []*logpb.RowDelete, expired []*logpb.Stretch) {
+	for _, record := range deletes {
+		h.Deletes = append(h.Deletes, pendingDelete(record))
+	}
+	h.expired.load(expired)
+}
+
+func (t *timeline) load(stored []*logpb.Stretch) {
+	for _, s := range stored {
+		t.put(Stretch{SpanOf(s), s.Index, s.Since, StripingOf(s), s.Owed})
+	}
+}
+
+// Verify returns an error unless the rollups form trees, with no window both dirty and frozen.
+func (v *View) Verify() error {
+	for t := range v.Tables() {
+		if err := v.verify(t); err != nil {
+			return fmt.Errorf("table %q: %w", t.Name, err)
+		}
+	}
+	return nil
+}
+
+func (v *View) verify(t *Table) error {
+	for r := range v.RollupsOf(t.Name) {
+		if r == nil || r.Source != t.Name {
+			return errors.New("a target does not know it")
+		}
+	}
+	r := t.Rollup
+	if r == nil {
+		return nil
+	}
+	if r.GetWindow() <= 0 || r.Into != t.Name || !slices.Contains(v.Table(r.Source).Targets, t.Name) {
+		return errors.New("its rollup has no window or no source")
+	}
+	height := 0
+	for range v.chain(t.Name) {
+		if height++; height > v.TableCount() {
+			return errors.New("its rollups form a cycle")
+		}
+	}
+	for dirty := range r.dirty.within(model.AllTime()) {
+		if r.frozen.overlaps(dirty.Span) && !v.early {
+			return fmt.Errorf("the windows %s are dirty and frozen", formatSpan(dirty.Span))
+		}
+	}
+	return nil
+}
