@@ -83,7 +83,7 @@ func (p *deletePlan) over(span model.Span, shard *string) *logpb.RowDelete {
 // checkNoneBelow refuses to delete a rollup's rows while a later revision could bring them back.
 func (p *deletePlan) checkNoneBelow(r *Tier, span model.Span) error {
 	for below := range p.chain(r.Into) {
-		if held, found := p.holds(p.files, below.Source, r.align(span)); found {
+		if held, found := p.shows(p.files, below.Source, r.align(span)); found {
 			return model.Refuse(model.Precondition, "table %q is rolled up from %q, which still has rows at %s; delete from %q, which reaches every rollup above it",
 				r.Into, below.Source, FormatTime(held.Min), p.Root(r.Into))
 		}
@@ -138,7 +138,7 @@ func (p *deletePlan) stuck(r *Tier, span model.Span, ordered bool) (model.Span, 
 		fixed = slices.Collect(r.frozenWithin(span))
 	}
 	for _, windows := range fixed {
-		if held, found := p.holds(p.files, r.Into, windows); found {
+		if held, found := p.shows(p.files, r.Into, windows); found {
 			return r.align(held), true
 		}
 	}

@@ -109,10 +109,10 @@ func (v *View) checkTarget(table string, policy *logpb.Policy, files Lister) err
 		return err
 	}
 	into, old := policy.Into, v.Table(policy.Into).Rollup
-	_, held := v.holds(files, into, model.AllTime())
+	_, held := v.shows(files, into, model.AllTime())
 	for above := range v.above(into) {
 		if !held {
-			_, held = v.holds(files, above.Into, model.AllTime())
+			_, held = v.shows(files, above.Into, model.AllTime())
 		}
 	}
 	switch {
@@ -172,7 +172,7 @@ func (s *State) startRollup(table string, policy *logpb.Policy, env Env) {
 // come before the rollup's start.
 func (s *State) inheritShort(r *Tier, span model.Span, env Env) {
 	if start := startOf(r.Policy); span.Min < start {
-		if held, found := s.holds(env.Catalog, r.Source, Clip(span, Through(start-1))); found {
+		if held, found := s.shows(env.Catalog, r.Source, Clip(span, Through(start-1))); found {
 			s.markShort(r, model.Span{Min: held.Min, Max: min(span.Max, start-1)})
 		}
 	}

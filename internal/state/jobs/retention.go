@@ -100,7 +100,7 @@ func (v *View) RetentionLate(t *Table, files Lister, now time.Time) (late time.D
 		if !found {
 			continue
 		}
-		if held, found := v.holds(files, t.Name, Clip(align(waiting.Span, v.ExpiryGrain(t)), past)); found {
+		if held, found := v.shows(files, t.Name, Clip(align(waiting.Span, v.ExpiryGrain(t)), past)); found {
 			if wait := min(waited(model.Span{Min: held.Min, Max: held.Min}, waiting.since), v.RollupLate(r, now)); wait > late {
 				late, heldBy = wait, r
 			}
@@ -174,7 +174,7 @@ func (s *State) freezeAbove(table string, span model.Span, env Env) {
 			s.freeze(r, whole, env)
 		}
 		for _, cut := range cuts {
-			if _, held := s.holds(env.Catalog, r.Into, cut); held {
+			if _, held := s.shows(env.Catalog, r.Into, cut); held {
 				s.freeze(r, cut, env)
 			} else {
 				s.forfeit(r, cut)

@@ -129,8 +129,8 @@ func (t *Table) visible(files Lister, name string, span model.Span) iter.Seq[mod
 	}
 }
 
-// holds returns the span of the first file of a table that may show a row within a span.
-func (v *View) holds(files Lister, table string, span model.Span) (model.Span, bool) {
+// shows returns the span of the first file of a table that may show a row within a span.
+func (v *View) shows(files Lister, table string, span model.Span) (model.Span, bool) {
 	for file := range v.Table(table).visible(files, table, span) {
 		return Clip(file.Span, span), true
 	}

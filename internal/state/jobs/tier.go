@@ -217,10 +217,10 @@ func (s *State) forfeit(r *Tier, span model.Span) {
 
 // heldInChain returns windows of a span in which a rollup's target, or a table below, may show a row.
 func (v *View) heldInChain(r *Tier, span model.Span, files Lister) (model.Span, bool) {
-	held, found := v.holds(files, r.Into, span)
+	held, found := v.shows(files, r.Into, span)
 	for below := range v.chain(r.Into) {
 		if !found {
-			held, found = v.holds(files, below.Source, span)
+			held, found = v.shows(files, below.Source, span)
 		}
 	}
 	return r.align(held), found
