@@ -216,12 +216,16 @@ func (x *Span) GetMaxTime() *timestamppb.Timestamp {
 
 // PendingDelete hides the rows in a time range that carry all of the tags.
 type PendingDelete struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	MinTime       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
-	MaxTime       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
-	Tags          map[string]string      `protobuf:"bytes,4,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Index         uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	MinTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	Tags    map[string]string      `protobuf:"bytes,4,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Index   uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	// Only in a rollup's table: it hides no row of the other series.
+	Striping *Striping `protobuf:"bytes,6,opt,name=striping,proto3" json:"striping,omitempty"`
+	// If set, it applies to no file of another shard.
+	Shard         *string `protobuf:"bytes,7,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +295,74 @@ func (x *PendingDelete) GetIndex() uint64 {
 	return 0
 }
 
+func (x *PendingDelete) GetStriping() *Striping {
+	if x != nil {
+		return x.Striping
+	}
+	return nil
+}
+
+func (x *PendingDelete) GetShard() string {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return ""
+}
+
+// Striping picks the series whose value of a tag hashes to one of 64 stripes.
+type Striping struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tag   string                 `protobuf:"bytes,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	// One bit for each stripe.
+	Stripes       uint64 `protobuf:"fixed64,2,opt,name=stripes,proto3" json:"stripes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Striping) Reset() {
+	*x = Striping{}
+	mi := &file_keelson_v1_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Striping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Striping) ProtoMessage() {}
+
+func (x *Striping) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Striping.ProtoReflect.Descriptor instead.
+func (*Striping) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Striping) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *Striping) GetStripes() uint64 {
+	if x != nil {
+		return x.Stripes
+	}
+	return 0
+}
+
 // Read labels an answer with the state it was read from.
 type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -308,7 +380,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[3]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +392,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[3]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +405,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Read) GetIndex() uint64 {
@@ -382,7 +454,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[4]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +466,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[4]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +479,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Refused) GetReason() string {
@@ -430,7 +502,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[5]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +514,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[5]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +527,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitRequest) GetId() string {
@@ -489,7 +561,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[6]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +573,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[6]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +586,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitResponse) GetIndex() uint64 {
@@ -540,7 +612,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +624,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[7]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +637,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitBatchRequest) GetChanges() []*CommitRequest {
@@ -585,7 +657,7 @@ type CommitBatchResponse struct {
 
 func (x *CommitBatchResponse) Reset() {
 	*x = CommitBatchResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +669,7 @@ func (x *CommitBatchResponse) String() string {
 func (*CommitBatchResponse) ProtoMessage() {}
 
 func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[8]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +682,7 @@ func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchResponse.ProtoReflect.Descriptor instead.
 func (*CommitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitBatchResponse) GetResults() []*CommitResult {
@@ -635,7 +707,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +719,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[9]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +732,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitResult) GetIndex() uint64 {
@@ -718,7 +790,7 @@ type ListFilesRequest struct {
 
 func (x *ListFilesRequest) Reset() {
 	*x = ListFilesRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +802,7 @@ func (x *ListFilesRequest) String() string {
 func (*ListFilesRequest) ProtoMessage() {}
 
 func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[10]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +815,7 @@ func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListFilesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListFilesRequest) GetTable() string {
@@ -824,7 +896,7 @@ type ListFilesResponse struct {
 
 func (x *ListFilesResponse) Reset() {
 	*x = ListFilesResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +908,7 @@ func (x *ListFilesResponse) String() string {
 func (*ListFilesResponse) ProtoMessage() {}
 
 func (x *ListFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[11]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +921,7 @@ func (x *ListFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesResponse.ProtoReflect.Descriptor instead.
 func (*ListFilesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListFilesResponse) GetFiles() []*File {
@@ -888,7 +960,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +972,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[12]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +985,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 type ListTablesResponse struct {
@@ -926,7 +998,7 @@ type ListTablesResponse struct {
 
 func (x *ListTablesResponse) Reset() {
 	*x = ListTablesResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1010,7 @@ func (x *ListTablesResponse) String() string {
 func (*ListTablesResponse) ProtoMessage() {}
 
 func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[13]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1023,7 @@ func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListTablesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListTablesResponse) GetTables() []string {
@@ -978,7 +1050,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1062,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[14]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1075,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchRequest) GetTable() string {
@@ -1020,18 +1092,23 @@ func (x *WatchRequest) GetAfterIndex() uint64 {
 	return 0
 }
 
+// WatchResponse is what one entry of the log did to the table. Apply remove, then deletes and expired to
+// the files that are left, then add. An added file comes with what a read of it must hide.
 type WatchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Add           []*File                `protobuf:"bytes,2,rep,name=add,proto3" json:"add,omitempty"`
-	Remove        []*File                `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Add     []*File                `protobuf:"bytes,2,rep,name=add,proto3" json:"add,omitempty"`
+	Remove  []*File                `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`
+	Deletes []*PendingDelete       `protobuf:"bytes,4,rep,name=deletes,proto3" json:"deletes,omitempty"`
+	// The time ranges that retention has expired.
+	Expired       []*Span `protobuf:"bytes,5,rep,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1120,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_catalog_proto_msgTypes[15]
+	mi := &file_keelson_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1133,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchResponse) GetIndex() uint64 {
@@ -1076,6 +1153,20 @@ func (x *WatchResponse) GetAdd() []*File {
 func (x *WatchResponse) GetRemove() []*File {
 	if x != nil {
 		return x.Remove
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetDeletes() []*PendingDelete {
+	if x != nil {
+		return x.Deletes
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetExpired() []*Span {
+	if x != nil {
+		return x.Expired
 	}
 	return nil
 }
@@ -1102,16 +1193,22 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\aexpired\x18\f \x03(\v2\x10.keelson.v1.SpanR\aexpired\"t\n" +
 	"\x04Span\x125\n" +
 	"\bmin_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
-	"\bmax_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"\x95\x02\n" +
+	"\bmax_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"\xec\x02\n" +
 	"\rPendingDelete\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\bmin_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
 	"\bmax_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\x127\n" +
 	"\x04tags\x18\x04 \x03(\v2#.keelson.v1.PendingDelete.TagsEntryR\x04tags\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\x1a7\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x120\n" +
+	"\bstriping\x18\x06 \x01(\v2\x14.keelson.v1.StripingR\bstriping\x12\x19\n" +
+	"\x05shard\x18\a \x01(\tH\x00R\x05shard\x88\x01\x01\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xba\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
+	"\x06_shard\"6\n" +
+	"\bStriping\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x18\n" +
+	"\astripes\x18\x02 \x01(\x06R\astripes\"\xba\x01\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x127\n" +
@@ -1162,11 +1259,13 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
-	"afterIndex\"s\n" +
+	"afterIndex\"\xd4\x01\n" +
 	"\rWatchResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\"\n" +
 	"\x03add\x18\x02 \x03(\v2\x10.keelson.v1.FileR\x03add\x12(\n" +
-	"\x06remove\x18\x03 \x03(\v2\x10.keelson.v1.FileR\x06remove2\xf8\x02\n" +
+	"\x06remove\x18\x03 \x03(\v2\x10.keelson.v1.FileR\x06remove\x123\n" +
+	"\adeletes\x18\x04 \x03(\v2\x19.keelson.v1.PendingDeleteR\adeletes\x12*\n" +
+	"\aexpired\x18\x05 \x03(\v2\x10.keelson.v1.SpanR\aexpired2\xf8\x02\n" +
 	"\x0eCatalogService\x12?\n" +
 	"\x06Commit\x12\x19.keelson.v1.CommitRequest\x1a\x1a.keelson.v1.CommitResponse\x12N\n" +
 	"\vCommitBatch\x12\x1e.keelson.v1.CommitBatchRequest\x1a\x1f.keelson.v1.CommitBatchResponse\x12H\n" +
@@ -1187,68 +1286,72 @@ func file_keelson_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_catalog_proto_rawDescData
 }
 
-var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_keelson_v1_catalog_proto_goTypes = []any{
 	(*File)(nil),                  // 0: keelson.v1.File
 	(*Span)(nil),                  // 1: keelson.v1.Span
 	(*PendingDelete)(nil),         // 2: keelson.v1.PendingDelete
-	(*Read)(nil),                  // 3: keelson.v1.Read
-	(*Refused)(nil),               // 4: keelson.v1.Refused
-	(*CommitRequest)(nil),         // 5: keelson.v1.CommitRequest
-	(*CommitResponse)(nil),        // 6: keelson.v1.CommitResponse
-	(*CommitBatchRequest)(nil),    // 7: keelson.v1.CommitBatchRequest
-	(*CommitBatchResponse)(nil),   // 8: keelson.v1.CommitBatchResponse
-	(*CommitResult)(nil),          // 9: keelson.v1.CommitResult
-	(*ListFilesRequest)(nil),      // 10: keelson.v1.ListFilesRequest
-	(*ListFilesResponse)(nil),     // 11: keelson.v1.ListFilesResponse
-	(*ListTablesRequest)(nil),     // 12: keelson.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),    // 13: keelson.v1.ListTablesResponse
-	(*WatchRequest)(nil),          // 14: keelson.v1.WatchRequest
-	(*WatchResponse)(nil),         // 15: keelson.v1.WatchResponse
-	nil,                           // 16: keelson.v1.PendingDelete.TagsEntry
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
+	(*Striping)(nil),              // 3: keelson.v1.Striping
+	(*Read)(nil),                  // 4: keelson.v1.Read
+	(*Refused)(nil),               // 5: keelson.v1.Refused
+	(*CommitRequest)(nil),         // 6: keelson.v1.CommitRequest
+	(*CommitResponse)(nil),        // 7: keelson.v1.CommitResponse
+	(*CommitBatchRequest)(nil),    // 8: keelson.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),   // 9: keelson.v1.CommitBatchResponse
+	(*CommitResult)(nil),          // 10: keelson.v1.CommitResult
+	(*ListFilesRequest)(nil),      // 11: keelson.v1.ListFilesRequest
+	(*ListFilesResponse)(nil),     // 12: keelson.v1.ListFilesResponse
+	(*ListTablesRequest)(nil),     // 13: keelson.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),    // 14: keelson.v1.ListTablesResponse
+	(*WatchRequest)(nil),          // 15: keelson.v1.WatchRequest
+	(*WatchResponse)(nil),         // 16: keelson.v1.WatchResponse
+	nil,                           // 17: keelson.v1.PendingDelete.TagsEntry
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
 }
 var file_keelson_v1_catalog_proto_depIdxs = []int32{
-	17, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
-	17, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
+	18, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
+	18, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
 	2,  // 2: keelson.v1.File.pending_deletes:type_name -> keelson.v1.PendingDelete
 	1,  // 3: keelson.v1.File.expired:type_name -> keelson.v1.Span
-	17, // 4: keelson.v1.Span.min_time:type_name -> google.protobuf.Timestamp
-	17, // 5: keelson.v1.Span.max_time:type_name -> google.protobuf.Timestamp
-	17, // 6: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
-	17, // 7: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
-	16, // 8: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
-	18, // 9: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
-	0,  // 10: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
-	0,  // 11: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
-	5,  // 12: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
-	9,  // 13: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
-	4,  // 14: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
-	17, // 15: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
-	17, // 16: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
-	18, // 17: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
-	0,  // 18: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
-	3,  // 19: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
-	17, // 20: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
-	3,  // 21: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
-	0,  // 22: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
-	0,  // 23: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
-	5,  // 24: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
-	7,  // 25: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
-	10, // 26: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
-	12, // 27: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	14, // 28: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
-	6,  // 29: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
-	8,  // 30: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
-	11, // 31: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
-	13, // 32: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 33: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
-	29, // [29:34] is the sub-list for method output_type
-	24, // [24:29] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	18, // 4: keelson.v1.Span.min_time:type_name -> google.protobuf.Timestamp
+	18, // 5: keelson.v1.Span.max_time:type_name -> google.protobuf.Timestamp
+	18, // 6: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
+	18, // 7: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
+	17, // 8: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
+	3,  // 9: keelson.v1.PendingDelete.striping:type_name -> keelson.v1.Striping
+	19, // 10: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
+	0,  // 11: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
+	0,  // 12: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
+	6,  // 13: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
+	10, // 14: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
+	5,  // 15: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
+	18, // 16: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
+	18, // 17: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
+	19, // 18: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
+	0,  // 19: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
+	4,  // 20: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
+	18, // 21: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
+	4,  // 22: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
+	0,  // 23: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
+	0,  // 24: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
+	2,  // 25: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
+	1,  // 26: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
+	6,  // 27: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
+	8,  // 28: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
+	11, // 29: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
+	13, // 30: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	15, // 31: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
+	7,  // 32: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
+	9,  // 33: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
+	12, // 34: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
+	14, // 35: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	16, // 36: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
+	32, // [32:37] is the sub-list for method output_type
+	27, // [27:32] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_catalog_proto_init() }
@@ -1256,14 +1359,15 @@ func file_keelson_v1_catalog_proto_init() {
 	if File_keelson_v1_catalog_proto != nil {
 		return
 	}
-	file_keelson_v1_catalog_proto_msgTypes[10].OneofWrappers = []any{}
+	file_keelson_v1_catalog_proto_msgTypes[2].OneofWrappers = []any{}
+	file_keelson_v1_catalog_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_catalog_proto_rawDesc), len(file_keelson_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,12 @@ func SizeOf(f *model.File) int {
 	const file, pendingDelete, tag, span = 120, 80, 9, 40
 	size := file + len(f.Key) + len(f.Table) + len(f.Shard) + len(f.Meta) + pendingDelete*len(f.PendingDeletes) + span*len(f.Expired)
 	for _, d := range f.PendingDeletes {
+		if d.Shard != nil {
+			size += tag + len(*d.Shard)
+		}
+		if !d.Striping.All() {
+			size += 2*tag + len(d.Striping.Tag)
+		}
 		for key, value := range d.Tags {
 			size += tag + len(key) + len(value)
 		}
@@ -39,7 +45,18 @@ func SizeOf(f *model.File) int {
 
 // PendingDeleteOf converts a pending delete.
 func PendingDeleteOf(d model.Delete) *PendingDelete {
-	return &PendingDelete{Id: d.ID.String(), MinTime: TimeOf(d.Span.Min), MaxTime: TimeOf(d.Span.Max), Tags: d.Tags, Index: d.Index}
+	return &PendingDelete{
+		Id: d.ID.String(), MinTime: TimeOf(d.Span.Min), MaxTime: TimeOf(d.Span.Max),
+		Tags: d.Tags, Index: d.Index, Shard: d.Shard, Striping: StripingOf(d.Striping),
+	}
+}
+
+// StripingOf converts a striping. One that picks every series is nil.
+func StripingOf(s model.Striping) *Striping {
+	if s.All() {
+		return nil
+	}
+	return &Striping{Tag: s.Tag, Stripes: uint64(s.Stripes)}
 }
 
 // SpansOf converts spans.
@@ -78,21 +95,26 @@ func (f *File) Model() (model.File, error) {
 	if file.Span.Max, err = ParseTime("maxTime", f.MaxTime); err != nil {
 		return model.File{}, err
 	}
-	for _, pending := range f.PendingDeletes {
-		d, err := pending.Model()
+	file.PendingDeletes, file.Expired, err = parseHiding(f.PendingDeletes, f.Expired)
+	return file, err
+}
+
+func parseHiding(pending []*PendingDelete, expired []*Span) (deletes []model.Delete, spans []model.Span, err error) {
+	for _, message := range pending {
+		d, err := message.Model()
 		if err != nil {
-			return model.File{}, err
+			return nil, nil, err
 		}
-		file.PendingDeletes = append(file.PendingDeletes, d)
+		deletes = append(deletes, d)
 	}
-	for _, expired := range f.Expired {
-		span, err := ParseSpan(expired.MinTime, expired.MaxTime)
+	for _, message := range expired {
+		span, err := ParseSpan(message.MinTime, message.MaxTime)
 		if err != nil {
-			return model.File{}, err
+			return nil, nil, err
 		}
-		file.Expired = append(file.Expired, span)
+		spans = append(spans, span)
 	}
-	return file, nil
+	return deletes, spans, nil
 }
 
 // Model converts a pending delete.
@@ -102,7 +124,8 @@ func (d *PendingDelete) Model() (model.Delete, error) {
 		return model.Delete{}, err
 	}
 	span, err := ParseSpan(d.MinTime, d.MaxTime)
-	return model.Delete{ID: id, Index: d.Index, Span: span, Tags: d.Tags}, err
+	striping := model.Striping{Tag: d.Striping.GetTag(), Stripes: model.Stripes(d.Striping.GetStripes())}
+	return model.Delete{ID: id, Index: d.Index, Span: span, Tags: d.Tags, Shard: d.Shard, Striping: striping}, err
 }
 
 // CommitRequestOf converts a change.
@@ -126,7 +149,11 @@ func (r *CommitRequest) Model() (model.Change, error) {
 
 // WatchResponseOf converts an event.
 func WatchResponseOf(e model.Event) *WatchResponse {
-	return &WatchResponse{Index: e.Index, Add: FilesOf(e.Add), Remove: FilesOf(e.Remove)}
+	r := &WatchResponse{Index: e.Index, Add: FilesOf(e.Add), Remove: FilesOf(e.Remove), Expired: SpansOf(e.Expired)}
+	for _, d := range e.Deletes {
+		r.Deletes = append(r.Deletes, PendingDeleteOf(d))
+	}
+	return r
 }
 
 // Model converts an event.
@@ -136,7 +163,11 @@ func (r *WatchResponse) Model() (model.Event, error) {
 		return model.Event{}, err
 	}
 	remove, err := ParseFiles("remove", r.Remove)
-	return model.Event{Index: r.Index, Add: add, Remove: remove}, err
+	if err != nil {
+		return model.Event{}, err
+	}
+	deletes, expired, err := parseHiding(r.Deletes, r.Expired)
+	return model.Event{Index: r.Index, Add: add, Remove: remove, Deletes: deletes, Expired: expired}, err
 }
 
 // WatchingHeader is set on the response to a Watch once the node has accepted it.

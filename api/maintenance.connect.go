@@ -38,9 +38,24 @@ const (
 	// MaintenanceServiceSetRollupProcedure is the fully-qualified name of the MaintenanceService's
 	// SetRollup RPC.
 	MaintenanceServiceSetRollupProcedure = "/keelson.v1.MaintenanceService/SetRollup"
+	// MaintenanceServiceSetStripeProcedure is the fully-qualified name of the MaintenanceService's
+	// SetStripe RPC.
+	MaintenanceServiceSetStripeProcedure = "/keelson.v1.MaintenanceService/SetStripe"
 	// MaintenanceServiceDeleteProcedure is the fully-qualified name of the MaintenanceService's Delete
 	// RPC.
 	MaintenanceServiceDeleteProcedure = "/keelson.v1.MaintenanceService/Delete"
+	// MaintenanceServiceListDeletesProcedure is the fully-qualified name of the MaintenanceService's
+	// ListDeletes RPC.
+	MaintenanceServiceListDeletesProcedure = "/keelson.v1.MaintenanceService/ListDeletes"
+	// MaintenanceServiceReopenProcedure is the fully-qualified name of the MaintenanceService's Reopen
+	// RPC.
+	MaintenanceServiceReopenProcedure = "/keelson.v1.MaintenanceService/Reopen"
+	// MaintenanceServiceDropTableProcedure is the fully-qualified name of the MaintenanceService's
+	// DropTable RPC.
+	MaintenanceServiceDropTableProcedure = "/keelson.v1.MaintenanceService/DropTable"
+	// MaintenanceServiceGetReadableProcedure is the fully-qualified name of the MaintenanceService's
+	// GetReadable RPC.
+	MaintenanceServiceGetReadableProcedure = "/keelson.v1.MaintenanceService/GetReadable"
 	// MaintenanceServiceListRunsProcedure is the fully-qualified name of the MaintenanceService's
 	// ListRuns RPC.
 	MaintenanceServiceListRunsProcedure = "/keelson.v1.MaintenanceService/ListRuns"
@@ -78,12 +93,25 @@ const (
 
 // MaintenanceServiceClient is a client for the keelson.v1.MaintenanceService service.
 type MaintenanceServiceClient interface {
-	// SetRetention drops a table's files once their newest row is older than keep.
+	// SetRetention drops a table's rows once they are older than keep, and are counted in its rollups.
 	SetRetention(context.Context, *connect.Request[SetRetentionRequest]) (*connect.Response[SetRetentionResponse], error)
-	// SetRollup aggregates a table into another, window by window. A table has one rollup.
+	// SetRollup aggregates a table into another, window by window. Each new target adds a rollup.
 	SetRollup(context.Context, *connect.Request[SetRollupRequest]) (*connect.Response[SetRollupResponse], error)
-	// Delete hides rows of the files that exist now. The leader then drops or rewrites those files.
+	// SetStripe names the tag by which compaction spreads a table's series over files.
+	SetStripe(context.Context, *connect.Request[SetStripeRequest]) (*connect.Response[OrderResponse], error)
+	// Delete hides rows of the files that exist now, in a table and in every rollup above it. The leader
+	// then drops or rewrites those files.
 	Delete(context.Context, *connect.Request[DeleteRequest]) (*connect.Response[DeleteResponse], error)
+	// ListDeletes says how far each delete has come, and whether an object still holds its rows.
+	ListDeletes(context.Context, *connect.Request[ListDeletesRequest]) (*connect.Response[ListDeletesResponse], error)
+	// Reopen lets a span whose rollups are frozen be loaded again. Their rows there are replaced by
+	// rollups of what the table holds.
+	Reopen(context.Context, *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error)
+	// DropTable deletes all of a table's rows, its retention and the rollup that fills it.
+	DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error)
+	// GetReadable says whether the answering node's database can read a table. A node that cannot asks the
+	// writers before it refuses a rollup.
+	GetReadable(context.Context, *connect.Request[GetReadableRequest]) (*connect.Response[GetReadableResponse], error)
 	// ListRuns lists the latest effects that landed, oldest first.
 	ListRuns(context.Context, *connect.Request[ListRunsRequest]) (*connect.Response[ListRunsResponse], error)
 	// ListPolicies lists the policies and says how late each is, even with no leader.
@@ -128,10 +156,40 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(maintenanceServiceMethods.ByName("SetRollup")),
 			connect.WithClientOptions(opts...),
 		),
+		setStripe: connect.NewClient[SetStripeRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceSetStripeProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("SetStripe")),
+			connect.WithClientOptions(opts...),
+		),
 		delete: connect.NewClient[DeleteRequest, DeleteResponse](
 			httpClient,
 			baseURL+MaintenanceServiceDeleteProcedure,
 			connect.WithSchema(maintenanceServiceMethods.ByName("Delete")),
+			connect.WithClientOptions(opts...),
+		),
+		listDeletes: connect.NewClient[ListDeletesRequest, ListDeletesResponse](
+			httpClient,
+			baseURL+MaintenanceServiceListDeletesProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("ListDeletes")),
+			connect.WithClientOptions(opts...),
+		),
+		reopen: connect.NewClient[ReopenRequest, ReopenResponse](
+			httpClient,
+			baseURL+MaintenanceServiceReopenProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("Reopen")),
+			connect.WithClientOptions(opts...),
+		),
+		dropTable: connect.NewClient[DropTableRequest, DropTableResponse](
+			httpClient,
+			baseURL+MaintenanceServiceDropTableProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("DropTable")),
+			connect.WithClientOptions(opts...),
+		),
+		getReadable: connect.NewClient[GetReadableRequest, GetReadableResponse](
+			httpClient,
+			baseURL+MaintenanceServiceGetReadableProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("GetReadable")),
 			connect.WithClientOptions(opts...),
 		),
 		listRuns: connect.NewClient[ListRunsRequest, ListRunsResponse](
@@ -207,7 +265,12 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 type maintenanceServiceClient struct {
 	setRetention *connect.Client[SetRetentionRequest, SetRetentionResponse]
 	setRollup    *connect.Client[SetRollupRequest, SetRollupResponse]
+	setStripe    *connect.Client[SetStripeRequest, OrderResponse]
 	delete       *connect.Client[DeleteRequest, DeleteResponse]
+	listDeletes  *connect.Client[ListDeletesRequest, ListDeletesResponse]
+	reopen       *connect.Client[ReopenRequest, ReopenResponse]
+	dropTable    *connect.Client[DropTableRequest, DropTableResponse]
+	getReadable  *connect.Client[GetReadableRequest, GetReadableResponse]
 	listRuns     *connect.Client[ListRunsRequest, ListRunsResponse]
 	listPolicies *connect.Client[ListPoliciesRequest, ListPoliciesResponse]
 	clearPolicy  *connect.Client[PolicyRequest, OrderResponse]
@@ -231,9 +294,34 @@ func (c *maintenanceServiceClient) SetRollup(ctx context.Context, req *connect.R
 	return c.setRollup.CallUnary(ctx, req)
 }
 
+// SetStripe calls keelson.v1.MaintenanceService.SetStripe.
+func (c *maintenanceServiceClient) SetStripe(ctx context.Context, req *connect.Request[SetStripeRequest]) (*connect.Response[OrderResponse], error) {
+	return c.setStripe.CallUnary(ctx, req)
+}
+
 // Delete calls keelson.v1.MaintenanceService.Delete.
 func (c *maintenanceServiceClient) Delete(ctx context.Context, req *connect.Request[DeleteRequest]) (*connect.Response[DeleteResponse], error) {
 	return c.delete.CallUnary(ctx, req)
+}
+
+// ListDeletes calls keelson.v1.MaintenanceService.ListDeletes.
+func (c *maintenanceServiceClient) ListDeletes(ctx context.Context, req *connect.Request[ListDeletesRequest]) (*connect.Response[ListDeletesResponse], error) {
+	return c.listDeletes.CallUnary(ctx, req)
+}
+
+// Reopen calls keelson.v1.MaintenanceService.Reopen.
+func (c *maintenanceServiceClient) Reopen(ctx context.Context, req *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error) {
+	return c.reopen.CallUnary(ctx, req)
+}
+
+// DropTable calls keelson.v1.MaintenanceService.DropTable.
+func (c *maintenanceServiceClient) DropTable(ctx context.Context, req *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error) {
+	return c.dropTable.CallUnary(ctx, req)
+}
+
+// GetReadable calls keelson.v1.MaintenanceService.GetReadable.
+func (c *maintenanceServiceClient) GetReadable(ctx context.Context, req *connect.Request[GetReadableRequest]) (*connect.Response[GetReadableResponse], error) {
+	return c.getReadable.CallUnary(ctx, req)
 }
 
 // ListRuns calls keelson.v1.MaintenanceService.ListRuns.
@@ -293,12 +381,25 @@ func (c *maintenanceServiceClient) ListOrders(ctx context.Context, req *connect.
 
 // MaintenanceServiceHandler is an implementation of the keelson.v1.MaintenanceService service.
 type MaintenanceServiceHandler interface {
-	// SetRetention drops a table's files once their newest row is older than keep.
+	// SetRetention drops a table's rows once they are older than keep, and are counted in its rollups.
 	SetRetention(context.Context, *connect.Request[SetRetentionRequest]) (*connect.Response[SetRetentionResponse], error)
-	// SetRollup aggregates a table into another, window by window. A table has one rollup.
+	// SetRollup aggregates a table into another, window by window. Each new target adds a rollup.
 	SetRollup(context.Context, *connect.Request[SetRollupRequest]) (*connect.Response[SetRollupResponse], error)
-	// Delete hides rows of the files that exist now. The leader then drops or rewrites those files.
+	// SetStripe names the tag by which compaction spreads a table's series over files.
+	SetStripe(context.Context, *connect.Request[SetStripeRequest]) (*connect.Response[OrderResponse], error)
+	// Delete hides rows of the files that exist now, in a table and in every rollup above it. The leader
+	// then drops or rewrites those files.
 	Delete(context.Context, *connect.Request[DeleteRequest]) (*connect.Response[DeleteResponse], error)
+	// ListDeletes says how far each delete has come, and whether an object still holds its rows.
+	ListDeletes(context.Context, *connect.Request[ListDeletesRequest]) (*connect.Response[ListDeletesResponse], error)
+	// Reopen lets a span whose rollups are frozen be loaded again. Their rows there are replaced by
+	// rollups of what the table holds.
+	Reopen(context.Context, *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error)
+	// DropTable deletes all of a table's rows, its retention and the rollup that fills it.
+	DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error)
+	// GetReadable says whether the answering node's database can read a table. A node that cannot asks the
+	// writers before it refuses a rollup.
+	GetReadable(context.Context, *connect.Request[GetReadableRequest]) (*connect.Response[GetReadableResponse], error)
 	// ListRuns lists the latest effects that landed, oldest first.
 	ListRuns(context.Context, *connect.Request[ListRunsRequest]) (*connect.Response[ListRunsResponse], error)
 	// ListPolicies lists the policies and says how late each is, even with no leader.
@@ -339,10 +440,40 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 		connect.WithSchema(maintenanceServiceMethods.ByName("SetRollup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	maintenanceServiceSetStripeHandler := connect.NewUnaryHandler(
+		MaintenanceServiceSetStripeProcedure,
+		svc.SetStripe,
+		connect.WithSchema(maintenanceServiceMethods.ByName("SetStripe")),
+		connect.WithHandlerOptions(opts...),
+	)
 	maintenanceServiceDeleteHandler := connect.NewUnaryHandler(
 		MaintenanceServiceDeleteProcedure,
 		svc.Delete,
 		connect.WithSchema(maintenanceServiceMethods.ByName("Delete")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceListDeletesHandler := connect.NewUnaryHandler(
+		MaintenanceServiceListDeletesProcedure,
+		svc.ListDeletes,
+		connect.WithSchema(maintenanceServiceMethods.ByName("ListDeletes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceReopenHandler := connect.NewUnaryHandler(
+		MaintenanceServiceReopenProcedure,
+		svc.Reopen,
+		connect.WithSchema(maintenanceServiceMethods.ByName("Reopen")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceDropTableHandler := connect.NewUnaryHandler(
+		MaintenanceServiceDropTableProcedure,
+		svc.DropTable,
+		connect.WithSchema(maintenanceServiceMethods.ByName("DropTable")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceGetReadableHandler := connect.NewUnaryHandler(
+		MaintenanceServiceGetReadableProcedure,
+		svc.GetReadable,
+		connect.WithSchema(maintenanceServiceMethods.ByName("GetReadable")),
 		connect.WithHandlerOptions(opts...),
 	)
 	maintenanceServiceListRunsHandler := connect.NewUnaryHandler(
@@ -417,8 +548,18 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 			maintenanceServiceSetRetentionHandler.ServeHTTP(w, r)
 		case MaintenanceServiceSetRollupProcedure:
 			maintenanceServiceSetRollupHandler.ServeHTTP(w, r)
+		case MaintenanceServiceSetStripeProcedure:
+			maintenanceServiceSetStripeHandler.ServeHTTP(w, r)
 		case MaintenanceServiceDeleteProcedure:
 			maintenanceServiceDeleteHandler.ServeHTTP(w, r)
+		case MaintenanceServiceListDeletesProcedure:
+			maintenanceServiceListDeletesHandler.ServeHTTP(w, r)
+		case MaintenanceServiceReopenProcedure:
+			maintenanceServiceReopenHandler.ServeHTTP(w, r)
+		case MaintenanceServiceDropTableProcedure:
+			maintenanceServiceDropTableHandler.ServeHTTP(w, r)
+		case MaintenanceServiceGetReadableProcedure:
+			maintenanceServiceGetReadableHandler.ServeHTTP(w, r)
 		case MaintenanceServiceListRunsProcedure:
 			maintenanceServiceListRunsHandler.ServeHTTP(w, r)
 		case MaintenanceServiceListPoliciesProcedure:
@@ -458,8 +599,28 @@ func (UnimplementedMaintenanceServiceHandler) SetRollup(context.Context, *connec
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.SetRollup is not implemented"))
 }
 
+func (UnimplementedMaintenanceServiceHandler) SetStripe(context.Context, *connect.Request[SetStripeRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.SetStripe is not implemented"))
+}
+
 func (UnimplementedMaintenanceServiceHandler) Delete(context.Context, *connect.Request[DeleteRequest]) (*connect.Response[DeleteResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.Delete is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) ListDeletes(context.Context, *connect.Request[ListDeletesRequest]) (*connect.Response[ListDeletesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.ListDeletes is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) Reopen(context.Context, *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.Reopen is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.DropTable is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) GetReadable(context.Context, *connect.Request[GetReadableRequest]) (*connect.Response[GetReadableResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.GetReadable is not implemented"))
 }
 
 func (UnimplementedMaintenanceServiceHandler) ListRuns(context.Context, *connect.Request[ListRunsRequest]) (*connect.Response[ListRunsResponse], error) {

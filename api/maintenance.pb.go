@@ -348,7 +348,10 @@ type SetRollupRequest struct {
 	// How long after its end a window is first rolled up.
 	Delay *durationpb.Duration `protobuf:"bytes,5,opt,name=delay,proto3" json:"delay,omitempty"`
 	// Refuses the change unless the policy was last set at this index. Zero means that there is none.
-	IfIndex       *uint64 `protobuf:"varint,6,opt,name=if_index,json=ifIndex,proto3,oneof" json:"if_index,omitempty"`
+	IfIndex *uint64 `protobuf:"varint,6,opt,name=if_index,json=ifIndex,proto3,oneof" json:"if_index,omitempty"`
+	// The rollup begins with the window that holds this time. Without it, a new rollup takes all that the
+	// table holds, and one that exists keeps its start.
+	From          *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +428,13 @@ func (x *SetRollupRequest) GetIfIndex() uint64 {
 	return 0
 }
 
+func (x *SetRollupRequest) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
 type SetRollupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -469,6 +479,163 @@ func (x *SetRollupResponse) GetIndex() uint64 {
 	return 0
 }
 
+type GetReadableRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	MinTime       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReadableRequest) Reset() {
+	*x = GetReadableRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReadableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReadableRequest) ProtoMessage() {}
+
+func (x *GetReadableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReadableRequest.ProtoReflect.Descriptor instead.
+func (*GetReadableRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetReadableRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *GetReadableRequest) GetMinTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MinTime
+	}
+	return nil
+}
+
+type GetReadableResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It owns a file of the table, or there is none yet.
+	Readable      bool `protobuf:"varint,1,opt,name=readable,proto3" json:"readable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReadableResponse) Reset() {
+	*x = GetReadableResponse{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReadableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReadableResponse) ProtoMessage() {}
+
+func (x *GetReadableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReadableResponse.ProtoReflect.Descriptor instead.
+func (*GetReadableResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetReadableResponse) GetReadable() bool {
+	if x != nil {
+		return x.Readable
+	}
+	return false
+}
+
+type SetStripeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	Tag           string                 `protobuf:"bytes,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetStripeRequest) Reset() {
+	*x = SetStripeRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetStripeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetStripeRequest) ProtoMessage() {}
+
+func (x *SetStripeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetStripeRequest.ProtoReflect.Descriptor instead.
+func (*SetStripeRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SetStripeRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SetStripeRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *SetStripeRequest) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
 type DeleteRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -478,14 +645,18 @@ type DeleteRequest struct {
 	Shard   *string                `protobuf:"bytes,5,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	Tags    map[string]string      `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Changes nothing and reports the impact. It needs no id.
-	DryRun        bool `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// What becomes of a rollup's window that the range takes only a part of, and that cannot be made again.
+	// "widen": the matching series go from that whole window. "keep": the window stays as it is. Without a
+	// choice, such a delete is refused.
+	CutWindows    string `protobuf:"bytes,8,opt,name=cut_windows,json=cutWindows,proto3" json:"cut_windows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +668,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[6]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +681,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeleteRequest) GetId() string {
@@ -562,13 +733,19 @@ func (x *DeleteRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *DeleteRequest) GetCutWindows() string {
+	if x != nil {
+		return x.CutWindows
+	}
+	return ""
+}
+
 type DeleteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// Only of a dry run.
 	Impact *Impact `protobuf:"bytes,2,opt,name=impact,proto3" json:"impact,omitempty"`
-	// The rollup tables that go on counting some of the deleted rows, because the delete touches
-	// windows that froze when their raw data began to expire.
+	// The rollup tables that go on counting some of the deleted rows: with "keep", or below level 3.
 	FrozenRollups []string `protobuf:"bytes,3,rep,name=frozen_rollups,json=frozenRollups,proto3" json:"frozen_rollups,omitempty"`
 	// Only of a dry run: the impact on each rollup above the table that the delete reaches.
 	Rollups       []*Impact `protobuf:"bytes,4,rep,name=rollups,proto3" json:"rollups,omitempty"`
@@ -578,7 +755,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +767,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[7]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +780,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteResponse) GetIndex() uint64 {
@@ -634,6 +811,552 @@ func (x *DeleteResponse) GetRollups() []*Impact {
 	return nil
 }
 
+type ListDeletesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the deletes that reach this table.
+	Table string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Only the delete that was saved at this index. The node waits until it has applied that index.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDeletesRequest) Reset() {
+	*x = ListDeletesRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDeletesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDeletesRequest) ProtoMessage() {}
+
+func (x *ListDeletesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDeletesRequest.ProtoReflect.Descriptor instead.
+func (*ListDeletesRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListDeletesRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *ListDeletesRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type ListDeletesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that are pending and the latest 1,000 others, oldest first.
+	Deletes       []*Deletion `protobuf:"bytes,1,rep,name=deletes,proto3" json:"deletes,omitempty"`
+	Read          *Read       `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDeletesResponse) Reset() {
+	*x = ListDeletesResponse{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDeletesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDeletesResponse) ProtoMessage() {}
+
+func (x *ListDeletesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDeletesResponse.ProtoReflect.Descriptor instead.
+func (*ListDeletesResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListDeletesResponse) GetDeletes() []*Deletion {
+	if x != nil {
+		return x.Deletes
+	}
+	return nil
+}
+
+func (x *ListDeletesResponse) GetRead() *Read {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+// Deletion follows a delete until nothing is left of its rows.
+type Deletion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Table string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// What it takes, such as `from 2027-01-01T00:00:00Z to 2027-01-02T00:00:00Z, "turbine"="t7"`.
+	Selects string `protobuf:"bytes,3,opt,name=selects,proto3" json:"selects,omitempty"`
+	// "pending": its rows are hidden, and live files still hold them. "removed": no live file does, but
+	// objects that wait for deletion may. "erased": no object in the bucket holds them.
+	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// What it waits for, unless it is erased.
+	WaitsFor string `protobuf:"bytes,5,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	// The table that it names, and then each rollup that it reaches.
+	Tables []*Removal             `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
+	Saved  *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=saved,proto3" json:"saved,omitempty"`
+	// When it left the state "pending".
+	Finished      *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=finished,proto3" json:"finished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deletion) Reset() {
+	*x = Deletion{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deletion) ProtoMessage() {}
+
+func (x *Deletion) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
+func (*Deletion) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Deletion) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Deletion) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Deletion) GetSelects() string {
+	if x != nil {
+		return x.Selects
+	}
+	return ""
+}
+
+func (x *Deletion) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Deletion) GetWaitsFor() string {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return ""
+}
+
+func (x *Deletion) GetTables() []*Removal {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *Deletion) GetSaved() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+func (x *Deletion) GetFinished() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Finished
+	}
+	return nil
+}
+
+// Removal is what a delete has taken from one table.
+type Removal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Rows  uint64                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The files that were dropped or rewritten.
+	Files uint64 `protobuf:"varint,3,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Some of its windows go on counting deleted rows, as the caller chose with "keep".
+	Kept          bool `protobuf:"varint,5,opt,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Removal) Reset() {
+	*x = Removal{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Removal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Removal) ProtoMessage() {}
+
+func (x *Removal) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Removal.ProtoReflect.Descriptor instead.
+func (*Removal) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Removal) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Removal) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Removal) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Removal) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Removal) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
+}
+
+type ReopenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The table that is to be loaded again.
+	Table   string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	MinTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	// Changes nothing and reports the impact. It needs no id.
+	DryRun        bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReopenRequest) Reset() {
+	*x = ReopenRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReopenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReopenRequest) ProtoMessage() {}
+
+func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
+func (*ReopenRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReopenRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ReopenRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *ReopenRequest) GetMinTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MinTime
+	}
+	return nil
+}
+
+func (x *ReopenRequest) GetMaxTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MaxTime
+	}
+	return nil
+}
+
+func (x *ReopenRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type ReopenResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Only of a dry run: the table itself, which loses nothing, and the rows of each rollup that are replaced.
+	Impact        *Impact   `protobuf:"bytes,2,opt,name=impact,proto3" json:"impact,omitempty"`
+	Rollups       []*Impact `protobuf:"bytes,3,rep,name=rollups,proto3" json:"rollups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReopenResponse) Reset() {
+	*x = ReopenResponse{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReopenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReopenResponse) ProtoMessage() {}
+
+func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
+func (*ReopenResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ReopenResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ReopenResponse) GetImpact() *Impact {
+	if x != nil {
+		return x.Impact
+	}
+	return nil
+}
+
+func (x *ReopenResponse) GetRollups() []*Impact {
+	if x != nil {
+		return x.Rollups
+	}
+	return nil
+}
+
+type DropTableRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Table string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// Changes nothing and reports the impact. It needs no id.
+	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropTableRequest) Reset() {
+	*x = DropTableRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropTableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropTableRequest) ProtoMessage() {}
+
+func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
+func (*DropTableRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DropTableRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *DropTableRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *DropTableRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type DropTableResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Only of a dry run.
+	Impact        *Impact `protobuf:"bytes,2,opt,name=impact,proto3" json:"impact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropTableResponse) Reset() {
+	*x = DropTableResponse{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropTableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropTableResponse) ProtoMessage() {}
+
+func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropTableResponse.ProtoReflect.Descriptor instead.
+func (*DropTableResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DropTableResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *DropTableResponse) GetImpact() *Impact {
+	if x != nil {
+		return x.Impact
+	}
+	return nil
+}
+
 // Run is one maintenance effect that landed.
 type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -652,14 +1375,20 @@ type Run struct {
 	// The files that a rollup read, or that retention or a delete removed.
 	Files uint64 `protobuf:"varint,10,opt,name=files,proto3" json:"files,omitempty"`
 	// The bytes that a rollup wrote, or that retention or a delete removed.
-	Bytes         uint64 `protobuf:"varint,11,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint64 `protobuf:"varint,11,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Of a rollup: its target.
+	Into string `protobuf:"bytes,12,opt,name=into,proto3" json:"into,omitempty"`
+	// Of a rollup that made only some of the window's series.
+	Striping *Striping `protobuf:"bytes,13,opt,name=striping,proto3" json:"striping,omitempty"`
+	// Of a delete: the rows that it removed.
+	Rows          uint64 `protobuf:"varint,14,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +1400,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[8]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +1413,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Run) GetKind() string {
@@ -764,6 +1493,27 @@ func (x *Run) GetBytes() uint64 {
 	return 0
 }
 
+func (x *Run) GetInto() string {
+	if x != nil {
+		return x.Into
+	}
+	return ""
+}
+
+func (x *Run) GetStriping() *Striping {
+	if x != nil {
+		return x.Striping
+	}
+	return nil
+}
+
+func (x *Run) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 type ListRunsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -777,7 +1527,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +1539,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[9]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +1552,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRunsRequest) GetTable() string {
@@ -838,7 +1588,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +1600,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[10]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1613,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -899,17 +1649,23 @@ type Policy struct {
 	Paused bool                 `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
 	// Where it was last set.
 	Index uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
-	// How long its oldest due work has waited.
+	// How long its oldest due work has waited. A rollup is at least as late as those that feed it.
 	Late *durationpb.Duration `protobuf:"bytes,9,opt,name=late,proto3" json:"late,omitempty"`
-	// Of a rollup: the files added to its frozen windows, whose rows there it does not count.
+	// Zero from level 3, which refuses a write that a rollup could not count.
 	UncountedFiles uint64 `protobuf:"varint,10,opt,name=uncounted_files,json=uncountedFiles,proto3" json:"uncounted_files,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of a rollup that begins at a given time.
+	From *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=from,proto3" json:"from,omitempty"`
+	// Of a rollup: its target counts every point before this time that was saved below it.
+	WholeUntil *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=whole_until,json=wholeUntil,proto3" json:"whole_until,omitempty"`
+	// The target of the rollup that its due work waits for, if it waits for one.
+	HeldBackBy    string `protobuf:"bytes,13,opt,name=held_back_by,json=heldBackBy,proto3" json:"held_back_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1677,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[11]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1690,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Policy) GetKind() string {
@@ -1007,6 +1763,80 @@ func (x *Policy) GetUncountedFiles() uint64 {
 	return 0
 }
 
+func (x *Policy) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Policy) GetWholeUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.WholeUntil
+	}
+	return nil
+}
+
+func (x *Policy) GetHeldBackBy() string {
+	if x != nil {
+		return x.HeldBackBy
+	}
+	return ""
+}
+
+// Stripe names the tag by which compaction spreads a table's series over files.
+type Stripe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Tag           string                 `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stripe) Reset() {
+	*x = Stripe{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stripe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stripe) ProtoMessage() {}
+
+func (x *Stripe) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stripe.ProtoReflect.Descriptor instead.
+func (*Stripe) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Stripe) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Stripe) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
 type ListPoliciesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1016,7 +1846,7 @@ type ListPoliciesRequest struct {
 
 func (x *ListPoliciesRequest) Reset() {
 	*x = ListPoliciesRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1858,7 @@ func (x *ListPoliciesRequest) String() string {
 func (*ListPoliciesRequest) ProtoMessage() {}
 
 func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[12]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1871,7 @@ func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListPoliciesRequest) GetTable() string {
@@ -1055,13 +1885,14 @@ type ListPoliciesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Policies      []*Policy              `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
 	Read          *Read                  `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	Stripes       []*Stripe              `protobuf:"bytes,3,rep,name=stripes,proto3" json:"stripes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPoliciesResponse) Reset() {
 	*x = ListPoliciesResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1904,7 @@ func (x *ListPoliciesResponse) String() string {
 func (*ListPoliciesResponse) ProtoMessage() {}
 
 func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[13]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1917,7 @@ func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListPoliciesResponse) GetPolicies() []*Policy {
@@ -1103,20 +1934,29 @@ func (x *ListPoliciesResponse) GetRead() *Read {
 	return nil
 }
 
+func (x *ListPoliciesResponse) GetStripes() []*Stripe {
+	if x != nil {
+		return x.Stripes
+	}
+	return nil
+}
+
 type PolicyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Table string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
 	// "retention" or "rollup".
-	Kind          string  `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
-	IfIndex       *uint64 `protobuf:"varint,4,opt,name=if_index,json=ifIndex,proto3,oneof" json:"if_index,omitempty"`
+	Kind    string  `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	IfIndex *uint64 `protobuf:"varint,4,opt,name=if_index,json=ifIndex,proto3,oneof" json:"if_index,omitempty"`
+	// Of a rollup: its target. It may be left out if the table has one rollup.
+	Into          string `protobuf:"bytes,5,opt,name=into,proto3" json:"into,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PolicyRequest) Reset() {
 	*x = PolicyRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1968,7 @@ func (x *PolicyRequest) String() string {
 func (*PolicyRequest) ProtoMessage() {}
 
 func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[14]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1981,7 @@ func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyRequest.ProtoReflect.Descriptor instead.
 func (*PolicyRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PolicyRequest) GetId() string {
@@ -1172,6 +2012,13 @@ func (x *PolicyRequest) GetIfIndex() uint64 {
 	return 0
 }
 
+func (x *PolicyRequest) GetInto() string {
+	if x != nil {
+		return x.Into
+	}
+	return ""
+}
+
 type OrderResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -1181,7 +2028,7 @@ type OrderResponse struct {
 
 func (x *OrderResponse) Reset() {
 	*x = OrderResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +2040,7 @@ func (x *OrderResponse) String() string {
 func (*OrderResponse) ProtoMessage() {}
 
 func (x *OrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[15]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +2053,7 @@ func (x *OrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderResponse.ProtoReflect.Descriptor instead.
 func (*OrderResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OrderResponse) GetIndex() uint64 {
@@ -1228,19 +2075,21 @@ type Job struct {
 	// rarely, and needs a person. "pending": a delete that has files left.
 	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	// The last failure, or what a pending delete waits for.
-	StuckOn       string                 `protobuf:"bytes,7,opt,name=stuck_on,json=stuckOn,proto3" json:"stuck_on,omitempty"`
-	Attempts      uint32                 `protobuf:"varint,8,opt,name=attempts,proto3" json:"attempts,omitempty"`
-	Node          string                 `protobuf:"bytes,9,opt,name=node,proto3" json:"node,omitempty"`
-	Term          uint64                 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
-	Since         *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=since,proto3" json:"since,omitempty"`
-	NextAttempt   *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=next_attempt,json=nextAttempt,proto3" json:"next_attempt,omitempty"`
+	StuckOn     string                 `protobuf:"bytes,7,opt,name=stuck_on,json=stuckOn,proto3" json:"stuck_on,omitempty"`
+	Attempts    uint32                 `protobuf:"varint,8,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	Node        string                 `protobuf:"bytes,9,opt,name=node,proto3" json:"node,omitempty"`
+	Term        uint64                 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
+	Since       *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=since,proto3" json:"since,omitempty"`
+	NextAttempt *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=next_attempt,json=nextAttempt,proto3" json:"next_attempt,omitempty"`
+	// Of a rollup: its target.
+	Into          string `protobuf:"bytes,13,opt,name=into,proto3" json:"into,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +2101,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[16]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +2114,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Job) GetId() string {
@@ -1352,6 +2201,13 @@ func (x *Job) GetNextAttempt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Job) GetInto() string {
+	if x != nil {
+		return x.Into
+	}
+	return ""
+}
+
 type ListJobsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1361,7 +2217,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +2229,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +2242,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListJobsRequest) GetTable() string {
@@ -1414,7 +2270,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +2282,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +2295,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1502,7 +2358,7 @@ type RetryJobRequest struct {
 
 func (x *RetryJobRequest) Reset() {
 	*x = RetryJobRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +2370,7 @@ func (x *RetryJobRequest) String() string {
 func (*RetryJobRequest) ProtoMessage() {}
 
 func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +2383,7 @@ func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryJobRequest.ProtoReflect.Descriptor instead.
 func (*RetryJobRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RetryJobRequest) GetId() string {
@@ -1553,7 +2409,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +2421,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +2434,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SweepRequest) GetId() string {
@@ -1599,7 +2455,7 @@ type ConfirmClockRequest struct {
 
 func (x *ConfirmClockRequest) Reset() {
 	*x = ConfirmClockRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +2467,7 @@ func (x *ConfirmClockRequest) String() string {
 func (*ConfirmClockRequest) ProtoMessage() {}
 
 func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +2480,7 @@ func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmClockRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmClockRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ConfirmClockRequest) GetId() string {
@@ -1656,7 +2512,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +2524,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +2537,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Order) GetIndex() uint64 {
@@ -1728,7 +2584,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +2596,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +2609,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListOrdersRequest) GetTable() string {
@@ -1773,7 +2629,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +2641,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +2654,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -1849,17 +2705,27 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05Match\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x04R\x04rows\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x16\n" +
-	"\x06fields\x18\x03 \x03(\tR\x06fields\"\xdd\x01\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\"\x8d\x02\n" +
 	"\x10SetRollupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
 	"\x04into\x18\x03 \x01(\tR\x04into\x121\n" +
 	"\x06window\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06window\x12/\n" +
 	"\x05delay\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12\x1e\n" +
-	"\bif_index\x18\x06 \x01(\x04H\x00R\aifIndex\x88\x01\x01B\v\n" +
+	"\bif_index\x18\x06 \x01(\x04H\x00R\aifIndex\x88\x01\x01\x12.\n" +
+	"\x04from\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x04fromB\v\n" +
 	"\t_if_index\")\n" +
 	"\x11SetRollupResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\xd3\x02\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"a\n" +
+	"\x12GetReadableRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x125\n" +
+	"\bmin_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\"1\n" +
+	"\x13GetReadableResponse\x12\x1a\n" +
+	"\breadable\x18\x01 \x01(\bR\breadable\"J\n" +
+	"\x10SetStripeRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x10\n" +
+	"\x03tag\x18\x03 \x01(\tR\x03tag\"\xf4\x02\n" +
 	"\rDeleteRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x125\n" +
@@ -1867,7 +2733,9 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\bmax_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\x12\x19\n" +
 	"\x05shard\x18\x05 \x01(\tH\x00R\x05shard\x88\x01\x01\x127\n" +
 	"\x04tags\x18\x06 \x03(\v2#.keelson.v1.DeleteRequest.TagsEntryR\x04tags\x12\x17\n" +
-	"\adry_run\x18\a \x01(\bR\x06dryRun\x1a7\n" +
+	"\adry_run\x18\a \x01(\bR\x06dryRun\x12\x1f\n" +
+	"\vcut_windows\x18\b \x01(\tR\n" +
+	"cutWindows\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
@@ -1876,7 +2744,45 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\x12%\n" +
 	"\x0efrozen_rollups\x18\x03 \x03(\tR\rfrozenRollups\x12,\n" +
-	"\arollups\x18\x04 \x03(\v2\x12.keelson.v1.ImpactR\arollups\"\xe8\x02\n" +
+	"\arollups\x18\x04 \x03(\v2\x12.keelson.v1.ImpactR\arollups\"@\n" +
+	"\x12ListDeletesRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"k\n" +
+	"\x13ListDeletesResponse\x12.\n" +
+	"\adeletes\x18\x01 \x03(\v2\x14.keelson.v1.DeletionR\adeletes\x12$\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\x9a\x02\n" +
+	"\bDeletion\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x18\n" +
+	"\aselects\x18\x03 \x01(\tR\aselects\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12\x1b\n" +
+	"\twaits_for\x18\x05 \x01(\tR\bwaitsFor\x12+\n" +
+	"\x06tables\x18\x06 \x03(\v2\x13.keelson.v1.RemovalR\x06tables\x120\n" +
+	"\x05saved\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05saved\x126\n" +
+	"\bfinished\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\bfinished\"s\n" +
+	"\aRemoval\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +
+	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x12\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\"\xbc\x01\n" +
+	"\rReopenRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x125\n" +
+	"\bmin_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
+	"\bmax_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\x12\x17\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\x80\x01\n" +
+	"\x0eReopenResponse\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
+	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\x12,\n" +
+	"\arollups\x18\x03 \x03(\v2\x12.keelson.v1.ImpactR\arollups\"Q\n" +
+	"\x10DropTableRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"U\n" +
+	"\x11DropTableResponse\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
+	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\"\xc2\x03\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12=\n" +
@@ -1891,7 +2797,10 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x06landed\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x06landed\x12\x14\n" +
 	"\x05files\x18\n" +
 	" \x01(\x04R\x05files\x12\x14\n" +
-	"\x05bytes\x18\v \x01(\x04R\x05bytes\"`\n" +
+	"\x05bytes\x18\v \x01(\x04R\x05bytes\x12\x12\n" +
+	"\x04into\x18\f \x01(\tR\x04into\x120\n" +
+	"\bstriping\x18\r \x01(\v2\x14.keelson.v1.StripingR\bstriping\x12\x12\n" +
+	"\x04rows\x18\x0e \x01(\x04R\x04rows\"`\n" +
 	"\x0fListRunsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
@@ -1900,7 +2809,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x10ListRunsResponse\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.keelson.v1.RunR\x04runs\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12$\n" +
-	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xdf\x02\n" +
+	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xee\x03\n" +
 	"\x06Policy\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12-\n" +
@@ -1912,20 +2821,30 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12-\n" +
 	"\x04late\x18\t \x01(\v2\x19.google.protobuf.DurationR\x04late\x12'\n" +
 	"\x0funcounted_files\x18\n" +
-	" \x01(\x04R\x0euncountedFiles\"+\n" +
+	" \x01(\x04R\x0euncountedFiles\x12.\n" +
+	"\x04from\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12;\n" +
+	"\vwhole_until\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"wholeUntil\x12 \n" +
+	"\fheld_back_by\x18\r \x01(\tR\n" +
+	"heldBackBy\"0\n" +
+	"\x06Stripe\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\tR\x03tag\"+\n" +
 	"\x13ListPoliciesRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"l\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\x9a\x01\n" +
 	"\x14ListPoliciesResponse\x12.\n" +
 	"\bpolicies\x18\x01 \x03(\v2\x12.keelson.v1.PolicyR\bpolicies\x12$\n" +
-	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\"v\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\x12,\n" +
+	"\astripes\x18\x03 \x03(\v2\x12.keelson.v1.StripeR\astripes\"\x8a\x01\n" +
 	"\rPolicyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x1e\n" +
-	"\bif_index\x18\x04 \x01(\x04H\x00R\aifIndex\x88\x01\x01B\v\n" +
+	"\bif_index\x18\x04 \x01(\x04H\x00R\aifIndex\x88\x01\x01\x12\x12\n" +
+	"\x04into\x18\x05 \x01(\tR\x04intoB\v\n" +
 	"\t_if_index\"%\n" +
 	"\rOrderResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\x93\x03\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xa7\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -1939,7 +2858,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x04term\x18\n" +
 	" \x01(\x04R\x04term\x120\n" +
 	"\x05since\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12=\n" +
-	"\fnext_attempt\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\vnextAttempt\"'\n" +
+	"\fnext_attempt\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\vnextAttempt\x12\x12\n" +
+	"\x04into\x18\r \x01(\tR\x04into\"'\n" +
 	"\x0fListJobsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"\xb6\x02\n" +
 	"\x10ListJobsResponse\x12#\n" +
@@ -1971,11 +2891,17 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"e\n" +
 	"\x12ListOrdersResponse\x12)\n" +
 	"\x06orders\x18\x01 \x03(\v2\x11.keelson.v1.OrderR\x06orders\x12$\n" +
-	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\x87\b\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\xf8\n" +
+	"\n" +
 	"\x12MaintenanceService\x12Q\n" +
 	"\fSetRetention\x12\x1f.keelson.v1.SetRetentionRequest\x1a .keelson.v1.SetRetentionResponse\x12H\n" +
-	"\tSetRollup\x12\x1c.keelson.v1.SetRollupRequest\x1a\x1d.keelson.v1.SetRollupResponse\x12?\n" +
-	"\x06Delete\x12\x19.keelson.v1.DeleteRequest\x1a\x1a.keelson.v1.DeleteResponse\x12E\n" +
+	"\tSetRollup\x12\x1c.keelson.v1.SetRollupRequest\x1a\x1d.keelson.v1.SetRollupResponse\x12D\n" +
+	"\tSetStripe\x12\x1c.keelson.v1.SetStripeRequest\x1a\x19.keelson.v1.OrderResponse\x12?\n" +
+	"\x06Delete\x12\x19.keelson.v1.DeleteRequest\x1a\x1a.keelson.v1.DeleteResponse\x12N\n" +
+	"\vListDeletes\x12\x1e.keelson.v1.ListDeletesRequest\x1a\x1f.keelson.v1.ListDeletesResponse\x12?\n" +
+	"\x06Reopen\x12\x19.keelson.v1.ReopenRequest\x1a\x1a.keelson.v1.ReopenResponse\x12H\n" +
+	"\tDropTable\x12\x1c.keelson.v1.DropTableRequest\x1a\x1d.keelson.v1.DropTableResponse\x12N\n" +
+	"\vGetReadable\x12\x1e.keelson.v1.GetReadableRequest\x1a\x1f.keelson.v1.GetReadableResponse\x12E\n" +
 	"\bListRuns\x12\x1b.keelson.v1.ListRunsRequest\x1a\x1c.keelson.v1.ListRunsResponse\x12Q\n" +
 	"\fListPolicies\x12\x1f.keelson.v1.ListPoliciesRequest\x1a .keelson.v1.ListPoliciesResponse\x12C\n" +
 	"\vClearPolicy\x12\x19.keelson.v1.PolicyRequest\x1a\x19.keelson.v1.OrderResponse\x12C\n" +
@@ -2001,7 +2927,7 @@ func file_keelson_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_maintenance_proto_rawDescData
 }
 
-var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),   // 0: keelson.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),  // 1: keelson.v1.SetRetentionResponse
@@ -2009,97 +2935,136 @@ var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*Match)(nil),                 // 3: keelson.v1.Match
 	(*SetRollupRequest)(nil),      // 4: keelson.v1.SetRollupRequest
 	(*SetRollupResponse)(nil),     // 5: keelson.v1.SetRollupResponse
-	(*DeleteRequest)(nil),         // 6: keelson.v1.DeleteRequest
-	(*DeleteResponse)(nil),        // 7: keelson.v1.DeleteResponse
-	(*Run)(nil),                   // 8: keelson.v1.Run
-	(*ListRunsRequest)(nil),       // 9: keelson.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),      // 10: keelson.v1.ListRunsResponse
-	(*Policy)(nil),                // 11: keelson.v1.Policy
-	(*ListPoliciesRequest)(nil),   // 12: keelson.v1.ListPoliciesRequest
-	(*ListPoliciesResponse)(nil),  // 13: keelson.v1.ListPoliciesResponse
-	(*PolicyRequest)(nil),         // 14: keelson.v1.PolicyRequest
-	(*OrderResponse)(nil),         // 15: keelson.v1.OrderResponse
-	(*Job)(nil),                   // 16: keelson.v1.Job
-	(*ListJobsRequest)(nil),       // 17: keelson.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 18: keelson.v1.ListJobsResponse
-	(*RetryJobRequest)(nil),       // 19: keelson.v1.RetryJobRequest
-	(*SweepRequest)(nil),          // 20: keelson.v1.SweepRequest
-	(*ConfirmClockRequest)(nil),   // 21: keelson.v1.ConfirmClockRequest
-	(*Order)(nil),                 // 22: keelson.v1.Order
-	(*ListOrdersRequest)(nil),     // 23: keelson.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),    // 24: keelson.v1.ListOrdersResponse
-	nil,                           // 25: keelson.v1.DeleteRequest.TagsEntry
-	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
-	(*Read)(nil),                  // 28: keelson.v1.Read
+	(*GetReadableRequest)(nil),    // 6: keelson.v1.GetReadableRequest
+	(*GetReadableResponse)(nil),   // 7: keelson.v1.GetReadableResponse
+	(*SetStripeRequest)(nil),      // 8: keelson.v1.SetStripeRequest
+	(*DeleteRequest)(nil),         // 9: keelson.v1.DeleteRequest
+	(*DeleteResponse)(nil),        // 10: keelson.v1.DeleteResponse
+	(*ListDeletesRequest)(nil),    // 11: keelson.v1.ListDeletesRequest
+	(*ListDeletesResponse)(nil),   // 12: keelson.v1.ListDeletesResponse
+	(*Deletion)(nil),              // 13: keelson.v1.Deletion
+	(*Removal)(nil),               // 14: keelson.v1.Removal
+	(*ReopenRequest)(nil),         // 15: keelson.v1.ReopenRequest
+	(*ReopenResponse)(nil),        // 16: keelson.v1.ReopenResponse
+	(*DropTableRequest)(nil),      // 17: keelson.v1.DropTableRequest
+	(*DropTableResponse)(nil),     // 18: keelson.v1.DropTableResponse
+	(*Run)(nil),                   // 19: keelson.v1.Run
+	(*ListRunsRequest)(nil),       // 20: keelson.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),      // 21: keelson.v1.ListRunsResponse
+	(*Policy)(nil),                // 22: keelson.v1.Policy
+	(*Stripe)(nil),                // 23: keelson.v1.Stripe
+	(*ListPoliciesRequest)(nil),   // 24: keelson.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil),  // 25: keelson.v1.ListPoliciesResponse
+	(*PolicyRequest)(nil),         // 26: keelson.v1.PolicyRequest
+	(*OrderResponse)(nil),         // 27: keelson.v1.OrderResponse
+	(*Job)(nil),                   // 28: keelson.v1.Job
+	(*ListJobsRequest)(nil),       // 29: keelson.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 30: keelson.v1.ListJobsResponse
+	(*RetryJobRequest)(nil),       // 31: keelson.v1.RetryJobRequest
+	(*SweepRequest)(nil),          // 32: keelson.v1.SweepRequest
+	(*ConfirmClockRequest)(nil),   // 33: keelson.v1.ConfirmClockRequest
+	(*Order)(nil),                 // 34: keelson.v1.Order
+	(*ListOrdersRequest)(nil),     // 35: keelson.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),    // 36: keelson.v1.ListOrdersResponse
+	nil,                           // 37: keelson.v1.DeleteRequest.TagsEntry
+	(*durationpb.Duration)(nil),   // 38: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
+	(*Read)(nil),                  // 40: keelson.v1.Read
+	(*Striping)(nil),              // 41: keelson.v1.Striping
 }
 var file_keelson_v1_maintenance_proto_depIdxs = []int32{
-	26, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
+	38, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.SetRetentionResponse.impact:type_name -> keelson.v1.Impact
 	3,  // 2: keelson.v1.Impact.match:type_name -> keelson.v1.Match
-	26, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
-	26, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
-	27, // 5: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
-	27, // 6: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
-	25, // 7: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
-	2,  // 8: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
-	2,  // 9: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
-	27, // 10: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
-	27, // 11: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
-	27, // 12: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
-	8,  // 13: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
-	28, // 14: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
-	26, // 15: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
-	26, // 16: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
-	26, // 17: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
-	26, // 18: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
-	11, // 19: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
-	28, // 20: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
-	27, // 21: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
-	27, // 22: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
-	27, // 23: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
-	27, // 24: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
-	16, // 25: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
-	26, // 26: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
-	26, // 27: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
-	28, // 28: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
-	27, // 29: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	27, // 30: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
-	22, // 31: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
-	28, // 32: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
-	0,  // 33: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
-	4,  // 34: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
-	6,  // 35: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	9,  // 36: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	12, // 37: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	14, // 38: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	14, // 39: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	14, // 40: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	17, // 41: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	19, // 42: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	20, // 43: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	20, // 44: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	21, // 45: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	23, // 46: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 47: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	5,  // 48: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	7,  // 49: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	10, // 50: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	13, // 51: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	15, // 52: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	15, // 53: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	15, // 54: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	18, // 55: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	15, // 56: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	15, // 57: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	15, // 58: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	15, // 59: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	24, // 60: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	47, // [47:61] is the sub-list for method output_type
-	33, // [33:47] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	38, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
+	38, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
+	39, // 5: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
+	39, // 6: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
+	39, // 7: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
+	39, // 8: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
+	37, // 9: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
+	2,  // 10: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
+	2,  // 11: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
+	13, // 12: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
+	40, // 13: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
+	14, // 14: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
+	39, // 15: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
+	39, // 16: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
+	39, // 17: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
+	39, // 18: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
+	2,  // 19: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
+	2,  // 20: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
+	2,  // 21: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
+	39, // 22: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
+	39, // 23: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
+	39, // 24: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
+	41, // 25: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
+	19, // 26: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
+	40, // 27: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
+	38, // 28: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
+	38, // 29: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
+	38, // 30: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
+	38, // 31: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
+	39, // 32: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
+	39, // 33: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
+	22, // 34: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
+	40, // 35: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	23, // 36: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
+	39, // 37: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	39, // 38: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	39, // 39: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	39, // 40: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	28, // 41: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	38, // 42: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	38, // 43: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	40, // 44: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	39, // 45: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	39, // 46: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	34, // 47: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	40, // 48: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	0,  // 49: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
+	4,  // 50: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
+	8,  // 51: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
+	9,  // 52: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	11, // 53: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
+	15, // 54: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
+	17, // 55: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
+	6,  // 56: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
+	20, // 57: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	24, // 58: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	26, // 59: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	26, // 60: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	26, // 61: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	29, // 62: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	31, // 63: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	32, // 64: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	32, // 65: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	33, // 66: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	35, // 67: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 68: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	5,  // 69: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	27, // 70: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
+	10, // 71: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	12, // 72: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
+	16, // 73: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
+	18, // 74: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
+	7,  // 75: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
+	21, // 76: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	25, // 77: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	27, // 78: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	27, // 79: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	27, // 80: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	30, // 81: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	27, // 82: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	27, // 83: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	27, // 84: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	27, // 85: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	36, // 86: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	68, // [68:87] is the sub-list for method output_type
+	49, // [49:68] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_maintenance_proto_init() }
@@ -2110,15 +3075,15 @@ func file_keelson_v1_maintenance_proto_init() {
 	file_keelson_v1_catalog_proto_init()
 	file_keelson_v1_maintenance_proto_msgTypes[0].OneofWrappers = []any{}
 	file_keelson_v1_maintenance_proto_msgTypes[4].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[6].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[14].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[9].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_maintenance_proto_rawDesc), len(file_keelson_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

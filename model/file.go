@@ -85,6 +85,8 @@ type Delete struct {
 	Index uint64
 	Span  Span
 	Tags  map[string]string
+	// Shard is nil unless it applies only to the files of one shard.
+	Shard *string
 	// Striping narrows it further. Only a rollup by stripes makes such a delete, in its target.
 	Striping Striping
 }

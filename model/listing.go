@@ -8,10 +8,14 @@ type Listing struct {
 	Read  Read
 }
 
-// Event is what one log entry did to one table.
+// Event is what one log entry did to one table. To follow the table, drop the files of Remove, give
+// Deletes and Expired to those that are left, and then take those of Add.
 type Event struct {
-	Index       uint64
+	Index uint64
+	// Add holds files as a listing shows them, with what a read of each must hide.
 	Add, Remove []File
+	Deletes     []Delete
+	Expired     []Span
 }
 
 // OrAllTime gives a selection whose span was left out all of time, where it would pick only the first

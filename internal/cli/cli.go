@@ -36,6 +36,7 @@ type commands struct {
 	Job      jobCommand      `cmd:"" group:"Operate" help:"See and unblock the maintenance that is under way."`
 	History  historyCommand  `cmd:"" group:"Operate" help:"Show who changed a policy or deleted what."`
 	Delete   deleteCommand   `cmd:"" group:"Operate" help:"Delete the rows of a table in a time range."`
+	Drop     dropCommand     `cmd:"" group:"Operate" help:"Delete a table with its rows and its policies."`
 	Files    filesCommand    `cmd:"" group:"Operate" help:"List the live files of a table."`
 	Query    queryCommand    `cmd:"" group:"Operate" help:"Aggregate a field of a table."`
 

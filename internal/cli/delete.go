@@ -10,12 +10,24 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 )
 
+// spanFlags are the range of a change. Both are required, so that a forgotten one destroys nothing.
+type spanFlags struct {
+	From moment `required:"" aliases:"min-time" placeholder:"TIME" help:"The earliest time, such as 2027-01-31, \"2027-01-31 14:30\" (UTC) or now-1h."`
+	To   moment `required:"" aliases:"max-time" placeholder:"TIME" help:"The latest time, included. A date alone means its midnight."`
+}
+
+func (f spanFlags) resolve(r *retriable) (from, to *timestamppb.Timestamp, text string) {
+	first, last := r.time(f.From), r.time(f.To)
+	return timestamppb.New(first), timestamppb.New(last), fmt.Sprintf("from %s to %s", formatCell(first), formatCell(last))
+}
+
 type deleteCommand struct {
-	Table string  `arg:"" help:"The table."`
-	From  moment  `required:"" aliases:"min-time" placeholder:"TIME" help:"The earliest time, such as 2027-01-31, \"2027-01-31 14:30\" (UTC) or now-1h."`
-	To    moment  `required:"" aliases:"max-time" placeholder:"TIME" help:"The latest time, included. A date alone means its midnight."`
+	Table string `arg:"" help:"The table."`
+	spanFlags
 	Shard *string `help:"Only this shard."`
 	tagFlags
+	CutWindows string `enum:"refuse,widen,keep" default:"refuse" help:"If the range takes a part of a rollup's window that cannot be made again: refuse, widen the delete to that whole window of the rollup, or keep the window as it is."`
+	Wait       bool   `help:"Wait until no live file holds the rows, and say how many were removed."`
 	guard
 	retriable
 	remote
@@ -26,14 +38,14 @@ func (c *deleteCommand) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	from, to := c.time(c.From), c.time(c.To)
-	request := func(dryRun bool) *api.DeleteRequest {
-		return &api.DeleteRequest{
-			Id: c.id(), Table: c.Table, Shard: c.Shard, Tags: tags, DryRun: dryRun,
-			MinTime: timestamppb.New(from), MaxTime: timestamppb.New(to),
-		}
+	if c.CutWindows == "refuse" {
+		c.CutWindows = ""
 	}
-	span, matchless := fmt.Sprintf("from %s to %s", formatCell(from), formatCell(to)), false
+	from, to, span := c.resolve(&c.retriable)
+	request := func(dryRun bool) *api.DeleteRequest {
+		return &api.DeleteRequest{Id: c.id(), Table: c.Table, Shard: c.Shard, Tags: tags, MinTime: from, MaxTime: to, CutWindows: c.CutWindows, DryRun: dryRun}
+	}
+	matchless := false
 	if ok, err := c.allows(ctx, s, &c.retriable, c.Table, "Deleting "+span, func() (rehearsal, error) {
 		answer, err := call(ctx, s, s.Maintenance.Delete, request(true))
 		if err == nil {
@@ -51,10 +63,14 @@ func (c *deleteCommand) Run(ctx context.Context, s *session) error {
 		return c.failure(err)
 	}
 	warnOfFrozenRollups(s, saved)
-	if matchless && c.fresh {
+	switch {
+	case c.Wait:
+		fmt.Fprintf(s.Err, "The delete is saved at index %d, and reads omit its rows.\n", saved.Index)
+		return awaitDelete(ctx, s, saved.Index)
+	case matchless && c.fresh:
 		return s.showf(saved, "Saved the delete %s, at index %d, although it matched no row.", span, saved.Index)
 	}
-	return s.showf(saved, "Deleted %s, at index %d. `keelson job` lists the delete until no file holds its rows.", span, saved.Index)
+	return s.showf(saved, "Deleted %s, at index %[2]d. `keelson job deletes %[2]d` tells when no object holds its rows.", span, saved.Index)
 }
 
 // warnOfNoMatch warns of a delete that is likely a slip, and reports whether it surely matches no row.
@@ -76,6 +92,6 @@ func warnOfNoMatch(s *session, impacts []*api.Impact) (certain bool) {
 
 func warnOfFrozenRollups(s *session, answer *api.DeleteResponse) {
 	for _, table := range answer.GetFrozenRollups() {
-		fmt.Fprintf(s.Err, "Warning: %s goes on counting some of these rows, in windows whose raw data has begun to expire. Delete from it too.\n", printable(table))
+		fmt.Fprintf(s.Err, "Warning: %s goes on counting some of these rows, in windows whose raw data has expired.\n", printable(table))
 	}
 }

@@ -49,8 +49,11 @@ func (g guard) allows(ctx context.Context, s *session, r *retriable, table, chan
 		fmt.Fprintf(s.Err, "Note: table %q has no files. `keelson files` lists the tables that do.\n", table)
 	}
 	summary := fmt.Sprintf("%s affects %s.", change, describeImpact(impacts[0]))
+	if len(impacts) > 1 && impacts[0].Files == 0 {
+		summary = fmt.Sprintf("%s takes no row from %s itself.", change, printable(table))
+	}
 	for _, rollup := range impacts[1:] {
-		summary += fmt.Sprintf("\nIt reaches the rollup %s too, where it affects %s.", printable(rollup.Table), describeImpact(rollup))
+		summary += fmt.Sprintf("\nIt reaches the rollup %s, where it affects %s.", printable(rollup.Table), describeImpact(rollup))
 	}
 	switch {
 	case g.DryRun:

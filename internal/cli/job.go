@@ -13,6 +13,7 @@ import (
 
 type jobCommand struct {
 	List         jobList         `cmd:"" default:"1" help:"List the work that is under way or stuck."`
+	Deletes      jobDeletes      `cmd:"" help:"Show what each delete has removed, and whether an object still holds its rows."`
 	Retry        jobRetry        `cmd:"" help:"Run a failing or parked job again now."`
 	HoldSweep    jobHoldSweep    `cmd:"" help:"Stop the search for orphaned objects."`
 	ReleaseSweep jobReleaseSweep `cmd:"" help:"Let the sweep delete orphaned objects again."`

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
 )
@@ -14,7 +15,9 @@ import (
 type policyCommand struct {
 	List      policyList      `cmd:"" default:"1" help:"List the policies, and how late each is."`
 	Retention policyRetention `cmd:"" help:"Set how long a table keeps its data."`
-	Rollup    policyRollup    `cmd:"" help:"Aggregate a table into another, window by window."`
+	Rollup    policyRollup    `cmd:"" help:"Aggregate a table into another, window by window. A table may have several."`
+	Stripe    policyStripe    `cmd:"" help:"Name the tag by which compaction spreads a table's series over files."`
+	Reopen    policyReopen    `cmd:"" help:"Let a span whose rollups are frozen be loaded again, and replace them there."`
 	Pause     policyPause     `cmd:"" help:"Stop a policy's work until it is resumed."`
 	Resume    policyResume    `cmd:"" help:"Resume a paused policy."`
 	Clear     policyClear     `cmd:"" help:"Remove a policy. The data stays."`
@@ -56,30 +59,51 @@ type policyRollup struct {
 	Into   string         `required:"" placeholder:"TABLE" help:"The table that takes the aggregates."`
 	Window time.Duration  `required:"" help:"The length of a window, such as 5m."`
 	Delay  *time.Duration `placeholder:"DURATION" help:"How long to wait for late data after a window ends."`
+	From   *moment        `placeholder:"TIME" help:"Begin with the window that holds this time. The default is all that the table holds."`
 	policyChange
 }
 
 func (c *policyRollup) Run(ctx context.Context, s *session) error {
-	saved, err := call(ctx, s, s.Maintenance.SetRollup, &api.SetRollupRequest{
+	request := &api.SetRollupRequest{
 		Id: c.id(), Table: c.Table, Into: c.Into, IfIndex: c.IfIndex,
 		Window: durationpb.New(c.Window), Delay: optionalDuration(c.Delay),
-	})
+	}
+	if c.From != nil {
+		request.From = timestamppb.New(c.time(*c.From))
+	}
+	saved, err := call(ctx, s, s.Maintenance.SetRollup, request)
 	if err != nil {
 		return c.failure(err)
 	}
 	return s.showf(saved, "%s rolls up into %s every %s, from index %d.", c.Table, c.Into, formatDuration(c.Window), saved.Index)
 }
 
+type policyStripe struct {
+	Table string `arg:"" help:"The table."`
+	Tag   string `arg:"" help:"A tag with many values, such as the one that deletes name."`
+	retriable
+}
+
+func (c *policyStripe) Run(ctx context.Context, s *session) error {
+	request := &api.SetStripeRequest{Id: c.id(), Table: c.Table, Tag: c.Tag}
+	return order(ctx, s, &c.retriable, s.Maintenance.SetStripe, request, fmt.Sprintf("%s is striped by %s", c.Table, c.Tag))
+}
+
 // policyName picks one policy.
 type policyName struct {
 	Kind  string `arg:"" enum:"retention,rollup" help:"retention or rollup."`
 	Table string `arg:"" help:"The table; for a rollup, that of the raw data."`
+	Into  string `placeholder:"TABLE" help:"The rollup's target, if the table has several."`
 	policyChange
 }
 
 func (p *policyName) order(ctx context.Context, s *session, method rpc[api.PolicyRequest, api.OrderResponse], done string) error {
-	request := &api.PolicyRequest{Id: p.id(), Kind: p.Kind, Table: p.Table, IfIndex: p.IfIndex}
-	return order(ctx, s, &p.retriable, method, request, fmt.Sprintf("%s the %s of %s", done, p.Kind, p.Table))
+	request := &api.PolicyRequest{Id: p.id(), Kind: p.Kind, Table: p.Table, Into: p.Into, IfIndex: p.IfIndex}
+	done = fmt.Sprintf("%s the %s of %s", done, p.Kind, p.Table)
+	if p.Into != "" {
+		done += " into " + p.Into
+	}
+	return order(ctx, s, &p.retriable, method, request, done)
 }
 
 type (
@@ -107,25 +131,49 @@ func (c *policyList) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	return s.show(listed, func() { printPolicies(s.Out, listed.Policies) })
+	return s.show(listed, func() {
+		printPolicies(s.Out, listed.Policies)
+		for _, stripe := range listed.Stripes {
+			fmt.Fprintf(s.Out, "%s is striped by %s.\n", printable(stripe.Table), printable(stripe.Tag))
+		}
+	})
 }
 
 func printPolicies(out io.Writer, policies []*api.Policy) {
-	rows := newTable(out, "POLICY", "TABLE", "RULE", "STATE", "LATE", "SET AT INDEX")
+	rows := newTable(out, "POLICY", "TABLE", "RULE", "STATE", "LATE", "SET AT INDEX", "WHOLE UNTIL")
 	for _, p := range policies {
-		rule, state := "keep "+formatDuration(p.Keep.AsDuration()), "active"
-		if p.Into != "" {
-			rule = fmt.Sprintf("every %s into %s, %s after", formatDuration(p.Window.AsDuration()), p.Into, formatDuration(p.Delay.AsDuration()))
+		var whole any = ""
+		if p.WholeUntil != nil {
+			whole = p.WholeUntil.AsTime()
 		}
-		if p.Paused {
-			state = "paused"
-		}
-		if p.UncountedFiles > 0 {
-			state += fmt.Sprintf("; files in frozen windows, not counted: %d", p.UncountedFiles)
-		}
-		rows.row(p.Kind, p.Table, rule, state, roughly(p.Late.AsDuration()), p.Index)
+		rows.row(p.Kind, p.Table, describeRule(p), describeState(p), roughly(p.Late.AsDuration()), p.Index, whole)
 	}
 	rows.flush()
+}
+
+func describeRule(p *api.Policy) string {
+	if p.Into == "" {
+		return "keep " + formatDuration(p.Keep.AsDuration())
+	}
+	rule := fmt.Sprintf("every %s into %s, %s after", formatDuration(p.Window.AsDuration()), p.Into, formatDuration(p.Delay.AsDuration()))
+	if p.From != nil {
+		rule += ", from " + formatCell(p.From.AsTime())
+	}
+	return rule
+}
+
+func describeState(p *api.Policy) string {
+	state := "active"
+	if p.Paused {
+		state = "paused"
+	}
+	if p.HeldBackBy != "" {
+		state += "; waits for " + p.HeldBackBy
+	}
+	if p.UncountedFiles > 0 {
+		state += fmt.Sprintf("; files in frozen windows, not counted: %d", p.UncountedFiles)
+	}
+	return state
 }
 
 type policyRuns struct {
@@ -139,9 +187,9 @@ func (c *policyRuns) Run(ctx context.Context, s *session) error {
 		return err
 	}
 	return s.show(landed, func() {
-		runs := newTable(s.Out, "INDEX", "KIND", "TABLE", "WINDOW", "INPUT INDEX", "FILES", "SIZE", "TERM", "NODE")
+		runs := newTable(s.Out, "INDEX", "KIND", "TABLE", "INTO", "WINDOW", "INPUT INDEX", "FILES", "SIZE", "TERM", "NODE")
 		for _, r := range landed.Runs {
-			runs.row(r.Index, r.Kind, r.Table, r.WindowStart.AsTime(), r.InputIndex, r.Files, formatBytes(r.Bytes), r.Term, r.Node)
+			runs.row(r.Index, r.Kind, r.Table, r.Into, r.WindowStart.AsTime(), r.InputIndex, r.Files, formatBytes(r.Bytes), r.Term, r.Node)
 		}
 		runs.flush()
 	})

@@ -2,7 +2,10 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -19,52 +22,98 @@ const (
 	largeShare = 10 // one row or byte in this many of its table
 )
 
-// beforeOrder returns a view that holds all saved changes, unless no state could accept the order.
-func (s maintenanceService) beforeOrder(ctx context.Context, order *logpb.Order) (*state.View, error) {
-	if err := jobs.ValidateOrder(order); err != nil {
-		return nil, err
-	}
-	view, _, err := s.node.Read(ctx, model.Freshness{Linearizable: true})
-	return view, err
-}
+// maxSearches bounds the tables that one dry run reads at once.
+const maxSearches = 8
 
 func (s maintenanceService) rehearseRetention(ctx context.Context, order *logpb.Order) (*api.Impact, error) {
 	view, err := s.beforeOrder(ctx, order)
 	if err != nil {
 		return nil, err
 	}
-	cutoff := jobs.Cutoff(order.GetSet(), time.Now().UnixNano())
-	impact, err := measure(ctx, view, order.Table, func(f *model.File) (touched, whole bool) { return f.Span.Min < cutoff, f.Span.Max < cutoff })
-	if old := view.Jobs().Table(order.Table).Retention; err == nil && old != nil && old.Keep <= order.GetSet().Keep {
+	table := view.Jobs().Table(order.Table)
+	past := view.Jobs().Past(table, order.GetSet(), time.Now().UnixNano())
+	impact, err := measure(ctx, view, order.Table, func(f *model.File) (touched, whole bool) { return past.Overlaps(f.Span), past.Covers(f.Span) })
+	if err == nil && table.Retention != nil && table.Retention.Keep <= order.GetSet().Keep {
 		impact.Large = false // it takes nothing that the present policy would not
 	}
 	return impact, err
 }
 
-func (s maintenanceService) rehearseDelete(ctx context.Context, order *logpb.Order) (*api.DeleteResponse, error) {
-	view, err := s.beforeOrder(ctx, order)
-	if err != nil {
+// rehearseDelete measures the table first, and then each rollup that the delete reaches.
+func (s maintenanceService) rehearseDelete(ctx context.Context, view *state.View, d *logpb.RowDelete, reaches []jobs.Reach) ([]*api.Impact, error) {
+	impacts := make([]*api.Impact, len(reaches))
+	var measuring errgroup.Group
+	measuring.SetLimit(maxSearches)
+	for i, reach := range reaches {
+		measuring.Go(func() (err error) {
+			if impacts[i], err = measureReach(ctx, view, reach); err == nil {
+				impacts[i].Match = s.search(ctx, view, reach, jobs.Preview(d).Tags, impacts[i].Files)
+			}
+			return err
+		})
+	}
+	if err := measuring.Wait(); err != nil {
 		return nil, err
 	}
-	impact, err := s.measureDelete(ctx, view, order.Table, jobs.Preview(order.GetDelete()))
-	return &api.DeleteResponse{Impact: impact}, err
+	for _, rollup := range impacts[1:] {
+		// A rollup has few files, so the least delete touches much of it.
+		if rollup.Match.GetComplete() {
+			rollup.Large = isMuch(rollup.Match.Rows, rollup.TableRows)
+		}
+		impacts[0].Large = impacts[0].Large || rollup.Large
+	}
+	return impacts, nil
 }
 
-func (s maintenanceService) measureDelete(ctx context.Context, view *state.View, table string, d jobs.PendingDelete) (*api.Impact, error) {
-	impact, err := measure(ctx, view, table, func(f *model.File) (touched, whole bool) { return d.Touches(f), d.Covers(f) })
-	if err != nil {
-		return nil, err
+// search looks for rows with the tags in the files that an order affects, of which there are so many.
+func (s maintenanceService) search(ctx context.Context, view *state.View, reach jobs.Reach, tags map[string]string, files uint64) *api.Match {
+	if files == 0 {
+		return &api.Match{Complete: true}
 	}
-	found := s.node.Match(ctx, view.Files(model.Selection{Table: table, Shard: d.Record.Shard, Span: d.Span}), d.Delete)
-	if complete := found.Searched == impact.Files; complete || found.Searched > 0 {
-		impact.Match = &api.Match{Rows: found.Rows, Complete: complete, Fields: found.Fields}
+	spans := slices.Clone(reach.Remade)
+	if reach.Hidden != nil {
+		spans = append(spans, jobs.SpanOf(reach.Hidden))
 	}
-	return impact, nil
+	d, affects := model.Delete{Span: spans[0], Tags: tags}, affectedBy(reach)
+	for _, span := range spans {
+		d.Span = jobs.Hull(d.Span, span)
+	}
+	found := s.node.Match(ctx, func(yield func(model.File) bool) {
+		for file := range view.Files(model.Selection{Table: reach.Table, Span: d.Span}) {
+			if touched, _ := affects(&file); touched && !yield(file) {
+				return
+			}
+		}
+	}, d)
+	if found.Searched == 0 {
+		return nil
+	}
+	return &api.Match{Rows: found.Rows, Complete: found.Searched == files, Fields: found.Fields}
+}
+
+// effect says whether a change takes rows of a file, and whether it takes them all.
+type effect func(*model.File) (touched, whole bool)
+
+func affectedBy(reach jobs.Reach) effect {
+	var hidden *jobs.PendingDelete
+	if reach.Hidden != nil {
+		hidden = new(jobs.Preview(reach.Hidden))
+	}
+	return func(f *model.File) (touched, whole bool) {
+		if hidden != nil && hidden.Touches(f) {
+			return true, hidden.Covers(f)
+		}
+		return slices.ContainsFunc(reach.Remade, f.Span.Overlaps), slices.ContainsFunc(reach.Remade, func(s model.Span) bool { return s.Covers(f.Span) })
+	}
+}
+
+func measureReach(ctx context.Context, view *state.View, reach jobs.Reach) (*api.Impact, error) {
+	return measure(ctx, view, reach.Table, affectedBy(reach))
 }
 
 // measure goes through every file of a table. One that is touched in part counts whole, since the part may
 // hold nearly all of its rows.
-func measure(ctx context.Context, view *state.View, table string, affects func(*model.File) (touched, whole bool)) (*api.Impact, error) {
+func measure(ctx context.Context, view *state.View, table string, affects effect) (*api.Impact, error) {
 	i := &api.Impact{Table: table}
 	for file := range view.Catalog().Files(catalog.Query{Selection: model.Selection{Table: table, Span: model.AllTime()}}) {
 		if ctx.Err() != nil {
@@ -84,7 +133,8 @@ func measure(ctx context.Context, view *state.View, table string, affects func(*
 
 // isLarge goes by the share of files only for a table that states no sizes.
 func isLarge(i *api.Impact) bool {
-	much := func(part, all uint64) bool { return part > all/largeShare }
-	return i.Files > largeFiles || i.Bytes > largeBytes || much(i.Rows, i.TableRows) || much(i.Bytes, i.TableBytes) ||
-		i.TableRows == 0 && i.TableBytes == 0 && much(i.Files, i.TableFiles)
+	return i.Files > largeFiles || i.Bytes > largeBytes || isMuch(i.Rows, i.TableRows) || isMuch(i.Bytes, i.TableBytes) ||
+		i.TableRows == 0 && i.TableBytes == 0 && isMuch(i.Files, i.TableFiles)
 }
+
+func isMuch(part, all uint64) bool { return part > all/largeShare }

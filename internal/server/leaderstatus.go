@@ -2,42 +2,24 @@ package server
 
 import (
 	"context"
-	"net/http"
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/cluster/identity"
-	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	leaderStatusTimeout = 300 * time.Millisecond
-	// leaderStatusLifetime bounds what one node can cost the leader, however often it is asked.
-	leaderStatusLifetime = 250 * time.Millisecond
-)
+// leaderStatusLifetime bounds what one node can cost the leader, however often it is asked.
+const leaderStatusLifetime = 250 * time.Millisecond
 
 // leaderStatus gives a learner the leader's news of the other learners, which no feed carries. It
 // asks only when someone looks, so an unwatched fleet costs the leader nothing.
 type leaderStatus struct {
-	client *http.Client
-	scheme string
+	writers writers
 
 	mu      sync.Mutex // held while asking
 	answer  *api.GetStatusResponse
 	askedAt time.Time
-}
-
-func newLeaderStatus(credentials *identity.Credentials) *leaderStatus {
-	transport := &http.Transport{IdleConnTimeout: 10 * time.Second, TLSHandshakeTimeout: headerTimeout}
-	l := &leaderStatus{client: &http.Client{Transport: transport, Timeout: leaderStatusTimeout}, scheme: "http://"}
-	if credentials != nil {
-		transport.TLSClientConfig, l.scheme = credentials.ClientTLS(), "https://"
-	}
-	return l
 }
 
 // complete adds the leader's news to a learner's status, if the leader answers in time.
@@ -76,9 +58,7 @@ func (l *leaderStatus) ask(status *api.GetStatusResponse) *api.GetStatusResponse
 		if m.Name != status.Leader || !m.Voter {
 			continue
 		}
-		request := connect.NewRequest(&api.GetStatusRequest{})
-		request.Header().Set(rpc.FromHeader, status.Name)
-		res, err := api.NewClusterServiceClient(l.client, l.scheme+m.Address).GetStatus(context.Background(), request)
+		res, err := api.NewClusterServiceClient(l.writers.client, l.writers.scheme+m.Address).GetStatus(context.Background(), requestFrom(status.Name, &api.GetStatusRequest{}))
 		if err == nil && res.Msg.Cluster == status.Cluster && res.Msg.Name == m.Name {
 			l.answer = res.Msg
 		}

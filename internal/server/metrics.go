@@ -109,9 +109,15 @@ func (e exporter) members(status *api.GetStatusResponse) {
 }
 
 func (e exporter) maintenance(status *api.GetStatusResponse) {
+	type policies struct{ kind, table string }
+	late, paused := map[policies]float64{}, map[policies]bool{}
 	for _, p := range status.Policies {
-		e.gauge("maintenance_late_seconds", "How long a policy's oldest due work has waited.", p.Late.AsDuration().Seconds(), "kind", p.Kind, "table", p.Table)
-		e.gauge("policy_paused", "Whether a policy is paused.", one(p.Paused), "kind", p.Kind, "table", p.Table)
+		these := policies{p.Kind, p.Table}
+		late[these], paused[these] = max(late[these], p.Late.AsDuration().Seconds()), paused[these] || p.Paused
+	}
+	for p, seconds := range late {
+		e.gauge("maintenance_late_seconds", "How long the oldest due work of a table's retention or rollups has waited.", seconds, "kind", p.kind, "table", p.table)
+		e.gauge("policy_paused", "Whether a table's retention, or one of its rollups, is paused.", one(paused[p]), "kind", p.kind, "table", p.table)
 	}
 	work, count := status.Work, map[string]float64{}
 	for _, job := range work.GetJobs() {

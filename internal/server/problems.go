@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -139,11 +140,7 @@ func (p *problems) inMaintenance(status *api.GetStatusResponse) {
 	}
 	for _, policy := range status.Policies {
 		if late := policy.Late.AsDuration(); late > maxLateness {
-			paused := ""
-			if policy.Paused {
-				paused = " It is paused."
-			}
-			p.add(policyLate, "The %s of %q is %v late.%s", policy.Kind, policy.Table, late.Round(time.Second), paused)
+			p.add(policyLate, "%s", describeLate(policy))
 		}
 	}
 	for _, job := range work.GetJobs() {
@@ -151,8 +148,9 @@ func (p *problems) inMaintenance(status *api.GetStatusResponse) {
 			p.add(jobParked, "Job %s, a %s of %q, is parked after %d attempts: %s", job.Id, job.Kind, job.Table, job.Attempts, job.StuckOn)
 		}
 		// A delete has no policy to be late, and one that is never attempted is never parked.
-		if age := status.Time.AsTime().Sub(job.Since.AsTime()); job.State == "pending" && job.StuckOn == "" && age > maxDeleteAge {
-			p.add(deleteLate, "Delete %s of %q has been pending for %v. Its rows are hidden, and still in the bucket.", job.Id, job.Table, age.Round(time.Second))
+		if age := status.Time.AsTime().Sub(job.Since.AsTime()); job.State == "pending" && age > maxDeleteAge {
+			p.add(deleteLate, "Delete %s of %q has been pending for %v, so its rows are still in the bucket. It waits for %s.",
+				job.Id, job.Table, age.Round(time.Second), cmp.Or(job.StuckOn, "the leader"))
 		}
 	}
 	if late := work.GetCollectionLate().AsDuration(); late > maxCollectionLag {
@@ -164,6 +162,21 @@ func (p *problems) inMaintenance(status *api.GetStatusResponse) {
 	if lag := work.GetClockBehind().AsDuration(); lag > maxClockLag {
 		p.add(clockBehind, "Retention and deletion run %v behind the writers' clocks. If those clocks are right, confirm them.", lag.Round(time.Second))
 	}
+}
+
+func describeLate(policy *api.Policy) string {
+	text := fmt.Sprintf("The %s of %q", policy.Kind, policy.Table)
+	if policy.Into != "" {
+		text += fmt.Sprintf(" into %q", policy.Into)
+	}
+	text += fmt.Sprintf(" is %v late.", policy.Late.AsDuration().Round(time.Second))
+	if policy.Paused {
+		text += " It is paused."
+	}
+	if policy.HeldBackBy != "" {
+		text += fmt.Sprintf(" It waits for the rollup into %q.", policy.HeldBackBy)
+	}
+	return text
 }
 
 func (s *Server) credentialProblems(now time.Time) (found problems) {

@@ -44,6 +44,7 @@ type Server struct {
 	mux      *http.ServeMux
 	services []string // for reflection
 	listings listings
+	writers  writers
 	leader   *leaderStatus
 
 	inFlight          atomic.Int64
@@ -55,9 +56,10 @@ type Server struct {
 
 // New returns a server with Keelson's own routes.
 func New(cfg Config) *Server {
+	writers := newWriters(cfg.Credentials)
 	s := &Server{
 		version: cfg.Version, node: cfg.Node, relay: cfg.Relay,
-		credentials: cfg.Credentials, logger: cfg.Logger, leader: newLeaderStatus(cfg.Credentials),
+		credentials: cfg.Credentials, logger: cfg.Logger, writers: writers, leader: &leaderStatus{writers: writers},
 		mux: http.NewServeMux(), listings: listings{open: map[string]*openListing{}},
 		requests: budget{limit: maxHeldBytes, small: smallBodyBytes},
 		replies:  budget{limit: maxReplyMemory, small: smallReplyBytes * memoryPerByte},

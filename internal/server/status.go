@@ -39,7 +39,7 @@ func (s *Server) status() *api.GetStatusResponse {
 			status.ClusterTime = timestamppb.New(time.Unix(0, view.Clock().Wall))
 		}
 		status.Members, status.Terms = membersOf(r, news.Reports()), termsOf(r.Terms)
-		status.Policies, status.Work = policiesOf(view, "", now), jobsOf(view, "", now)
+		status.Policies, status.Work = policiesOf(view, view.Jobs().SortedTables(), now), jobsOf(view, "", now)
 		status.Runs = runsOf(view, &api.ListRunsRequest{Latest: statusRuns})
 	}
 	return status

@@ -17,14 +17,6 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-var policyKinds = []jobs.Kind{jobs.Retention, jobs.Rollup}
-
-func (s maintenanceService) ListPolicies(ctx context.Context, req *connect.Request[api.ListPoliciesRequest]) (*connect.Response[api.ListPoliciesResponse], error) {
-	return list(ctx, s.Server, func(view *state.View, read *api.Read) *api.ListPoliciesResponse {
-		return &api.ListPoliciesResponse{Policies: policiesOf(view, req.Msg.Table, time.Now()), Read: read}
-	})
-}
-
 func (s maintenanceService) ListJobs(ctx context.Context, req *connect.Request[api.ListJobsRequest]) (*connect.Response[api.ListJobsResponse], error) {
 	return list(ctx, s.Server, func(view *state.View, read *api.Read) *api.ListJobsResponse {
 		res := jobsOf(view, req.Msg.Table, time.Now())
@@ -69,26 +61,6 @@ func list[T any](ctx context.Context, s *Server, build func(*state.View, *api.Re
 // wanted reports whether a table passes a filter, which is empty for all.
 func wanted(filter, table string) bool { return filter == "" || filter == table }
 
-func policiesOf(view *state.View, table string, now time.Time) (policies []*api.Policy) {
-	for t := range view.Jobs().Tables() {
-		for _, kind := range policyKinds {
-			p := t.Policy(kind)
-			if p == nil || !wanted(table, t.Name) {
-				continue
-			}
-			policy := &api.Policy{Kind: jobs.KindName(kind), Table: t.Name, Into: p.Into, Paused: p.Paused, Index: p.Index, Late: durationpb.New(view.Jobs().Late(t, kind, view, now))}
-			if kind == jobs.Retention {
-				policy.Keep = durationpb.New(time.Duration(p.Keep))
-			} else {
-				policy.Window, policy.Delay = durationpb.New(time.Duration(p.Window)), durationpb.New(time.Duration(p.Delay))
-				policy.UncountedFiles = t.Uncounted
-			}
-			policies = append(policies, policy)
-		}
-	}
-	return policies
-}
-
 func jobsOf(view *state.View, table string, now time.Time) *api.ListJobsResponse {
 	work, clock := view.Jobs(), view.Clock()
 	res := &api.ListJobsResponse{
@@ -107,21 +79,13 @@ func jobsOf(view *state.View, table string, now time.Time) *api.ListJobsResponse
 	for _, job := range work.Open() {
 		res.Jobs = append(res.Jobs, jobOf(job, "open"))
 	}
-	for t := range work.Tables() {
-		for _, d := range t.Deletes {
-			job := jobOf(&logpb.Job{Id: d.Record.Id, Kind: jobs.Delete, Table: t.Name, MinTime: d.Span.Min, MaxTime: d.Span.Max, At: d.Record.At}, "pending")
-			if d.Record.Foreign > 0 {
-				job.StuckOn = fmt.Sprintf("files that this database cannot rewrite: %d", d.Record.Foreign)
-			}
-			res.Jobs = append(res.Jobs, job)
-		}
-	}
-	res.Jobs = slices.DeleteFunc(res.Jobs, func(job *api.Job) bool { return !wanted(table, job.Table) })
+	res.Jobs = append(res.Jobs, pendingDeletes(work)...)
+	res.Jobs = slices.DeleteFunc(res.Jobs, func(job *api.Job) bool { return !wanted(table, job.Table) && job.Into != table })
 	return res
 }
 
 func jobOf(job *logpb.Job, state string) *api.Job {
-	out := &api.Job{Id: model.ID(job.Id).String(), Kind: jobs.KindName(job.Kind), Table: job.Table, State: state, Node: job.Node, Term: job.Term, Since: api.TimeOf(job.At)}
+	out := &api.Job{Id: model.ID(job.Id).String(), Kind: jobs.KindName(job.Kind), Table: job.Table, Into: job.Into, State: state, Node: job.Node, Term: job.Term, Since: api.TimeOf(job.At)}
 	if job.Table != "" {
 		out.MinTime, out.MaxTime = api.TimeOf(job.MinTime), api.TimeOf(job.MaxTime)
 	}
@@ -137,6 +101,7 @@ func runsOf(view *state.View, req *api.ListRunsRequest) (runs []*api.Run) {
 			runs = append(runs, &api.Run{
 				Kind: jobs.KindName(r.Kind), Table: r.Table, WindowStart: api.TimeOf(r.MinTime), WindowEnd: api.TimeOf(r.MaxTime), InputIndex: r.InputIndex,
 				Term: r.Term, Node: r.Node, Index: r.Index, Landed: api.TimeOf(r.At), Files: r.Files, Bytes: r.Bytes,
+				Into: r.Into, Striping: api.StripingOf(jobs.StripingOf(r)), Rows: r.Rows,
 			})
 		}
 	}
@@ -148,17 +113,23 @@ func describeOrder(order *logpb.Order) string {
 	switch action := order.Action.(type) {
 	case *logpb.Order_Set:
 		if p := action.Set; p.Kind == jobs.Rollup {
-			return fmt.Sprintf("set rollup: into %q, window %s, delay %s", p.Into, time.Duration(p.Window), time.Duration(p.Delay))
+			return describeRollup(p)
 		}
 		return fmt.Sprintf("set retention: keep %s", time.Duration(action.Set.Keep))
 	case *logpb.Order_Clear:
-		return "clear " + jobs.KindName(action.Clear)
+		return "clear " + namePolicy(action.Clear, order.Into)
 	case *logpb.Order_Pause:
-		return "pause " + jobs.KindName(action.Pause)
+		return "pause " + namePolicy(action.Pause, order.Into)
 	case *logpb.Order_Resume:
-		return "resume " + jobs.KindName(action.Resume)
+		return "resume " + namePolicy(action.Resume, order.Into)
+	case *logpb.Order_StripeTag:
+		return fmt.Sprintf("stripe by %q", action.StripeTag)
 	case *logpb.Order_Delete:
-		return describeDelete(action.Delete)
+		return "delete: " + describeDelete(action.Delete)
+	case *logpb.Order_Reopen:
+		return "reopen: " + describeSpan(jobs.SpanOf(action.Reopen))
+	case *logpb.Order_Drop:
+		return "drop the table"
 	case *logpb.Order_ConfirmClock:
 		return "confirm the clock: " + jobs.FormatTime(action.ConfirmClock)
 	case *logpb.Order_Retry:
@@ -170,13 +141,37 @@ func describeOrder(order *logpb.Order) string {
 	return "release the sweep"
 }
 
+func describeRollup(p *logpb.Policy) string {
+	text := fmt.Sprintf("set rollup: into %q, window %s, delay %s", p.Into, time.Duration(p.Window), time.Duration(p.Delay))
+	if p.From != nil {
+		text += ", from " + jobs.FormatTime(*p.From)
+	}
+	return text
+}
+
+func namePolicy(kind jobs.Kind, into string) string {
+	if into == "" {
+		return jobs.KindName(kind)
+	}
+	return fmt.Sprintf("%s into %q", jobs.KindName(kind), into)
+}
+
+func describeSpan(span model.Span) string {
+	return fmt.Sprintf("from %s to %s", jobs.FormatTime(span.Min), jobs.FormatTime(span.Max))
+}
+
 func describeDelete(d *logpb.RowDelete) string {
-	terms := []string{fmt.Sprintf("delete: from %s to %s", jobs.FormatTime(d.MinTime), jobs.FormatTime(d.MaxTime))}
+	terms := []string{describeSpan(jobs.SpanOf(d))}
 	if d.Shard != nil {
 		terms = append(terms, fmt.Sprintf("shard %q", *d.Shard))
 	}
 	for _, tag := range d.Tags {
 		terms = append(terms, fmt.Sprintf("%q=%q", tag.Name, tag.Value))
+	}
+	for name, cut := range cuts {
+		if name != "" && cut == d.Cut {
+			terms = append(terms, name+" cut windows")
+		}
 	}
 	return strings.Join(terms, ", ")
 }

@@ -23,6 +23,25 @@ const (
 // executor the node reads no file, so there is none that it could fail to read.
 func (s *Service) SetExecutor(executor model.Executor) { s.executor = executor }
 
+// KeepsTags reports whether the node's executor vouches that a rollup's rows carry the tags of what they count.
+func (s *Service) KeepsTags() bool {
+	return s.executor != nil && model.StreamerOf(s.executor).Abilities().KeepsTags
+}
+
+// CanRead reports whether the node's executor owns a file of a selection, or may own those to come.
+func (s *Service) CanRead(view *state.View, selection model.Selection) bool {
+	if s.executor == nil {
+		return false
+	}
+	sampled := 0
+	for file := range view.Files(selection) {
+		if sampled++; s.executor.Owns(file) || sampled > sampledFiles {
+			return true
+		}
+	}
+	return sampled == 0
+}
+
 // Ingest is Commit for a caller that has only the ingest right. Such a caller cannot take a file back,
 // so it may add none that would fail the table's queries or hold up its maintenance.
 func (s *Service) Ingest(ctx context.Context, change model.Change) (model.Position, error) {

@@ -14,9 +14,10 @@ const policyStaleness = 10 * time.Second
 // Policy returns what a write to the table must respect, by the node's own copy of the state.
 func (s *Service) Policy(table string) model.Policy {
 	view, read := s.replica.Read(time.Now())
-	policy := model.Policy{Cutoff: math.MinInt64, Stale: read.Staleness > policyStaleness}
+	policy := model.Policy{Cutoff: math.MinInt64}
 	if view != nil {
-		policy.Cutoff, policy.Window = view.Jobs().Bounds(table, jobs.Clock(view.Clock()))
+		policy = view.Jobs().Policy(table, view, jobs.Clock(view.Clock()))
 	}
+	policy.Stale = read.Staleness > policyStaleness
 	return policy
 }

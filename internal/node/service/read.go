@@ -49,7 +49,7 @@ func (s *Service) Read(ctx context.Context, fresh model.Freshness) (*state.View,
 	}
 }
 
-// Select is Read for a selection, which it checks first.
+// Select is Read for a selection, which it checks first. The label of a rollup's table says how whole it is.
 func (s *Service) Select(ctx context.Context, selection model.Selection, fresh model.Freshness) (*state.View, model.Read, error) {
 	if err := model.ValidateTable(selection.Table); err != nil {
 		return nil, model.Read{}, err
@@ -57,7 +57,14 @@ func (s *Service) Select(ctx context.Context, selection model.Selection, fresh m
 	if selection.Span.Min > selection.Span.Max {
 		return nil, model.Read{}, model.Refuse(model.Invalid, "the selection's span ends before it starts")
 	}
-	return s.Read(ctx, fresh)
+	view, read, err := s.Read(ctx, fresh)
+	if err != nil {
+		return nil, model.Read{}, err
+	}
+	if until, rolledUp := view.Jobs().WholeUntil(selection.Table, selection.Span, view.Clock().Wall); rolledUp {
+		read.WholeUntil = time.Unix(0, until)
+	}
+	return view, read, nil
 }
 
 func tooStale(read model.Read, fresh model.Freshness) bool {

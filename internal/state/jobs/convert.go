@@ -106,3 +106,13 @@ func (s *State) recoverCleared(t *level2Table, env Env) {
 	}
 	s.markData(r, model.AllTime(), env)
 }
+
+// FrozenRollups names the rollups that a delete does not reach below level 3.
+func (v *View) FrozenRollups(table string, span model.Span) (frozen []string) {
+	for r := range v.above(table) {
+		if span = r.align(span); v.early && (len(frozen) > 0 || r.frozen.overlaps(span)) {
+			frozen = append(frozen, r.Into)
+		}
+	}
+	return frozen
+}

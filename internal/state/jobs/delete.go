@@ -159,9 +159,9 @@ func (p *deletePlan) refuseCut(r *Tier, stuck model.Span, direct bool) error {
 	}
 	if !direct {
 		return model.Refuse(model.Precondition, "rollup %q counts rows %s, and cannot be made again there since %s. Its rows do not tell this shard or these tags from others: "+
-			"choose the cut \"keep\" to leave it as it is, and delete from it by itself", r.Into, formatSpan(stuck), why)
+			"set cutWindows (--cut-windows) to \"keep\" to leave it as it is, and delete from it by itself", r.Into, formatSpan(stuck), why)
 	}
-	return model.Refuse(model.Precondition, "the range cuts the window %s of rollup %q, which cannot be made again since %s. Give whole windows of %s, or choose the cut: "+
+	return model.Refuse(model.Precondition, "the range cuts the window %s of rollup %q, which cannot be made again since %s. Give whole windows of %s, or set cutWindows (--cut-windows): "+
 		"\"widen\" takes the matching series from all of that window, and \"keep\" leaves it as it is", formatSpan(stuck), r.Into, why, time.Duration(r.Window))
 }
 

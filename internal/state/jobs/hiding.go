@@ -26,7 +26,7 @@ type PendingDelete struct {
 }
 
 func pendingDelete(record *logpb.RowDelete) PendingDelete {
-	d := PendingDelete{model.Delete{Index: record.Index, Span: SpanOf(record), Striping: StripingOf(record)}, record}
+	d := PendingDelete{model.Delete{Index: record.Index, Span: SpanOf(record), Shard: record.Shard, Striping: StripingOf(record)}, record}
 	copy(d.ID[:], record.Id)
 	if len(record.Tags) > 0 {
 		d.Tags = make(map[string]string, len(record.Tags))
@@ -147,11 +147,12 @@ func (h *hiding) checkExpiredNamed(files []model.File) error {
 	return nil
 }
 
-// Hidden is a delete or an expiry that one entry added to a table.
+// Hidden is something by which one entry hid rows of a table: a Delete, an Output, or else the expiry of a Span.
 type Hidden struct {
-	Table string
-	// Delete is nil for an expiry.
+	Table  string
 	Delete *model.Delete
+	// Output is a file that a job added, with the deletes and expiries that came after the job read.
+	Output *model.File
 	Span   model.Span
 }
 
@@ -162,7 +163,18 @@ func (s *State) Begin() { s.hidden = nil }
 func (s *State) Hidden() []Hidden { return s.hidden }
 
 func (s *State) noteDelete(table string, d *PendingDelete) {
-	s.hidden = append(s.hidden, Hidden{table, new(d.Delete), d.Span})
+	s.hidden = append(s.hidden, Hidden{Table: table, Delete: new(d.Delete), Span: d.Span})
+}
+
+func (s *State) noteOutputs(outputs []model.File) {
+	for _, f := range outputs {
+		if f.AsOf == 0 {
+			continue
+		}
+		if s.Table(f.Table).Annotate(&f); len(f.PendingDeletes)+len(f.Expired) > 0 {
+			s.hidden = append(s.hidden, Hidden{Table: f.Table, Output: new(f), Span: f.Span})
+		}
+	}
 }
 
 func (s *State) noteExpiry(table string, span model.Span) {

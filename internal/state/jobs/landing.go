@@ -68,6 +68,7 @@ func (s *State) swap(add, remove []model.File, env Env) error {
 	if len(add)+len(remove) > 0 {
 		env.Catalog.Swap(add, remove)
 		s.changedFiles(add, remove, env)
+		s.noteOutputs(add)
 	}
 	return nil
 }

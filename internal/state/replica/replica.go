@@ -69,9 +69,9 @@ func (r *Replica) Apply(entries []state.Entry) []state.Outcome {
 			}
 			return outcomes
 		}
-		if edits := r.state.Edits(); len(edits) > 0 {
+		if edits, hidden := r.state.Edits(), r.state.Hidden(); len(edits)+len(hidden) > 0 {
 			r.mu.Lock()
-			r.history.add(e.Index, edits)
+			r.history.add(e.Index, edits, hidden)
 			r.mu.Unlock()
 		}
 	}

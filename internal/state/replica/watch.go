@@ -1,17 +1,12 @@
 package replica
 
 import (
-	"encoding/binary"
-	"sort"
+	"slices"
 
-	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
-	// historyBytes holds about 300,000 one-file changes.
-	historyBytes = 32 << 20
-	chunkBytes   = 32 << 10
 	// watchBatch is the number of files after which Watch returns no further event.
 	watchBatch = 4096
 	// bytesPerFile is about what a file gains when it is unpacked.
@@ -19,7 +14,7 @@ const (
 )
 
 // Watch returns the changes to a table in the entries behind afterIndex, up to and including
-// through. They are in order and have no gap, and include the work of maintenance. To follow a
+// through. They are in order and have no gap, and include deletes, expiries and the work of maintenance. To follow a
 // table, take Changed, call Watch, and wait only if through has not moved.
 //
 // If the history no longer reaches back to afterIndex, the error is an OutOfRange refusal.
@@ -42,67 +37,51 @@ func (r *Replica) WatchWithin(table string, afterIndex uint64, hasRoom func(byte
 	}
 	through = max(afterIndex, view.Position().Index)
 	files := 0
-	for _, c := range chunks {
-		for data := c.data; len(data) > 0; {
-			var index uint64
-			var edits catalog.Edits
-			if index, edits, data = cutEntry(data); index <= afterIndex {
-				continue
-			}
-			if index > through || files >= watchBatch {
-				return events, min(through, index-1), nil
-			}
-			count, bytes := edits.Size(table)
-			if count == 0 {
-				continue
-			}
-			if !hasRoom(bytes + count*bytesPerFile) {
-				return events, index - 1, nil
-			}
-			add, remove := edits.Of(table)
-			events, files = append(events, model.Event{Index: index, Add: add, Remove: remove}), files+count
+	for e := range entriesOf(chunks) {
+		if e.index <= afterIndex {
+			continue
 		}
+		if e.index > through || files >= watchBatch {
+			return events, min(through, e.index-1), nil
+		}
+		count, bytes := e.size(table)
+		if count == 0 {
+			continue
+		}
+		if !hasRoom(bytes) {
+			return events, e.index - 1, nil
+		}
+		events, files = append(events, e.event(table)), files+count
 	}
 	return events, through, nil
 }
 
-// history holds the edits of every entry behind floor. It can be ahead of the published view.
-type history struct {
-	floor  uint64
-	chunks []chunk
-	bytes  int
-}
-
-// chunk holds whole entries: each is an index, a length and the edits. Its data only grows.
-type chunk struct {
-	last uint64 // the index of its newest entry
-	data []byte
-}
-
-const entryHeader = 8 + 4
-
-func (h *history) add(index uint64, edits catalog.Edits) {
-	size := entryHeader + len(edits)
-	if n := len(h.chunks); n == 0 || len(h.chunks[n-1].data)+size > cap(h.chunks[n-1].data) {
-		for h.bytes > historyBytes {
-			h.floor, h.bytes = h.chunks[0].last, h.bytes-cap(h.chunks[0].data)
-			h.chunks[0], h.chunks = chunk{}, h.chunks[1:]
+// size counts an entry's changes to a table, and says about how many bytes they take in a message.
+func (e entry) size(table string) (count, bytes int) {
+	count, bytes = e.edits.Size(table)
+	bytes += count * bytesPerFile
+	for _, note := range e.notes {
+		if note.Table == table {
+			count, bytes = count+1, bytes+bytesOf(note.Hidden)
 		}
-		h.chunks = append(h.chunks, chunk{data: make([]byte, 0, max(size, chunkBytes))})
-		h.bytes += max(size, chunkBytes)
 	}
-	c := &h.chunks[len(h.chunks)-1]
-	c.last, c.data = index, binary.LittleEndian.AppendUint64(c.data, index)
-	c.data = append(binary.LittleEndian.AppendUint32(c.data, uint32(len(edits))), edits...)
+	return count, bytes
 }
 
-func cutEntry(data []byte) (index uint64, edits catalog.Edits, rest []byte) {
-	end := entryHeader + int(binary.LittleEndian.Uint32(data[8:]))
-	return binary.LittleEndian.Uint64(data), data[entryHeader:end], data[end:]
-}
-
-// after returns a copy of the chunks that hold entries behind index.
-func (h *history) after(index uint64) []chunk {
-	first := sort.Search(len(h.chunks), func(i int) bool { return h.chunks[i].last > index })
-	return append([]chunk(nil), h.chunks[first:]...)
+func (e entry) event(table string) model.Event {
+	event := model.Event{Index: e.index}
+	event.Add, event.Remove = e.edits.Of(table)
+	for _, note := range e.notes {
+		switch {
+		case note.Table != table:
+		case note.Delete != nil:
+			event.Deletes = append(event.Deletes, *note.Delete)
+		case note.Output != nil:
+			added := &event.Add[slices.IndexFunc(event.Add, func(f model.File) bool { return f.ID == note.Output.ID })]
+			added.PendingDeletes, added.Expired = slices.Clone(note.Output.PendingDeletes), slices.Clone(note.Output.Expired)
+		default:
+			event.Expired = append(event.Expired, note.Span)
+		}
+	}
+	return event
 }

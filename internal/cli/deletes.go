@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/machine"
+)
+
+const deletePollInterval = 200 * time.Millisecond
+
+type jobDeletes struct {
+	Index uint64 `arg:"" optional:"" help:"Only the delete that was saved at this index."`
+	anyTable
+}
+
+func (c *jobDeletes) Run(ctx context.Context, s *session) error {
+	listed, err := call(ctx, s, s.Maintenance.ListDeletes, &api.ListDeletesRequest{Table: c.Table, Index: c.Index})
+	if err != nil {
+		return err
+	}
+	return s.show(listed, func() {
+		if c.Index != 0 {
+			printDeletion(s.Out, listed.Deletes[0])
+			return
+		}
+		rows := newTable(s.Out, "INDEX", "TABLE", "STATE", "ROWS REMOVED", "SELECTS", "WAITS FOR")
+		for _, d := range listed.Deletes {
+			rows.row(d.Index, d.Table, d.State, d.Tables[0].Rows, d.Selects, d.WaitsFor)
+		}
+		rows.flush()
+	})
+}
+
+func awaitDelete(ctx context.Context, s *session, index uint64) error {
+	for told := ""; ; {
+		listed, err := call(ctx, s, s.Maintenance.ListDeletes, &api.ListDeletesRequest{Index: index})
+		if err != nil {
+			return fmt.Errorf("the delete is saved, but its progress is unknown: %w", err)
+		}
+		d := listed.Deletes[0]
+		if d.Finished != nil {
+			return s.show(d, func() { printDeletion(s.Out, d) })
+		}
+		if d.WaitsFor != told {
+			told = d.WaitsFor
+			fmt.Fprintf(s.Err, "It waits for %s.\n", printable(told))
+		}
+		machine.Sleep(ctx, deletePollInterval)
+	}
+}
+
+func printDeletion(out io.Writer, d *api.Deletion) {
+	fmt.Fprintf(out, "The delete at index %d, %s, is %s.\n", d.Index, printable(d.Selects), d.State)
+	for _, t := range d.Tables {
+		fmt.Fprintf(out, "It has removed %s from %s.\n", count(t.Rows, "row"), printable(t.Table))
+		if t.Kept {
+			fmt.Fprintf(out, "Windows of %s that it cut were kept, and still count deleted rows.\n", printable(t.Table))
+		}
+	}
+	if d.WaitsFor == "" {
+		fmt.Fprintln(out, "No object in the bucket holds its rows.")
+	} else {
+		fmt.Fprintf(out, "Objects in the bucket may still hold its rows: it waits for %s.\n", printable(d.WaitsFor))
+	}
+}

@@ -1,0 +1,182 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The orders that take rows away on purpose: a delete, a reopen and a drop.
+
+var cuts = map[string]logpb.RowDelete_Cut{"": logpb.RowDelete_CUT_UNSPECIFIED, "widen": logpb.RowDelete_CUT_WIDEN, "keep": logpb.RowDelete_CUT_KEEP}
+
+func (s maintenanceService) Delete(ctx context.Context, req *connect.Request[api.DeleteRequest]) (*connect.Response[api.DeleteResponse], error) {
+	d, err := parseDelete(req.Msg)
+	if err != nil {
+		return nil, err
+	}
+	order := &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_Delete{Delete: d}}
+	if len(d.Tags) > 0 && !s.node.KeepsTags() {
+		view, err := s.beforeOrder(ctx, order)
+		if err != nil {
+			return nil, err
+		}
+		d.Opaque = view.Level() >= level.Three
+	}
+	if req.Msg.DryRun {
+		return respond(s.dryRunDelete(ctx, order))
+	}
+	index, view, err := s.orderAndSee(ctx, req.Msg.Id, order)
+	if err != nil {
+		return nil, err
+	}
+	res := &api.DeleteResponse{Index: index, FrozenRollups: view.Jobs().FrozenRollups(order.Table, jobs.SpanOf(d))}
+	if d.Cut == logpb.RowDelete_CUT_KEEP {
+		for _, part := range findErasure(view.Jobs(), index).GetParts() {
+			if part.Kept {
+				res.FrozenRollups = append(res.FrozenRollups, part.Table)
+			}
+		}
+	}
+	return connect.NewResponse(res), nil
+}
+
+func parseDelete(req *api.DeleteRequest) (*logpb.RowDelete, error) {
+	span, err := parseRange("a delete", req.MinTime, req.MaxTime)
+	if err != nil {
+		return nil, err
+	}
+	cut, known := cuts[strings.ToLower(req.CutWindows)]
+	if !known {
+		return nil, model.Refuse(model.Invalid, `cutWindows is %.64q; it must be "widen" or "keep", or be left out`, req.CutWindows)
+	}
+	id, err := parseIDUnless(req.DryRun, req.Id)
+	d := &logpb.RowDelete{Id: id, MinTime: span.Min, MaxTime: span.Max, Shard: req.Shard, Cut: cut}
+	for _, name := range slices.Sorted(maps.Keys(req.Tags)) {
+		d.Tags = append(d.Tags, &logpb.RowDelete_Tag{Name: name, Value: req.Tags[name]})
+	}
+	return d, err
+}
+
+// parseRange demands both ends, so that a forgotten field destroys nothing.
+func parseRange(what string, minTime, maxTime *timestamppb.Timestamp) (model.Span, error) {
+	if minTime == nil || maxTime == nil {
+		return model.Span{}, model.Refuse(model.Invalid, "%s needs both minTime and maxTime", what)
+	}
+	return api.ParseSpan(minTime, maxTime)
+}
+
+func parseIDUnless(dryRun bool, text string) (_ []byte, err error) {
+	var id model.ID
+	if !dryRun {
+		id, err = api.ParseID("id", text)
+	}
+	return id[:], err
+}
+
+func (s maintenanceService) dryRunDelete(ctx context.Context, order *logpb.Order) (*api.DeleteResponse, error) {
+	view, err := s.beforeOrder(ctx, order)
+	if err != nil {
+		return nil, err
+	}
+	d := order.GetDelete()
+	reaches, err := reachOfDelete(view, order)
+	if err != nil {
+		return nil, err
+	}
+	impacts, err := s.rehearseDelete(ctx, view, d, reaches)
+	if err != nil {
+		return nil, err
+	}
+	res := &api.DeleteResponse{Impact: impacts[0], Rollups: impacts[1:], FrozenRollups: view.Jobs().FrozenRollups(order.Table, jobs.SpanOf(d))}
+	for _, reach := range reaches {
+		if len(reach.Kept) > 0 {
+			res.FrozenRollups = append(res.FrozenRollups, reach.Table)
+		}
+	}
+	return res, nil
+}
+
+func reachOfDelete(view *state.View, order *logpb.Order) ([]jobs.Reach, error) {
+	if view.Level() >= level.Three {
+		return view.Jobs().Check(order, view, jobs.Clock(view.Clock()))
+	}
+	if order.GetDelete().Cut != logpb.RowDelete_CUT_UNSPECIFIED {
+		return nil, needLevelThree(view, "cutWindows")
+	}
+	// The earlier levels refuse nothing, and a table has one rollup, which is made again.
+	reaches := []jobs.Reach{{Table: order.Table, Hidden: order.GetDelete()}}
+	for t := view.Jobs().Table(order.Table); len(t.Targets) > 0; {
+		t = view.Jobs().Table(t.Targets[0])
+		span := jobs.SpanOf(order.GetDelete())
+		span.Min = jobs.Window(span.Min, t.Rollup.Window).Min
+		reaches = append(reaches, jobs.Reach{Table: t.Name, Remade: []model.Span{span}})
+	}
+	return reaches, nil
+}
+
+func (s maintenanceService) Reopen(ctx context.Context, req *connect.Request[api.ReopenRequest]) (*connect.Response[api.ReopenResponse], error) {
+	span, err := parseRange("a reopen", req.Msg.MinTime, req.Msg.MaxTime)
+	if err != nil {
+		return nil, err
+	}
+	order := &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_Reopen{Reopen: &logpb.Span{MinTime: span.Min, MaxTime: span.Max}}}
+	if !req.Msg.DryRun {
+		index, err := s.order(ctx, req.Msg.Id, order)
+		return respond(&api.ReopenResponse{Index: index}, err)
+	}
+	rollups, err := s.rehearse(ctx, "a reopen", order)
+	res := &api.ReopenResponse{Impact: &api.Impact{Table: order.Table}, Rollups: rollups}
+	for _, rollup := range rollups {
+		rollup.Large = rollup.Files > 0 // its rows may be all that is left of the span
+		res.Impact.Large = res.Impact.Large || rollup.Large
+	}
+	return respond(res, err)
+}
+
+func (s maintenanceService) DropTable(ctx context.Context, req *connect.Request[api.DropTableRequest]) (*connect.Response[api.DropTableResponse], error) {
+	id, err := parseIDUnless(req.Msg.DryRun, req.Msg.Id)
+	if err != nil {
+		return nil, err
+	}
+	order := &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_Drop{Drop: id}}
+	if !req.Msg.DryRun {
+		index, err := s.order(ctx, req.Msg.Id, order)
+		return respond(&api.DropTableResponse{Index: index}, err)
+	}
+	impacts, err := s.rehearse(ctx, "dropping a table", order)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&api.DropTableResponse{Impact: impacts[0]}), nil
+}
+
+// rehearse measures each table that an order of level 3 reaches.
+func (s maintenanceService) rehearse(ctx context.Context, what string, order *logpb.Order) (impacts []*api.Impact, err error) {
+	view, err := s.beforeOrder(ctx, order)
+	if err == nil {
+		err = needLevelThree(view, what)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reaches, err := view.Jobs().Check(order, view, jobs.Clock(view.Clock()))
+	for i := 0; i < len(reaches) && err == nil; i++ {
+		var impact *api.Impact
+		if impact, err = measureReach(ctx, view, reaches[i]); err == nil {
+			impacts = append(impacts, impact)
+		}
+	}
+	return impacts, err
+}

@@ -1,0 +1,139 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// listedErasures bounds the finished deletes in a list. An older one is still found by its index.
+const listedErasures = 1000
+
+func (s maintenanceService) ListDeletes(ctx context.Context, req *connect.Request[api.ListDeletesRequest]) (*connect.Response[api.ListDeletesResponse], error) {
+	view, read, err := s.node.Read(ctx, model.Freshness{MinIndex: req.Msg.Index})
+	if err == nil {
+		err = needLevelThree(view, "following a delete")
+	}
+	if err != nil {
+		return nil, err
+	}
+	res, finished := &api.ListDeletesResponse{Read: api.ReadOf(read)}, 0
+	for erasure := range view.Jobs().Erasures() {
+		reached := slices.ContainsFunc(erasure.Parts, func(part *logpb.Erasure_Part) bool { return wanted(req.Msg.Table, part.Table) })
+		if !reached || req.Msg.Index != 0 && req.Msg.Index != erasure.Delete.Index {
+			continue
+		}
+		if res.Deletes = append(res.Deletes, deletionOf(view, erasure)); erasure.Finished != 0 {
+			finished++
+		}
+		if finished == listedErasures || req.Msg.Index != 0 {
+			break
+		}
+	}
+	if req.Msg.Index != 0 && len(res.Deletes) == 0 {
+		return nil, model.Refuse(model.NotFound, "no delete is remembered at index %d; `keelson history` shows the index of each", req.Msg.Index)
+	}
+	slices.SortFunc(res.Deletes, func(a, b *api.Deletion) int { return cmp.Compare(a.Index, b.Index) })
+	return connect.NewResponse(res), nil
+}
+
+func findErasure(work *jobs.View, index uint64) *logpb.Erasure {
+	for erasure := range work.Erasures() {
+		if erasure.Delete.Index == index {
+			return erasure
+		}
+	}
+	return nil
+}
+
+func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
+	work, d := view.Jobs(), erasure.Delete
+	out := &api.Deletion{Index: d.Index, Table: erasure.Table, Selects: describeDelete(d), Saved: api.TimeOf(d.At)}
+	for _, part := range erasure.Parts {
+		removal := &api.Removal{Table: part.Table, Rows: part.Rows, Files: part.Files, Bytes: part.Bytes, Kept: part.Kept}
+		if pending := pendingPart(work, erasure, part.Table); pending != nil {
+			removal.Rows, removal.Files, removal.Bytes = pending.Rows, pending.Files, pending.Bytes
+		}
+		out.Tables = append(out.Tables, removal)
+	}
+	if erasure.Finished == 0 {
+		table := work.WaitsFor(erasure)
+		out.State, out.WaitsFor = "pending", cmp.Or(obstacleIn(work, erasure, table), fmt.Sprintf("the work on table %q", table))
+		return out
+	}
+	out.State, out.Finished = "erased", api.TimeOf(erasure.FinishedAt)
+	if out.WaitsFor = objectsLeft(view, erasure); out.WaitsFor != "" {
+		out.State = "removed"
+	}
+	return out
+}
+
+// objectsLeft says what keeps objects that may hold the rows of a finished delete, if anything does.
+func objectsLeft(view *state.View, erasure *logpb.Erasure) string {
+	for oldest := range view.Jobs().Tombstones() {
+		if oldest.Number < erasure.Tombstones {
+			return "the delete grace, and then the deletion of the old objects"
+		}
+		break
+	}
+	return ""
+}
+
+// pendingPart returns an erasure's delete in one table, while that has files left.
+func pendingPart(work *jobs.View, erasure *logpb.Erasure, table string) *logpb.RowDelete {
+	deletes := work.Table(table).Deletes
+	i, found := slices.BinarySearchFunc(deletes, erasure.Delete.Index, func(d jobs.PendingDelete, index uint64) int { return cmp.Compare(d.Index, index) })
+	if !found {
+		return nil
+	}
+	return deletes[i].Record
+}
+
+// obstacleIn names what keeps an erasure from finishing in a table, if that needs a person.
+func obstacleIn(work *jobs.View, erasure *logpb.Erasure, table string) string {
+	if d := pendingPart(work, erasure, table); d != nil {
+		return foreignFiles(d)
+	}
+	for r := work.Table(table).Rollup; r != nil; r = work.Table(r.Source).Rollup {
+		if r.Paused {
+			return fmt.Sprintf("the rollup into %q, which is paused", r.Into)
+		}
+	}
+	return ""
+}
+
+func foreignFiles(d *logpb.RowDelete) string {
+	if d.Foreign == 0 {
+		return ""
+	}
+	return fmt.Sprintf("files that this database cannot rewrite: %d", d.Foreign)
+}
+
+// pendingDeletes shows a delete as a job in each table where it has files left, or waits for a window to be made again.
+func pendingDeletes(work *jobs.View) (pending []*api.Job) {
+	add := func(table string, d *logpb.RowDelete, stuckOn string) {
+		job := jobOf(&logpb.Job{Id: d.Id, Kind: jobs.Delete, Table: table, MinTime: d.MinTime, MaxTime: d.MaxTime, At: d.At}, "pending")
+		job.StuckOn, pending = stuckOn, append(pending, job)
+	}
+	for t := range work.Tables() {
+		for _, d := range t.Deletes {
+			add(t.Name, d.Record, foreignFiles(d.Record))
+		}
+	}
+	for _, erasure := range work.OpenErasures() {
+		if table := work.WaitsFor(erasure); pendingPart(work, erasure, table) == nil {
+			add(table, erasure.Delete, obstacleIn(work, erasure, table))
+		}
+	}
+	slices.SortStableFunc(pending, func(a, b *api.Job) int { return cmp.Compare(a.Table, b.Table) })
+	return pending
+}

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"encoding/binary"
+	"iter"
+	"sort"
+
+	"github.com/tidewell-grid/keelson/internal/state/catalog"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// historyBytes holds about 300,000 one-file changes.
+	historyBytes = 32 << 20
+	chunkBytes   = 32 << 10
+	entryHeader  = 8 + 4
+)
+
+// history holds what every entry behind floor did to the files. It can be ahead of the published view.
+type history struct {
+	floor  uint64
+	chunks []chunk
+	bytes  int
+}
+
+// chunk holds whole entries: each is an index, a length and the edits. What they hid is rare, and so is kept
+// beside them. Both only grow.
+type chunk struct {
+	last      uint64 // the index of its newest entry
+	data      []byte
+	notes     []note
+	noteBytes int
+}
+
+type note struct {
+	index uint64
+	jobs.Hidden
+}
+
+type entry struct {
+	index uint64
+	edits catalog.Edits
+	notes []note
+}
+
+func (h *history) add(index uint64, edits catalog.Edits, hidden []jobs.Hidden) {
+	size := entryHeader + len(edits)
+	if n := len(h.chunks); n == 0 || len(h.chunks[n-1].data)+h.chunks[n-1].noteBytes+size > cap(h.chunks[n-1].data) {
+		for h.bytes > historyBytes {
+			h.floor, h.bytes = h.chunks[0].last, h.bytes-cap(h.chunks[0].data)-h.chunks[0].noteBytes
+			h.chunks[0], h.chunks = chunk{}, h.chunks[1:]
+		}
+		h.chunks = append(h.chunks, chunk{data: make([]byte, 0, max(size, chunkBytes))})
+		h.bytes += max(size, chunkBytes)
+	}
+	c := &h.chunks[len(h.chunks)-1]
+	c.last, c.data = index, binary.LittleEndian.AppendUint64(c.data, index)
+	c.data = append(binary.LittleEndian.AppendUint32(c.data, uint32(len(edits))), edits...)
+	for _, one := range hidden {
+		c.notes, c.noteBytes, h.bytes = append(c.notes, note{index, one}), c.noteBytes+bytesOf(one), h.bytes+bytesOf(one)
+	}
+}
+
+// bytesOf is about what something hidden takes, in memory or in a message.
+func bytesOf(hidden jobs.Hidden) int {
+	const each = 100
+	var deletes []model.Delete
+	bytes := each
+	if hidden.Delete != nil {
+		deletes = []model.Delete{*hidden.Delete}
+	} else if hidden.Output != nil {
+		deletes, bytes = hidden.Output.PendingDeletes, each*(2+len(hidden.Output.Expired))
+	}
+	for _, d := range deletes {
+		bytes += each
+		for key, value := range d.Tags {
+			bytes += len(key) + len(value)
+		}
+	}
+	return bytes
+}
+
+// after returns a copy of the chunks that hold entries behind index.
+func (h *history) after(index uint64) []chunk {
+	first := sort.Search(len(h.chunks), func(i int) bool { return h.chunks[i].last > index })
+	return append([]chunk(nil), h.chunks[first:]...)
+}
+
+func entriesOf(chunks []chunk) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		for _, c := range chunks {
+			for len(c.data) > 0 {
+				index, end, notes := binary.LittleEndian.Uint64(c.data), entryHeader+int(binary.LittleEndian.Uint32(c.data[8:])), 0
+				for notes < len(c.notes) && c.notes[notes].index == index {
+					notes++
+				}
+				if !yield(entry{index, c.data[entryHeader:end], c.notes[:notes]}) {
+					return
+				}
+				c.data, c.notes = c.data[end:], c.notes[notes:]
+			}
+		}
+	}
+}
