@@ -195,3 +195,17 @@ func (r *rig) expectRefusal(err error, reason model.Reason) {
 		r.t.Errorf("got %v (%+v), want a refusal for %q", err, refusal, reason)
 	}
 }
+
+// format is an executor that owns the files whose keys end as it says. Nothing here runs its work.
+type format struct {
+	model.Executor
+	suffix string
+}
+
+func (f format) Owns(file model.File) bool { return strings.HasSuffix(file.Key, f.suffix) }
+
+// reading gives the node an executor that owns the files of add.
+func (r *rig) reading() *rig {
+	r.node.SetExecutor(format{suffix: ".bin"})
+	return r
+}

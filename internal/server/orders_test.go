@@ -67,7 +67,7 @@ func TestADryRunCountsAndChangesNothing(t *testing.T) {
 }
 
 func TestPoliciesAreGuardedListedAndRecorded(t *testing.T) {
-	r := start(t)
+	r := start(t).reading()
 	r.add("t", 1)
 	set := fmt.Sprintf(`{"id":%q,"table":"t","keep":"60s","ifIndex":0}`, model.NewID())
 	r.twice("SetRetention", set)

@@ -113,7 +113,7 @@ func TestProblems(t *testing.T) {
 		{halted, func(s *api.GetStatusResponse) { s.Work.Halted = "rolled back" }},
 		{policyLate, func(s *api.GetStatusResponse) { s.Policies = []*api.Policy{{Late: hours}, {}} }},
 		{jobParked, func(s *api.GetStatusResponse) { s.Work.Jobs = []*api.Job{{State: "parked"}} }},
-		{deleteLate, func(s *api.GetStatusResponse) {
+		{deleteLate + " " + deleteLate, func(s *api.GetStatusResponse) {
 			s.Time, s.Work.Jobs = api.TimeOf(int64(hours.AsDuration())), []*api.Job{
 				{State: "pending", Since: api.TimeOf(0)},
 				{State: "pending", Since: api.TimeOf(0), StuckOn: "files of another database"},
@@ -169,7 +169,7 @@ func (r *rig) scrape() string {
 }
 
 func (r *rig) setRollup(table string) {
-	_, err := maintenanceService{r.Server}.SetRollup(r.t.Context(), connect.NewRequest(&api.SetRollupRequest{
+	_, err := maintenanceService{r.reading().Server}.SetRollup(r.t.Context(), connect.NewRequest(&api.SetRollupRequest{
 		Id: model.NewID().String(), Table: table, Into: "rollup", Window: durationpb.New(time.Minute),
 	}))
 	r.check(err)
