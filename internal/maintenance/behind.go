@@ -112,13 +112,9 @@ func stillDue(view *state.View, job *logpb.Job) bool {
 	if view.Jobs().Job(job.Id) != nil {
 		return job.LeaseEnd <= view.Clock().Now // it has stalled, or waits for its seals
 	}
-	switch t := view.Jobs().Table(job.Table); job.Kind {
-	case jobs.Retention:
-		return plan.Active(t.Retention) && t.Retention.Index == job.Cause
-	case jobs.Rollup:
-		return plan.Active(t.Rollup) && t.Rollup.Index == job.Cause && t.InputIndex(jobs.SpanOf(job)) != 0
-	case jobs.Delete:
-		return plan.DeleteOf(view, job) != nil
+	switch job.Kind {
+	case jobs.Retention, jobs.Rollup, jobs.Delete:
+		return plan.StillDue(view, job)
 	case jobs.Collection:
 		return view.Jobs().Uncollected(job)
 	case jobs.Sweep:

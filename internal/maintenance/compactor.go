@@ -194,10 +194,11 @@ func (c *compactor) prepareMerge(ctx context.Context, claimed *state.View, readI
 		}
 		e.result.Rewritten = append(e.result.Rewritten, jobs.InputOf(file))
 	}
-	outputs, _, err := c.rewrite(ctx, call{job, jobs.Lease, job.Shard, job.Outputs}, model.RewriteTask{Inputs: inputs})
+	outputs, account, err := c.rewrite(ctx, call{job, jobs.Lease, job.Shard, job.Outputs}, model.RewriteTask{Inputs: inputs})
 	if err != nil {
 		return effects{failure: err, streamed: outputs.streamed}
 	}
-	e.add(outputs)
+	e.add(outputs, "")
+	reportRemoved(e.result, claimed, account)
 	return e
 }

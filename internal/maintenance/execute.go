@@ -107,7 +107,7 @@ func guarded(ctx context.Context, objects model.Objects, sink model.Sink, do exe
 }
 
 // rewrite copies the visible rows of files, and fails unless the executor's account of them adds up.
-func (w *worker) rewrite(ctx context.Context, c call, task model.RewriteTask) (made, model.Rewritten, error) { //nolint:unparam // level 3 records the account
+func (w *worker) rewrite(ctx context.Context, c call, task model.RewriteTask) (made, model.Rewritten, error) {
 	task.Budget.Files = len(c.keys)
 	outputs, account, err := w.execute(ctx, c, func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
 		return w.streamer.StreamRewrite(ctx, objects, task, sink)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -49,7 +50,7 @@ func newLeader(w *Runner, term Term) *leader {
 		owned:       make(map[model.ID]bool),
 	}
 	l.fence = newFence(w.deps, term, l.progress)
-	l.gate = l.passGate
+	l.gate, l.ends = l.passGate, newEnds(l)
 	l.sweeper.worker, l.checkpointer.worker = &l.worker, &l.worker
 	return l
 }
@@ -62,6 +63,7 @@ func (l *leader) run(ctx context.Context) error {
 	defer l.stop(nil)
 
 	l.tasks.Go(func() { l.watch(ctx) })
+	l.tasks.Go(func() { l.ends.run(ctx) })
 	if err := l.takeOver(ctx); err != nil {
 		return err
 	}
@@ -96,12 +98,12 @@ func (l *leader) do(ctx context.Context, job *logpb.Job, prepare prepare) error 
 	return l.carryOut(ctx, view, job.Id, prepare)
 }
 
-// intend opens jobs in one entry. The caller must carry out each of them.
+// intend opens jobs in one entry. The caller must carry out each of them, even one that was left out.
 func (l *leader) intend(ctx context.Context, batch ...*logpb.Job) (*state.View, error) {
 	for _, job := range batch {
 		l.own(job.Id)
 	}
-	intent := &logpb.Intent{Term: l.term.Term(), Nonce: l.fence.nonce, Jobs: batch}
+	intent := &logpb.Intent{Term: l.term.Term(), Nonce: l.fence.nonce, Jobs: batch, Each: len(batch) > 1 && l.Replica.View().Level() >= level.Three}
 	view, err := l.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: intent}})
 	if err != nil {
 		for _, job := range batch {

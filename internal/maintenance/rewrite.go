@@ -2,7 +2,10 @@ package maintenance
 
 import (
 	"context"
+	"maps"
+	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -11,35 +14,106 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// fileCopy is a file without its hidden rows.
+type fileCopy struct {
+	input   model.File
+	outputs made
+	account model.Rewritten
+}
+
 // prepareRewrites copies each of a job's files without the rows that anything hides in the view, so one
 // copy serves all of the file's pending deletes. A file that fails holds up none of the others.
 func (w *worker) prepareRewrites(ctx context.Context, view *state.View, record *logpb.Job, job *plan.Job) effects {
-	copies := make([]*made, len(job.Rewrite))
-	failure := machine.Each(w.Runtime, job.Rewrite, func(i int, planned model.File) error {
-		file, live := view.Catalog().Lookup(planned.Table, planned.ID, planned.Span)
-		if !live {
-			return nil
-		}
-		view.Jobs().Table(file.Table).Annotate(&file)
-		task := model.RewriteTask{Inputs: []model.File{file}, Budget: model.Budget{Memory: plan.MemoryFor(file.Bytes)}}
-		outputs, _, err := w.rewrite(ctx, call{record, executeLimit, file.Shard, record.Outputs[i : i+1]}, task)
-		if err == nil {
-			copies[i] = &outputs
-		}
+	copies := make([]*fileCopy, len(job.Rewrite))
+	failure := machine.Each(w.Runtime, job.Rewrite, func(i int, file model.File) (err error) {
+		copies[i], err = w.copyFile(ctx, view, call{record, executeLimit, file.Shard, record.Outputs[i : i+1]}, file)
 		return err
 	})
+	copies = slices.DeleteFunc(copies, func(c *fileCopy) bool { return c == nil })
+	if failure != nil && len(job.Drop)+len(copies) == 0 {
+		return effects{failure: failure}
+	}
 	e := effects{result: &logpb.JobResult{ReadIndex: view.Position().Index, Dropped: inputsOf(job.Drop)}, failure: failure}
-	for i, outputs := range copies {
-		if outputs != nil {
-			e.result.Rewritten = append(e.result.Rewritten, jobs.InputOf(job.Rewrite[i]))
-			e.add(*outputs)
+	if failure == nil {
+		reportPasses(e.result, view, job)
+	}
+	for _, c := range copies {
+		e.uploads = append(e.uploads, c.outputs.uploads...)
+	}
+	// A compactor may replace one of the files meanwhile, and that must not void the copies of the others.
+	e.conclude = func(latest *state.View) {
+		for _, c := range copies {
+			if _, live := latest.Catalog().Lookup(c.input.Table, c.input.ID, c.input.Span); live {
+				c.report(e.result, view)
+			}
 		}
 	}
-	switch {
-	case failure == nil:
-		e.result.Foreign = job.Foreign
-	case len(e.result.Dropped)+len(e.result.Rewritten) == 0:
-		e.result = nil
-	}
 	return e
+}
+
+// copyFile returns nil for a file that needs no copy any more.
+func (w *worker) copyFile(ctx context.Context, view *state.View, c call, planned model.File) (*fileCopy, error) {
+	file, live := view.Catalog().Lookup(planned.Table, planned.ID, planned.Span)
+	if view.Jobs().Table(planned.Table).Annotate(&file); !live || len(file.PendingDeletes)+len(file.Expired) == 0 {
+		return nil, nil
+	}
+	outputs, account, err := w.rewrite(ctx, c, model.RewriteTask{
+		Inputs: []model.File{file}, OnlyIfHidden: view.Level() >= level.Three, Budget: model.Budget{Memory: plan.MemoryFor(file.Bytes)},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &fileCopy{file, outputs, account}, nil
+}
+
+func (c *fileCopy) report(result *logpb.JobResult, view *state.View) {
+	if c.account.Unchanged {
+		result.Unchanged = append(result.Unchanged, jobs.InputOf(c.input))
+		return
+	}
+	result.Rewritten, result.Outputs = append(result.Rewritten, jobs.InputOf(c.input)), append(result.Outputs, c.outputs.records...)
+	if c.account.Uncounted && len(c.input.PendingDeletes) > 0 {
+		// All that can be told is how many rows went. They are put down to the oldest delete.
+		gone := c.input.Rows
+		for _, output := range c.outputs.outputs {
+			gone -= min(gone, output.Rows)
+		}
+		c.account.Deleted = map[uint64]uint64{c.input.PendingDeletes[0].Index: gone}
+	}
+	reportRemoved(result, view, c.account)
+}
+
+// reportRemoved adds the rows that a rewrite left out to the accounts of their deletes.
+func reportRemoved(result *logpb.JobResult, view *state.View, account model.Rewritten) {
+	if view.Level() < level.Three {
+		return
+	}
+	for _, index := range slices.Sorted(maps.Keys(account.Deleted)) {
+		i := slices.IndexFunc(result.Removed, func(r *logpb.JobResult_Removal) bool { return r.Delete == index })
+		if i < 0 {
+			i, result.Removed = len(result.Removed), append(result.Removed, &logpb.JobResult_Removal{Delete: index})
+		}
+		result.Removed[i].Rows += account.Deleted[index]
+	}
+}
+
+// reportPasses says which deletes touch no other file in the view. The planner's walk may have taken many
+// views, and missed a file that was added behind it by a job which had read before the delete.
+func reportPasses(result *logpb.JobResult, view *state.View, job *plan.Job) {
+	if len(job.Passes) == 0 {
+		return
+	}
+	if view.Level() < level.Three { // where no such file can land
+		result.Foreign = new(job.Passes[0].Foreign)
+		return
+	}
+	missed := map[uint64]bool{}
+	for file := range view.FilesAddedAfter(job.Record.Table, job.ListedAt) {
+		if len(file.PendingDeletes) > 0 && !job.Has(file.ID) {
+			for _, d := range file.PendingDeletes {
+				missed[d.Index] = true
+			}
+		}
+	}
+	result.Passes = slices.DeleteFunc(slices.Clone(job.Passes), func(pass *logpb.JobResult_Pass) bool { return missed[pass.Delete] })
 }

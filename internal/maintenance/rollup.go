@@ -13,16 +13,19 @@ import (
 
 // prepareRollup reads the inputs and their input index from one view, so they agree.
 func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb.Job, budget model.Budget) effects {
-	t, span := view.Jobs().Table(job.Table), jobs.SpanOf(job)
-	if t.Rollup.GetIndex() != job.Cause {
+	r, span, series := view.Jobs().RollupOf(job), jobs.SpanOf(job), jobs.StripingOf(job)
+	if r == nil {
 		return effects{}
 	}
 	inputs, err := w.rollupInputs(view, job)
 	if err != nil {
 		return effects{failure: err}
 	}
-	task := model.RollupTask{Table: job.Table, Into: t.Rollup.Into, Window: time.Duration(t.Rollup.Window), Span: span, Inputs: inputs, Budget: budget}
-	e := effects{result: &logpb.JobResult{InputIndex: t.InputIndex(span), Inputs: uint64(len(inputs))}}
+	task := model.RollupTask{
+		Table: job.Table, Into: r.Into, Window: time.Duration(r.Window), Span: span, Inputs: inputs,
+		StripeTag: series.Tag, Stripes: series.Stripes, Budget: budget,
+	}
+	e := effects{result: &logpb.JobResult{ReadIndex: view.Position().Index, InputIndex: r.InputIndex(span), Inputs: uint64(len(inputs))}}
 	switch {
 	case len(task.Inputs) == 0:
 		return e
@@ -36,7 +39,7 @@ func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb
 	if err != nil {
 		return effects{failure: err, streamed: outputs.streamed, splits: budget.Splittable}
 	}
-	e.add(outputs)
+	e.add(outputs, series.Tag)
 	return e
 }
 
@@ -44,6 +47,9 @@ func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb
 // would replace one of them all, and let retention drop rows that no rollup has counted.
 func (w *worker) rollupInputs(view *state.View, job *logpb.Job) (inputs []model.File, err error) {
 	for file := range view.Files(model.Selection{Table: job.Table, Span: jobs.SpanOf(job)}) {
+		if !file.Striping.Overlaps(jobs.StripingOf(job)) {
+			continue
+		}
 		if !w.owns(file) {
 			return nil, fmt.Errorf("%s cannot read file %s", w.Node, file.Key)
 		}

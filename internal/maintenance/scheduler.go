@@ -91,8 +91,10 @@ func (s *scheduler) round(ctx context.Context) (again bool) {
 
 // run carries out a job whose intent has been answered.
 func (s *scheduler) run(ctx context.Context, job *plan.Job, view *state.View, err error, shared bool) plan.Outcome {
-	if refusal, refused := errors.AsType[*model.Refusal](err); refused && shared && refusal.Reason != model.NoMajority {
-		s.reserveFor(job) // The refusal may have been another job's, and may have spent this one's keys.
+	refusal, refused := errors.AsType[*model.Refusal](err)
+	if shared && (refused && refusal.Reason != model.NoMajority || err == nil && view.Jobs().Job(job.Record.Id) == nil) {
+		// By itself it gets its own answer. The first attempt may have spent its keys.
+		s.reserveFor(job)
 		view, err = s.intend(ctx, job.Record)
 	}
 	if err != nil {

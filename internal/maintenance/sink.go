@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -42,8 +43,11 @@ type made struct {
 	streamed bool
 }
 
-// add arranges for the outputs to be uploaded and registered.
-func (e *effects) add(m made) {
+// add arranges for the outputs to be uploaded and registered. The stripe tag is that of their task.
+func (e *effects) add(m made, stripeTag string) {
+	for i, output := range m.outputs {
+		m.records[i].Striping = jobs.StripingProto(model.Striping{Tag: stripeTag, Stripes: output.Stripes})
+	}
 	e.uploads, e.result.Outputs = append(e.uploads, m.uploads...), append(e.result.Outputs, m.records...)
 }
 

@@ -29,6 +29,8 @@ type worker struct {
 	streamer model.Streamer
 	// gate returns once the job that was opened at an index may write.
 	gate func(ctx context.Context, index uint64) error
+	// ends is nil but on a leader.
+	ends *ends
 	// resent is set if the log may commit a command twice, as it does across a change of leader.
 	resent bool
 }
@@ -51,6 +53,8 @@ type effects struct {
 	paced bool
 	// write, if set, uploads objects that are too large to hold at once.
 	write func(context.Context, *logpb.Job) error
+	// conclude, if set, completes the result from the view in which it is about to land.
+	conclude func(*state.View)
 	// splits is set if the job can be planned again in parts, so that being too large is no failure.
 	splits bool
 	// streamed is set if uploads began while the job was being prepared.
@@ -91,6 +95,9 @@ func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 			w.abandon(ctx, job, err)
 		}
 		return err
+	}
+	if e.conclude != nil {
+		e.conclude(w.Replica.View())
 	}
 	err := w.end(ctx, job, &logpb.JobEnd{Result: e.result}, e.failure)
 	refusal, refused := errors.AsType[*model.Refusal](err)
@@ -154,6 +161,13 @@ func (w *worker) end(ctx context.Context, job *logpb.Job, end *logpb.JobEnd, fai
 		end.Failure = jobs.Brief(failure.Error())
 		w.Logger.Warn("a maintenance job failed", "kind", jobs.KindName(job.Kind), "table", job.Table, "from", jobs.FormatTime(job.MinTime), "error", failure)
 	}
+	if w.ends != nil {
+		return w.ends.submit(ctx, job, end)
+	}
+	return w.commitEnd(ctx, end)
+}
+
+func (w *worker) commitEnd(ctx context.Context, end *logpb.JobEnd) error {
 	_, err := w.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: end}})
 	return err
 }

@@ -11,51 +11,117 @@ import (
 const (
 	// expiryRest gathers a steady expiry into one run a second.
 	expiryRest = time.Second
-	// searchRest is the least rest after a search that found nothing to expire.
+	// searchRest is the least rest after a search that found nothing to expire, and searchLife the most.
 	searchRest = 100 * time.Millisecond
+	searchLife = time.Minute
 	// batchRest leaves the log to clients between the batches of a large expiry or delete.
 	batchRest = 20 * time.Millisecond
 )
 
-func expires(t *jobs.Table) bool { return Active(t.Retention) }
+// A file is dropped once all of it has expired. In one that reaches past the cutoff, the expired rows are
+// hidden once the oldest has outstayed the retention by hideAfter, and are cut out of it by trimAfter.
+// Without that slack, every table would need an entry and a rewrite at each tick of the clock.
+func hideAfter(keep int64) int64 { return min(max(keep/20, int64(time.Second)), int64(time.Hour)) }
+func trimAfter(keep int64) int64 { return min(max(keep/20, int64(time.Hour)), int64(24*time.Hour)) }
 
-// planExpiry picks the oldest files that may be dropped, from one stretch of current rollups.
+func expires(t *jobs.Table) bool { return t.Retention != nil && !t.Retention.Paused }
+
+// expiryTurn looks for the oldest rows that may go.
+type expiryTurn struct {
+	*turn
+	keep, cutoff int64
+	// wide holds the files that are due to be trimmed.
+	wide []model.File
+}
+
 func planExpiry(t *turn) {
 	if len(t.taken) > 0 {
 		return
 	}
-	var stretch model.Span
-	var drop []model.File
-	for current, file := range t.view.Jobs().Expirable(t.table, t, t.view.Clock().Now) {
-		if len(drop) > 0 && current != stretch || len(drop) == jobs.MaxFiles {
+	now := t.view.Clock().Now
+	e := &expiryTurn{turn: t, keep: t.table.Retention.Keep, cutoff: jobs.Cutoff(t.table.Retention, now)}
+	for span := range t.view.Jobs().ExpirableSpans(t.table, now) {
+		if job := e.jobIn(span); job != nil {
+			job.rest += time.Duration(t.read-len(job.Drop)) * filePause
+			t.offer(job)
 			break
 		}
-		stretch, drop = current, append(drop, file)
 	}
-	if len(drop) == 0 {
-		t.dueAt(nextExpiry(t))
+	t.trim(t.name, e.wide)
+	if len(t.offered) == 0 {
+		t.dueAt(now + e.untilNext())
 		t.rest = searchRest + time.Duration(t.read)*filePause
-		return
 	}
-	job := t.newJob(jobs.HullOf(drop), t.table.Retention.Index)
-	job.Drop, job.rest = drop, expiryRest
-	if len(drop) == jobs.MaxFiles {
-		job.rest = batchRest
-	}
-	job.rest += time.Duration(t.read-len(drop)) * filePause
-	t.offer(job)
 }
 
-// nextExpiry returns an instant before which no further file passes the cutoff.
-func nextExpiry(t *turn) int64 {
-	keep, cutoff := t.table.Retention.Keep, jobs.Cutoff(t.table.Retention, t.view.Clock().Now)
-	end := math.MaxInt64 - keep - 1
-	for file := range t.Files(model.Selection{Table: t.table.Name, Span: model.Span{Min: cutoff, Max: math.MaxInt64}}) {
-		if file.Span.Min >= cutoff {
-			end = min(end, file.Span.Min)
+// jobIn returns the job that is due in a span which may expire, or nil.
+func (e *expiryTurn) jobIn(span model.Span) *Job {
+	var drop []model.File
+	expiring := model.Span{Min: math.MaxInt64, Max: math.MinInt64}
+	for file := range e.files(e.name, span) {
+		shown, shows := firstShown(&file, span)
+		switch {
+		case span.Covers(file.Span):
+			drop, expiring = append(drop, file), jobs.Hull(expiring, file.Span)
+		case !e.modern():
+		case shows && shown < e.cutoff-hideAfter(e.keep):
+			expiring = jobs.Hull(expiring, model.Span{Min: shown, Max: min(span.Max, file.Span.Max)})
+		case e.isWide(&file) && len(e.wide) < MaxRewrites:
+			e.wide = append(e.wide, file)
+		}
+		if len(drop) == jobs.MaxFiles {
 			break
 		}
-		end = min(end, file.Span.Max)
 	}
-	return end + keep + 1
+	if expiring.Min > expiring.Max {
+		return nil
+	}
+	job := e.newJob(expiring, e.table.Retention.Index)
+	if job.Drop, job.rest = drop, expiryRest; len(drop) == jobs.MaxFiles {
+		job.rest = batchRest
+	}
+	return job
+}
+
+// firstShown returns the first instant of a span at which no expiry hides a file's rows.
+func firstShown(file *model.File, span model.Span) (instant int64, found bool) {
+	span = jobs.Clip(span, file.Span)
+	for _, hidden := range file.Expired {
+		if hidden.Covers(span) {
+			return 0, false
+		}
+		if hidden.Holds(span.Min) {
+			span.Min = hidden.Max + 1
+		}
+	}
+	return span.Min, true
+}
+
+// isWide reports whether a file has long held expired rows, and will not be dropped soon. A job's fresh
+// output is left alone, or one whose span is wider than its rows would be copied again and again.
+func (e *expiryTurn) isWide(file *model.File) bool {
+	slack := trimAfter(e.keep)
+	fresh := file.AsOf != 0 && e.view.Clock().Wall-file.ID.Timestamp().UnixNano() < slack
+	return len(file.Expired) > 0 && file.Expired[0].Min < e.cutoff-slack && file.Span.Max > e.cutoff+slack && !fresh && e.owns(*file)
+}
+
+// untilNext returns a time within which nothing expires unless the table changes.
+func (e *expiryTurn) untilNext() int64 {
+	grain, wait := e.view.Jobs().ExpiryGrain(e.table), int64(searchLife)
+	// waitFor shortens the wait to when the cutoff has passed the window that holds an instant.
+	waitFor := func(instant int64) {
+		if end := jobs.Window(instant, grain).Max; end < e.cutoff+wait {
+			wait = end - e.cutoff + 1
+		}
+	}
+	kept := model.Span{Min: jobs.Window(e.cutoff, grain).Min, Max: math.MaxInt64}
+	for file := range e.files(e.name, kept) {
+		if file.Span.Min >= kept.Min {
+			waitFor(file.Span.Min)
+			break
+		}
+		wait = min(wait, hideAfter(e.keep))
+		waitFor(file.Span.Max)
+	}
+	return wait
 }

@@ -1,9 +1,9 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -19,14 +19,22 @@ type Job struct {
 
 	// Drop holds the files to remove with no copy, and Rewrite those to copy, each to one output.
 	Drop, Rewrite []model.File
-	// Foreign is set if the job finishes its delete's pass, to the files that this node cannot rewrite.
-	Foreign *uint64
+	// Passes names the deletes that touch no other file, of those that were live at ListedAt.
+	Passes   []*logpb.JobResult_Pass
+	ListedAt uint64
 
 	kind *kind
+	lane string
 	// rest is how long the lane rests once the job has landed.
 	rest time.Duration
 	// ended tells the lane what it should learn from the outcome.
-	ended func(Outcome)
+	ended func(outcome Outcome, now time.Duration)
+}
+
+// Has reports whether the job drops or rewrites a file.
+func (j *Job) Has(id model.ID) bool {
+	is := func(file model.File) bool { return file.ID == id }
+	return slices.ContainsFunc(j.Rewrite, is) || slices.ContainsFunc(j.Drop, is)
 }
 
 // Place is where a file belongs.
@@ -61,13 +69,13 @@ type pool struct {
 }
 
 // admit takes a job's share, unless that is too much for a lane that has so many running.
-func (p *pool) admit(job *Job, running int) bool {
+func (p *pool) admit(job *Job, running, maxOpen int) bool {
 	count, memory := p.jobs+1, p.memory+job.Budget.Memory
 	switch {
-	case running == 0 && (count > jobs.MaxOpen || memory > poolMemory):
+	case running == 0 && (count > maxOpen || memory > poolMemory):
 		p.exhausted = true
 		return false
-	case running > 0 && (count > jobs.MaxOpen/2 || memory > poolMemory/2 || running >= laneJobs):
+	case running > 0 && (count > maxOpen/2 || memory > poolMemory/2 || running >= laneJobs):
 		return false
 	}
 	p.jobs, p.memory = count, memory

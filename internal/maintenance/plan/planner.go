@@ -12,7 +12,7 @@
 package plan
 
 import (
-	"iter"
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,7 +35,9 @@ const (
 type Planner struct {
 	executor model.Streamer
 	kinds    []*kind
-	seen     *state.View
+	rewrites *kind
+	// view is the latest that Next was given.
+	view *state.View
 }
 
 // kind is the lanes of one kind of work.
@@ -62,16 +64,26 @@ type lane struct {
 	running []*Job
 	rollup  rollupLane
 	passes  []*pass
+	// wide holds the files from which retention wants the expired rows cut out.
+	wide []model.File
+}
+
+func (k *kind) lane(table string) *lane {
+	if k.lanes[table] == nil {
+		k.lanes[table] = new(lane)
+	}
+	return k.lanes[table]
 }
 
 // New returns a planner for a node with an executor, which may be nil.
 func New(executor model.Streamer) *Planner {
 	wall, now := func(c state.Clock) int64 { return c.Wall }, func(c state.Clock) int64 { return c.Now }
-	p := &Planner{executor: executor, kinds: []*kind{
+	p := &Planner{executor: executor, rewrites: &kind{Kind: jobs.Delete, concerns: rewrites, plan: planRewrites, clock: wall}}
+	p.kinds = []*kind{
 		{Kind: jobs.Rollup, concerns: rollsUp, plan: planRollups, clock: wall},
-		{Kind: jobs.Delete, concerns: rewrites, plan: planRewrites, clock: wall},
 		{Kind: jobs.Retention, concerns: expires, plan: planExpiry, clock: now},
-	}}
+		p.rewrites, // last, since retention may wake it
+	}
 	for _, k := range p.kinds {
 		k.queue, k.lanes = newQueue(), map[string]*lane{}
 	}
@@ -94,40 +106,73 @@ func (p *Planner) Next(view *state.View, now time.Duration) (next []*Job, again 
 				again = true
 				break
 			}
-			t := k.takeTurn(view, table, now, p.executor)
+			t := p.takeTurn(k, table, now)
 			next, cost = append(next, t.offered...), cost+1+t.read
 		}
 	}
 	return next, again
 }
 
-// follow wakes the lanes of the tables that have changed.
+// follow wakes the lanes of the tables that have changed. A rollup waits for those that feed it, and retention
+// for those too and for the ones that read its table.
 func (p *Planner) follow(view *state.View) {
-	if view == p.seen {
-		return
+	var before *jobs.View
+	if p.view != nil && view.Clock().Wall >= p.view.Clock().Wall { // or else the times of the alarms are void
+		before = p.view.Jobs()
 	}
-	p.seen = view
-	for t := range view.Jobs().Tables() {
-		for _, k := range p.kinds {
-			if k.concerns(t) || k.lanes[t.Name] != nil {
-				k.queue.wake(t.Name)
-			}
+	p.view = view
+	for name := range view.Jobs().Changed(before) {
+		p.wakeFrom(name)
+		if r := view.Jobs().Table(name).Rollup; r != nil {
+			p.wake(r.Source)
 		}
 	}
+}
+
+// wakeFrom wakes a table and all the tables above it.
+func (p *Planner) wakeFrom(table string) {
+	p.wake(table)
+	for _, target := range p.view.Jobs().Table(table).Targets {
+		p.wakeFrom(target)
+	}
+}
+
+func (p *Planner) wake(table string) {
+	t := p.view.Jobs().Table(table)
+	for _, k := range p.kinds {
+		if k.concerns(t) || k.lanes[table] != nil {
+			k.queue.wake(table)
+		}
+	}
+}
+
+// laneOf returns the table of a job's lane, which for a rollup is its target.
+func laneOf(view *state.View, job *logpb.Job) string {
+	if job.Kind != jobs.Rollup || job.Into != "" {
+		return cmp.Or(job.Into, job.Table)
+	}
+	for r := range view.Jobs().RollupsOf(job.Table) { // below level 3 there is only one
+		return r.Into
+	}
+	return ""
 }
 
 // noteObstacles wakes each lane that has lost one: a job was closed, a back-off has passed, or an
 // operator asked for a retry.
 func (k *kind) noteObstacles(view *state.View) {
 	obstacles, clock := map[string][]*logpb.Job{}, jobs.Clock(view.Clock())
+	add := func(job *logpb.Job) {
+		table := laneOf(view, job)
+		obstacles[table] = append(obstacles[table], job)
+	}
 	for _, job := range view.Jobs().Open() {
 		if job.Kind == k.Kind {
-			obstacles[job.Table] = append(obstacles[job.Table], job)
+			add(job)
 		}
 	}
 	for setback := range view.Jobs().Setbacks(clock) {
 		if job := setback.Job; job.Kind == k.Kind && jobs.BacksOff(setback, view.Position().Term, clock) {
-			obstacles[job.Table] = append(obstacles[job.Table], job)
+			add(job)
 		}
 	}
 	var freed []string
@@ -144,22 +189,19 @@ func (k *kind) noteObstacles(view *state.View) {
 }
 
 // takeTurn plans the first lane of the queue. If the pool has no room for its first job, it stays first.
-func (k *kind) takeTurn(view *state.View, table string, now time.Duration, executor model.Streamer) *turn {
-	t := &turn{kind: k, view: view, table: view.Jobs().Table(table), now: now, executor: executor, lane: k.lanes[table]}
-	if t.lane == nil {
-		t.lane = new(lane)
-	}
+func (p *Planner) takeTurn(k *kind, table string, now time.Duration) *turn {
+	t := &turn{Planner: p, kind: k, lane: k.lane(table), name: table, table: p.view.Jobs().Table(table), now: now}
 	t.taken = slices.Clip(k.obstacles[table])
 	for _, job := range t.lane.running {
 		t.taken = append(t.taken, job.Record)
 	}
 	k.queue.due.clear(table)
-	if k.concerns(t.table) {
+	if k.concerns(t.table) || len(t.lane.wide) > 0 {
 		k.plan(t)
 	} else {
 		t.lane.rollup, t.lane.passes = rollupLane{}, nil
 	}
-	if k.lanes[table] = t.lane; len(t.lane.running)+len(t.lane.passes) == 0 && t.lane.rollup.blank() {
+	if len(t.lane.running)+len(t.lane.passes) == 0 && t.lane.rollup.blank() {
 		delete(k.lanes, table)
 	}
 	if k.pool.exhausted {
@@ -188,12 +230,12 @@ const (
 
 // End gives back a job's share. The views that follow must hold the job's end, if it has one.
 func (p *Planner) End(job *Job, outcome Outcome, now time.Duration) {
-	k, table := job.kind, job.Record.Table
+	k, table := job.kind, job.lane
 	lane := k.lanes[table]
 	lane.running = slices.DeleteFunc(lane.running, func(other *Job) bool { return other == job })
 	k.pool.release(job)
 	if job.ended != nil {
-		job.ended(outcome)
+		job.ended(outcome, now)
 	}
 	switch {
 	case outcome == Dropped || outcome == Failed:
@@ -213,64 +255,3 @@ func (p *Planner) Wakes() (at time.Duration, found bool) {
 	}
 	return at, found
 }
-
-// turn is one look at a lane.
-type turn struct {
-	kind     *kind
-	lane     *lane
-	view     *state.View
-	table    *jobs.Table
-	executor model.Streamer
-	now      time.Duration
-	// taken holds the lane's jobs that a new one must not collide with.
-	taken []*logpb.Job
-
-	offered []*Job
-	// read counts the files that were listed.
-	read int
-	// rest is how long the lane is left alone afterwards. If unfinished is set, it then has another turn.
-	rest       time.Duration
-	unfinished bool
-}
-
-// Files implements jobs.Lister.
-func (t *turn) Files(selection model.Selection) iter.Seq[model.File] {
-	return t.counted(t.view.Files(selection))
-}
-
-func (t *turn) counted(files iter.Seq[model.File]) iter.Seq[model.File] {
-	return func(yield func(model.File) bool) {
-		for file := range files {
-			if t.read++; !yield(file) {
-				return
-			}
-		}
-	}
-}
-
-func (t *turn) owns(file model.File) bool { return t.executor != nil && t.executor.Owns(file) }
-
-// offer reports whether there is room for a job. If there is not, the lane gets another turn in time.
-func (t *turn) offer(job *Job) bool {
-	if !t.kind.pool.admit(job, len(t.lane.running)) {
-		t.dueAt(t.kind.clock(t.view.Clock()) + 1) // its own jobs may hang while others make room
-		return false
-	}
-	job.kind = t.kind
-	t.offered, t.lane.running, t.taken = append(t.offered, job), append(t.lane.running, job), append(t.taken, job.Record)
-	return true
-}
-
-// dueAt wakes the lane at an instant of its kind's clock, unless it is to wake earlier.
-func (t *turn) dueAt(instant int64) {
-	if earlier, found := t.kind.queue.due.times[t.table.Name]; !found || instant < earlier {
-		t.kind.queue.due.set(t.table.Name, instant)
-	}
-}
-
-func (t *turn) newJob(span model.Span, cause uint64) *Job {
-	return &Job{Record: &logpb.Job{Kind: t.kind.Kind, Table: t.table.Name, MinTime: span.Min, MaxTime: span.Max, Cause: cause}}
-}
-
-// Active reports whether a policy is set and not paused.
-func Active(policy *logpb.Policy) bool { return policy != nil && !policy.Paused }

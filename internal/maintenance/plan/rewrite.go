@@ -1,114 +1,167 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// MaxRewrites bounds the files that one job rewrites.
-	MaxRewrites = 32
-	// stepFiles bounds the files that one step of a pass lists.
-	stepFiles = 2 * jobs.MaxFiles
-	// revisitRest is the least time between two passes for a delete that waits for foreign files.
-	revisitRest = 2 * time.Second
-)
-
-// pass is one walk over the files that a delete may touch. It waits for none of its jobs, and trusts
-// none: only a walk that finds all that is left in one job, or nothing, finishes the delete.
-type pass struct {
-	delete uint64
-	cursor catalog.Cursor
-	// spread is set once the walk has left files to an earlier job. foreign counts those that no job can take.
-	spread  bool
-	foreign uint64
-	// A pass that has ended keeps the next from starting before restsUntil.
-	ended      bool
-	read       int
-	restsUntil time.Duration
-}
+// MaxRewrites bounds the files that one job rewrites.
+const MaxRewrites = 32
 
 func rewrites(t *jobs.Table) bool { return len(t.Deletes) > 0 }
 
+// rewriteTurn picks the files from which hidden rows are to be removed.
+type rewriteTurn struct {
+	*turn
+	// busy holds the files that a job has, and backingOff those of a job that has failed.
+	busy, backingOff map[model.ID]bool
+}
+
 // planRewrites lets the passes of a table take steps in turn, so that a long one holds up no other.
-func planRewrites(t *turn) {
-	lane, pending := t.lane, map[uint64]*jobs.PendingDelete{}
-	for i := range t.table.Deletes {
-		pending[t.table.Deletes[i].Index] = &t.table.Deletes[i]
+func planRewrites(turn *turn) {
+	t, lane := &rewriteTurn{turn: turn}, turn.lane
+	if t.startPasses(); len(lane.passes)+len(lane.wide) == 0 {
+		return
 	}
-	served := map[uint64]bool{}
-	lane.passes = slices.DeleteFunc(lane.passes, func(p *pass) bool {
-		served[p.delete] = pending[p.delete] != nil && (!p.ended || t.now < p.restsUntil)
-		return !served[p.delete]
-	})
-	for _, d := range t.table.Deletes {
-		if !served[d.Index] {
-			lane.passes = append(lane.passes, &pass{delete: d.Index})
-		}
-	}
+	t.noteFiles()
+	t.offerTrims()
 	for range lane.passes {
-		if t.unfinished = t.unfinished || t.read >= roundCost; t.read >= roundCost {
+		if t.read >= roundCost {
+			t.unfinished = true
 			return
 		}
 		p := lane.passes[0]
-		obstructed := slices.ContainsFunc(t.taken, func(job *logpb.Job) bool { return job.Cause == p.delete })
-		if !p.ended && !obstructed && !p.step(t, pending[p.delete]) {
+		if !p.ended && !t.obstructs(p) && !p.step(t) {
 			return
 		}
-		if p.ended && t.now < p.restsUntil {
-			t.dueAt(t.view.Clock().Wall + int64(p.restsUntil-t.now))
+		if until := max(p.restsUntil, p.idlesUntil); p.ended && t.now < until {
+			t.dueAt(t.view.Clock().Wall + int64(until-t.now))
 		}
 		lane.passes = append(lane.passes[1:], p)
 	}
 }
 
-// step offers the next job of the pass. If there is no room for it, the pass stays where it was.
-func (p *pass) step(t *turn, d *jobs.PendingDelete) (room bool) {
-	job, next := t.newJob(d.Span, d.Index), *p
-	next.ended = true
-	for file := range t.counted(t.view.FilesAfter(model.Selection{Table: t.table.Name, Shard: d.Record.Shard, Span: d.Span}, p.cursor)) {
-		if next.read-p.read == stepFiles || d.Touches(&file) && !job.hasRoomFor(file) {
-			next.ended = false
-			break
+// obstructs reports whether a pass must wait, because a job of its own would collide with the next. That is one
+// which names no file: it only drops, or the cluster is below level 3.
+func (t *rewriteTurn) obstructs(p *pass) bool {
+	return slices.ContainsFunc(t.taken, func(job *logpb.Job) bool { return len(job.Inputs) == 0 && job.Cause == p.tallies[0].delete })
+}
+
+func (t *rewriteTurn) noteFiles() {
+	t.busy, t.backingOff = map[model.ID]bool{}, map[model.ID]bool{}
+	for _, job := range t.taken {
+		files := t.backingOff
+		if t.view.Jobs().Job(job.Id) != nil {
+			files = t.busy
 		}
-		next.cursor, next.read = catalog.CursorAt(file), next.read+1
-		switch {
-		case !d.Touches(&file):
-		case d.Covers(&file):
-			job.Drop = append(job.Drop, file)
-		case t.owns(file):
+		for _, id := range job.Inputs {
+			files[model.ID(id)] = true
+		}
+	}
+	for _, job := range t.lane.running {
+		t.hold(job)
+	}
+}
+
+func (t *rewriteTurn) hold(job *Job) {
+	for _, files := range [][]model.File{job.Drop, job.Rewrite} {
+		for i := range files {
+			t.busy[files[i].ID] = true
+		}
+	}
+}
+
+// fate is what can be done now about a file with hidden rows.
+type fate int
+
+const (
+	dropped fate = iota
+	rewritten
+	held    // by another job, or until a back-off has passed
+	foreign // this node cannot read it
+)
+
+// fateOf is given a delete that touches the file.
+func (t *rewriteTurn) fateOf(file *model.File, by uint64) fate {
+	switch {
+	case t.busy[file.ID]:
+		return held
+	case t.modern() && t.table.HidesAll(file) || !t.modern() && pending(t.table, by).Covers(file):
+		return dropped
+	case !t.owns(*file):
+		return foreign
+	case t.backingOff[file.ID]:
+		return held
+	}
+	return rewritten
+}
+
+// trim passes on the files of a table from which retention wants the expired rows cut out.
+func (p *Planner) trim(table string, wide []model.File) {
+	if len(wide) > 0 {
+		p.rewrites.lane(table).wide = wide
+		p.rewrites.queue.wake(table)
+	}
+}
+
+// offerTrims forgets what there is no room for, since retention will find it again.
+func (t *rewriteTurn) offerTrims() {
+	job := t.newJob(model.Span{}, 0)
+	for _, file := range t.lane.wide {
+		if !t.busy[file.ID] && !t.backingOff[file.ID] && job.hasRoomFor(file) {
 			job.addRewrite(file)
-		default:
-			next.foreign++
 		}
 	}
-	idle := len(job.Drop)+len(job.Rewrite) == 0
-	if next.ended && !p.spread && (!idle || next.foreign == 0 || next.foreign != d.Record.Foreign) {
-		job.Foreign = new(next.foreign)
+	if t.lane.wide = nil; len(job.Rewrite) > 0 {
+		t.offerRewrite(job)
 	}
+}
+
+// offerRewrite names a job's files in its record, so that a failure is held against them alone.
+func (t *rewriteTurn) offerRewrite(job *Job) bool {
 	if len(job.Drop) == jobs.MaxFiles {
 		job.rest = batchRest
 	}
-	switch {
-	case !idle || job.Foreign != nil:
-		if next.spread = true; !t.offer(job) {
-			return false
+	if t.modern() {
+		named := slices.Concat(job.Rewrite, t.failedAmong(job.Drop))
+		for _, file := range named {
+			job.Record.Inputs = append(job.Record.Inputs, file.ID.Bytes())
 		}
-	case next.ended && !p.spread:
-		next.restsUntil = t.now + revisitRest + time.Duration(next.read)*filePause
-	default:
-		t.unfinished = true
+		if len(named) > 0 {
+			hull := jobs.HullOf(named)
+			job.Record.MinTime, job.Record.MaxTime = hull.Min, hull.Max
+		}
 	}
-	if *p = next; p.ended {
-		t.kind.setBlocked(RecordOf(t.table.Name, d), p.foreign > 0)
+	lane := t.lane
+	job.ended = func(Outcome, time.Duration) {
+		for _, p := range lane.passes {
+			p.idlesUntil = 0
+		}
 	}
+	if !t.offer(job) {
+		return false
+	}
+	t.hold(job)
 	return true
+}
+
+// failedAmong returns the files that a setback names. Dropping one ends that setback.
+func (t *rewriteTurn) failedAmong(files []model.File) (failed []model.File) {
+	named := map[model.ID]bool{}
+	for setback := range t.view.Jobs().Setbacks(jobs.Clock(t.view.Clock())) {
+		if len(files) > 0 && setback.Job.Table == t.name {
+			for _, id := range setback.Job.Inputs {
+				named[model.ID(id)] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(files), func(file model.File) bool { return !named[file.ID] })
 }
 
 func (j *Job) hasRoomFor(file model.File) bool {
@@ -123,7 +176,7 @@ func (j *Job) addRewrite(file model.File) {
 // setBlocked records whether a pass met files that this node cannot read. The state's count of them
 // will not do: it may be an earlier leader's, while this one is rewriting them.
 func (k *kind) setBlocked(record *logpb.Job, blocked bool) {
-	i := slices.IndexFunc(k.blocked, func(other *logpb.Job) bool { return jobs.Collide(record, other) })
+	i := slices.IndexFunc(k.blocked, func(other *logpb.Job) bool { return other.Cause == record.Cause && other.Table == record.Table })
 	switch {
 	case blocked && i < 0:
 		k.blocked = append(k.blocked, record)
@@ -134,26 +187,24 @@ func (k *kind) setBlocked(record *logpb.Job, blocked bool) {
 
 // Blocked returns the record of a pending delete that this node cannot finish, or nil.
 func (p *Planner) Blocked(view *state.View) *logpb.Job {
-	for _, k := range p.kinds {
-		for ; len(k.blocked) > 0; k.blocked = k.blocked[1:] {
-			if DeleteOf(view, k.blocked[0]) != nil {
-				return k.blocked[0]
-			}
+	for k := p.rewrites; len(k.blocked) > 0; k.blocked = k.blocked[1:] {
+		if record := k.blocked[0]; pending(view.Jobs().Table(record.Table), record.Cause) != nil {
+			return record
 		}
 	}
 	return nil
 }
 
-// RecordOf stands for the work of a pending delete. It collides with each of its jobs.
+// RecordOf stands for all the work of a pending delete.
 func RecordOf(table string, d *jobs.PendingDelete) *logpb.Job {
 	return &logpb.Job{Kind: jobs.Delete, Table: table, MinTime: d.Span.Min, MaxTime: d.Span.Max, Cause: d.Index}
 }
 
-// DeleteOf returns the delete that a job carries out, or nil if it is no longer pending.
-func DeleteOf(view *state.View, job *logpb.Job) *jobs.PendingDelete {
-	deletes := view.Jobs().Table(job.Table).Deletes
-	if i := slices.IndexFunc(deletes, func(d jobs.PendingDelete) bool { return d.Index == job.Cause }); i >= 0 {
-		return &deletes[i]
+// pending returns the delete that was saved at an index, or nil if it is no longer pending.
+func pending(t *jobs.Table, index uint64) *jobs.PendingDelete {
+	i, found := slices.BinarySearchFunc(t.Deletes, index, func(d jobs.PendingDelete, index uint64) int { return cmp.Compare(d.Index, index) })
+	if !found {
+		return nil
 	}
-	return nil
+	return &t.Deletes[i]
 }

@@ -1,25 +1,22 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
-	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
 	// rollupRest keeps a trickle of late data from revising a window more often than this.
 	rollupRest = 100 * time.Millisecond
-	// fewWindows is how many windows may each read a file that they share. If there are more, one job
-	// takes them all. A window that has a file to itself is cheaper to revise.
-	fewWindows = 4
-	// sizedFiles is how many inputs are listed to size a job. With more, it counts as the largest.
-	sizedFiles = 4096
 	// A rollup may have an output for each jobBytes of its inputs, up to maxOutputs.
 	maxOutputs = 16
+	// lessonLife is how long a lane makes smaller jobs after one was too large.
+	lessonLife = time.Hour
 
 	// MaxNamed bounds a lane's stretches of unreadable windows that get a job, which fails and so names
 	// them. No lane adds one once there are maxNamedInAll setbacks: more would push the others out of the
@@ -30,27 +27,33 @@ const (
 	maxSkipped = 256
 )
 
-// rollupLane is what a rollup remembers while it has windows due.
+// rollupLane is what is remembered of one rollup. The lane's table is the rollup's target.
 type rollupLane struct {
 	// resumes is set if the last turn ran out of room, at cursor. If it had room for the newest window
 	// alone, owesBacklog is set too.
 	cursor               int64
 	resumes, owesBacklog bool
 	// cuts holds the instants at which a job must end, since one that went across was too large or failed.
-	cuts []int64
-	// roomy is set once a job has needed more memory than the size of its inputs suggested.
-	roomy bool
+	cuts   []int64
+	lesson lesson
 }
 
-func (r *rollupLane) blank() bool { return !r.resumes && len(r.cuts) == 0 && !r.roomy }
+// lesson is what jobs that were too large have shown. It is blank if none was.
+type lesson struct {
+	// Until then each job gets the most memory, and at most so many stripes, unless that is zero.
+	until   time.Duration
+	stripes int
+}
 
-func rollsUp(t *jobs.Table) bool { return Active(t.Rollup) }
+func (r *rollupLane) blank() bool { return !r.resumes && len(r.cuts) == 0 && r.lesson == lesson{} }
 
-// rollupTurn picks the spans of a table's next rollups.
+func rollsUp(t *jobs.Table) bool { return t.Rollup.Active() }
+
+// rollupTurn picks the windows and series of a rollup's next jobs.
 type rollupTurn struct {
 	*turn
 	*rollupLane
-	policy *logpb.Policy
+	rollup *jobs.Tier
 	// named holds the spans that have a setback, and nameRoom counts those that may still get one.
 	named             []model.Span
 	nameRoom, skipped int
@@ -59,24 +62,29 @@ type rollupTurn struct {
 // planRollups picks the newest due window, so that a backlog never delays fresh data. It then goes round
 // the others from a cursor, so that none starves behind windows which keep changing.
 func planRollups(t *turn) {
-	r, wall := &rollupTurn{turn: t, rollupLane: &t.lane.rollup, policy: t.table.Rollup}, t.view.Clock().Wall
-	for waiting := range t.table.Due(wall-r.policy.Delay, math.MaxInt64) {
-		if end := r.window(waiting.Min).Max; end < math.MaxInt64-r.policy.Delay {
-			t.dueAt(end + 1 + r.policy.Delay)
-		}
-		break
+	r := &rollupTurn{turn: t, rollupLane: &t.lane.rollup, rollup: t.table.Rollup}
+	work, wall := t.view.Jobs(), t.view.Clock().Wall
+	if next, found := work.NextDue(r.rollup, wall); found {
+		t.dueAt(next)
 	}
-	latest, due := t.table.LatestDue(wall)
-	if !due {
-		*r.rollupLane = rollupLane{}
+	if t.now >= r.lesson.until {
+		r.lesson = lesson{}
+	}
+	if !r.anyDue() {
+		*r.rollupLane = rollupLane{lesson: r.lesson}
 		return
 	}
 	r.countNamed()
-	if !r.owesBacklog {
-		r.walk(latest)
+	if latest, due := work.LatestDue(r.rollup, wall); due && !r.owesBacklog {
+		r.walkFrom(latest.Min)
 	}
-	newest := len(t.offered)
-	stopped := r.resumes && !r.walkFrom(r.cursor, wall) || !r.walkFrom(math.MinInt64, wall)
+	newest, stopped := len(t.offered), false
+	if r.resumes {
+		r.cursor, stopped = r.walkFrom(r.cursor)
+	}
+	if !stopped {
+		r.cursor, stopped = r.walkFrom(math.MinInt64)
+	}
 	r.resumes, r.owesBacklog = stopped, stopped && len(t.offered) == newest && (newest > 0 || r.owesBacklog)
 	switch {
 	case r.skipped > 0:
@@ -86,132 +94,126 @@ func planRollups(t *turn) {
 	}
 }
 
-// walkFrom reports whether it has reached the last due window.
-func (r *rollupTurn) walkFrom(from, wall int64) bool {
-	for due := range r.table.Due(from, wall) {
-		if stop, stopped := r.walk(due); stopped {
-			r.cursor = stop
-			return false
-		}
+func (r *rollupTurn) anyDue() bool {
+	for range r.view.Jobs().Due(r.rollup, math.MinInt64, r.view.Clock().Wall) {
+		return true
 	}
-	return true
+	return false
 }
 
-// walk offers jobs that cover a due span, and says where it stopped if there was no room for them all.
-func (r *rollupTurn) walk(due model.Span) (stop int64, stopped bool) {
-	for ; due.Min <= due.Max; due.Min++ {
-		free, found := r.freeStart(due)
-		if !found {
-			due.Min = min(free.Max, due.Max)
-			continue
+// walkFrom offers jobs for the due windows from an instant on, and says where it stopped if there was no
+// room for them all.
+func (r *rollupTurn) walkFrom(from int64) (stop int64, stopped bool) {
+	for due, dirty := range r.view.Jobs().Due(r.rollup, from, r.view.Clock().Wall) {
+		for {
+			done, room := r.offerFirst(due, dirty)
+			if !room {
+				return due.Min, true
+			}
+			if done >= due.Max {
+				break
+			}
+			due.Min = done + 1
 		}
-		s := r.firstStretch(free)
-		if r.skipped >= maxSkipped || !r.skips(s) && !r.offer(r.jobFor(s)) {
-			return due.Min, true
-		}
-		due.Min = s.span.Max
 	}
 	return 0, false
 }
 
-// freeStart returns as much of the start of a span as one job may take. If its first window is taken,
-// it returns what that is taken by.
-func (r *rollupTurn) freeStart(due model.Span) (free model.Span, found bool) {
-	free = due
-	for _, job := range r.taken {
-		switch taken := jobs.Hull(r.window(job.MinTime), r.window(job.MaxTime)); {
-		case taken.Holds(due.Min):
-			return taken, false
-		case taken.Overlaps(free):
-			free.Max = taken.Min - 1
+// offerFirst offers the jobs for the first windows of a due span, and returns the end of those windows.
+func (r *rollupTurn) offerFirst(due model.Span, dirty model.Striping) (done int64, room bool) {
+	for {
+		free, series, shared, found := r.freeStart(due, dirty)
+		if !found {
+			return free.Max, true
 		}
+		s := r.firstStretch(r.rollup.Source, free, r.rollup.Window)
+		if r.skipped >= maxSkipped {
+			return 0, false
+		}
+		if r.skips(s) {
+			return s.span.Max, true
+		}
+		if !r.offer(r.jobFor(s, r.seriesFor(s, series, shared))) {
+			return 0, false
+		}
+	}
+}
+
+// freeStart returns as much of the start of a span as one job may take, and which of the dirty series.
+// If other jobs have some series of the first window, it is shared. If they have all, none is found, and
+// the span is one in which that is so.
+func (r *rollupTurn) freeStart(due model.Span, dirty model.Striping) (free model.Span, series model.Striping, shared, found bool) {
+	free, series, found = due, dirty, true
+	var held []model.Striping
+	for _, job := range r.taken {
+		switch span := jobs.Hull(r.window(job.MinTime), r.window(job.MaxTime)); {
+		case span.Holds(due.Min):
+			free.Max, held = min(free.Max, span.Max), append(held, jobs.StripingOf(job))
+			if found {
+				series, found = series.Without(held[len(held)-1])
+			}
+		case span.Overlaps(free):
+			free.Max = span.Min - 1
+		}
+	}
+	if !found || len(held) > 0 && (!r.byStripes() || slices.ContainsFunc(held, series.Overlaps)) {
+		return free, series, true, false
 	}
 	for _, cut := range r.cuts {
 		if cut = r.window(cut).Max; free.Holds(cut) {
 			free.Max = cut
 		}
 	}
-	return free, true
+	return free, series, len(held) > 0, true
 }
 
-// stretch is windows that are worth one job.
-type stretch struct {
-	span model.Span
-	// files and bytes are those of its inputs.
-	files int
-	bytes uint64
-	// unreadable is set if each window has a file that this node cannot read.
-	unreadable bool
+// seriesFor returns which of a stretch's free series its next job takes. A small one takes every series
+// if it can, since a part has to be cut out of the earlier rollup's file.
+func (r *rollupTurn) seriesFor(s stretch, free model.Striping, shared bool) model.Striping {
+	small := s.inputs.bytes <= jobBytes && r.lesson.stripes == 0
+	if !shared && (small || s.unreadable || !r.byStripes()) {
+		free = model.Striping{}
+	}
+	if !r.byStripes() || s.unreadable {
+		return free
+	}
+	if free.All() {
+		free = model.Striping{Tag: r.view.Jobs().Table(r.rollup.Source).StripeTag}
+	}
+	return s.inputs.narrow(free, cmp.Or(r.lesson.stripes, model.StripeCount))
 }
 
-// firstStretch returns the windows that begin a span and belong together: those with no data, those that
-// cannot be read, or those that share files, as far as their size allows.
-func (r *rollupTurn) firstStretch(free model.Span) stretch {
-	first := r.window(free.Min)
-	s, inFirst := stretch{span: free}, stretch{span: first}
-	// reach is the end of the last window that the files so far belong to.
-	reach := first.Max
-	for file := range r.Files(model.Selection{Table: r.table.Name, Span: free}) {
-		start, readable := r.window(max(file.Span.Min, free.Min)), r.owns(file)
-		if s.files == sizedFiles && start == first {
-			inFirst.bytes = math.MaxUint64
-			return inFirst
-		}
-		if start != first && !s.takes(start, reach, readable, max(jobBytes, 2*inFirst.bytes)) {
-			s.span.Max = start.Min - 1
-			break
-		}
-		if !readable && !s.unreadable {
-			s.unreadable, reach = true, first.Max
-		}
-		if readable != s.unreadable {
-			reach = max(reach, r.window(file.Span.Max).Max)
-		}
-		if s.files, s.bytes = s.files+1, s.bytes+min(file.Bytes, poolMemory); start == first {
-			inFirst.files, inFirst.bytes, inFirst.unreadable = s.files, s.bytes, s.unreadable
-		}
-	}
-	if s.files == 0 {
-		return s
-	}
-	if s.span.Max = min(s.span.Max, reach); !s.unreadable && r.windowsIn(s.span) <= fewWindows {
-		return inFirst
-	}
-	return s
+func (r *rollupTurn) byStripes() bool {
+	return r.modern() && r.executor != nil && r.executor.Abilities().Stripes
 }
 
-// takes reports whether a stretch whose files end at reach goes on with one that starts in a later window.
-func (s *stretch) takes(start model.Span, reach int64, readable bool, maxBytes uint64) bool {
-	switch {
-	case s.files == 0 || s.files == sizedFiles:
-		return false
-	case s.unreadable:
-		return start.Min-1 <= reach
-	}
-	return readable && start.Min <= reach && s.bytes <= maxBytes
-}
-
-func (r *rollupTurn) jobFor(s stretch) *Job {
-	job := r.newJob(s.span, r.policy.Index)
-	windows, lane, mayName := r.windowsIn(s.span), r.rollupLane, r.nameRoom > 0
-	if s.files == 0 || s.unreadable {
+// jobFor returns a job that, if it proves too large, teaches the lane to give the next more memory, or
+// half of the windows, or half of the stripes. The executor must manage a job for which none of that is left.
+func (r *rollupTurn) jobFor(s stretch, series model.Striping) *Job {
+	job := &Job{Record: r.view.Jobs().NewRollupJob(r.rollup, s.span, series)}
+	if len(s.inputs.files) == 0 || s.unreadable {
 		return job
 	}
-	if r.roomy {
-		job.setBudget(r.policy.Into, jobMemory, maxOutputs)
+	if bytes := s.inputs.bytesOf(series); r.lesson == (lesson{}) {
+		job.setBudget(r.rollup.Into, MemoryFor(bytes), int(min(1+bytes/jobBytes, maxOutputs)))
 	} else {
-		job.setBudget(r.policy.Into, MemoryFor(s.bytes), int(min(1+s.bytes/jobBytes, maxOutputs)))
+		job.setBudget(r.rollup.Into, jobMemory, maxOutputs)
 	}
-	job.Budget.Splittable = windows > 1 || job.Budget.Memory < jobMemory
-	job.ended = func(outcome Outcome) {
-		switch {
-		case outcome == Landed:
+	cramped, long := job.Budget.Memory < jobMemory, windowsIn(s.span, r.rollup.Window) > 1
+	job.Budget.Splittable = cramped || long || stripesIn(series) > 1
+	lane, mayName := r.rollupLane, r.nameRoom > 0
+	job.ended = func(outcome Outcome, now time.Duration) {
+		if outcome == TooLarge {
+			lane.lesson.until = now + lessonLife
+		}
+		switch tooLarge := outcome == TooLarge && !cramped; {
+		case outcome == Landed && series.All():
 			lane.cuts = slices.DeleteFunc(lane.cuts, s.span.Holds)
-		case outcome == TooLarge && job.Budget.Memory < jobMemory:
-			lane.roomy = true
-		case windows > 1 && (outcome == TooLarge || outcome == Failed && mayName):
+		case long && (tooLarge || outcome == Failed && mayName):
 			// After a failure, halving finds the windows that are not to blame.
 			lane.cuts = append(lane.cuts, s.span.Min+int64(uint64(s.span.Max-s.span.Min)/2))
+		case tooLarge:
+			lane.lesson.stripes = max(1, stripesIn(series)/2)
 		}
 	}
 	return job
@@ -222,10 +224,10 @@ func (j *Job) setBudget(into string, memory int64, files int) {
 }
 
 func (r *rollupTurn) countNamed() {
-	inAll := 0
-	for setback := range r.view.Jobs().Setbacks(jobs.Clock(r.view.Clock())) {
+	work, inAll := r.view.Jobs(), 0
+	for setback := range work.Setbacks(jobs.Clock(r.view.Clock())) {
 		job := setback.Job
-		if inAll++; job.Kind == jobs.Rollup && job.Table == r.table.Name && job.Cause == r.policy.Index && r.table.InputIndex(jobs.SpanOf(job)) != 0 {
+		if inAll++; job.Kind == jobs.Rollup && laneOf(r.view, job) == r.name && StillDue(r.view, job) {
 			r.named = append(r.named, jobs.SpanOf(job))
 		}
 	}
@@ -249,8 +251,4 @@ func (r *rollupTurn) skips(s stretch) bool {
 	return true
 }
 
-func (r *rollupTurn) window(instant int64) model.Span { return jobs.Window(instant, r.policy.Window) }
-
-func (r *rollupTurn) windowsIn(span model.Span) uint64 {
-	return uint64(span.Max-span.Min)/uint64(r.policy.Window) + 1
-}
+func (r *rollupTurn) window(instant int64) model.Span { return jobs.Window(instant, r.rollup.Window) }
