@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -23,10 +24,14 @@ var (
 func describe(data []byte) string {
 	var command logpb.Command
 	_ = proto.Unmarshal(data, &command)
-	switch cmd := command.GetJobs(); {
-	case len(cmd.GetEnd().GetResult().GetOutputs()) > 0:
+	lands := func(has func(*logpb.JobResult) bool) bool {
+		ends := append(command.GetJobs().GetEnds().GetEnds(), command.GetJobs().GetEnd())
+		return slices.ContainsFunc(ends, func(end *logpb.JobEnd) bool { return has(end.GetResult()) })
+	}
+	switch {
+	case lands(func(r *logpb.JobResult) bool { return len(r.GetOutputs()) > 0 }):
 		return "land output"
-	case len(cmd.GetEnd().GetResult().GetDropped()) > 0:
+	case lands(func(r *logpb.JobResult) bool { return len(r.GetDropped()) > 0 }):
 		return "land drop"
 	default:
 		return "other"

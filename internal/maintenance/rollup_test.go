@@ -16,7 +16,13 @@ import (
 
 func (c *cluster) late(table string, kind jobs.Kind) time.Duration {
 	view := c.view()
-	return view.Jobs().Late(view.Jobs().Table(table), kind, view, time.Now())
+	if kind == jobs.Rollup {
+		for r := range view.Jobs().RollupsOf(table) {
+			return view.Jobs().RollupLate(r, time.Now())
+		}
+	}
+	late, _ := view.Jobs().RetentionLate(view.Jobs().Table(table), view, time.Now())
+	return late
 }
 
 func TestEachWindowLandsOnceItIsDue(t *testing.T) {
@@ -71,20 +77,16 @@ func TestAFrozenWindowKeepsItsRollup(t *testing.T) {
 		c.write("raw", point(-3*time.Hour, "a", 1))
 		c.write("raw", point(-2*time.Hour-time.Minute, "b", 2))
 		c.write("raw", point(-time.Hour, "b", 4))
-		c.retain("raw", 150*time.Minute)
+		c.retain("raw", 90*time.Minute)
 		c.elect()
-		c.await("raw", 2, 4)
-
-		c.equal("frozen", c.view().Jobs().FrozenRollups("raw", instant(at(-2*time.Hour-time.Minute))), []string{"sums"})
-		c.equal("frozen", c.view().Jobs().FrozenRollups("raw", instant(at(-time.Hour))), []string{})
-		c.delete("raw", model.AllTime(), "b")
-		c.await("raw")
-		c.await("sums", 3)
+		c.await("raw", 4)
+		c.equal("sums", c.values("sums"), []int{3, 4})
 
 		c.retain("raw", 24*time.Hour)
-		c.write("raw", point(-10*time.Hour, "a", 8), point(-3*time.Hour, "a", 16))
-		c.await("sums", 8, 3)
-		c.equal("files that the rollup is known to miss", c.view().Jobs().Table("raw").Uncounted, 1)
+		_, err := c.commit([]model.File{c.upload("raw", point(-3*time.Hour, "a", 16))}, nil)
+		c.refused(err, model.Precondition, "sums")
+		c.write("raw", point(-10*time.Hour, "a", 8))
+		c.await("sums", 8, 3, 4)
 	})
 }
 
@@ -179,7 +181,7 @@ func TestANewPolicyRollsUpEachWindowThatHasFiles(t *testing.T) {
 		}
 		c.elect()
 		c.rollUp("raw", "sums", time.Minute)
-		c.until("every window", time.Minute, func() bool { return c.view().Jobs().Table("raw").InputIndex(jobs.Through(at(-1))) == 0 })
+		c.until("every window", time.Minute, func() bool { return c.view().Jobs().Table("sums").Rollup.InputIndex(jobs.Through(at(-1))) == 0 })
 		var got []int64
 		for _, run := range c.runs(jobs.Rollup) {
 			got = append(got, run.MinTime)

@@ -57,7 +57,7 @@ func newData() data {
 
 func (c *Cluster) noteProposal(command []byte) {
 	var decoded logpb.Command
-	if proto.Unmarshal(command, &decoded) == nil && decoded.GetJobs().GetEnd().GetResult() != nil {
+	if proto.Unmarshal(command, &decoded) == nil && slices.ContainsFunc(endsOf(decoded.GetJobs()), func(end *logpb.JobEnd) bool { return end.GetResult() != nil }) {
 		c.data.landings = append(c.data.landings[max(0, len(c.data.landings)-3):], command)
 	}
 }
@@ -72,7 +72,7 @@ func (c *Cluster) replayLandings(leader *Node) {
 }
 
 // checkMaintenance sees each entry as it is saved.
-func (c *Cluster) checkMaintenance(before, after *state.View, command *logpb.JobsCommand, outcome state.Outcome) {
+func (c *Cluster) checkMaintenance(before, after *state.View, command *logpb.JobsCommand) {
 	if now := time.Unix(0, after.Clock().Now); now.After(c.trueTime()) {
 		c.violate(Once, "destructive time is %v ahead of the truth", now.Sub(c.trueTime()))
 	}
@@ -88,14 +88,26 @@ func (c *Cluster) checkMaintenance(before, after *state.View, command *logpb.Job
 		}
 	}
 
-	end := command.GetEnd()
+	for _, end := range endsOf(command) {
+		c.checkEnd(before, after, end)
+	}
+}
+
+func endsOf(command *logpb.JobsCommand) []*logpb.JobEnd {
+	if end := command.GetEnd(); end != nil {
+		return []*logpb.JobEnd{end}
+	}
+	return command.GetEnds().GetEnds()
+}
+
+func (c *Cluster) checkEnd(before, after *state.View, end *logpb.JobEnd) {
 	job, term := before.Jobs().Job(end.GetId()), after.Position().Term
 	if job == nil {
 		return
 	}
 	late := job.GetKind() != jobs.Compaction && job.GetTerm() != term
 	if after.Jobs().Job(job.GetId()) != nil {
-		if late && end.GetResult() != nil && outcome.Refusal != nil {
+		if late && end.GetResult() != nil {
 			c.note("saved", "an old term's landing is refused")
 		}
 		return

@@ -133,7 +133,7 @@ func (c *Cluster) save(e state.Entry) {
 	if change := h.changes[string(e.Data)]; change != nil && outcome.Err() == nil && outcome.Position == at {
 		c.noteEffect(change, at)
 	}
-	c.checkMaintenance(before, after, command.GetJobs(), outcome)
+	c.checkMaintenance(before, after, command.GetJobs())
 }
 
 func (c *Cluster) noteEffect(change *Change, at model.Position) {

@@ -68,7 +68,7 @@ func (s *scenario) unfinishedWork(written model.Span) string {
 	view := s.View()
 	work, now := view.Jobs(), view.Clock().Now
 	for _, table := range allTables {
-		if t := work.Table(table); t.InputIndex(written) != 0 || len(t.Deletes) > 0 {
+		if t := work.Table(table); t.Rollup != nil && t.Rollup.InputIndex(written) != 0 || len(t.Deletes) > 0 {
 			return fmt.Sprintf("%s waits for a rollup or a delete", table)
 		}
 	}
