@@ -43,7 +43,7 @@ func TestEveryAnswerIsRightUnderChurn(t *testing.T) {
 	need.Long(t)
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			scenario(t, func(c *cluster) {
+			atEachLevel(t, func(c *cluster) {
 				dice, truth := rand.New(rand.NewPCG(seed, 0)), map[row]int{}
 				past := func() time.Duration { return -time.Duration(1+dice.IntN(150)) * 2 * time.Second }
 				turbine := func() string { return string(rune('a' + dice.IntN(3))) }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -60,7 +61,7 @@ func TestDeletedRowsDoNotReturnWithAPausedCompaction(t *testing.T) {
 }
 
 func TestAPausedCompactionDoesNotUncoverExpiredRows(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	scenarioAt(t, level.Two, func(c *cluster) {
 		c.write("raw", point(-2*time.Hour-1, "a", 1), point(-2*time.Hour, "a", 2), point(0, "a", 4))
 		c.write("raw", point(-2*time.Hour-1, "b", 8), point(0, "b", 16))
 		c.write("raw", point(-2*time.Hour, "a", 32)) // of the next hour, so not in the merge

@@ -18,7 +18,7 @@ func (c *cluster) awaitDeletes() {
 }
 
 func TestADeleteHidesAtOnceAndThenRewrites(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		var old []model.File
 		want := []int{-1}
 		for i := range 3 * plan.MaxRewrites {
@@ -43,7 +43,7 @@ func TestADeleteHidesAtOnceAndThenRewrites(t *testing.T) {
 }
 
 func TestARewriteKeepsTheOrderOfAPointsValues(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.write("raw", point(0, "a", 1), point(1, "b", 2))
 		c.write("raw", point(0, "a", 3))
 		c.delete("raw", instant(at(1)), "")
@@ -54,7 +54,7 @@ func TestARewriteKeepsTheOrderOfAPointsValues(t *testing.T) {
 }
 
 func TestADeleteDuringARewriteIsNotUndone(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.write("raw", point(0, "a", 1), point(0, "b", 2), point(0, "c", 4))
 		c.delete("raw", model.AllTime(), "a")
 		freezer := c.newFreezer()
@@ -69,7 +69,7 @@ func TestADeleteDuringARewriteIsNotUndone(t *testing.T) {
 }
 
 func TestADeleteDropsWholeForeignFilesAndStaysPendingOnTheRest(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.elect()
 		c.add(foreign("raw", 1, 2))
 		partial := c.add(foreign("raw", 2, 9))
@@ -89,7 +89,7 @@ func TestADeleteDropsWholeForeignFilesAndStaysPendingOnTheRest(t *testing.T) {
 }
 
 func TestAnUnreadableFileHoldsUpOnlyItsOwnRewrite(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		var files []model.File
 		for i := range 2 * plan.MaxRewrites {
 			files = append(files, c.write("raw", point(time.Duration(i), "a", 1), point(time.Duration(i), "b", 1)))
@@ -113,7 +113,7 @@ func TestAnUnreadableFileHoldsUpOnlyItsOwnRewrite(t *testing.T) {
 }
 
 func TestExpiryDoesNotUncoverAnOlderValue(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.write("raw", point(-2*time.Hour, "a", 1), point(0, "a", 2))
 		c.write("raw", point(-2*time.Hour, "a", 3))
 		c.retain("raw", time.Hour)

@@ -4,13 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestRetentionInAChainWaitsForTheRollupThatFeedsIt(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	scenarioAt(t, level.Two, func(c *cluster) {
 		c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "minutes", Window: int64(time.Minute), Delay: int64(10 * time.Second)}}})
 		c.rollUp("minutes", "hours", time.Hour)
 		c.retain("minutes", 30*time.Minute)
@@ -33,7 +34,7 @@ func (c *cluster) expiringHour() {
 }
 
 func TestANewRollupTakesAWindowThatHasBegunToExpire(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	scenarioAt(t, level.Two, func(c *cluster) {
 		c.expiringHour()
 		c.write("raw", point(29*time.Minute, "a", 2))
 		c.rollUp("raw", "hours", time.Hour)
@@ -45,7 +46,7 @@ func TestANewRollupTakesAWindowThatHasBegunToExpire(t *testing.T) {
 }
 
 func TestAWiderWindowThatWouldFreezeThePresentIsRefused(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	scenarioAt(t, level.Two, func(c *cluster) {
 		c.rollUp("raw", "sums", time.Minute)
 		c.expiringHour()
 		_, err := c.tryOrder(&logpb.Order{Table: "raw", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "sums", Window: int64(time.Hour)}}})

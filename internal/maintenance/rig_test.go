@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -45,14 +46,23 @@ type cluster struct {
 
 // scenario runs a test in fake time, which starts on the hour. At its end, no live file may have
 // lost its object, and no effect may have landed twice.
-func scenario(t *testing.T, play func(c *cluster)) {
+func scenario(t *testing.T, play func(c *cluster)) { scenarioAt(t, level.Newest, play) }
+
+// atEachLevel runs a scenario under today's rules, and under those of a cluster that has not been upgraded.
+func atEachLevel(t *testing.T, play func(c *cluster)) {
+	for _, at := range []level.Level{level.Two, level.Newest} {
+		t.Run(fmt.Sprint("level ", at), func(t *testing.T) { scenarioAt(t, at, play) })
+	}
+}
+
+func scenarioAt(t *testing.T, at level.Level, play func(c *cluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		c := &cluster{t: t, ctx: ctx, replica: replica.New(), store: bucket.NewMemory(time.Now), term: 1}
 		defer c.running.Wait()
 		defer cancel()
-		c.replica.Restore(statetest.Genesis())
+		c.replica.Restore(statetest.GenesisAt(at))
 		c.tick()
 		c.declare("data/", true) // the toy's objects
 		c.running.Go(func() {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -26,7 +27,7 @@ func (c *cluster) late(table string, kind jobs.Kind) time.Duration {
 }
 
 func TestEachWindowLandsOnceItIsDue(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.elect()
 		c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "sums", Window: int64(time.Minute), Delay: int64(10 * time.Second)}}})
 		c.write("raw", point(0, "a", 1))
@@ -45,7 +46,7 @@ func TestEachWindowLandsOnceItIsDue(t *testing.T) {
 }
 
 func TestLateFastAndExpiredDataIsCountedOnceOrRefused(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	scenarioAt(t, level.Two, func(c *cluster) {
 		c.rollUp("raw", "sums", time.Hour)
 		c.write("raw", point(-13*time.Hour, "a", 1))
 		c.write("raw", point(-13*time.Hour+50*time.Minute, "a", 2))
@@ -91,7 +92,7 @@ func TestAFrozenWindowKeepsItsRollup(t *testing.T) {
 }
 
 func TestAWindowThatChangesDuringItsRollupIsRevised(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.dueWindow()
 		freezer := c.newFreezer()
 		c.elect(freezer.before("create data/sums"))
@@ -106,7 +107,7 @@ func TestAWindowThatChangesDuringItsRollupIsRevised(t *testing.T) {
 }
 
 func TestARollupOfAChangedPolicyDoesNotLand(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	scenarioAt(t, level.Two, func(c *cluster) {
 		c.dueWindow()
 		freezer := c.newFreezer()
 		c.elect(freezer.before("create data/sums"))
@@ -119,7 +120,7 @@ func TestARollupOfAChangedPolicyDoesNotLand(t *testing.T) {
 }
 
 func TestACoarserWindowReplacesTheOldRows(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	scenarioAt(t, level.Two, func(c *cluster) {
 		c.dueWindow()
 		c.write("raw", point(-8*time.Minute, "a", 4))
 		c.elect()
@@ -130,7 +131,7 @@ func TestACoarserWindowReplacesTheOldRows(t *testing.T) {
 }
 
 func TestChainedRollupsFollowARevision(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.dueWindow()
 		c.rollUp("sums", "hours", time.Hour)
 		c.write("raw", point(-20*time.Minute, "a", 4))
@@ -143,7 +144,7 @@ func TestChainedRollupsFollowARevision(t *testing.T) {
 }
 
 func TestARevisionReplacesRowsOfACompactedRollup(t *testing.T) {
-	scenario(t, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.dueWindow()
 		c.write("raw", point(-8*time.Minute, "a", 4))
 		c.elect()
@@ -194,7 +195,7 @@ func TestANewPolicyRollsUpEachWindowThatHasFiles(t *testing.T) {
 func TestALeaderThatCannotReadAWindowLeavesItsRollupAndItsFiles(t *testing.T) {
 	for name, executor := range map[string]model.Executor{"no executor": nil, "some files": oneRowOnly{}} {
 		t.Run(name, func(t *testing.T) {
-			scenario(t, func(c *cluster) {
+			atEachLevel(t, func(c *cluster) {
 				c.dueWindow()
 				first := c.elect()
 				c.await("sums", 3)

@@ -48,7 +48,7 @@ var basicPlants = []plant{
 		{"state/jobs/tombstone.go", "plus(t.At, int64(clock.Grace)) <= clock.Now", "true"},
 	}},
 	{"a window that misses late data", Once, nil, []edit{
-		{"state/jobs/rollup.go", "changed.Index > result.InputIndex", "false"},
+		{"state/jobs/rollup.go", "case left.Index <= read && !partly:", "case !partly:"},
 	}},
 	{"destructive time by the leader's clock alone", Once, nil, []edit{
 		{"cluster/voter/time.go", "Wall: c.majorityClock(), Bucket: c.bucketClock,", "Wall: c.wall, Bucket: c.wall,"},
