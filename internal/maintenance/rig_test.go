@@ -64,7 +64,9 @@ func scenarioAt(t *testing.T, at level.Level, play func(c *cluster)) {
 		defer cancel()
 		c.replica.Restore(statetest.GenesisAt(at))
 		c.tick()
-		c.declare("data/", true) // the toy's objects
+		if at >= level.Three {
+			c.declare("data/", true) // the toy's objects
+		}
 		c.running.Go(func() {
 			for machine.System().Sleep(ctx, 250*time.Millisecond) == nil {
 				c.tick()
