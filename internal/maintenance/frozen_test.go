@@ -11,16 +11,19 @@ import (
 )
 
 func TestRetentionInAChainWaitsForTheRollupThatFeedsIt(t *testing.T) {
-	scenarioAt(t, level.Two, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "minutes", Window: int64(time.Minute), Delay: int64(10 * time.Second)}}})
 		c.rollUp("minutes", "hours", time.Hour)
 		c.retain("minutes", 30*time.Minute)
 		c.write("raw", point(-time.Hour, "a", 1))
 		c.write("raw", point(-time.Second, "a", 2)) // due only after its hour is
 		c.elect()
-		c.await("hours", 1)
+		time.Sleep(9 * time.Second)
+		c.equal("an hour that is not whole", c.values("hours"), []int{})
+		c.equal("what it has yet to read", c.values("minutes"), []int{1})
 		c.await("hours", 3)
-		c.await("minutes", 2)
+		time.Sleep(30 * time.Minute)
+		c.await("minutes")
 	})
 }
 
@@ -34,13 +37,14 @@ func (c *cluster) expiringHour() {
 }
 
 func TestANewRollupTakesAWindowThatHasBegunToExpire(t *testing.T) {
-	scenarioAt(t, level.Two, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.expiringHour()
 		c.write("raw", point(29*time.Minute, "a", 2))
 		c.rollUp("raw", "hours", time.Hour)
 		c.write("raw", point(30*time.Minute, "a", 4))
 		time.Sleep(30 * time.Minute)
 		c.await("hours", 6)
+		time.Sleep(10 * time.Minute)
 		c.await("raw")
 	})
 }

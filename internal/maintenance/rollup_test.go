@@ -46,15 +46,15 @@ func TestEachWindowLandsOnceItIsDue(t *testing.T) {
 }
 
 func TestLateFastAndExpiredDataIsCountedOnceOrRefused(t *testing.T) {
-	scenarioAt(t, level.Two, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.rollUp("raw", "sums", time.Hour)
 		c.write("raw", point(-13*time.Hour, "a", 1))
 		c.write("raw", point(-13*time.Hour+50*time.Minute, "a", 2))
 		c.write("raw", point(-6*time.Hour, "a", 4))
-		c.retain("raw", 12*time.Hour+30*time.Minute)
+		c.retain("raw", 12*time.Hour)
 		c.elect()
 		c.await("sums", 3, 4)
-		c.await("raw", 2, 4)
+		c.await("raw", 4)
 
 		c.write("raw", point(-6*time.Hour, "late", 8))
 		c.await("sums", 3, 12)
