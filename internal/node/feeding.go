@@ -102,7 +102,7 @@ func (w *writer) serveFeed(call peer.Call) {
 	defer w.feeds.remove(f)
 	// The learner's asks wait behind a long change of its own, and it must not take that for silence.
 	conn.receiving = func() { f.Send(&peerpb.Keepalive{}) }
-	caller := rights.Learner{Member: from.Member, Boot: from.Boot, Certified: from.Certified}
+	caller := rights.Learner{Member: from.Member, Boot: from.Boot, Certified: from.Certified, Host: from.Host}
 	receive := func(m proto.Message) { w.receiveFeed(caller, m, f.outbox) }
 	conn.converse(f.ctx, func(ctx context.Context) { w.sendFeed(ctx, f) }, conn.receiveAll(receive), conn.untilSilent(feedTimeout))
 }
@@ -119,7 +119,7 @@ func (w *writer) receiveFeed(from rights.Learner, message proto.Message, out *ou
 	case *peerpb.Ask:
 		_, label := w.cfg.Replica.Read(w.cfg.Runtime.Now())
 		out.Send(voter.News(m, label, w.node.Status()))
-		w.tell(func(c *voter.Core) { c.Attend(from.Member, m) })
+		w.tell(func(c *voter.Core) { c.Attend(from.Member, from.Host, m) })
 	case *peerpb.Forward:
 		for _, op := range m.GetOps() {
 			done := func(at model.Position, err error) {

@@ -165,6 +165,7 @@ func (c httpCall) identify(self Identity, roles []model.Role) (Identity, error) 
 		Role: model.Role(h.Get("Keelson-Role")), Address: h.Get("Keelson-Address"),
 	}}
 	from.Bucket, from.Certified = h.Get("Keelson-Bucket"), c.network.Credentials != nil
+	from.Host, _, _ = net.SplitHostPort(c.request.RemoteAddr) // The server has formatted it.
 	if h.Get("Upgrade") != protocol {
 		return from, fmt.Errorf("%s speaks %s, not %.40q", self.Name, protocol, h.Get("Upgrade"))
 	}

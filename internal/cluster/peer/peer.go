@@ -89,6 +89,8 @@ type Identity struct {
 	Bucket string
 	// Certified is set on a caller whose certificate proved its role.
 	Certified bool
+	// Host is where a caller's connection comes from, which it cannot choose as it can its address.
+	Host string
 }
 
 // Admit returns why this node takes no connection from a caller that asks for the given id, or nil.

@@ -461,10 +461,13 @@ type Attendance struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reports []*Report              `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
 	// Those that are not members yet.
-	Joining       []*logpb.Member `protobuf:"bytes,2,rep,name=joining,proto3" json:"joining,omitempty"`
-	Leaving       []uint64        `protobuf:"fixed64,3,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Joining []*logpb.Member `protobuf:"bytes,2,rep,name=joining,proto3" json:"joining,omitempty"`
+	Leaving []uint64        `protobuf:"fixed64,3,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
+	// The roster.Origin of each of reports, and of joining. Builds of levels 1 and 2 send none.
+	ReportOrigins  []uint64 `protobuf:"fixed64,4,rep,packed,name=report_origins,json=reportOrigins,proto3" json:"report_origins,omitempty"`
+	JoiningOrigins []uint64 `protobuf:"fixed64,5,rep,packed,name=joining_origins,json=joiningOrigins,proto3" json:"joining_origins,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Attendance) Reset() {
@@ -518,6 +521,20 @@ func (x *Attendance) GetLeaving() []uint64 {
 	return nil
 }
 
+func (x *Attendance) GetReportOrigins() []uint64 {
+	if x != nil {
+		return x.ReportOrigins
+	}
+	return nil
+}
+
+func (x *Attendance) GetJoiningOrigins() []uint64 {
+	if x != nil {
+		return x.JoiningOrigins
+	}
+	return nil
+}
+
 var File_keelson_peer_v1_feed_proto protoreflect.FileDescriptor
 
 const file_keelson_peer_v1_feed_proto_rawDesc = "" +
@@ -556,12 +573,14 @@ const file_keelson_peer_v1_feed_proto_rawDesc = "" +
 	"\x06health\x18\x06 \x01(\v2\x17.keelson.peer.v1.HealthR\x06health\x12,\n" +
 	"\x05build\x18\a \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\x124\n" +
 	"\bsettings\x18\n" +
-	" \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\"\x8b\x01\n" +
+	" \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\"\xdb\x01\n" +
 	"\n" +
 	"Attendance\x121\n" +
 	"\areports\x18\x01 \x03(\v2\x17.keelson.peer.v1.ReportR\areports\x120\n" +
 	"\ajoining\x18\x02 \x03(\v2\x16.keelson.log.v1.MemberR\ajoining\x12\x18\n" +
-	"\aleaving\x18\x03 \x03(\x06R\aleavingB:Z8github.com/tidewell-grid/keelson/internal/cluster/peerpbb\x06proto3"
+	"\aleaving\x18\x03 \x03(\x06R\aleaving\x12%\n" +
+	"\x0ereport_origins\x18\x04 \x03(\x06R\rreportOrigins\x12'\n" +
+	"\x0fjoining_origins\x18\x05 \x03(\x06R\x0ejoiningOriginsB:Z8github.com/tidewell-grid/keelson/internal/cluster/peerpbb\x06proto3"
 
 var (
 	file_keelson_peer_v1_feed_proto_rawDescOnce sync.Once

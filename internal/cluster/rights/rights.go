@@ -31,6 +31,8 @@ type Learner struct {
 	// Certified is set if a certificate proved the role. Otherwise the cluster is on loopback, where
 	// every program has every right.
 	Certified bool
+	// Host is where its connection comes from.
+	Host string
 }
 
 // LearnerID returns the member id of the process that drew boot. Every learner can read the ids in

@@ -22,8 +22,10 @@ const (
 // feeds it, and the writers tell each other, so that the leader hears a few messages a second
 // however large the fleet.
 type fleet struct {
-	now  *time.Duration
-	byID map[uint64]*learner
+	now *time.Duration
+	// byID holds those that have one of the places. Only they are enrolled.
+	byID   map[uint64]*learner
+	places roster.Places
 	// changed is set when the roster has yet to follow a learner that this node feeds.
 	changed bool
 	// nextAttendance is when the full report is due.
@@ -35,6 +37,7 @@ type fleet struct {
 type learner struct {
 	// Member is known if this node feeds it or it is joining.
 	roster.Member
+	origin    roster.Origin
 	applied   uint64
 	staleness time.Duration
 	build     roster.Build
@@ -49,11 +52,11 @@ type learner struct {
 func newFleet(now *time.Duration) fleet { return fleet{now: now, byID: map[uint64]*learner{}} }
 
 // Attend takes the report of a learner that this node feeds.
-func (c *Core) Attend(m roster.Member, ask *peerpb.Ask) {
-	l := c.fleet.learner(m.ID)
+func (c *Core) Attend(m roster.Member, host string, ask *peerpb.Ask) {
+	l := c.fleet.learnerFrom(m.ID, roster.OriginOf(m.Role, host))
 	l.Member, l.fed, l.heard, l.leaving, l.removed = m, true, c.awake, l.leaving || ask.GetLeaving(), false
 	l.applied, l.staleness, l.build = ask.GetApplied(), time.Duration(ask.GetStaleness()), ask.GetBuild().Model()
-	if _, member := c.roster.Member(m.ID); member == l.leaving {
+	if _, member := c.roster.Member(m.ID); member == l.leaving && c.fleet.byID[m.ID] != nil {
 		c.fleet.changed = true
 	}
 }
@@ -68,15 +71,29 @@ func (c *Core) reportFleet() {
 	}
 }
 
-func (f *fleet) learner(id uint64) *learner {
+// learner is learnerFrom for news that names no origin.
+func (f *fleet) learner(id uint64) *learner { return f.learnerFrom(id, 0) }
+
+// learnerFrom returns what is known of a learner. For one that gets no place, that is not kept.
+func (f *fleet) learnerFrom(id uint64, origin roster.Origin) *learner {
 	l := f.byID[id]
 	if l == nil {
-		l = &learner{heard: *f.now}
-		if len(f.byID) < 2*roster.MaxMembers {
+		l = &learner{origin: origin, heard: *f.now}
+		if evicted, ok := f.places.Take(id, origin); ok {
+			delete(f.byID, evicted)
 			f.byID[id] = l
 		}
 	}
 	return l
+}
+
+func (f *fleet) forgetSilent() {
+	for id, l := range f.byID {
+		if *f.now-l.heard > 2*expireAfter {
+			f.places.Free(id, l.origin)
+			delete(f.byID, id)
+		}
+	}
 }
 
 func (f *fleet) attending(l *learner) bool {
@@ -92,7 +109,7 @@ func (f *fleet) attendance(members roster.Roster) *peerpb.Attendance {
 	}
 	if f.changed = false; full {
 		f.nextAttendance = now + attendanceInterval
-		maps.DeleteFunc(f.byID, func(_ uint64, l *learner) bool { return now-l.heard > 2*expireAfter })
+		f.forgetSilent()
 	}
 	attendance := &peerpb.Attendance{}
 	f.reports = make(map[uint64]roster.Report, len(f.byID))
@@ -105,8 +122,10 @@ func (f *fleet) attendance(members roster.Roster) *peerpb.Attendance {
 			attendance.Leaving = append(attendance.Leaving, id)
 		case !member:
 			attendance.Joining = append(attendance.Joining, l.Proto())
+			attendance.JoiningOrigins = append(attendance.JoiningOrigins, uint64(l.origin))
 		case full:
 			attendance.Reports = append(attendance.Reports, peerpb.NewReport(id, f.reports[id]))
+			attendance.ReportOrigins = append(attendance.ReportOrigins, uint64(l.origin))
 		}
 	}
 	if len(attendance.GetReports())+len(attendance.GetJoining())+len(attendance.GetLeaving()) == 0 {
@@ -116,19 +135,26 @@ func (f *fleet) attendance(members roster.Roster) *peerpb.Attendance {
 }
 
 func (f *fleet) receive(m *peerpb.Attendance) {
-	for _, p := range m.GetReports() {
-		l, report := f.learner(p.GetId()), p.Model()
+	for i, p := range m.GetReports() {
+		l, report := f.learnerFrom(p.GetId(), originAt(m.GetReportOrigins(), i)), p.Model()
 		if heard := *f.now - report.Silence; heard >= l.heard {
 			l.fed, l.heard, l.applied, l.staleness, l.build = false, heard, report.Applied, report.Staleness, report.Build
 		}
 	}
-	for _, p := range m.GetJoining() {
-		l := f.learner(p.GetId())
+	for i, p := range m.GetJoining() {
+		l := f.learnerFrom(p.GetId(), originAt(m.GetJoiningOrigins(), i))
 		l.Member, l.fed, l.heard, l.staleness, l.removed = roster.MemberFromProto(p), false, *f.now, model.UnknownStaleness, false
 	}
 	for _, id := range m.GetLeaving() {
 		f.learner(id).leaving = true
 	}
+}
+
+func originAt(origins []uint64, i int) roster.Origin {
+	if i >= len(origins) {
+		return 0
+	}
+	return roster.Origin(origins[i])
 }
 
 // enrolment returns the change that brings the roster into line with the fleet, or nil. led is how

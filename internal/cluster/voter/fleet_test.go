@@ -1,0 +1,62 @@
+package voter
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A follower feeds every learner, and the leader hears of them only from it.
+func TestMadeUpReadersKeepNobodyOutOfTheRoster(t *testing.T) {
+	type caller struct {
+		roster.Member
+		host string
+	}
+	var id uint64 = 100
+	newCaller := func(role model.Role, host string) caller {
+		id++
+		return caller{roster.Member{ID: id, Name: fmt.Sprint("node-", id), Role: role, Address: "node:7401"}, host}
+	}
+	for _, hosts := range []int{1, 3, 60} {
+		follower := &Core{roster: roster.Found("test", 1, roster.Member{ID: 1, Name: "writer", Role: model.Writer, Address: "writer:7401"}, 1)}
+		follower.fleet, follower.awake = newFleet(&follower.awake), time.Hour
+		leader := newFleet(&follower.awake)
+		attend := func(callers []caller) {
+			for range 3 {
+				follower.awake += attendanceInterval
+				for _, c := range callers {
+					follower.Attend(c.Member, c.host, &peerpb.Ask{})
+				}
+				leader.receive(follower.fleet.attendance(follower.roster))
+				if enrol := leader.enrolment(follower.roster, follower.awake); enrol != nil {
+					var err error
+					follower.roster, err = follower.roster.Apply(&logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: enrol}}, model.Position{}, false)
+					if err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+		}
+		var flood []caller
+		for i := range 3 * roster.MaxMembers {
+			flood = append(flood, newCaller(model.Reader, fmt.Sprint("10.0.0.", i%hosts)))
+		}
+		early, late := newCaller(model.Reader, "10.0.0.0"), []caller{newCaller(model.Reader, "10.0.1.1"), newCaller(model.Compactor, "10.0.0.0")}
+		attend([]caller{early})
+		attend(append(flood, early))
+		attend(append(append(flood, early), late...))
+		for _, c := range append(late, early) {
+			if _, member := follower.roster.Member(c.ID); !member {
+				t.Errorf("with a flood from %d hosts, the %s on %s is no member", hosts, c.Role, c.host)
+			}
+		}
+		if size := len(follower.roster.Members); size > hosts*roster.MaxPerOrigin+3 {
+			t.Errorf("%d hosts have filled the roster to %d", hosts, size)
+		}
+	}
+}
