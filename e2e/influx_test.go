@@ -2,15 +2,19 @@ package e2e_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	influxdb "github.com/influxdata/influxdb-client-go/v2"
 
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -64,6 +68,34 @@ func TestAReaderPassesEachVersionsWritesToAWriterThatIsUp(t *testing.T) {
 		})
 	}
 	c.check(holdsExactly(c.ctx(), c.client(c.leader()), "wind", time.Second, points))
+}
+
+// The commit has left its writer, and waits on a link that is cut, when the client hangs up.
+func TestAnAbandonedWriteUndoesNoCorrection(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	config := local.Config{Writers: 3}
+	rig := fault.Attach(&config, fault.Layers{Links: true})
+	t.Cleanup(rig.Close)
+	c := start(t, config)
+	leader, corrected := c.leader(), readings(hoursAgo(1), 1)
+	slow := c.writersBut(leader)[0]
+	c.check(c.postLines(c.ctx(), slow, "other power=1"))
+
+	heal := rig.Network.Cut(fault.Link{From: slow.Name, To: leader.Name})
+	mistaken := slices.Clone(corrected)
+	mistaken[0].power++
+	hasty, cancel := context.WithTimeout(c.ctx(), 500*time.Millisecond)
+	defer cancel()
+	if err := c.postLines(hasty, slow, lineProtocol("wind", mistaken)); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the write was not held up: %v", err)
+	}
+	c.check(c.postLines(c.ctx(), leader, lineProtocol("wind", corrected)))
+	time.Sleep(2500 * time.Millisecond)
+	heal()
+	c.eventually("the writer is back", func(ctx context.Context) error { return c.postLines(ctx, slow, "other power=1") })
+	time.Sleep(2 * time.Second) // for its next retry
+	c.check(holdsExactly(c.ctx(), c.client(leader), "wind", time.Second, corrected))
 }
 
 func TestTheQueryCommandShowsStringsAndLargeIntegersRightly(t *testing.T) {
