@@ -31,9 +31,11 @@ func open(ctx context.Context, config keelson.Config) (db *database, err error) 
 		return nil, err
 	}
 	db.node.Handle("GET /tally/{table}", model.ReadRight, http.HandlerFunc(db.serveTotals))
+	add := db.node.ToWriter()
 	if config.Role == model.Writer {
-		db.node.Handle("POST /tally/{table}", model.IngestRight, http.HandlerFunc(db.serveAdd))
+		add = http.HandlerFunc(db.serveAdd)
 	}
+	db.node.Handle("POST /tally/{table}", model.IngestRight, add)
 	return db, nil
 }
 
@@ -63,12 +65,12 @@ func (db *database) add(ctx context.Context, table string, e event) error {
 	if err != nil {
 		return err
 	}
-	id := model.NewID()
-	file := output.File(id, executor{}.Key(table, "", id), table)
+	id := db.node.NewID()
+	file := output.File(id, executor{db.node}.Key(table, "", id), table)
 	if err := db.node.Objects().Upload(ctx, file.Key, output.Body); err != nil {
 		return err
 	}
-	_, err = db.node.Commit(ctx, model.Change{ID: model.NewID(), Add: []model.File{file}})
+	_, err = db.node.Commit(ctx, model.Change{ID: db.node.NewID(), Add: []model.File{file}})
 	if _, refused := errors.AsType[*model.Refusal](err); err != nil && !refused {
 		return errors.Join(errors.New("the event may or may not have been counted"), err)
 	}

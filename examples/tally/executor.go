@@ -4,16 +4,20 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // executor does the part of maintenance that needs the file format. It has no way to write:
 // Keelson uploads what it returns, through the fence.
-type executor struct{}
+type executor struct{ node *keelson.Node }
 
 func (executor) Owns(file model.File) bool { return string(file.Meta) == format }
 
-func (executor) Key(_, _ string, id model.ID) string { return "events/" + id.String() + ".json" }
+// Key stays in the cluster's folder, where the sweep knows an orphan to be the cluster's own.
+func (e executor) Key(_, _ string, id model.ID) string {
+	return e.node.Folder() + "events/" + id.String() + ".json"
+}
 
 func (executor) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
 	events, err := read(ctx, objects, task.Inputs)

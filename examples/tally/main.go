@@ -34,7 +34,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	db, err := open(ctx, config)
 	if err == nil {
-		err = db.node.Run(ctx, executor{})
+		err = db.node.Run(ctx, executor{db.node})
 	}
 	stop()
 	if err != nil {

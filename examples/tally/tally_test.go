@@ -120,7 +120,7 @@ func startNode(t *testing.T, name, endpoint string) *database {
 	}))
 	ctx, stop := context.WithCancel(context.Background())
 	stopped := make(chan error)
-	go func() { stopped <- db.node.Run(ctx, executor{}) }()
+	go func() { stopped <- db.node.Run(ctx, executor{db.node}) }()
 	t.Cleanup(func() {
 		stop()
 		if err := <-stopped; err != nil {

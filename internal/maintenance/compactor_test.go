@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -34,6 +36,27 @@ func TestCompactionChangesNoAnswerAndNoWindow(t *testing.T) {
 		c.equal("values", c.values("raw"), []int{4, 2})
 		c.equal("rollup runs", len(c.runs(jobs.Rollup)), 1)
 		c.equal("foreign files", len(c.files("other")), 2)
+	})
+}
+
+// leaky is an executor that loses the last input of a merge, and does not notice.
+type leaky struct{ model.Streamer }
+
+func (l leaky) StreamRewrite(ctx context.Context, objects model.Objects, task model.RewriteTask, sink model.Sink) (model.Rewritten, error) {
+	task.Inputs = task.Inputs[:len(task.Inputs)-1]
+	_, err := l.Streamer.StreamRewrite(ctx, objects, task, sink)
+	return model.Rewritten{}, err
+}
+
+func TestAMergeThatLosesRowsDoesNotLand(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.write("raw", point(0, "a", 1))
+		c.write("raw", point(1, "a", 2))
+		c.compactor("compactor", using(leaky{model.StreamerOf(toy{})}))
+		time.Sleep(time.Minute)
+		c.equal("values", c.values("raw"), []int{1, 2})
+		named := slices.ContainsFunc(c.setbacks(), func(s *logpb.Setback) bool { return strings.Contains(s.Failure, "do not add up") })
+		c.equal("the failure is named", named, true)
 	})
 }
 
