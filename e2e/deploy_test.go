@@ -59,6 +59,9 @@ func TestANodeRunsOnVariablesAlone(t *testing.T) {
 func TestTheSystemdUnitIsValid(t *testing.T) {
 	analyze, unit := need.Program(t, "systemd-analyze"), filepath.Join(t.TempDir(), "keelson.service")
 	for _, text := range readFiles(t, "deploy/systemd/keelson.service") {
+		if !strings.Contains(text, "\nRestart=always\n") {
+			t.Error("the unit would leave a node down after SIGHUP or SIGPIPE")
+		}
 		if err := os.WriteFile(unit, []byte(strings.Replace(text, "/usr/local/bin/keelson", analyze, 1)), 0o644); err != nil {
 			t.Fatal(err)
 		}
@@ -71,7 +74,7 @@ func TestTheSystemdUnitIsValid(t *testing.T) {
 
 func TestTheGuidesNameOnlyTestsThatExist(t *testing.T) {
 	var tests strings.Builder
-	for _, text := range readFiles(t, "e2e/*_test.go", "internal/node/*_test.go") {
+	for _, text := range readFiles(t, "e2e/*_test.go", "e2e/*/*_test.go", "internal/node/*_test.go") {
 		tests.WriteString(text)
 	}
 	for path, text := range readFiles(t, "README.md", "docs/operating.md") {

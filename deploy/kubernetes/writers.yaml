@@ -43,6 +43,8 @@ spec:
   serviceName: keelson-peers
   # No writer is ready until the others have started.
   podManagementPolicy: Parallel
+  # A rolling update would ignore the budget, and could take the majority. Use ./roll-writers.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: keelson, role: writer}
   template:
