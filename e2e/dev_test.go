@@ -14,8 +14,14 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/local/localtest"
+	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 )
 
 // manifest is cluster.json as the documentation promises it, written apart from the code's own type.
@@ -97,6 +103,46 @@ func (d *dev) awaitPortsClosed(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The totals are worked out here, from the fleet's readings, and not taken from what dev prints.
+func TestDevDoesTheMainJob(t *testing.T) {
+	d := startDev(t, t.TempDir(), "--port", devPorts(t))
+	c, err := client.New(client.Config{URLs: []string{d.Nodes[3].URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	query := func(request *api.QueryRequest) *api.QueryResponse {
+		request.Field, request.Linearizable = "power", true
+		answer, err := c.Query.Query(t.Context(), connect.NewRequest(request))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return answer.Msg
+	}
+	const erased, past = 40, 15 * time.Minute
+	from := query(&api.QueryRequest{Table: "turbines_5m"}).Rows[0].Time.AsTime()
+	var want api.Row
+	for second := from.Unix(); second < from.Add(past).Unix(); second++ {
+		for turbine := range int64(erased) {
+			if r := (turbines.Fleet{Seed: 1, Turbines: erased + 1, Tables: 2}).Reading(uint64(second*(erased+1)+turbine), 0); r.Table == 0 {
+				want.Count, want.Sum = want.Count+1, want.Sum+r.Values[0]
+			}
+		}
+	}
+	for _, table := range []string{"turbines", "turbines_1m", "turbines_5m"} {
+		if rows := query(&api.QueryRequest{Table: table, Tags: map[string]string{"turbine": turbines.Turbine(erased)}}).Rows; len(rows) > 0 {
+			t.Errorf("%s holds %v of the erased turbine", table, rows)
+		}
+		rows := query(&api.QueryRequest{Table: table, MaxTime: api.TimeOf(from.Add(past).UnixNano() - 1)}).Rows
+		switch {
+		case table == "turbines" && rows[0].Time.AsTime().Before(from.Add(4*time.Minute)):
+			t.Errorf("retention has left raw data from %v", rows[0].Time.AsTime())
+		case table != "turbines" && (rows[0].Count != want.Count || rows[0].Sum != want.Sum):
+			t.Errorf("%s holds %v, want %v", table, rows[0], &want)
+		}
+	}
 }
 
 func TestDevRunsASampleAndResumes(t *testing.T) {

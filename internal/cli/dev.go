@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -40,11 +42,12 @@ func (d *devCommand) Run(ctx context.Context, console *Console) error {
 	}
 	defer cluster.Close()
 
-	if err := d.start(ctx, cluster); err != nil && ctx.Err() == nil {
+	outcome, err := d.start(ctx, cluster)
+	if err != nil && ctx.Err() == nil {
 		return err
 	}
 	if ctx.Err() == nil {
-		d.greet(console, cluster)
+		d.greet(console, cluster, outcome)
 		reportDeaths(ctx, console, cluster)
 		d.feed(ctx, console, cluster)
 	}
@@ -57,32 +60,32 @@ func (d *devCommand) Run(ctx context.Context, console *Console) error {
 }
 
 // start runs the cluster. The manifest's presence means "ready", so an old one goes first.
-func (d *devCommand) start(ctx context.Context, cluster *local.Cluster) error {
+func (d *devCommand) start(ctx context.Context, cluster *local.Cluster) (outcome *sample.Outcome, err error) {
 	manifest := filepath.Join(d.Dir, local.ManifestName)
 	if err := os.Remove(manifest); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, devStartLimit)
 	defer cancel()
 	if err := cluster.Start(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	if !d.NoSample {
-		if err := seed(ctx, cluster); err != nil {
-			return fmt.Errorf("set up the sample: %w", err)
+		if outcome, err = seed(ctx, cluster); err != nil {
+			return nil, fmt.Errorf("set up the sample: %w", err)
 		}
 	}
-	return cluster.WriteManifest(manifest)
+	return outcome, cluster.WriteManifest(manifest)
 }
 
-func seed(ctx context.Context, cluster *local.Cluster) error {
+func seed(ctx context.Context, cluster *local.Cluster) (*sample.Outcome, error) {
 	writers := local.URLs(cluster.Nodes(model.Writer))
 	c, err := client.New(client.Config{URLs: writers})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer c.Close()
-	return sample.Seed(ctx, c.Maintenance, writers)
+	return sample.Seed(ctx, c, writers)
 }
 
 func (d *devCommand) feed(ctx context.Context, console *Console, cluster *local.Cluster) {
@@ -98,13 +101,16 @@ func (d *devCommand) feed(ctx context.Context, console *Console, cluster *local.
 	})
 }
 
-func (d *devCommand) greet(console *Console, cluster *local.Cluster) {
+func (d *devCommand) greet(console *Console, cluster *local.Cluster, outcome *sample.Outcome) {
 	processes := newTable(console.Out, "NAME", "URL", "PID")
 	processes.row("bucket", cluster.Bucket.URL(), cluster.Bucket.PID())
 	for _, n := range cluster.Nodes() {
 		processes.row(n.Name, n.URL(), n.PID())
 	}
 	processes.flush()
+	if outcome != nil {
+		showSample(console, outcome)
+	}
 
 	first := cluster.Nodes()[0].URL()
 	fmt.Fprintf(console.Out, "\nReady. Logs and %s are in %s. Ctrl-C stops the cluster.\n", local.ManifestName, d.Dir)
@@ -116,6 +122,16 @@ func (d *devCommand) greet(console *Console, cluster *local.Cluster) {
 	if !d.NoSample {
 		fmt.Fprintf(console.Out, "  keelson query %s %s --every 1m\n", turbines.Table(0), turbines.Fields[0])
 	}
+}
+
+func showSample(console *Console, o *sample.Outcome) {
+	fmt.Fprintf(console.Out, "\nThe sample was rolled up twice, its oldest raw data expired, and turbine %s was erased from every tier.\n", o.Erased)
+	fmt.Fprintf(console.Out, "The other turbines' %s, from %s until %s:\n\n", turbines.Fields[0], o.From.UTC().Format(time.RFC3339), o.To.UTC().Format(time.RFC3339))
+	totals := newTable(console.Out, "TABLE", "POINTS", "SUM")
+	for _, t := range append([]sample.Total{o.Sent}, o.Tables...) {
+		totals.row(cmp.Or(t.Table, "(as sent)"), t.Points, strconv.FormatFloat(t.Sum, 'f', -1, 64))
+	}
+	totals.flush()
 }
 
 // reportDeaths says when a node ends before the cluster does. It stays dead.

@@ -1,129 +1,123 @@
-// Package sample gives `keelson dev` something to work on: a small wind farm's readings, sent as
-// any client would send them, and policies whose effects show within a minute or two.
+// Package sample has `keelson dev` do the main job on a small wind farm: readings go through a chain of
+// rollups, retention drops the oldest, and one turbine is erased from every tier. It acts as any client
+// would, and checks each total against what it sent.
 package sample
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"io"
-	"math/rand/v2"
-	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
-	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
-	// Every turbine reports once in each period.
-	period = time.Second
-	// history is how far back the first write reaches, so that there are windows to roll up at once.
-	history = 9 * time.Minute
-
-	keepRaw      = 10 * time.Minute
-	keepRollups  = 24 * time.Hour
-	rollupWindow = time.Minute
-	rollupDelay  = 5 * time.Second
-
-	// writeTimeout moves on from a frozen writer.
-	writeTimeout = 10 * time.Second
+	keepRaw     = 10 * time.Minute
+	rollupDelay = 5 * time.Second
+	// topWindow is a multiple of the other windows.
+	topWindow = 5 * time.Minute
+	// past is how much is sent of the time before the present top window. It is more than raw tables keep.
+	past = 3 * topWindow
 )
 
-var fleet = turbines.Fleet{Seed: 1, Turbines: 40, Tables: 2}
-
-// Seed sets the policies and sends the recent past. Where an earlier run has set them it does
-// nothing, so that what the user has changed or deleted since stays that way.
-func Seed(ctx context.Context, policies api.MaintenanceServiceClient, writers []string) error {
-	err := setPolicies(ctx, policies)
-	if connect.CodeOf(err) == connect.CodeAborted {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	now := time.Now()
-	return send(ctx, writers, readings(now.Add(-history), now))
+// A tier is one rollup of the chain above each raw table.
+type tier struct {
+	suffix       string
+	window, keep time.Duration
 }
 
-// setPolicies gives each table a rollup and a retention, and is aborted by one that exists.
-func setPolicies(ctx context.Context, policies api.MaintenanceServiceClient) error {
+var chain = []tier{{"_1m", time.Minute, 24 * time.Hour}, {"_5m", topWindow, 30 * 24 * time.Hour}}
+
+var (
+	fleet = turbines.Fleet{Seed: 1, Turbines: 41, Tables: 2}
+	// The last turbine has been sold: it reported only in the past, and is erased.
+	sold = fleet.Turbines - 1
+)
+
+// Seed does the main job once, and returns what came of it. Where an earlier run has set the policies it
+// does nothing and returns nil, so that what the user has changed or deleted since stays that way.
+func Seed(ctx context.Context, c *client.Client, writers []string) (*Outcome, error) {
+	err := eachTable(func(raw string) error { return setRollups(ctx, c.Maintenance, raw) })
+	if connect.CodeOf(err) == connect.CodeAborted {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	now := time.Now()
+	to := now.Add(-rollupDelay).Truncate(topWindow)
+	from := to.Add(-past)
+	for at := from; at.Before(now); at = at.Add(time.Minute) {
+		if err := send(ctx, writers, lines(readings(at, earlier(at.Add(time.Minute), now), fleet.Turbines))); err != nil {
+			return nil, err
+		}
+	}
+	// Only now, since a table refuses points that are already past its retention.
+	if err := eachTable(func(raw string) error { return setRetentions(ctx, c.Maintenance, raw) }); err != nil {
+		return nil, err
+	}
+	outcome := &Outcome{From: from, To: to, Erased: turbines.Turbine(sold)}
+	if err := outcome.await(ctx, c.Query, fleet.Turbines); err != nil {
+		return nil, err
+	}
+	if err := eachTable(func(raw string) error { return erase(ctx, c.Maintenance, raw, outcome.Erased) }); err != nil {
+		return nil, err
+	}
+	return outcome, outcome.await(ctx, c.Query, sold)
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+func eachTable(do func(raw string) error) error {
 	for i := range fleet.Tables {
-		raw := turbines.Table(i)
-		rolledUp := raw + "_1m"
-		if _, err := policies.SetRollup(ctx, connect.NewRequest(&api.SetRollupRequest{
-			Id: model.NewID().String(), IfIndex: new(uint64), Table: raw, Into: rolledUp,
-			Window: durationpb.New(rollupWindow), Delay: durationpb.New(rollupDelay),
+		if err := do(turbines.Table(i)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setRollups is aborted by a rollup that exists.
+func setRollups(ctx context.Context, orders api.MaintenanceServiceClient, raw string) error {
+	source := raw
+	for _, t := range chain {
+		if _, err := orders.SetRollup(ctx, connect.NewRequest(&api.SetRollupRequest{
+			Id: model.NewID().String(), IfIndex: new(uint64), Table: source, Into: raw + t.suffix,
+			Window: durationpb.New(t.window), Delay: durationpb.New(rollupDelay),
 		})); err != nil {
 			return err
 		}
-		for table, keep := range map[string]time.Duration{raw: keepRaw, rolledUp: keepRollups} {
-			if _, err := policies.SetRetention(ctx, connect.NewRequest(&api.SetRetentionRequest{
-				Id: model.NewID().String(), IfIndex: new(uint64), Table: table, Keep: durationpb.New(keep),
-			})); err != nil {
-				return err
-			}
+		source = raw + t.suffix
+	}
+	return nil
+}
+
+func setRetentions(ctx context.Context, orders api.MaintenanceServiceClient, raw string) error {
+	for _, t := range append([]tier{{keep: keepRaw}}, chain...) {
+		if _, err := orders.SetRetention(ctx, connect.NewRequest(&api.SetRetentionRequest{
+			Id: model.NewID().String(), Table: raw + t.suffix, Keep: durationpb.New(t.keep),
+		})); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// Feed sends the present until ctx ends. It calls report when writes start to fail, and with nil
-// when they work again. Readings that no writer takes are dropped.
-func Feed(ctx context.Context, writers []string, report func(error)) {
-	failing := false
-	for last := time.Now().Add(-period); machine.Sleep(ctx, period); {
-		now := time.Now()
-		err := send(ctx, writers, readings(last, now))
-		last = now
-		if ctx.Err() == nil && failing != (err != nil) {
-			failing = !failing
-			report(err)
-		}
-	}
-}
-
-// readings returns the line protocol for each whole period in (from, to], up to history of them.
-func readings(from, to time.Time) []byte {
-	var lines []byte
-	first := max(from.UnixNano(), to.Add(-history).UnixNano())/int64(period) + 1
-	for tick := first; tick*int64(period) <= to.UnixNano(); tick++ {
-		for turbine := range fleet.Turbines {
-			lines = fleet.Reading(uint64(tick)*uint64(fleet.Turbines)+uint64(turbine), tick*int64(period)).AppendLine(lines)
-		}
-	}
-	return lines
-}
-
-// send tries the writers in a random order until one takes the lines.
-func send(ctx context.Context, writers []string, lines []byte) (err error) {
-	for _, i := range rand.Perm(len(writers)) {
-		if err = write(ctx, writers[i], lines); err == nil {
-			break
-		}
-	}
+// erase names only the raw table, which by now holds less than its rollups.
+func erase(ctx context.Context, orders api.MaintenanceServiceClient, raw, turbine string) error {
+	always := model.AllTime()
+	_, err := orders.Delete(ctx, connect.NewRequest(&api.DeleteRequest{
+		Id: model.NewID().String(), Table: raw, Tags: map[string]string{turbines.TurbineTag: turbine},
+		MinTime: api.TimeOf(always.Min), MaxTime: api.TimeOf(always.Max),
+	}))
 	return err
-}
-
-func write(ctx context.Context, writer string, lines []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, writer+"/api/v2/write", bytes.NewReader(lines))
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusNoContent {
-		reason, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(reason))
-	}
-	return nil
 }
