@@ -3,12 +3,15 @@ package server
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -45,6 +48,11 @@ func TestMalformedOrdersNameTheirCause(t *testing.T) {
 		{"Delete", `{"id":"ID","table":"t","minTime":"2001-01-01T00:00:00Z","maxTime":"2000-01-01T00:00:00Z"}`, "after maxTime"},
 		{"Delete", `{"id":"ID","table":"t",` + allTime + `,"tags":{"":"x"}}`, "no name"},
 		{"PausePolicy", `{"id":"ID","table":"t","kind":"sweep"}`, "must be"},
+		{"PausePolicy", `{"id":"ID","table":"t","kind":"retention","into":"u"}`, "into names a rollup"},
+		{"Delete", `{"id":"ID","table":"t",` + allTime + `,"cutWindows":"yes"}`, "cutWindows"},
+		{"Reopen", `{"id":"ID","table":"t"}`, "both minTime and maxTime"},
+		{"DropTable", `{"id":"ID"}`, "table is empty"},
+		{"SetStripe", `{"id":"ID","table":"t"}`, "tag is empty"},
 		{"RetryJob", `{"id":"ID"}`, "job"},
 		{"ConfirmClock", `{"id":"ID"}`, "time is missing"},
 	} {
@@ -105,5 +113,58 @@ func TestTheGuardCountsDataAndNotFiles(t *testing.T) {
 	}))
 	if r.check(err); res.Msg.Impact.Large {
 		t.Errorf("two rows are a large change: %v", res.Msg)
+	}
+}
+
+func TestAPolicySetAgainKeepsItsIndex(t *testing.T) {
+	r := start(t).reading()
+	for method, body := range map[string]string{
+		"SetRetention": `{"id":"ID","table":"t","keep":"60s"}`, "SetRollup": `{"id":"ID","table":"t","into":"u","window":"60s"}`,
+	} {
+		index := fmt.Sprintf(`"index":"%d"`, r.solo.replica.Position().Index+1)
+		r.maintain(method, body, http.StatusOK, index)
+		r.maintain(method, body, http.StatusOK, index)
+	}
+}
+
+func TestARollupIsRefusedOnlyIfNoWriterCanReadItsTable(t *testing.T) {
+	members, _ := fleet(2, 0)
+	other := startWith(t, members, nil)
+	members.Members = slices.Clone(members.Members)
+	members.Members[1].Address = strings.TrimPrefix(other.url, "http://")
+	r := startWith(t, members, nil)
+	for _, node := range []*rig{r, other} {
+		node.node.SetExecutor(format{suffix: ".parquet"})
+		node.add("t", 1)
+	}
+	rollup := func(into string) string { return fmt.Sprintf(`{"id":"ID","table":"t","into":%q,"window":"60s"}`, into) }
+	r.maintain("SetRollup", rollup("a"), http.StatusBadRequest, "no writer can read", refusedDetail)
+	r.maintain("SetRollup", `{"id":"ID","table":"t","into":"later","window":"60s","from":"2000-01-01T00:00:00Z"}`, http.StatusOK)
+	other.reading()
+	r.maintain("SetRollup", rollup("b"), http.StatusOK)
+	other.halt()
+	r.maintain("SetRollup", rollup("c"), http.StatusOK)
+}
+
+func TestAnEarlierLevelRefusesWhatItWouldGetWrong(t *testing.T) {
+	members := roster.Found("test", 1, founder, 1)
+	members.Level = level.Two
+	r := startWith(t, members, nil).reading()
+	r.add("t", 1)
+	r.add("raw", 1)
+	r.maintain("SetRollup", `{"id":"ID","table":"t","into":"raw","window":"60s"}`, http.StatusBadRequest, "rows of its own")
+	r.maintain("SetRollup", `{"id":"ID","table":"t","into":"u","window":"60s"}`, http.StatusOK)
+	r.maintain("Delete", `{"table":"t",`+allTime+`,"tags":{"a":"b"},"dryRun":true}`, http.StatusOK, `"table":"u"`)
+	r.maintain("Delete", `{"id":"ID","table":"t",`+allTime+`,"tags":{"a":"b"}}`, http.StatusOK)
+	for _, c := range [][2]string{
+		{"SetRollup", `{"id":"ID","table":"t","into":"v","window":"60s"}`},
+		{"SetStripe", `{"id":"ID","table":"t","tag":"a"}`},
+		{"Delete", `{"id":"ID","table":"t",` + allTime + `,"cutWindows":"keep"}`},
+		{"Reopen", `{"id":"ID","table":"t",` + allTime + `}`},
+		{"DropTable", `{"table":"raw","dryRun":true}`},
+		{"DropTable", `{"id":"ID","table":"raw"}`},
+		{"ListDeletes", `{}`},
+	} {
+		r.maintain(c[0], c[1], http.StatusBadRequest, "keelson upgrade finish", refusedDetail)
 	}
 }
