@@ -591,9 +591,11 @@ type GetStatusResponse struct {
 	// The number of live files in the catalog.
 	Files uint64 `protobuf:"varint,15,opt,name=files,proto3" json:"files,omitempty"`
 	// What ListPolicies, ListJobs and the end of ListRuns would say, from this node's own state.
-	Policies []*Policy         `protobuf:"bytes,16,rep,name=policies,proto3" json:"policies,omitempty"`
-	Work     *ListJobsResponse `protobuf:"bytes,17,opt,name=work,proto3" json:"work,omitempty"`
-	Runs     []*Run            `protobuf:"bytes,18,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Of over 1,000 policies it has those that are furthest behind, as they were up to a minute ago.
+	Policies    []*Policy         `protobuf:"bytes,16,rep,name=policies,proto3" json:"policies,omitempty"`
+	PolicyCount uint64            `protobuf:"varint,30,opt,name=policy_count,json=policyCount,proto3" json:"policy_count,omitempty"`
+	Work        *ListJobsResponse `protobuf:"bytes,17,opt,name=work,proto3" json:"work,omitempty"`
+	Runs        []*Run            `protobuf:"bytes,18,rep,name=runs,proto3" json:"runs,omitempty"`
 	// The answering node's clock.
 	Time *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=time,proto3" json:"time,omitempty"`
 	// The cluster's level. Zero if the node has no state yet, or runs the first release.
@@ -748,6 +750,13 @@ func (x *GetStatusResponse) GetPolicies() []*Policy {
 		return x.Policies
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetPolicyCount() uint64 {
+	if x != nil {
+		return x.PolicyCount
+	}
+	return 0
 }
 
 func (x *GetStatusResponse) GetWork() *ListJobsResponse {
@@ -1169,7 +1178,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x120\n" +
 	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x12\n" +
-	"\x10GetStatusRequest\"\xef\x06\n" +
+	"\x10GetStatusRequest\"\x92\a\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1187,7 +1196,8 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x11failure_tolerance\x18\r \x01(\x05H\x00R\x10failureTolerance\x88\x01\x01\x12/\n" +
 	"\bproblems\x18\x0e \x03(\v2\x13.keelson.v1.ProblemR\bproblems\x12\x14\n" +
 	"\x05files\x18\x0f \x01(\x04R\x05files\x12.\n" +
-	"\bpolicies\x18\x10 \x03(\v2\x12.keelson.v1.PolicyR\bpolicies\x120\n" +
+	"\bpolicies\x18\x10 \x03(\v2\x12.keelson.v1.PolicyR\bpolicies\x12!\n" +
+	"\fpolicy_count\x18\x1e \x01(\x04R\vpolicyCount\x120\n" +
 	"\x04work\x18\x11 \x01(\v2\x1c.keelson.v1.ListJobsResponseR\x04work\x12#\n" +
 	"\x04runs\x18\x12 \x03(\v2\x0f.keelson.v1.RunR\x04runs\x12.\n" +
 	"\x04time\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +

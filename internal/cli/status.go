@@ -93,7 +93,7 @@ func printMaintenance(out io.Writer, status *api.GetStatusResponse) {
 		fmt.Fprintln(out)
 		shown := worst(status.Policies, func(p *api.Policy) time.Duration { return p.Late.AsDuration() })
 		printPolicies(out, shown)
-		printRest(out, len(status.Policies)-len(shown), "policies, none later", "policy")
+		printRest(out, max(len(status.Policies), int(status.PolicyCount))-len(shown), "policies, none later", "policy")
 	}
 	if stuck := slices.DeleteFunc(status.Work.GetJobs(), func(j *api.Job) bool { return j.StuckOn == "" }); len(stuck) > 0 {
 		fmt.Fprintln(out)

@@ -44,6 +44,7 @@ type Server struct {
 	mux      *http.ServeMux
 	services []string // for reflection
 	listings listings
+	surveyor surveyor
 	writers  writers
 	leader   *leaderStatus
 

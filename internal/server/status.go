@@ -39,7 +39,8 @@ func (s *Server) status() *api.GetStatusResponse {
 			status.ClusterTime = timestamppb.New(time.Unix(0, view.Clock().Wall))
 		}
 		status.Members, status.Terms = membersOf(r, news.Reports()), termsOf(r.Terms)
-		status.Policies, status.Work = policiesOf(view, view.Jobs().SortedTables(), now), jobsOf(view, "", now)
+		tables := s.surveyor.survey(view, now)
+		status.Policies, status.PolicyCount, status.Work = tables.policies, uint64(tables.policyCount), jobsOf(view, tables.deletes, "", now)
 		status.Runs = runsOf(view, &api.ListRunsRequest{Latest: statusRuns})
 	}
 	return status

@@ -19,7 +19,7 @@ import (
 
 func (s maintenanceService) ListJobs(ctx context.Context, req *connect.Request[api.ListJobsRequest]) (*connect.Response[api.ListJobsResponse], error) {
 	return list(ctx, s.Server, func(view *state.View, read *api.Read) *api.ListJobsResponse {
-		res := jobsOf(view, req.Msg.Table, time.Now())
+		res := jobsOf(view, pendingDeletes(view.Jobs()), req.Msg.Table, time.Now())
 		res.Read = read
 		return res
 	})
@@ -61,7 +61,7 @@ func list[T any](ctx context.Context, s *Server, build func(*state.View, *api.Re
 // wanted reports whether a table passes a filter, which is empty for all.
 func wanted(filter, table string) bool { return filter == "" || filter == table }
 
-func jobsOf(view *state.View, table string, now time.Time) *api.ListJobsResponse {
+func jobsOf(view *state.View, deletes []*api.Job, table string, now time.Time) *api.ListJobsResponse {
 	work, clock := view.Jobs(), view.Clock()
 	res := &api.ListJobsResponse{
 		Halted: work.Halt(), SweepHeld: work.Sweep().Held, Tombstones: work.TombstoneCount(),
@@ -79,7 +79,7 @@ func jobsOf(view *state.View, table string, now time.Time) *api.ListJobsResponse
 	for _, job := range work.Open() {
 		res.Jobs = append(res.Jobs, jobOf(job, "open"))
 	}
-	res.Jobs = append(res.Jobs, pendingDeletes(work)...)
+	res.Jobs = append(res.Jobs, deletes...)
 	res.Jobs = slices.DeleteFunc(res.Jobs, func(job *api.Job) bool { return !wanted(table, job.Table) && job.Into != table })
 	return res
 }
