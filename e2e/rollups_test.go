@@ -107,7 +107,7 @@ func TestADeleteIsFollowedUntilNoObjectHoldsItsRows(t *testing.T) {
 	c.awaitRollups(c.client(), "wind_1m", without(points, func(p point) bool { return p.turbine == "north" }))
 	index := c.delete(slices.Concat(all[1:], []string{"--tag", "turbine=east"})...)
 	c.eventually("the delete is erased", func(context.Context) error {
-		return c.try("job", "deletes", index).is(0, "removed 120 rows from wind.", "No object in the bucket holds its rows")
+		return c.try("job", "deletes", index).is(0, "removed 120 rows from wind.", "No object that the catalog ever listed holds its rows")
 	})
 	for _, file := range before {
 		if _, _, err := c.objects().Get(c.ctx(), file.Key); err == nil {
