@@ -34,6 +34,21 @@ const (
 const (
 	// RecoveryServiceBackupProcedure is the fully-qualified name of the RecoveryService's Backup RPC.
 	RecoveryServiceBackupProcedure = "/keelson.v1.RecoveryService/Backup"
+	// RecoveryServiceHoldBackupProcedure is the fully-qualified name of the RecoveryService's
+	// HoldBackup RPC.
+	RecoveryServiceHoldBackupProcedure = "/keelson.v1.RecoveryService/HoldBackup"
+	// RecoveryServiceListBackupsProcedure is the fully-qualified name of the RecoveryService's
+	// ListBackups RPC.
+	RecoveryServiceListBackupsProcedure = "/keelson.v1.RecoveryService/ListBackups"
+	// RecoveryServiceReleaseBackupProcedure is the fully-qualified name of the RecoveryService's
+	// ReleaseBackup RPC.
+	RecoveryServiceReleaseBackupProcedure = "/keelson.v1.RecoveryService/ReleaseBackup"
+	// RecoveryServiceTakeBackProcedure is the fully-qualified name of the RecoveryService's TakeBack
+	// RPC.
+	RecoveryServiceTakeBackProcedure = "/keelson.v1.RecoveryService/TakeBack"
+	// RecoveryServiceSetSweptPrefixProcedure is the fully-qualified name of the RecoveryService's
+	// SetSweptPrefix RPC.
+	RecoveryServiceSetSweptPrefixProcedure = "/keelson.v1.RecoveryService/SetSweptPrefix"
 	// RecoveryServiceMarkStateProcedure is the fully-qualified name of the RecoveryService's MarkState
 	// RPC.
 	RecoveryServiceMarkStateProcedure = "/keelson.v1.RecoveryService/MarkState"
@@ -47,8 +62,20 @@ const (
 
 // RecoveryServiceClient is a client for the keelson.v1.RecoveryService service.
 type RecoveryServiceClient interface {
-	// Backup streams the node's state. The pieces, joined, are a backup file.
+	// Backup streams the node's state, and has the cluster hold that state's objects. The pieces, joined,
+	// are a backup file.
 	Backup(context.Context, *connect.Request[BackupRequest]) (*connect.ServerStreamForClient[BackupResponse], error)
+	// HoldBackup places the hold of a backup whose node could not.
+	HoldBackup(context.Context, *connect.Request[HoldBackupRequest]) (*connect.Response[BackupHold], error)
+	// ListBackups lists the backups whose objects are held, oldest first.
+	ListBackups(context.Context, *connect.Request[ListBackupsRequest]) (*connect.Response[ListBackupsResponse], error)
+	// ReleaseBackup ends a hold now. The objects that only it kept are deleted.
+	ReleaseBackup(context.Context, *connect.Request[ReleaseBackupRequest]) (*connect.Response[OrderResponse], error)
+	// TakeBack adds the rows of the objects that the last restore left unlisted, some objects in each call.
+	// It is safe to repeat.
+	TakeBack(context.Context, *connect.Request[TakeBackRequest]) (*connect.Response[TakeBackResponse], error)
+	// SetSweptPrefix declares that the orphans under a prefix are the cluster's own, or takes that back.
+	SetSweptPrefix(context.Context, *connect.Request[SetSweptPrefixRequest]) (*connect.Response[OrderResponse], error)
 	// MarkState commits an entry at which every replica notes the hash of its state.
 	MarkState(context.Context, *connect.Request[MarkStateRequest]) (*connect.Response[MarkStateResponse], error)
 	// GetStateHash returns what the answering node noted at a recent mark, waiting until it has.
@@ -74,6 +101,36 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(recoveryServiceMethods.ByName("Backup")),
 			connect.WithClientOptions(opts...),
 		),
+		holdBackup: connect.NewClient[HoldBackupRequest, BackupHold](
+			httpClient,
+			baseURL+RecoveryServiceHoldBackupProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("HoldBackup")),
+			connect.WithClientOptions(opts...),
+		),
+		listBackups: connect.NewClient[ListBackupsRequest, ListBackupsResponse](
+			httpClient,
+			baseURL+RecoveryServiceListBackupsProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("ListBackups")),
+			connect.WithClientOptions(opts...),
+		),
+		releaseBackup: connect.NewClient[ReleaseBackupRequest, OrderResponse](
+			httpClient,
+			baseURL+RecoveryServiceReleaseBackupProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("ReleaseBackup")),
+			connect.WithClientOptions(opts...),
+		),
+		takeBack: connect.NewClient[TakeBackRequest, TakeBackResponse](
+			httpClient,
+			baseURL+RecoveryServiceTakeBackProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("TakeBack")),
+			connect.WithClientOptions(opts...),
+		),
+		setSweptPrefix: connect.NewClient[SetSweptPrefixRequest, OrderResponse](
+			httpClient,
+			baseURL+RecoveryServiceSetSweptPrefixProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("SetSweptPrefix")),
+			connect.WithClientOptions(opts...),
+		),
 		markState: connect.NewClient[MarkStateRequest, MarkStateResponse](
 			httpClient,
 			baseURL+RecoveryServiceMarkStateProcedure,
@@ -97,15 +154,45 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // recoveryServiceClient implements RecoveryServiceClient.
 type recoveryServiceClient struct {
-	backup       *connect.Client[BackupRequest, BackupResponse]
-	markState    *connect.Client[MarkStateRequest, MarkStateResponse]
-	getStateHash *connect.Client[GetStateHashRequest, GetStateHashResponse]
-	auditBucket  *connect.Client[AuditBucketRequest, AuditBucketResponse]
+	backup         *connect.Client[BackupRequest, BackupResponse]
+	holdBackup     *connect.Client[HoldBackupRequest, BackupHold]
+	listBackups    *connect.Client[ListBackupsRequest, ListBackupsResponse]
+	releaseBackup  *connect.Client[ReleaseBackupRequest, OrderResponse]
+	takeBack       *connect.Client[TakeBackRequest, TakeBackResponse]
+	setSweptPrefix *connect.Client[SetSweptPrefixRequest, OrderResponse]
+	markState      *connect.Client[MarkStateRequest, MarkStateResponse]
+	getStateHash   *connect.Client[GetStateHashRequest, GetStateHashResponse]
+	auditBucket    *connect.Client[AuditBucketRequest, AuditBucketResponse]
 }
 
 // Backup calls keelson.v1.RecoveryService.Backup.
 func (c *recoveryServiceClient) Backup(ctx context.Context, req *connect.Request[BackupRequest]) (*connect.ServerStreamForClient[BackupResponse], error) {
 	return c.backup.CallServerStream(ctx, req)
+}
+
+// HoldBackup calls keelson.v1.RecoveryService.HoldBackup.
+func (c *recoveryServiceClient) HoldBackup(ctx context.Context, req *connect.Request[HoldBackupRequest]) (*connect.Response[BackupHold], error) {
+	return c.holdBackup.CallUnary(ctx, req)
+}
+
+// ListBackups calls keelson.v1.RecoveryService.ListBackups.
+func (c *recoveryServiceClient) ListBackups(ctx context.Context, req *connect.Request[ListBackupsRequest]) (*connect.Response[ListBackupsResponse], error) {
+	return c.listBackups.CallUnary(ctx, req)
+}
+
+// ReleaseBackup calls keelson.v1.RecoveryService.ReleaseBackup.
+func (c *recoveryServiceClient) ReleaseBackup(ctx context.Context, req *connect.Request[ReleaseBackupRequest]) (*connect.Response[OrderResponse], error) {
+	return c.releaseBackup.CallUnary(ctx, req)
+}
+
+// TakeBack calls keelson.v1.RecoveryService.TakeBack.
+func (c *recoveryServiceClient) TakeBack(ctx context.Context, req *connect.Request[TakeBackRequest]) (*connect.Response[TakeBackResponse], error) {
+	return c.takeBack.CallUnary(ctx, req)
+}
+
+// SetSweptPrefix calls keelson.v1.RecoveryService.SetSweptPrefix.
+func (c *recoveryServiceClient) SetSweptPrefix(ctx context.Context, req *connect.Request[SetSweptPrefixRequest]) (*connect.Response[OrderResponse], error) {
+	return c.setSweptPrefix.CallUnary(ctx, req)
 }
 
 // MarkState calls keelson.v1.RecoveryService.MarkState.
@@ -125,8 +212,20 @@ func (c *recoveryServiceClient) AuditBucket(ctx context.Context, req *connect.Re
 
 // RecoveryServiceHandler is an implementation of the keelson.v1.RecoveryService service.
 type RecoveryServiceHandler interface {
-	// Backup streams the node's state. The pieces, joined, are a backup file.
+	// Backup streams the node's state, and has the cluster hold that state's objects. The pieces, joined,
+	// are a backup file.
 	Backup(context.Context, *connect.Request[BackupRequest], *connect.ServerStream[BackupResponse]) error
+	// HoldBackup places the hold of a backup whose node could not.
+	HoldBackup(context.Context, *connect.Request[HoldBackupRequest]) (*connect.Response[BackupHold], error)
+	// ListBackups lists the backups whose objects are held, oldest first.
+	ListBackups(context.Context, *connect.Request[ListBackupsRequest]) (*connect.Response[ListBackupsResponse], error)
+	// ReleaseBackup ends a hold now. The objects that only it kept are deleted.
+	ReleaseBackup(context.Context, *connect.Request[ReleaseBackupRequest]) (*connect.Response[OrderResponse], error)
+	// TakeBack adds the rows of the objects that the last restore left unlisted, some objects in each call.
+	// It is safe to repeat.
+	TakeBack(context.Context, *connect.Request[TakeBackRequest]) (*connect.Response[TakeBackResponse], error)
+	// SetSweptPrefix declares that the orphans under a prefix are the cluster's own, or takes that back.
+	SetSweptPrefix(context.Context, *connect.Request[SetSweptPrefixRequest]) (*connect.Response[OrderResponse], error)
 	// MarkState commits an entry at which every replica notes the hash of its state.
 	MarkState(context.Context, *connect.Request[MarkStateRequest]) (*connect.Response[MarkStateResponse], error)
 	// GetStateHash returns what the answering node noted at a recent mark, waiting until it has.
@@ -146,6 +245,36 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		RecoveryServiceBackupProcedure,
 		svc.Backup,
 		connect.WithSchema(recoveryServiceMethods.ByName("Backup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceHoldBackupHandler := connect.NewUnaryHandler(
+		RecoveryServiceHoldBackupProcedure,
+		svc.HoldBackup,
+		connect.WithSchema(recoveryServiceMethods.ByName("HoldBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceListBackupsHandler := connect.NewUnaryHandler(
+		RecoveryServiceListBackupsProcedure,
+		svc.ListBackups,
+		connect.WithSchema(recoveryServiceMethods.ByName("ListBackups")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceReleaseBackupHandler := connect.NewUnaryHandler(
+		RecoveryServiceReleaseBackupProcedure,
+		svc.ReleaseBackup,
+		connect.WithSchema(recoveryServiceMethods.ByName("ReleaseBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceTakeBackHandler := connect.NewUnaryHandler(
+		RecoveryServiceTakeBackProcedure,
+		svc.TakeBack,
+		connect.WithSchema(recoveryServiceMethods.ByName("TakeBack")),
+		connect.WithHandlerOptions(opts...),
+	)
+	recoveryServiceSetSweptPrefixHandler := connect.NewUnaryHandler(
+		RecoveryServiceSetSweptPrefixProcedure,
+		svc.SetSweptPrefix,
+		connect.WithSchema(recoveryServiceMethods.ByName("SetSweptPrefix")),
 		connect.WithHandlerOptions(opts...),
 	)
 	recoveryServiceMarkStateHandler := connect.NewUnaryHandler(
@@ -170,6 +299,16 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		switch r.URL.Path {
 		case RecoveryServiceBackupProcedure:
 			recoveryServiceBackupHandler.ServeHTTP(w, r)
+		case RecoveryServiceHoldBackupProcedure:
+			recoveryServiceHoldBackupHandler.ServeHTTP(w, r)
+		case RecoveryServiceListBackupsProcedure:
+			recoveryServiceListBackupsHandler.ServeHTTP(w, r)
+		case RecoveryServiceReleaseBackupProcedure:
+			recoveryServiceReleaseBackupHandler.ServeHTTP(w, r)
+		case RecoveryServiceTakeBackProcedure:
+			recoveryServiceTakeBackHandler.ServeHTTP(w, r)
+		case RecoveryServiceSetSweptPrefixProcedure:
+			recoveryServiceSetSweptPrefixHandler.ServeHTTP(w, r)
 		case RecoveryServiceMarkStateProcedure:
 			recoveryServiceMarkStateHandler.ServeHTTP(w, r)
 		case RecoveryServiceGetStateHashProcedure:
@@ -187,6 +326,26 @@ type UnimplementedRecoveryServiceHandler struct{}
 
 func (UnimplementedRecoveryServiceHandler) Backup(context.Context, *connect.Request[BackupRequest], *connect.ServerStream[BackupResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.Backup is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) HoldBackup(context.Context, *connect.Request[HoldBackupRequest]) (*connect.Response[BackupHold], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.HoldBackup is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) ListBackups(context.Context, *connect.Request[ListBackupsRequest]) (*connect.Response[ListBackupsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.ListBackups is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) ReleaseBackup(context.Context, *connect.Request[ReleaseBackupRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.ReleaseBackup is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) TakeBack(context.Context, *connect.Request[TakeBackRequest]) (*connect.Response[TakeBackResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.TakeBack is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) SetSweptPrefix(context.Context, *connect.Request[SetSweptPrefixRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.SetSweptPrefix is not implemented"))
 }
 
 func (UnimplementedRecoveryServiceHandler) MarkState(context.Context, *connect.Request[MarkStateRequest]) (*connect.Response[MarkStateResponse], error) {

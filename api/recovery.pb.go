@@ -9,6 +9,8 @@ package api
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -24,7 +26,11 @@ const (
 type BackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Takes whatever the node has. Otherwise a majority must confirm that it is current.
-	Stale         bool `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
+	// What the backup is listed as.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// How long its objects are held: 7 days if absent, and not at all if zero.
+	Keep          *durationpb.Duration `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,9 +72,30 @@ func (x *BackupRequest) GetStale() bool {
 	return false
 }
 
+func (x *BackupRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BackupRequest) GetKeep() *durationpb.Duration {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
 type BackupResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Piece         []byte                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Piece []byte                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`
+	// The first message has one of these.
+	//
+	// Types that are valid to be assigned to Hold:
+	//
+	//	*BackupResponse_Held
+	//	*BackupResponse_HoldWith
+	Hold          isBackupResponse_Hold `protobuf_oneof:"hold"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +137,532 @@ func (x *BackupResponse) GetPiece() []byte {
 	return nil
 }
 
+func (x *BackupResponse) GetHold() isBackupResponse_Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *BackupResponse) GetHeld() *BackupHold {
+	if x != nil {
+		if x, ok := x.Hold.(*BackupResponse_Held); ok {
+			return x.Held
+		}
+	}
+	return nil
+}
+
+func (x *BackupResponse) GetHoldWith() *HoldBackupRequest {
+	if x != nil {
+		if x, ok := x.Hold.(*BackupResponse_HoldWith); ok {
+			return x.HoldWith
+		}
+	}
+	return nil
+}
+
+type isBackupResponse_Hold interface {
+	isBackupResponse_Hold()
+}
+
+type BackupResponse_Held struct {
+	Held *BackupHold `protobuf:"bytes,2,opt,name=held,proto3,oneof"`
+}
+
+type BackupResponse_HoldWith struct {
+	// A reader or compactor that has credentials can change nothing. Send this to HoldBackup at once.
+	HoldWith *HoldBackupRequest `protobuf:"bytes,3,opt,name=hold_with,json=holdWith,proto3,oneof"`
+}
+
+func (*BackupResponse_Held) isBackupResponse_Hold() {}
+
+func (*BackupResponse_HoldWith) isBackupResponse_Hold() {}
+
+// BackupHold keeps a backup's objects in the bucket.
+type BackupHold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The state that it holds.
+	Index uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Time  *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	By    string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
+	// Until then the backup restores whole. Absent if nothing holds its objects.
+	Until *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=until,proto3" json:"until,omitempty"`
+	// Why it may not restore whole, if so.
+	Caveat string `protobuf:"bytes,7,opt,name=caveat,proto3" json:"caveat,omitempty"`
+	// The objects that wait for this hold to end.
+	Objects       uint64 `protobuf:"varint,8,opt,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupHold) Reset() {
+	*x = BackupHold{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupHold) ProtoMessage() {}
+
+func (x *BackupHold) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupHold.ProtoReflect.Descriptor instead.
+func (*BackupHold) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BackupHold) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *BackupHold) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BackupHold) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *BackupHold) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *BackupHold) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *BackupHold) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *BackupHold) GetCaveat() string {
+	if x != nil {
+		return x.Caveat
+	}
+	return ""
+}
+
+func (x *BackupHold) GetObjects() uint64 {
+	if x != nil {
+		return x.Objects
+	}
+	return 0
+}
+
+// HoldBackupRequest is made by Backup.
+type HoldBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Hold          []byte                 `protobuf:"bytes,2,opt,name=hold,proto3" json:"hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldBackupRequest) Reset() {
+	*x = HoldBackupRequest{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldBackupRequest) ProtoMessage() {}
+
+func (x *HoldBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldBackupRequest.ProtoReflect.Descriptor instead.
+func (*HoldBackupRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HoldBackupRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *HoldBackupRequest) GetHold() []byte {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+type ListBackupsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBackupsRequest) Reset() {
+	*x = ListBackupsRequest{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBackupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBackupsRequest) ProtoMessage() {}
+
+func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
+func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+type ListBackupsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Backups       []*BackupHold          `protobuf:"bytes,1,rep,name=backups,proto3" json:"backups,omitempty"`
+	Read          *Read                  `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListBackupsResponse) Reset() {
+	*x = ListBackupsResponse{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListBackupsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListBackupsResponse) ProtoMessage() {}
+
+func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListBackupsResponse.ProtoReflect.Descriptor instead.
+func (*ListBackupsResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListBackupsResponse) GetBackups() []*BackupHold {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+func (x *ListBackupsResponse) GetRead() *Read {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+type ReleaseBackupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The backup's id.
+	Backup        string `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseBackupRequest) Reset() {
+	*x = ReleaseBackupRequest{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseBackupRequest) ProtoMessage() {}
+
+func (x *ReleaseBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseBackupRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseBackupRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReleaseBackupRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ReleaseBackupRequest) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
+}
+
+type TakeBackRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero, and then the next of the previous answer.
+	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	// Reads the objects and changes nothing.
+	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeBackRequest) Reset() {
+	*x = TakeBackRequest{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeBackRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeBackRequest) ProtoMessage() {}
+
+func (x *TakeBackRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeBackRequest.ProtoReflect.Descriptor instead.
+func (*TakeBackRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TakeBackRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *TakeBackRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type TakeBackResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The objects that were taken back, and their rows that no delete or expiry has removed since.
+	Objects uint64                   `protobuf:"varint,1,opt,name=objects,proto3" json:"objects,omitempty"`
+	Rows    uint64                   `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Left    []*TakeBackResponse_Left `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`
+	// Zero at the end.
+	Next          uint64 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeBackResponse) Reset() {
+	*x = TakeBackResponse{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeBackResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeBackResponse) ProtoMessage() {}
+
+func (x *TakeBackResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeBackResponse.ProtoReflect.Descriptor instead.
+func (*TakeBackResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TakeBackResponse) GetObjects() uint64 {
+	if x != nil {
+		return x.Objects
+	}
+	return 0
+}
+
+func (x *TakeBackResponse) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *TakeBackResponse) GetLeft() []*TakeBackResponse_Left {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+func (x *TakeBackResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+type SetSweptPrefixRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A folder within the cluster's prefix, such as "data/". "/" stands for all of it.
+	Prefix        string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Swept         bool   `protobuf:"varint,3,opt,name=swept,proto3" json:"swept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSweptPrefixRequest) Reset() {
+	*x = SetSweptPrefixRequest{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSweptPrefixRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSweptPrefixRequest) ProtoMessage() {}
+
+func (x *SetSweptPrefixRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSweptPrefixRequest.ProtoReflect.Descriptor instead.
+func (*SetSweptPrefixRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetSweptPrefixRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SetSweptPrefixRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *SetSweptPrefixRequest) GetSwept() bool {
+	if x != nil {
+		return x.Swept
+	}
+	return false
+}
+
 type MarkStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -119,7 +672,7 @@ type MarkStateRequest struct {
 
 func (x *MarkStateRequest) Reset() {
 	*x = MarkStateRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[2]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +684,7 @@ func (x *MarkStateRequest) String() string {
 func (*MarkStateRequest) ProtoMessage() {}
 
 func (x *MarkStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[2]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +697,7 @@ func (x *MarkStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkStateRequest.ProtoReflect.Descriptor instead.
 func (*MarkStateRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{2}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MarkStateRequest) GetId() string {
@@ -163,7 +716,7 @@ type MarkStateResponse struct {
 
 func (x *MarkStateResponse) Reset() {
 	*x = MarkStateResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[3]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +728,7 @@ func (x *MarkStateResponse) String() string {
 func (*MarkStateResponse) ProtoMessage() {}
 
 func (x *MarkStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[3]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +741,7 @@ func (x *MarkStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkStateResponse.ProtoReflect.Descriptor instead.
 func (*MarkStateResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MarkStateResponse) GetIndex() uint64 {
@@ -207,7 +760,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[4]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +772,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[4]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +785,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetStateHashRequest) GetIndex() uint64 {
@@ -255,7 +808,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[5]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +820,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[5]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +833,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStateHashResponse) GetName() string {
@@ -312,7 +865,7 @@ type AuditBucketRequest struct {
 
 func (x *AuditBucketRequest) Reset() {
 	*x = AuditBucketRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[6]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +877,7 @@ func (x *AuditBucketRequest) String() string {
 func (*AuditBucketRequest) ProtoMessage() {}
 
 func (x *AuditBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[6]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +890,7 @@ func (x *AuditBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBucketRequest.ProtoReflect.Descriptor instead.
 func (*AuditBucketRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 // Each list holds at most the first 1,000 of its kind.
@@ -352,19 +905,25 @@ type AuditBucketResponse struct {
 	// Files that were live throughout the audit, and whose object has another size.
 	WrongSizeCount uint64  `protobuf:"varint,6,opt,name=wrong_size_count,json=wrongSizeCount,proto3" json:"wrong_size_count,omitempty"`
 	WrongSize      []*File `protobuf:"bytes,7,rep,name=wrong_size,json=wrongSize,proto3" json:"wrong_size,omitempty"`
-	// Objects with the key of a file that is not in the catalog and can no longer be added.
+	// The cluster's own objects that are not in the catalog and can no longer be added. The sweep deletes them.
 	OrphanCount uint64   `protobuf:"varint,8,opt,name=orphan_count,json=orphanCount,proto3" json:"orphan_count,omitempty"`
 	OrphanBytes uint64   `protobuf:"varint,9,opt,name=orphan_bytes,json=orphanBytes,proto3" json:"orphan_bytes,omitempty"`
 	Orphans     []string `protobuf:"bytes,10,rep,name=orphans,proto3" json:"orphans,omitempty"`
 	// While it is held, the sweep deletes no orphan.
-	SweepHeld     bool `protobuf:"varint,11,opt,name=sweep_held,json=sweepHeld,proto3" json:"sweep_held,omitempty"`
+	SweepHeld bool `protobuf:"varint,11,opt,name=sweep_held,json=sweepHeld,proto3" json:"sweep_held,omitempty"`
+	// Objects that look like those, but are not provably the cluster's. Nothing deletes them.
+	StrayCount uint64   `protobuf:"varint,12,opt,name=stray_count,json=strayCount,proto3" json:"stray_count,omitempty"`
+	StrayBytes uint64   `protobuf:"varint,13,opt,name=stray_bytes,json=strayBytes,proto3" json:"stray_bytes,omitempty"`
+	Strays     []string `protobuf:"bytes,14,rep,name=strays,proto3" json:"strays,omitempty"`
+	// Where the sweep deletes: the cluster's folder, and the prefixes that were declared.
+	SweptPrefixes []string `protobuf:"bytes,15,rep,name=swept_prefixes,json=sweptPrefixes,proto3" json:"swept_prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditBucketResponse) Reset() {
 	*x = AuditBucketResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[7]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +935,7 @@ func (x *AuditBucketResponse) String() string {
 func (*AuditBucketResponse) ProtoMessage() {}
 
 func (x *AuditBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[7]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +948,7 @@ func (x *AuditBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBucketResponse.ProtoReflect.Descriptor instead.
 func (*AuditBucketResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditBucketResponse) GetIndex() uint64 {
@@ -469,6 +1028,34 @@ func (x *AuditBucketResponse) GetSweepHeld() bool {
 	return false
 }
 
+func (x *AuditBucketResponse) GetStrayCount() uint64 {
+	if x != nil {
+		return x.StrayCount
+	}
+	return 0
+}
+
+func (x *AuditBucketResponse) GetStrayBytes() uint64 {
+	if x != nil {
+		return x.StrayBytes
+	}
+	return 0
+}
+
+func (x *AuditBucketResponse) GetStrays() []string {
+	if x != nil {
+		return x.Strays
+	}
+	return nil
+}
+
+func (x *AuditBucketResponse) GetSweptPrefixes() []string {
+	if x != nil {
+		return x.SweptPrefixes
+	}
+	return nil
+}
+
 // Audit is the answer of the audit command.
 type Audit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -482,7 +1069,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[8]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +1081,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[8]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +1094,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Audit) GetBucket() *AuditBucketResponse {
@@ -531,6 +1118,59 @@ func (x *Audit) GetReplicas() []*Audit_Replica {
 	return nil
 }
 
+// Left is an object that cannot be taken back.
+type TakeBackResponse_Left struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeBackResponse_Left) Reset() {
+	*x = TakeBackResponse_Left{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeBackResponse_Left) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeBackResponse_Left) ProtoMessage() {}
+
+func (x *TakeBackResponse_Left) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeBackResponse_Left.ProtoReflect.Descriptor instead.
+func (*TakeBackResponse_Left) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *TakeBackResponse_Left) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *TakeBackResponse_Left) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type Audit_Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -545,7 +1185,7 @@ type Audit_Replica struct {
 
 func (x *Audit_Replica) Reset() {
 	*x = Audit_Replica{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[9]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +1197,7 @@ func (x *Audit_Replica) String() string {
 func (*Audit_Replica) ProtoMessage() {}
 
 func (x *Audit_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[9]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +1210,7 @@ func (x *Audit_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit_Replica.ProtoReflect.Descriptor instead.
 func (*Audit_Replica) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{8, 0}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Audit_Replica) GetName() string {
@@ -606,11 +1246,51 @@ var File_keelson_v1_recovery_proto protoreflect.FileDescriptor
 const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x19keelson/v1/recovery.proto\x12\n" +
-	"keelson.v1\x1a\x18keelson/v1/catalog.proto\"%\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18keelson/v1/catalog.proto\x1a\x1ckeelson/v1/maintenance.proto\"h\n" +
 	"\rBackupRequest\x12\x14\n" +
-	"\x05stale\x18\x01 \x01(\bR\x05stale\"&\n" +
+	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
+	"\x04keep\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04keep\"\x9a\x01\n" +
 	"\x0eBackupResponse\x12\x14\n" +
-	"\x05piece\x18\x01 \x01(\fR\x05piece\"\"\n" +
+	"\x05piece\x18\x01 \x01(\fR\x05piece\x12,\n" +
+	"\x04held\x18\x02 \x01(\v2\x16.keelson.v1.BackupHoldH\x00R\x04held\x12<\n" +
+	"\thold_with\x18\x03 \x01(\v2\x1d.keelson.v1.HoldBackupRequestH\x00R\bholdWithB\x06\n" +
+	"\x04hold\"\xea\x01\n" +
+	"\n" +
+	"BackupHold\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12.\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x0e\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\x120\n" +
+	"\x05until\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x16\n" +
+	"\x06caveat\x18\a \x01(\tR\x06caveat\x12\x18\n" +
+	"\aobjects\x18\b \x01(\x04R\aobjects\"7\n" +
+	"\x11HoldBackupRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04hold\x18\x02 \x01(\fR\x04hold\"\x14\n" +
+	"\x12ListBackupsRequest\"m\n" +
+	"\x13ListBackupsResponse\x120\n" +
+	"\abackups\x18\x01 \x03(\v2\x16.keelson.v1.BackupHoldR\abackups\x12$\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\">\n" +
+	"\x14ReleaseBackupRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\">\n" +
+	"\x0fTakeBackRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xbd\x01\n" +
+	"\x10TakeBackResponse\x12\x18\n" +
+	"\aobjects\x18\x01 \x01(\x04R\aobjects\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\x04R\x04rows\x125\n" +
+	"\x04left\x18\x03 \x03(\v2!.keelson.v1.TakeBackResponse.LeftR\x04left\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\x04R\x04next\x1a0\n" +
+	"\x04Left\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"U\n" +
+	"\x15SetSweptPrefixRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05swept\x18\x03 \x01(\bR\x05swept\"\"\n" +
 	"\x10MarkStateRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\")\n" +
 	"\x11MarkStateResponse\x12\x14\n" +
@@ -621,7 +1301,7 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12!\n" +
 	"\fverdict_hash\x18\x03 \x01(\tR\vverdictHash\"\x14\n" +
-	"\x12AuditBucketRequest\"\x86\x03\n" +
+	"\x12AuditBucketRequest\"\x87\x04\n" +
 	"\x13AuditBucketResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x18\n" +
@@ -636,7 +1316,13 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\aorphans\x18\n" +
 	" \x03(\tR\aorphans\x12\x1d\n" +
 	"\n" +
-	"sweep_held\x18\v \x01(\bR\tsweepHeld\"\xfd\x01\n" +
+	"sweep_held\x18\v \x01(\bR\tsweepHeld\x12\x1f\n" +
+	"\vstray_count\x18\f \x01(\x04R\n" +
+	"strayCount\x12\x1f\n" +
+	"\vstray_bytes\x18\r \x01(\x04R\n" +
+	"strayBytes\x12\x16\n" +
+	"\x06strays\x18\x0e \x03(\tR\x06strays\x12%\n" +
+	"\x0eswept_prefixes\x18\x0f \x03(\tR\rsweptPrefixes\"\xfd\x01\n" +
 	"\x05Audit\x127\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1f.keelson.v1.AuditBucketResponseR\x06bucket\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +
@@ -645,9 +1331,15 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12!\n" +
-	"\fverdict_hash\x18\x04 \x01(\tR\vverdictHash2\xc1\x02\n" +
+	"\fverdict_hash\x18\x04 \x01(\tR\vverdictHash2\xbb\x05\n" +
 	"\x0fRecoveryService\x12A\n" +
-	"\x06Backup\x12\x19.keelson.v1.BackupRequest\x1a\x1a.keelson.v1.BackupResponse0\x01\x12H\n" +
+	"\x06Backup\x12\x19.keelson.v1.BackupRequest\x1a\x1a.keelson.v1.BackupResponse0\x01\x12C\n" +
+	"\n" +
+	"HoldBackup\x12\x1d.keelson.v1.HoldBackupRequest\x1a\x16.keelson.v1.BackupHold\x12N\n" +
+	"\vListBackups\x12\x1e.keelson.v1.ListBackupsRequest\x1a\x1f.keelson.v1.ListBackupsResponse\x12L\n" +
+	"\rReleaseBackup\x12 .keelson.v1.ReleaseBackupRequest\x1a\x19.keelson.v1.OrderResponse\x12E\n" +
+	"\bTakeBack\x12\x1b.keelson.v1.TakeBackRequest\x1a\x1c.keelson.v1.TakeBackResponse\x12N\n" +
+	"\x0eSetSweptPrefix\x12!.keelson.v1.SetSweptPrefixRequest\x1a\x19.keelson.v1.OrderResponse\x12H\n" +
 	"\tMarkState\x12\x1c.keelson.v1.MarkStateRequest\x1a\x1d.keelson.v1.MarkStateResponse\x12Q\n" +
 	"\fGetStateHash\x12\x1f.keelson.v1.GetStateHashRequest\x1a .keelson.v1.GetStateHashResponse\x12N\n" +
 	"\vAuditBucket\x12\x1e.keelson.v1.AuditBucketRequest\x1a\x1f.keelson.v1.AuditBucketResponseB&Z$github.com/tidewell-grid/keelson/apib\x06proto3"
@@ -664,38 +1356,69 @@ func file_keelson_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_recovery_proto_rawDescData
 }
 
-var file_keelson_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_keelson_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_keelson_v1_recovery_proto_goTypes = []any{
-	(*BackupRequest)(nil),        // 0: keelson.v1.BackupRequest
-	(*BackupResponse)(nil),       // 1: keelson.v1.BackupResponse
-	(*MarkStateRequest)(nil),     // 2: keelson.v1.MarkStateRequest
-	(*MarkStateResponse)(nil),    // 3: keelson.v1.MarkStateResponse
-	(*GetStateHashRequest)(nil),  // 4: keelson.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil), // 5: keelson.v1.GetStateHashResponse
-	(*AuditBucketRequest)(nil),   // 6: keelson.v1.AuditBucketRequest
-	(*AuditBucketResponse)(nil),  // 7: keelson.v1.AuditBucketResponse
-	(*Audit)(nil),                // 8: keelson.v1.Audit
-	(*Audit_Replica)(nil),        // 9: keelson.v1.Audit.Replica
-	(*File)(nil),                 // 10: keelson.v1.File
+	(*BackupRequest)(nil),         // 0: keelson.v1.BackupRequest
+	(*BackupResponse)(nil),        // 1: keelson.v1.BackupResponse
+	(*BackupHold)(nil),            // 2: keelson.v1.BackupHold
+	(*HoldBackupRequest)(nil),     // 3: keelson.v1.HoldBackupRequest
+	(*ListBackupsRequest)(nil),    // 4: keelson.v1.ListBackupsRequest
+	(*ListBackupsResponse)(nil),   // 5: keelson.v1.ListBackupsResponse
+	(*ReleaseBackupRequest)(nil),  // 6: keelson.v1.ReleaseBackupRequest
+	(*TakeBackRequest)(nil),       // 7: keelson.v1.TakeBackRequest
+	(*TakeBackResponse)(nil),      // 8: keelson.v1.TakeBackResponse
+	(*SetSweptPrefixRequest)(nil), // 9: keelson.v1.SetSweptPrefixRequest
+	(*MarkStateRequest)(nil),      // 10: keelson.v1.MarkStateRequest
+	(*MarkStateResponse)(nil),     // 11: keelson.v1.MarkStateResponse
+	(*GetStateHashRequest)(nil),   // 12: keelson.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),  // 13: keelson.v1.GetStateHashResponse
+	(*AuditBucketRequest)(nil),    // 14: keelson.v1.AuditBucketRequest
+	(*AuditBucketResponse)(nil),   // 15: keelson.v1.AuditBucketResponse
+	(*Audit)(nil),                 // 16: keelson.v1.Audit
+	(*TakeBackResponse_Left)(nil), // 17: keelson.v1.TakeBackResponse.Left
+	(*Audit_Replica)(nil),         // 18: keelson.v1.Audit.Replica
+	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*Read)(nil),                  // 21: keelson.v1.Read
+	(*File)(nil),                  // 22: keelson.v1.File
+	(*OrderResponse)(nil),         // 23: keelson.v1.OrderResponse
 }
 var file_keelson_v1_recovery_proto_depIdxs = []int32{
-	10, // 0: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
-	10, // 1: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
-	7,  // 2: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
-	9,  // 3: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
-	0,  // 4: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
-	2,  // 5: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
-	4,  // 6: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
-	6,  // 7: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
-	1,  // 8: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
-	3,  // 9: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
-	5,  // 10: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
-	7,  // 11: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	19, // 0: keelson.v1.BackupRequest.keep:type_name -> google.protobuf.Duration
+	2,  // 1: keelson.v1.BackupResponse.held:type_name -> keelson.v1.BackupHold
+	3,  // 2: keelson.v1.BackupResponse.hold_with:type_name -> keelson.v1.HoldBackupRequest
+	20, // 3: keelson.v1.BackupHold.time:type_name -> google.protobuf.Timestamp
+	20, // 4: keelson.v1.BackupHold.until:type_name -> google.protobuf.Timestamp
+	2,  // 5: keelson.v1.ListBackupsResponse.backups:type_name -> keelson.v1.BackupHold
+	21, // 6: keelson.v1.ListBackupsResponse.read:type_name -> keelson.v1.Read
+	17, // 7: keelson.v1.TakeBackResponse.left:type_name -> keelson.v1.TakeBackResponse.Left
+	22, // 8: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
+	22, // 9: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
+	15, // 10: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
+	18, // 11: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
+	0,  // 12: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
+	3,  // 13: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
+	4,  // 14: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
+	6,  // 15: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
+	7,  // 16: keelson.v1.RecoveryService.TakeBack:input_type -> keelson.v1.TakeBackRequest
+	9,  // 17: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
+	10, // 18: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
+	12, // 19: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
+	14, // 20: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
+	1,  // 21: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
+	2,  // 22: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
+	5,  // 23: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	23, // 24: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
+	8,  // 25: keelson.v1.RecoveryService.TakeBack:output_type -> keelson.v1.TakeBackResponse
+	23, // 26: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
+	11, // 27: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
+	13, // 28: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
+	15, // 29: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_recovery_proto_init() }
@@ -704,13 +1427,18 @@ func file_keelson_v1_recovery_proto_init() {
 		return
 	}
 	file_keelson_v1_catalog_proto_init()
+	file_keelson_v1_maintenance_proto_init()
+	file_keelson_v1_recovery_proto_msgTypes[1].OneofWrappers = []any{
+		(*BackupResponse_Held)(nil),
+		(*BackupResponse_HoldWith)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_recovery_proto_rawDesc), len(file_keelson_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -98,7 +98,7 @@ func TestRunbookEveryWritersDiskIsLost(t *testing.T) {
 	more := readings(hoursAgo(1), 70)
 	c.write("wind", more)
 	c.awaitRollups(c.client(reader), "wind_1m", append(kept, more...))
-	c.awaitCleanAudit(lost.Key, "kept while the sweep is held")
+	c.awaitCleanAudit("which nothing deletes: 1\n  " + lost.Key)
 }
 
 func TestRunbookMajorityIsLost(t *testing.T) {
@@ -123,14 +123,14 @@ func TestRunbookMajorityIsLost(t *testing.T) {
 	c.awaitCleanAudit()
 }
 
-// The cluster runs on through later terms, and deletes an object that the backup lists.
+// The cluster runs on through later terms, and deletes an object that the backup lists and does not hold.
 func TestRunbookRestoreAnOldBackup(t *testing.T) {
 	need.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1, Flags: append([]string{"--id-horizon", "10s"}, shortGrace...)})
 	kept, deleted := c.uploaded("t"), c.uploaded("t")
 	backup := filepath.Join(t.TempDir(), "old.backup")
-	c.keelson("backup", backup)
+	c.try("backup", backup, "--keep", "0s").expect(t, 0, "may not restore whole")
 	c.try("backup", backup).expect(t, 1, "never replaces")
 
 	for range 3 {
@@ -166,7 +166,9 @@ func TestRunbookRestoreAnOldBackup(t *testing.T) {
 	_, err = c.client().Commit(c.ctx(), model.Change{ID: model.NewID(), Remove: []model.File{kept}})
 	c.check(err)
 	c.awaitGone([]model.File{kept})
-	c.awaitCleanAudit(newer.Key, "kept while the sweep is held")
+	c.awaitCleanAudit("which nothing deletes: 1\n  " + newer.Key)
+	c.keelson("job", "sweep-prefix", "/", "--yes")
+	c.awaitCleanAudit("kept while the sweep is held: 1\n  " + newer.Key)
 	c.checkPresent([]model.File{newer})
 	c.keelson("job", "release-sweep")
 	c.awaitGone([]model.File{newer})

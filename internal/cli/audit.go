@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -136,4 +137,6 @@ func printAudit(out io.Writer, audit *api.Audit) {
 		fate = "kept while the sweep is held"
 	}
 	printFindings(out, fmt.Sprintf("Orphaned objects (%s), %s", formatBytes(b.OrphanBytes), fate), b.OrphanCount, b.Orphans, printable)
+	printFindings(out, fmt.Sprintf("Unlisted objects that may be another program's (%s), which nothing deletes", formatBytes(b.StrayBytes)), b.StrayCount, b.Strays, printable)
+	fmt.Fprintf(out, "The sweep deletes only under: %s\n", printable(cmp.Or(strings.Join(b.SweptPrefixes, ", "), "/")))
 }

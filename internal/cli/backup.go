@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -17,8 +19,9 @@ import (
 )
 
 type backupCommand struct {
-	File  string `arg:"" type:"path" help:"The file to write. It must not exist."`
-	Stale bool   `help:"With no majority: take the state of whichever node in --url has come furthest."`
+	File  string         `arg:"" type:"path" help:"The file to write. It must not exist."`
+	Stale bool           `help:"With no majority: take the state of whichever node in --url has come furthest."`
+	Keep  *time.Duration `placeholder:"7d" help:"How long the backup must restore whole. Its objects stay in the bucket for that time, also after a delete."`
 	remote
 }
 
@@ -33,7 +36,17 @@ func (c *backupCommand) Run(ctx context.Context, s *session) (err error) {
 	}
 	content, stream := io.Pipe()
 	defer content.Close()
-	go func() { stream.CloseWithError(s.Backup(ctx, stream, c.Stale)) }()
+	request := &api.BackupRequest{Stale: c.Stale, Name: strings.ToValidUTF8(filepath.Base(c.File), ""), Keep: optionalDuration(c.Keep)}
+	var hold *api.BackupHold // set before the stream ends
+	go func() {
+		var err error
+		hold, err = s.BackupWith(ctx, stream, request)
+		if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.Invalid && c.Keep == nil {
+			request.Name = "" // An upgrade begins with a backup, and a node of an older build knows no name.
+			hold, err = s.BackupWith(ctx, stream, request)
+		}
+		stream.CloseWithError(err)
+	}()
 	if err := disk.WriteFile(disk.OS{}, c.File, content); err != nil {
 		if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.NoMajority {
 			return fmt.Errorf("%w; --stale saves what the surviving nodes have", refusal)
@@ -47,10 +60,18 @@ func (c *backupCommand) Run(ctx context.Context, s *session) (err error) {
 	view := saved.View()
 	index, files, at := view.Position().Index, view.Catalog().Len(), time.Unix(0, view.Clock().Wall).UTC()
 	if s.JSON {
-		return json.NewEncoder(s.Out).Encode(map[string]any{"file": c.File, "index": index, "time": at, "files": files})
+		answer := map[string]any{"file": c.File, "index": index, "time": at, "files": files, "id": hold.GetId(), "caveat": hold.GetCaveat()}
+		if hold.GetUntil() != nil {
+			answer["until"] = hold.Until.AsTime()
+		}
+		return json.NewEncoder(s.Out).Encode(answer)
 	}
-	fmt.Fprintf(s.Out, "Wrote and checked %s: %s and the policies, as of index %d at %s. It holds no objects.\n",
-		c.File, count(files, "file"), index, at.Format(time.RFC3339))
+	fmt.Fprintf(s.Out, "Wrote and checked %s: %s and the policies, as of index %d at %s.\n", c.File, count(files, "file"), index, at.Format(time.RFC3339))
+	if hold.GetCaveat() == "" {
+		fmt.Fprintf(s.Out, "It restores whole until %s: the cluster keeps its objects in the bucket, as backup %s.\n", formatCell(hold.Until.AsTime()), hold.Id)
+	} else {
+		fmt.Fprintf(s.Out, "It may not restore whole: %s.\n", printable(hold.Caveat))
+	}
 	return nil
 }
 

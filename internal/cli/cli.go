@@ -40,9 +40,11 @@ type commands struct {
 	Files    filesCommand    `cmd:"" group:"Operate" help:"List the live files of a table."`
 	Query    queryCommand    `cmd:"" group:"Operate" help:"Aggregate a field of a table."`
 
-	Backup  backupCommand  `cmd:"" group:"Recover" help:"Save the catalog and the policies to a file."`
-	Restore restoreCommand `cmd:"" group:"Recover" help:"Begin again from a checkpoint or a backup, after losing the majority."`
-	Audit   auditCommand   `cmd:"" group:"Recover" help:"Compare the catalog with the bucket, and the replicas with each other."`
+	Backup   backupCommand   `cmd:"" group:"Recover" help:"Save the catalog and the policies to a file, and hold its objects."`
+	Backups  backupsCommand  `cmd:"" group:"Recover" help:"List and release the backups whose objects are held."`
+	Restore  restoreCommand  `cmd:"" group:"Recover" help:"Begin again from a checkpoint or a backup, after losing the majority."`
+	TakeBack takeBackCommand `cmd:"" group:"Recover" help:"Add the rows that were written after the state which was restored."`
+	Audit    auditCommand    `cmd:"" group:"Recover" help:"Compare the catalog with the bucket, and the replicas with each other."`
 
 	Bench benchCommand `cmd:"" group:"Check" help:"Measure service gaps, latency and scale, checking every answer."`
 	Chaos chaosCommand `cmd:"" group:"Check" help:"Inject faults under load, and check every promise."`

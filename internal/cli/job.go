@@ -17,6 +17,7 @@ type jobCommand struct {
 	Retry        jobRetry        `cmd:"" help:"Run a failing or parked job again now."`
 	HoldSweep    jobHoldSweep    `cmd:"" help:"Stop the search for orphaned objects."`
 	ReleaseSweep jobReleaseSweep `cmd:"" help:"Let the sweep delete orphaned objects again."`
+	SweepPrefix  jobSweepPrefix  `cmd:"" help:"Let the sweep delete orphaned objects outside the cluster's own folder."`
 	ConfirmClock jobConfirmClock `cmd:"" help:"Let retention and deletion catch up with the clock at once."`
 	remote
 }

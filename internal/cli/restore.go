@@ -5,6 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -15,11 +18,13 @@ import (
 
 type restoreCommand struct {
 	place
-	From          string `type:"path" placeholder:"FILE" help:"A file from keelson backup. The default is the newest checkpoint in the bucket."`
-	ExpectWriters int    `placeholder:"N" help:"How many writers must vote before the restored cluster takes changes. The default is what the old one was founded with."`
-	DryRun        bool   `short:"n" help:"Report what would be lost, and change nothing."`
-	Yes           bool   `short:"y" help:"Do not ask."`
-	JSON          bool   `env:"KEELSON_JSON" help:"Print the report as JSON, with its lists in full."`
+	From          string   `type:"path" placeholder:"FILE" help:"A file from keelson backup. The default is the newest checkpoint in the bucket."`
+	ExpectWriters int      `placeholder:"N" help:"How many writers must vote before the restored cluster takes changes. The default is what the old one was founded with."`
+	UndoDelete    []uint64 `placeholder:"INDEX" help:"Let the rows of this later delete return. The others are applied again."`
+	IgnoreWriters bool     `help:"Judge by the bucket alone whether the cluster has stopped: for a copy that has the name of a bucket whose cluster still runs."`
+	DryRun        bool     `short:"n" help:"Report what would be lost, and change nothing. The cluster may be running."`
+	Yes           bool     `short:"y" help:"Do not ask."`
+	JSON          bool     `env:"KEELSON_JSON" help:"Print the report as JSON, with its lists in full."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
@@ -38,13 +43,13 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 	if c.DryRun {
 		fmt.Fprintln(text, "Nothing was changed.")
 	} else {
-		if err := console.confirm(ctx, c.Yes, "This ends the old cluster for good.", "restore"); err != nil {
+		if err := console.confirm(ctx, c.Yes, warningOf(restore.Report), "restore"); err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
 		if err := restore.Apply(ctx, c.ExpectWriters); err != nil {
 			return fmt.Errorf("the restore did not finish, and is safe to run again: %w", err)
 		}
-		printNextSteps(text, restore.Start)
+		printNextSteps(text, restore.Report)
 	}
 	if c.JSON {
 		return json.NewEncoder(console.Out).Encode(restore.Report)
@@ -62,15 +67,56 @@ func (c *restoreCommand) survey(ctx context.Context, console *Console) (*recover
 		return nil, err
 	}
 	fmt.Fprintln(console.Err, "Checking that the cluster has stopped, and listing the bucket.")
-	return recovery.Survey(ctx, store, source, recovery.Quiet)
+	watch := recovery.NewWatch(store.Place().Location)
+	if c.IgnoreWriters {
+		watch.Ask = nil
+	}
+	if c.DryRun {
+		watch.Patience = 0
+	}
+	restore, err := recovery.Survey(ctx, store, source, watch)
+	if err == nil && restore.Alive && !c.DryRun {
+		err = recovery.ErrAlive
+	}
+	for _, index := range c.UndoDelete {
+		if err == nil {
+			err = restore.Undo(index)
+		}
+	}
+	return restore, err
+}
+
+func warningOf(r recovery.Report) string {
+	if len(r.Unheard) == 0 {
+		return "This ends the old cluster for good."
+	}
+	return fmt.Sprintf("This ends the old cluster for good. Make sure that the writers at %s have stopped: they could not be asked.", printable(strings.Join(r.Unheard, ", ")))
+}
+
+func describeLaterDelete(d recovery.Delete) string {
+	terms := []string{fmt.Sprintf("index %d, by %s at %s: %s from %s to %s", d.Index, d.By, formatCell(d.Time), d.Table, formatCell(d.From), formatCell(d.To))}
+	if d.Shard != nil {
+		terms = append(terms, "shard "+*d.Shard)
+	}
+	for _, name := range slices.Sorted(maps.Keys(d.Tags)) {
+		terms = append(terms, name+"="+d.Tags[name])
+	}
+	if d.NotApplied != "" {
+		terms = append(terms, "NOT APPLIED: "+d.NotApplied)
+	}
+	return printable(strings.Join(terms, ", "))
 }
 
 func printLosses(out io.Writer, r recovery.Report) {
+	if r.Alive {
+		fmt.Fprintln(out, "The cluster is still saving changes, so a restore would refuse. This is what it would do once the writers have stopped.")
+	}
 	fmt.Fprintf(out, "Cluster %s goes back to index %d, at %s, with %s.\n", r.Cluster, r.Source.Index, r.Source.Time.Format(time.RFC3339), count(r.Files, "file"))
-	fmt.Fprintf(out, "The old cluster reached at least index %d. Whatever it saved after index %d is lost:\n", r.Reached, r.Source.Index)
-	fmt.Fprintln(out, "new files, changes of policy, and deletes, whose rows may be visible again.")
+	fmt.Fprintf(out, "The old cluster reached at least index %d. The files and the changes of policy that it saved after index %d are lost.\n", r.Reached, r.Source.Index)
+	fmt.Fprintf(out, "So may any delete after index %d be, and its rows are then visible again.\n", r.DeletesKnown)
 	if r.Newer != nil {
 		fmt.Fprintf(out, "The bucket holds a newer checkpoint, of index %d at %s. Leave out --from to use it.\n", r.Newer.Index, r.Newer.Time.Format(time.RFC3339))
+		printFindings(out, "Later deletes, which are applied again unless --undo-delete names them", uint64(len(r.Deletes)), r.Deletes, describeLaterDelete)
 	}
 	printFindings(out, "Files that are left out, because their objects have been deleted since", uint64(len(r.Missing)), r.Missing, func(f recovery.MissingFile) string {
 		return fmt.Sprintf("%s  (%s, %s to %s)", printable(f.Key), count(f.Rows, "row"), formatCell(f.MinTime), formatCell(f.MaxTime))
@@ -80,12 +126,16 @@ func printLosses(out io.Writer, r recovery.Report) {
 	})
 }
 
-func printNextSteps(out io.Writer, start recovery.Point) {
-	fmt.Fprintf(out, `Restored as epoch %d, from index %d and term %d. The full report is %s in the bucket.
-Next:
+func printNextSteps(out io.Writer, r recovery.Report) {
+	fmt.Fprintf(out, "Restored as epoch %d, from index %d and term %d. The full report is %s in the bucket.\n", r.Start.Epoch, r.Start.Index, r.Start.Term, recovery.ReportKey(r.Start.Epoch))
+	if back := slices.DeleteFunc(slices.Clone(r.Deletes), func(d recovery.Delete) bool { return d.NotApplied == "" }); len(back) > 0 {
+		printFindings(out, "Deletes whose rows are back", uint64(len(back)), back, describeLaterDelete)
+	}
+	fmt.Fprintf(out, `Next:
   1. Start the writers as usual. Old data directories are set aside, and readers reload by themselves.
-  2. Repeat the lost deletes and changes of policy, and write the lost data again.
-  3. Run keelson job confirm-clock now, so that retention catches up.
-  4. Run keelson job release-sweep once the unlisted objects may be deleted.
-`, start.Epoch, start.Index, start.Term, recovery.ReportKey(start.Epoch))
+  2. Repeat the lost changes of policy, and any delete that came after index %d.
+  3. Run keelson take-back to add the rows of %s, or write that data again.
+  4. Run keelson job confirm-clock now, so that retention catches up.
+  5. Run keelson job release-sweep once the unlisted objects may be deleted.
+`, r.DeletesKnown, count(len(r.Recent()), "unlisted object"))
 }

@@ -66,6 +66,9 @@ func NewClaims(view *state.View, store Lister) *Claims {
 	return &Claims{view, store, territoryOf(view), map[string]bool{}}
 }
 
+// Prefixes returns where the sweep deletes.
+func (c *Claims) Prefixes() []string { return c.territory }
+
 // Sweeps reports whether the sweep takes an object that is neither live nor dead in the view: it is the
 // cluster's own, can no longer be registered, and is not a seal that must stay.
 func (c *Claims) Sweeps(ctx context.Context, o bucket.Object) (bool, error) {

@@ -266,7 +266,7 @@ func (c *cluster) backUp(name string) *state.State {
 }
 
 func (c *cluster) restore(from *state.State, expectWriters int) {
-	restore, err := recovery.Survey(c.Context(), c.bucket, from, 0)
+	restore, err := recovery.Survey(c.Context(), c.bucket, from, recovery.Watch{})
 	c.must(err)
 	c.must(restore.Apply(c.Context(), expectWriters))
 }

@@ -1,52 +1,30 @@
 package server
 
 import (
-	"bufio"
 	"context"
 	"fmt"
+	"strings"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/recovery"
-	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	backupPieceBytes = 1 << 20
-	// maxFindings bounds each list of an audit.
-	maxFindings = 1000
-)
+// maxFindings bounds each list of an audit.
+const maxFindings = 1000
 
 type recoveryService struct {
 	s     *Server
 	store bucket.Store
 	// auditing holds an item while an audit runs, since one takes memory for every key.
 	auditing chan struct{}
-}
-
-func (r recoveryService) Backup(ctx context.Context, req *connect.Request[api.BackupRequest], stream *connect.ServerStream[api.BackupResponse]) error {
-	view, _, err := r.s.node.Read(ctx, model.Freshness{Linearizable: !req.Msg.Stale})
-	if err != nil {
-		return err
-	}
-	pieces := bufio.NewWriterSize(pieceWriter{stream}, backupPieceBytes)
-	if err := snapshot.Write(pieces, view); err != nil {
-		return err
-	}
-	return pieces.Flush()
-}
-
-type pieceWriter struct {
-	stream *connect.ServerStream[api.BackupResponse]
-}
-
-func (w pieceWriter) Write(piece []byte) (int, error) {
-	return len(piece), w.stream.Send(&api.BackupResponse{Piece: piece})
 }
 
 func (r recoveryService) MarkState(ctx context.Context, req *connect.Request[api.MarkStateRequest]) (*connect.Response[api.MarkStateResponse], error) {
@@ -86,10 +64,17 @@ func (r recoveryService) AuditBucket(ctx context.Context, _ *connect.Request[api
 		return nil, err
 	}
 	res := &api.AuditBucketResponse{Index: before.Position().Index, Files: uint64(before.Catalog().Len()), SweepHeld: before.Jobs().Sweep().Held}
-	inventory, err := recovery.TakeInventory(ctx, r.store, before, func(o bucket.Object) {
-		if before.Jobs().Barred(o.Key, jobs.Clock(before.Clock())) {
+	claims := maintenance.NewClaims(before, r.store)
+	res.SweptPrefixes = claims.Prefixes()
+	inventory, err := recovery.TakeInventory(ctx, r.store, before, func(o bucket.Object) error {
+		swept, err := claims.Sweeps(ctx, o)
+		switch {
+		case swept:
 			res.OrphanCount, res.OrphanBytes, res.Orphans = res.OrphanCount+1, res.OrphanBytes+uint64(o.Size), noted(res.Orphans, o.Key)
+		case before.Jobs().Barred(o.Key, jobs.Clock(before.Clock())):
+			res.StrayCount, res.StrayBytes, res.Strays = res.StrayCount+1, res.StrayBytes+uint64(o.Size), noted(res.Strays, o.Key)
 		}
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -109,6 +94,25 @@ func (r recoveryService) AuditBucket(ctx context.Context, _ *connect.Request[api
 		}
 	}
 	return connect.NewResponse(res), nil
+}
+
+func (r recoveryService) SetSweptPrefix(ctx context.Context, req *connect.Request[api.SetSweptPrefixRequest]) (*connect.Response[api.OrderResponse], error) {
+	prefix := strings.TrimSpace(req.Msg.Prefix)
+	if prefix == "" || strings.Contains(prefix, "://") {
+		return nil, model.Refuse(model.Invalid, `prefix must be a folder within the cluster's own prefix, such as "data/", or "/" for all of it`)
+	}
+	prefix = strings.TrimPrefix(strings.Trim(strings.TrimPrefix(prefix, "./"), "/")+"/", "/")
+	order := &logpb.Order{Action: &logpb.Order_SweptPrefix{SweptPrefix: &logpb.SweptPrefix{Prefix: prefix, Swept: req.Msg.Swept}}}
+	return ordered(maintenanceService{r.s}.order(ctx, req.Msg.Id, order))
+}
+
+func (r recoveryService) TakeBack(ctx context.Context, req *connect.Request[api.TakeBackRequest]) (*connect.Response[api.TakeBackResponse], error) {
+	taken, err := recovery.TakeBack(ctx, r.s.node, r.store, req.Msg.From, req.Msg.DryRun)
+	res := &api.TakeBackResponse{Objects: taken.Objects, Rows: taken.Rows, Next: taken.Next}
+	for _, left := range taken.Left {
+		res.Left = append(res.Left, &api.TakeBackResponse_Left{Key: left.Key, Reason: jobs.Brief(left.Reason)})
+	}
+	return respond(res, err)
 }
 
 func noted[T any](findings []T, finding T) []T {

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/relay"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -47,6 +48,7 @@ type Server struct {
 	surveyor surveyor
 	writers  writers
 	leader   *leaderStatus
+	recovery recoveryService
 
 	inFlight          atomic.Int64
 	requests, replies budget
@@ -67,7 +69,10 @@ func New(cfg Config) *Server {
 		building: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 	}
 
-	s.mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { answerProbe(w, "") })
+	s.mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(recovery.AppliedHeader, recovery.Applied(s.node.Replica().View()))
+		answerProbe(w, "")
+	})
 	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { answerProbe(w, s.node.Waiting()) })
 	s.Handle("GET /metrics", model.ReadRight, s.boundReply(promhttp.HandlerFor(newRegistry(s), promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})))
 	s.handlePage()
@@ -79,7 +84,8 @@ func New(cfg Config) *Server {
 	s.handleService(api.NewCatalogServiceHandler(catalogService{s}, options))
 	s.handleService(api.NewClusterServiceHandler(s, options))
 	s.handleService(api.NewMaintenanceServiceHandler(maintenanceService{s}, options))
-	s.handleService(api.NewRecoveryServiceHandler(recoveryService{s, cfg.Bucket, make(chan struct{}, 1)}, options))
+	s.recovery = recoveryService{s, cfg.Bucket, make(chan struct{}, 1)}
+	s.handleService(api.NewRecoveryServiceHandler(s.recovery, options))
 
 	reflector := grpcreflect.NewReflector(grpcreflect.NamerFunc(func() []string { return s.services }))
 	path, handler := grpcreflect.NewHandlerV1(reflector, readLimit)

@@ -43,6 +43,9 @@ func (s *Server) FinishUpgrade(ctx context.Context, _ *connect.Request[api.Finis
 		}
 		view = s.node.Replica().View()
 	}
+	if err := s.recovery.holdNoted(ctx); err != nil {
+		return nil, fmt.Errorf("the upgrade is finished, but the objects of the backups from before it are not held yet; finish it again: %v", err) //nolint:errorlint // it must not read as a refusal
+	}
 	return connect.NewResponse(&api.FinishUpgradeResponse{Level: uint32(view.Level()), Index: view.Roster().Raised}), nil
 }
 

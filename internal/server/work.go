@@ -132,6 +132,15 @@ func describeOrder(order *logpb.Order) string {
 		return "drop the table"
 	case *logpb.Order_ConfirmClock:
 		return "confirm the clock: " + jobs.FormatTime(action.ConfirmClock)
+	case *logpb.Order_Hold:
+		return fmt.Sprintf("back up as %q, and hold the objects for %s", action.Hold.Name, time.Duration(action.Hold.Keep))
+	case *logpb.Order_ReleaseHold:
+		return "release backup " + model.ID(action.ReleaseHold).String()
+	case *logpb.Order_SweptPrefix:
+		if !action.SweptPrefix.Swept {
+			return fmt.Sprintf("stop sweeping under %q", action.SweptPrefix.Prefix)
+		}
+		return fmt.Sprintf("sweep under %q", action.SweptPrefix.Prefix)
 	case *logpb.Order_Retry:
 		return "retry job " + model.ID(action.Retry).String()
 	}

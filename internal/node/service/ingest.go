@@ -42,6 +42,9 @@ func (s *Service) CanRead(view *state.View, selection model.Selection) bool {
 	return sampled == 0
 }
 
+// Format returns how the database's files are read. The executor may be nil.
+func (s *Service) Format() (model.Executor, model.Objects) { return s.executor, s.objects }
+
 // Ingest is Commit for a caller that has only the ingest right. Such a caller cannot take a file back,
 // so it may add none that would fail the table's queries or hold up its maintenance.
 func (s *Service) Ingest(ctx context.Context, change model.Change) (model.Position, error) {

@@ -2,10 +2,16 @@ package service
 
 import "time"
 
-// Now returns the cluster's time, or this machine's until the node knows that.
+// betweenTicks is more than the cluster's time stands still while it has a leader.
+const betweenTicks = 500 * time.Millisecond
+
+// Now returns the cluster's time, or this machine's until the node knows that. Between two ticks the
+// machine's clock moves it on, so that ids tell the order of writes to whoever takes them back after a restore.
 func (s *Service) Now() time.Time {
-	if view := s.replica.View(); view != nil && view.Started() {
-		return view.Clock().Present()
+	now, view := time.Now(), s.replica.View()
+	if view == nil || !view.Started() {
+		return now
 	}
-	return time.Now()
+	present := view.Clock().Present()
+	return present.Add(min(max(now.Sub(present), 0), betweenTicks))
 }

@@ -33,11 +33,15 @@ type known struct {
 }
 
 // TakeInventory lists the whole bucket. It passes to unknown each object that looks like a file's,
-// but is not live, in grace or a seal.
-func TakeInventory(ctx context.Context, store bucket.Store, view *state.View, unknown func(bucket.Object)) (*Inventory, error) {
+// but is not live, in grace, held or a seal.
+func TakeInventory(ctx context.Context, store bucket.Store, view *state.View, unknown func(bucket.Object) error) (*Inventory, error) {
 	v := &Inventory{view: view, seed: maphash.MakeSeed()}
-	v.keys = make([]known, 0, uint64(view.Catalog().Len())+view.Jobs().TombstoneCount())
-	for key := range keysOf(view) {
+	dead, deadCount := view.Jobs().DeadKeys()
+	v.keys = make([]known, 0, uint64(view.Catalog().Len())+deadCount)
+	for file := range filesOf(view) {
+		v.keys = append(v.keys, known{maphash.String(v.seed, file.Key), Absent})
+	}
+	for key := range dead {
 		v.keys = append(v.keys, known{maphash.String(v.seed, key), Absent})
 	}
 	slices.SortFunc(v.keys, func(a, b known) int { return cmp.Compare(a.hash, b.hash) })
@@ -50,7 +54,9 @@ func TakeInventory(ctx context.Context, store bucket.Store, view *state.View, un
 		if k := v.find(o.Key); k != nil {
 			k.size = o.Size
 		} else if _, err := model.KeyID(o.Key); err == nil && o.Size > 0 {
-			unknown(o)
+			if err := unknown(o); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return v, nil
@@ -82,21 +88,6 @@ func filesOf(view *state.View) iter.Seq[model.File] {
 				if !yield(file) {
 					return
 				}
-			}
-		}
-	}
-}
-
-func keysOf(view *state.View) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for file := range filesOf(view) {
-			if !yield(file.Key) {
-				return
-			}
-		}
-		for tombstone := range view.Jobs().Tombstones() {
-			if !yield(tombstone.Key) {
-				return
 			}
 		}
 	}

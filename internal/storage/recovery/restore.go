@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -32,6 +34,12 @@ func ReportKey(epoch uint64) string { return fmt.Sprintf("%srestores/%d.json", m
 // has done any maintenance since the survey. The claim comes last, and is the commit point. After
 // an error, survey again.
 func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
+	if r.Alive {
+		return ErrAlive
+	}
+	if err := bucket.Probe(ctx, machine.System(), r.store, "restore"); errors.Is(err, bucket.ErrUnfit) {
+		return err
+	}
 	if err := r.checkStill(ctx); err != nil {
 		return err
 	}
@@ -46,6 +54,7 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	}
 	r.Start.Time = epoch.Began.UTC()
 	r.source.BeginEpoch(epoch, r.lost)
+	r.applyLater()
 
 	claim := discovery.Claim{
 		Cluster:       discovery.Cluster{ID: r.Cluster, Epoch: epoch.Number},
@@ -120,8 +129,8 @@ func (r *Restore) writeReport(ctx context.Context) error {
 // tidy deletes the witnesses and ledgers of the old epochs. The new one ignores any that stay.
 func (r *Restore) tidy(ctx context.Context) {
 	var retired []roster.Retired
-	for _, id := range r.found.writers {
-		retired = append(retired, roster.Retired{ID: id})
+	for _, w := range r.found.witnesses {
+		retired = append(retired, roster.Retired{ID: w.Writer})
 	}
 	_ = discovery.Dismiss(ctx, r.store, retired)
 	for _, cluster := range r.found.ledgers {

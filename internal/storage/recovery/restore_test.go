@@ -68,7 +68,7 @@ func (r ruin) restored(t *testing.T) *state.State {
 func TestRestoreStartsAboveTheOldHistoryAndNamesTheLosses(t *testing.T) {
 	r := newRuin(t)
 	inDoubt := r.Encode(model.Change{Add: []model.File{r.newer}})
-	restore := must(recovery.Survey(t.Context(), r.store, r.State, 0))
+	restore := must(recovery.Survey(t.Context(), r.store, r.State, recovery.Watch{}))
 	if len(restore.Missing) != 1 || restore.Missing[0].Key != r.deleted.Key || len(restore.Unlisted) != 1 || restore.Unlisted[0].Key != r.newer.Key || restore.Reached != 5000 {
 		t.Fatalf("the report is %+v", restore.Report)
 	}
@@ -97,7 +97,7 @@ func TestRestoreStartsAboveTheOldHistoryAndNamesTheLosses(t *testing.T) {
 
 func TestRestoreYieldsToAClusterThatWorks(t *testing.T) {
 	r := newRuin(t)
-	restore := must(recovery.Survey(t.Context(), r.store, r.State, 0))
+	restore := must(recovery.Survey(t.Context(), r.store, r.State, recovery.Watch{}))
 	head, etag, _ := maintenance.ReadHead(t.Context(), r.store)
 	head.Attempt++
 	must(maintenance.WriteHead(t.Context(), r.store, head, etag))
@@ -110,10 +110,10 @@ func TestRestoreRefusesAnotherClustersBackupAndAnEmptyBucket(t *testing.T) {
 	r := newRuin(t)
 	members := r.State.View().Roster()
 	members.Cluster = "other"
-	if _, err := recovery.Survey(t.Context(), r.store, state.New(members), 0); err == nil || !strings.Contains(err.Error(), "belongs to cluster test") {
+	if _, err := recovery.Survey(t.Context(), r.store, state.New(members), recovery.Watch{}); err == nil || !strings.Contains(err.Error(), "belongs to cluster test") {
 		t.Errorf("another cluster's backup: %v", err)
 	}
-	if _, err := recovery.Survey(t.Context(), bucket.NewMemory(time.Now), nil, 0); err == nil || !strings.Contains(err.Error(), "no checkpoint") {
+	if _, err := recovery.Survey(t.Context(), bucket.NewMemory(time.Now), nil, recovery.Watch{}); err == nil || !strings.Contains(err.Error(), "no checkpoint") {
 		t.Errorf("an empty bucket: %v", err)
 	}
 }
@@ -147,10 +147,10 @@ func TestAnInterruptedRestoreCanBeRunAgain(t *testing.T) {
 	for _, prefix := range []string{maintenance.HeadKey, "_keelson/checkpoints/packs", "_keelson/checkpoints/seeds", "_keelson/restores", discovery.ClaimKey} {
 		for _, applies := range []bool{false, true} {
 			r := newRuin(t)
-			if must(recovery.Survey(t.Context(), dying{r.store, prefix, applies}, r.State, 0)).Apply(t.Context(), 0) == nil {
+			if must(recovery.Survey(t.Context(), dying{r.store, prefix, applies}, r.State, recovery.Watch{})).Apply(t.Context(), 0) == nil {
 				t.Fatalf("writing %s did not fail", prefix)
 			}
-			again := must(recovery.Survey(t.Context(), r.store, newRuin(t).State, 0))
+			again := must(recovery.Survey(t.Context(), r.store, newRuin(t).State, recovery.Watch{}))
 			check(t, again.Apply(t.Context(), 0))
 			head, _, _ := maintenance.ReadHead(t.Context(), r.store)
 			if view := r.restored(t).View(); view.Roster().Epoch != head.Epoch || !view.Jobs().HasIntent(head.Term, head.Nonce, head.Index) {
@@ -164,7 +164,7 @@ func TestRestoreStartsAboveTheLedgerAndClearsItAway(t *testing.T) {
 	r, old := newRuin(t), discovery.Cluster{ID: "test", Epoch: 1}
 	ledger := trust.Ledger{Term: 70_000, Saved: model.Position{Index: 9_000_000_000, Term: 69_000}}
 	must(discovery.WriteLedger(t.Context(), machine.System(), r.store, old, trust.Stored{Ledger: ledger}))
-	restore := must(recovery.Survey(t.Context(), r.store, r.State, 0))
+	restore := must(recovery.Survey(t.Context(), r.store, r.State, recovery.Watch{}))
 	check(t, restore.Apply(t.Context(), 0))
 	if restore.Reached != ledger.Saved.Index || restore.Start.Index <= ledger.Saved.Index || restore.Start.Term <= ledger.Term {
 		t.Errorf("the report is %+v", restore.Report)
@@ -177,7 +177,7 @@ func TestRestoreStartsAboveTheLedgerAndClearsItAway(t *testing.T) {
 func TestRestoreYieldsToAClusterThatHasOnlyLostItsClaim(t *testing.T) {
 	r := newRuin(t)
 	check(t, r.store.Delete(t.Context(), []string{discovery.ClaimKey}))
-	restore := must(recovery.Survey(t.Context(), r.store, r.State, 0))
+	restore := must(recovery.Survey(t.Context(), r.store, r.State, recovery.Watch{}))
 	keeper := discovery.NewKeeper(r.store, discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1})
 	check(t, keeper.Raise(t.Context(), discovery.Progress{Term: 9, Commit: model.Position{Index: 5001, Term: 9}}))
 	if err := restore.Apply(t.Context(), 0); !errors.Is(err, recovery.ErrAlive) {
@@ -193,7 +193,7 @@ func TestRestoreReplacesForeignObjectsAtItsKeys(t *testing.T) {
 		for _, key := range keys {
 			must(r.store.Create(t.Context(), key, []byte(body)))
 		}
-		check(t, must(recovery.Survey(t.Context(), r.store, r.State, 0)).Apply(t.Context(), 0))
+		check(t, must(recovery.Survey(t.Context(), r.store, r.State, recovery.Watch{})).Apply(t.Context(), 0))
 		if epoch := r.restored(t).View().Roster().Epoch; epoch != 2 {
 			t.Errorf("over %q the restore began epoch %d", body, epoch)
 		}

@@ -7,9 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -18,10 +16,6 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Quiet is how long the witnesses must stand still to show that a cluster has stopped. A cluster
-// with a majority commits four times a second, and each writer's witness follows once a second.
-const Quiet = 3 * time.Second
-
 // The bucket lags behind the log, by a long way if the writers could not reach it. So a restore
 // leaps to a round number at least this far above all that the bucket has seen.
 const (
@@ -29,19 +23,23 @@ const (
 	termLeap  = 10_000
 )
 
-// ErrAlive refuses to restore over a cluster that works.
-var ErrAlive = errors.New("the cluster is still saving changes; stop every writer before a restore")
-
 // Report says what a restore keeps, and what may have been lost.
 type Report struct {
 	Cluster string `json:"cluster"`
-	// Source is the state that is restored. Every later change of any kind is lost.
+	// Alive is set if the cluster still saves changes, so that the restore cannot be applied.
+	Alive bool `json:"alive"`
+	// Unheard are the addresses of the writers that could not be asked whether they have stopped.
+	Unheard []string `json:"unheard"`
+	// Source is the state that is restored. Every later change is lost, but for Deletes.
 	Source Point `json:"source"`
 	Files  int   `json:"files"`
 	// Reached is the highest index of the old cluster that the bucket knows of.
 	Reached uint64 `json:"reached"`
 	// Newer is a checkpoint in the bucket that holds more than the source.
 	Newer *Point `json:"newerCheckpoint,omitempty"`
+	// Deletes are those that came after the source. They are complete up to the index DeletesKnown.
+	Deletes      []Delete `json:"deletes"`
+	DeletesKnown uint64   `json:"deletesKnownUpTo"`
 	// Missing are the source's files whose objects have been deleted since. They are left out.
 	Missing []MissingFile `json:"missing"`
 	// Unlisted are the objects that the source does not know. They hold any rows that were written,
@@ -82,69 +80,20 @@ type Restore struct {
 	store  bucket.Store
 	source *state.State
 	lost   []model.File
-	found  traces
+	// later is the state at Newer, or nil.
+	later *state.View
+
+	watch     Watch
+	addresses []string
+	found     look
 }
 
-// traces is what the old cluster has left in the bucket. An ETag is empty for an absent object.
-type traces struct {
-	claim               discovery.Claim
-	head                maintenance.Head
-	claimETag, headETag string
-	writers             []uint64
-	ledgers             []discovery.Cluster
-	// epoch is the highest anywhere.
-	epoch uint64
-	// reached holds the highest index and the highest term anywhere.
-	reached model.Position
-}
-
-func readTraces(ctx context.Context, store bucket.Store) (t traces, err error) {
-	if t.claim, t.claimETag, err = discovery.ReadClaimToReplace(ctx, store); err != nil && !errors.Is(err, bucket.ErrNotFound) {
-		return t, err
-	}
-	t.head, t.headETag, err = maintenance.ReadHead(ctx, store)
-	if err != nil && !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, maintenance.ErrHeadDamaged) {
-		return t, err
-	}
-	t.note(max(t.claim.Epoch, t.head.Epoch), t.head.Term, t.head.Index)
-	// With the claim lost, any writer may be the old cluster's.
-	old := func(c discovery.Cluster) bool { return t.claim.ID == "" || c.ID == t.claim.ID }
-	witnesses, err := discovery.AllWitnesses(ctx, machine.System(), store)
-	if err != nil {
-		return t, err
-	}
-	for _, w := range witnesses {
-		if old(w.Cluster) {
-			t.writers = append(t.writers, w.Writer)
-			t.note(w.Epoch, w.Term, w.Commit.Index)
-		}
-	}
-	ledgers, err := discovery.AllLedgers(ctx, store)
-	for _, l := range ledgers {
-		if old(l.Cluster) {
-			t.ledgers = append(t.ledgers, l.Cluster)
-			t.note(l.Epoch, l.Term, l.Saved.Index)
-		}
-	}
-	return t, err
-}
-
-func (t *traces) note(epoch, term, index uint64) {
-	t.epoch, t.reached = max(t.epoch, epoch), model.Position{Index: max(t.reached.Index, index), Term: max(t.reached.Term, term)}
-}
-
-// Survey works out a restore from source, which it takes over, or from the bucket's newest
-// checkpoint if that is nil. It only reads, and takes at least as long as quiet.
-func Survey(ctx context.Context, store bucket.Store, source *state.State, quiet time.Duration) (*Restore, error) {
-	r := &Restore{store: store, source: source}
-	var err error
-	if r.found, err = readTraces(ctx, store); err != nil {
-		return nil, err
-	}
-	if !machine.Sleep(ctx, quiet) {
-		return nil, ctx.Err()
-	}
-	if err := r.checkStill(ctx); err != nil {
+// Survey works out a restore from source, which it takes over, or from the bucket's newest checkpoint if
+// that is nil. It only reads, so it harms no cluster that is still running.
+func Survey(ctx context.Context, store bucket.Store, source *state.State, watch Watch) (*Restore, error) {
+	r := &Restore{store: store, source: source, watch: watch, Report: Report{Unheard: []string{}}}
+	err := r.awaitStillness(ctx)
+	if r.Alive = errors.Is(err, ErrAlive); err != nil && !r.Alive {
 		return nil, err
 	}
 	if err := r.chooseSource(ctx); err != nil {
@@ -157,6 +106,7 @@ func Survey(ctx context.Context, store bucket.Store, source *state.State, quiet 
 			return nil, fmt.Errorf("the state is of cluster %s, but the bucket belongs to cluster %s", r.Cluster, owner)
 		}
 	}
+	r.DeletesKnown = max(r.DeletesKnown, r.Source.Index)
 	r.Reached = max(r.Source.Index, r.found.reached.Index)
 	r.Start = Point{
 		Epoch: max(r.Source.Epoch, r.found.epoch) + 1,
@@ -164,15 +114,6 @@ func Survey(ctx context.Context, store bucket.Store, source *state.State, quiet 
 		Term:  (max(r.Source.Term, r.found.reached.Term)/termLeap + 2) * termLeap,
 	}
 	return r, r.compare(ctx, view)
-}
-
-// checkStill fails if the old cluster has committed anything since the survey began.
-func (r *Restore) checkStill(ctx context.Context) error {
-	now, err := readTraces(ctx, r.store)
-	if err == nil && (now.reached.Index != r.found.reached.Index || now.headETag != r.found.headETag) {
-		return ErrAlive
-	}
-	return err
 }
 
 func (r *Restore) chooseSource(ctx context.Context) (err error) {
@@ -183,17 +124,15 @@ func (r *Restore) chooseSource(ctx context.Context) (err error) {
 		}
 		return err
 	}
-	// A backup must be usable whatever has become of the checkpoints.
-	if manifest, err := checkpoint.Newest(ctx, r.store, checkpoint.AnyEpoch); err == nil && manifest.Position().Index > r.source.Position().Index {
-		r.Newer = new(pointOf(manifest.Summary()))
-	}
+	r.learnLater(ctx)
 	return nil
 }
 
 func (r *Restore) compare(ctx context.Context, view *state.View) error {
-	r.Missing, r.Unlisted = []MissingFile{}, []Object{}
-	inventory, err := TakeInventory(ctx, r.store, view, func(o bucket.Object) {
+	r.Missing, r.Unlisted, r.Deletes = []MissingFile{}, []Object{}, append([]Delete{}, r.Deletes...)
+	inventory, err := TakeInventory(ctx, r.store, view, func(o bucket.Object) error {
 		r.Unlisted = append(r.Unlisted, Object{o.Key, o.Size, o.Modified.UTC()})
+		return nil
 	})
 	if err != nil {
 		return err

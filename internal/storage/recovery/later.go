@@ -1,0 +1,125 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Delete is a delete that was saved after the source. A restore applies it again, or erased rows would return.
+type Delete struct {
+	ID    string            `json:"id"`
+	Index uint64            `json:"index"`
+	Time  time.Time         `json:"time"`
+	By    string            `json:"by"`
+	Table string            `json:"table"`
+	From  time.Time         `json:"from"`
+	To    time.Time         `json:"to"`
+	Shard *string           `json:"shard,omitempty"`
+	Tags  map[string]string `json:"tags,omitempty"`
+	// NotApplied says why its rows are back, if they are.
+	NotApplied string `json:"notApplied,omitempty"`
+
+	order *logpb.Order
+}
+
+// deleteIn returns the rows that an order removes, or nil.
+func deleteIn(order *logpb.Order) *logpb.RowDelete { return order.GetDelete() }
+
+// learnLater finds what the newest checkpoint knows beyond a backup. A backup must be usable whatever has
+// become of the checkpoints, so a failure is only reported.
+func (r *Restore) learnLater(ctx context.Context) {
+	source := r.source.View()
+	manifest, err := checkpoint.Newest(ctx, r.store, checkpoint.AnyEpoch)
+	if err != nil || manifest.Position().Index <= source.Position().Index {
+		return
+	}
+	later, err := checkpoint.Load(ctx, machine.System(), r.store, checkpoint.AnyEpoch)
+	if err != nil || later.Position().Index <= source.Position().Index || later.View().Roster().Cluster != source.Roster().Cluster {
+		return
+	}
+	r.later = later.View()
+	r.Newer = new(pointOf(r.later.Summary()))
+	r.Deletes, r.DeletesKnown = deletesAfter(source, r.later)
+}
+
+// deletesAfter returns, oldest first, the deletes that a later state has obeyed and the source has not. They
+// are all of those up to the later state, unless it has forgotten some orders.
+func deletesAfter(source, later *state.View) (deletes []Delete, knownUpTo uint64) {
+	had := map[string]bool{} // an earlier restore has given them new indexes
+	for order := range source.Jobs().Orders() {
+		had[string(deleteIn(order).GetId())] = true
+	}
+	_, forgotten := later.Jobs().OrderCount()
+	whole := forgotten == 0
+	for order := range later.Jobs().Orders() {
+		if order.Index <= source.Position().Index {
+			whole = true
+			break
+		}
+		if d := deleteIn(order); d != nil && !had[string(d.Id)] {
+			deletes = append(deletes, describe(order, d))
+		}
+	}
+	slices.Reverse(deletes)
+	if !whole {
+		return deletes, source.Position().Index
+	}
+	return deletes, later.Position().Index
+}
+
+func describe(order *logpb.Order, d *logpb.RowDelete) Delete {
+	return Delete{
+		ID: model.ID(d.Id).String(), Index: order.Index, Time: instant(order.At), By: order.By, Table: order.Table,
+		From: instant(d.MinTime), To: instant(d.MaxTime), Shard: d.Shard, Tags: tagsOf(d), order: order,
+	}
+}
+
+func tagsOf(d *logpb.RowDelete) map[string]string {
+	tags := make(map[string]string, len(d.Tags))
+	for _, tag := range d.Tags {
+		tags[tag.Name] = tag.Value
+	}
+	return tags
+}
+
+// Undo leaves out the later delete that was saved at an index, so that its rows return.
+func (r *Restore) Undo(index uint64) error {
+	i := slices.IndexFunc(r.Deletes, func(d Delete) bool { return d.Index == index })
+	if i < 0 {
+		return fmt.Errorf("no delete after the restored state has index %d; --dry-run lists them", index)
+	}
+	r.Deletes[i].NotApplied = "the operator has undone it"
+	return nil
+}
+
+// applyLater gives the first state of the new epoch what must outlive the old one.
+func (r *Restore) applyLater() {
+	if r.later == nil {
+		return
+	}
+	r.source.InheritHolds(r.Source.Index, r.later)
+	for i := range r.Deletes {
+		if d := &r.Deletes[i]; d.NotApplied == "" {
+			if err := r.obey(d.order); err != nil {
+				d.NotApplied = err.Error()
+			}
+		}
+	}
+}
+
+func (r *Restore) obey(order *logpb.Order) error {
+	command, err := state.EncodeJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
+	if err != nil {
+		return err
+	}
+	at := r.source.Position()
+	return r.source.Apply(state.Entry{Index: at.Index + 1, Term: at.Term, Data: command}).Err()
+}

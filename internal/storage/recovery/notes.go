@@ -1,0 +1,64 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The log of a cluster below level 3 cannot hold a backup's objects, yet a backup from just before the
+// finish is the way back from an upgrade. Its hold therefore waits in the bucket, as a note.
+
+func notePrefix(view *state.View) string {
+	return fmt.Sprintf("%sbackups/%d/", model.OwnPrefix, view.Roster().Epoch)
+}
+
+// NoteHold leaves a valid hold for TakeNotedHolds. It is safe to repeat.
+func NoteHold(ctx context.Context, store bucket.Store, view *state.View, hold *logpb.Hold) error {
+	body, err := proto.Marshal(hold)
+	if err == nil {
+		_, err = store.Create(ctx, notePrefix(view)+model.ID(hold.Id).String(), body)
+	}
+	if errors.Is(err, bucket.ErrPrecondition) {
+		return nil
+	}
+	return err
+}
+
+// TakeNotedHolds has each noted hold placed for what is left of its time, and deletes its note.
+func TakeNotedHolds(ctx context.Context, store bucket.Store, view *state.View, place func(*logpb.Hold) error) error {
+	for note, err := range bucket.Objects(ctx, store, notePrefix(view)) {
+		if err == nil {
+			err = takeNote(ctx, store, view, note.Key, place)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func takeNote(ctx context.Context, store bucket.Store, view *state.View, key string, place func(*logpb.Hold) error) error {
+	body, _, err := store.Get(ctx, key)
+	if err != nil {
+		return err
+	}
+	var hold logpb.Hold
+	if proto.Unmarshal(body, &hold) != nil || len(hold.Id) != len(model.ID{}) || key != notePrefix(view)+model.ID(hold.Id).String() {
+		return nil //nolint:nilerr // it is not Keelson's
+	}
+	hold.Keep -= max(0, view.Clock().Wall-model.ID(hold.Id).Timestamp().UnixNano())
+	if hold.Keep > 0 && view.Jobs().Hold(hold.Id) == nil {
+		if err := place(&hold); err != nil {
+			return err
+		}
+	}
+	return store.Delete(ctx, []string{key})
+}

@@ -1,0 +1,127 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+)
+
+// ErrAlive refuses to restore over a cluster that works.
+var ErrAlive = errors.New("the cluster is still saving changes; stop every writer before a restore")
+
+// Watch is how a restore makes sure that the cluster has stopped. Witnesses that stand still do not show
+// that, since writers go on saving when they cannot write them. So each writer is asked too, and if one
+// cannot be, the bucket is watched for as long as a leader can do without it.
+type Watch struct {
+	// Quiet is the time between two looks. A cluster with a majority commits four times a second, and each
+	// writer's witness follows once a second.
+	Quiet time.Duration
+	// Patience is longer than a leader goes without a checkpoint, and so without a swap of the head.
+	Patience time.Duration
+	// Ask is nil if the writers are not to be asked.
+	Ask Ask
+	// Location is the bucket's. Writers whose witnesses name another are not asked: this is a copy.
+	Location bucket.Location
+}
+
+// NewWatch returns the Watch for a real cluster.
+func NewWatch(location bucket.Location) Watch {
+	return Watch{Quiet: 3 * time.Second, Patience: 45 * time.Second, Ask: AskOverHTTP, Location: location}
+}
+
+// look is what the bucket and the writers showed at one time.
+type look struct {
+	traces
+	answers answers
+}
+
+// awaitStillness returns ErrAlive, or sets Unheard to the writers that only the bucket has spoken for.
+func (r *Restore) awaitStillness(ctx context.Context) (err error) {
+	if r.found.traces, err = readTraces(ctx, r.store); err != nil {
+		return err
+	}
+	r.addresses = r.writerAddresses(ctx)
+	r.found.answers = r.askAll(ctx)
+	for began := time.Now(); ; {
+		if !machine.Sleep(ctx, r.watch.Quiet) {
+			return ctx.Err()
+		}
+		if err := r.checkStill(ctx); err != nil || len(r.Unheard) == 0 || time.Since(began) >= r.watch.Patience {
+			return err
+		}
+	}
+}
+
+// checkStill fails if the old cluster has committed anything since the survey began.
+func (r *Restore) checkStill(ctx context.Context) error {
+	now, err := readTraces(ctx, r.store)
+	if err != nil {
+		return err
+	}
+	answers := r.askAll(ctx)
+	if now.reached.Index != r.found.reached.Index || now.headETag != r.found.headETag || answers.movedSince(r.found.answers, r.found.cluster) {
+		return ErrAlive
+	}
+	r.Unheard = []string{}
+	for _, address := range r.addresses {
+		// One answer shows nothing unless it is that nothing runs there.
+		if applied, heard := answers[address]; !heard || applied != "" && applied != r.found.answers[address] {
+			r.Unheard = append(r.Unheard, address)
+		}
+		if applied, heard := answers[address]; heard {
+			r.found.answers[address] = applied
+		}
+	}
+	return nil
+}
+
+// writerAddresses adds the newest checkpoint's writers to the witnesses', which may be out of date.
+func (r *Restore) writerAddresses(ctx context.Context) (addresses []string) {
+	elsewhere := false
+	for _, w := range r.found.witnesses {
+		// The endpoint is left out, since two may lead to one store. The first release names no place.
+		if place := r.watch.Location.String(); w.Bucket == "" || w.Bucket == place || strings.HasPrefix(w.Bucket, place+" at ") {
+			addresses = append(addresses, w.Address)
+		} else {
+			elsewhere = true
+		}
+	}
+	if elsewhere && len(addresses) == 0 {
+		return nil
+	}
+	if manifest, err := checkpoint.Newest(ctx, r.store, checkpoint.AnyEpoch); err == nil {
+		if members, err := roster.FromProto(manifest.Summary().GetRoster()); err == nil {
+			for _, writer := range members.Writers() {
+				addresses = append(addresses, writer.Address)
+			}
+		}
+	}
+	slices.Sort(addresses)
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == "" })
+}
+
+func (r *Restore) askAll(ctx context.Context) answers {
+	found := answers{}
+	if r.watch.Ask == nil {
+		return found
+	}
+	var mu sync.Mutex
+	_ = machine.Each(machine.System(), r.addresses, func(_ int, address string) error {
+		applied, err := r.watch.Ask(ctx, address)
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			found[address] = applied
+		}
+		return nil
+	})
+	return found
+}

@@ -1,0 +1,82 @@
+package recovery
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+)
+
+// AppliedHeader is in a node's answer at /livez. It lets a restore, which has no credential, see whether
+// the node applies changes.
+const AppliedHeader = "Keelson-Applied"
+
+// askTimeout bounds one question to a writer.
+const askTimeout = 2 * time.Second
+
+// Applied returns the value of AppliedHeader for a node's state, which may be nil.
+func Applied(view *state.View) string {
+	if view == nil {
+		return "none"
+	}
+	return fmt.Sprintf("%s/%d", view.Roster().Cluster, view.Position().Index)
+}
+
+// Ask returns the AppliedHeader of whatever runs at an address, or "" if certainly nothing does. After an
+// error, a writer may be running there.
+type Ask func(ctx context.Context, address string) (applied string, err error)
+
+// AskOverHTTP is the Ask of the real network.
+func AskOverHTTP(ctx context.Context, address string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	applied, err := getApplied(ctx, "https://"+address)
+	if errors.Is(err, http.ErrSchemeMismatch) {
+		applied, err = getApplied(ctx, "http://"+address)
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return "", nil
+	}
+	return applied, err
+}
+
+// asker checks no certificate. It sends no secret, and an answer can only hold a restore back or shorten its wait.
+var asker = &http.Client{
+	Transport:     &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}, //nolint:gosec // see above
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+func getApplied(ctx context.Context, node string) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node+"/livez", http.NoBody)
+	if err != nil {
+		return "", err
+	}
+	response, err := asker.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	if applied := response.Header.Get(AppliedHeader); applied != "" {
+		return applied, nil
+	}
+	return "", errors.New("it answers, and does not say what it has applied")
+}
+
+// answers holds what the writers said at one time, by address. One that could not be asked is absent.
+type answers map[string]string
+
+// movedSince reports whether a writer of the cluster has applied a change between two rounds of questions.
+func (a answers) movedSince(before answers, cluster string) bool {
+	for address, applied := range a {
+		if earlier := before[address]; earlier != applied && strings.HasPrefix(earlier, cluster+"/") && strings.HasPrefix(applied, cluster+"/") {
+			return true
+		}
+	}
+	return false
+}
