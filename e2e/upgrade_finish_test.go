@@ -172,7 +172,9 @@ func TestARestoreKeepsTheLevelOfItsSource(t *testing.T) {
 	restoreWith(released, "--from", unfinished).expect(t, 0)
 	resumeWith(current, level.One)
 
+	c.try("backup", filepath.Join(t.TempDir(), "way-back")).expect(t, 0, "held only once")
 	c.keelson("upgrade", "finish", "--yes")
+	c.try("backups").expect(t, 0, "way-back")
 	c.awaitCheckpoint(level.Newest)
 	finished := backup()
 	restoreWith(released, "--from", finished).expect(t, 1, "nothing was changed", "this build reads")

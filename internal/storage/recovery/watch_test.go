@@ -1,0 +1,66 @@
+package recovery_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/recovery"
+)
+
+// In each case the witness stands still, as it does when a writer cannot write it.
+func TestAStillWitnessDoesNotShowThatAClusterHasStopped(t *testing.T) {
+	here := bucket.Location{Bucket: "prod", Prefix: "k/"}
+	applying := func(cluster string) recovery.Ask {
+		var index atomic.Int64
+		return func(context.Context, string) (string, error) { return fmt.Sprint(cluster, "/", index.Add(1)), nil }
+	}
+	says := func(applied string, err error) recovery.Ask {
+		return func(context.Context, string) (string, error) { return applied, err }
+	}
+	silent := says("", errors.New("no route"))
+	for name, tc := range map[string]struct {
+		place      string
+		ask        recovery.Ask
+		checkpoint bool // the leader swaps the head after 30 s
+		want       string
+	}{
+		"it applies changes":               {place: "s3://prod/k/ at http://other-route", ask: applying("test"), want: "alive true, unheard [], after 3s"},
+		"nothing runs there":               {place: "s3://prod/k/", ask: says("", nil), want: "alive false, unheard [], after 3s"},
+		"it runs and stands still":         {place: "s3://prod/k/", ask: says("test/7", nil), want: "alive false, unheard [], after 3s"},
+		"another cluster has its place":    {place: "s3://prod/k/", ask: applying("other"), want: "alive false, unheard [w1], after 45s"},
+		"this is a copy":                   {place: "s3://prod/k/original/", ask: applying("test"), want: "alive false, unheard [], after 3s"},
+		"it is out of reach":               {place: "s3://prod/k/", ask: silent, want: "alive false, unheard [w1], after 45s"},
+		"it is out of reach, and leads":    {place: "s3://prod/k/", ask: silent, checkpoint: true, want: "alive true, unheard [w1], after 33s"},
+		"it is not to be asked, and leads": {place: "s3://prod/k/", checkpoint: true, want: "alive true, unheard [w1], after 33s"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRuin(t)
+			witness := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Address: "w1", Bucket: tc.place}
+			check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
+			if tc.checkpoint {
+				time.AfterFunc(31*time.Second, func() {
+					head, etag, _ := maintenance.ReadHead(t.Context(), r.store)
+					head.Attempt++
+					must(maintenance.WriteHead(t.Context(), r.store, head, etag))
+				})
+			}
+			watch, began := recovery.NewWatch(here), time.Now()
+			watch.Ask = tc.ask
+			restore := must(recovery.Survey(t.Context(), r.store, r.State, watch))
+			if got := fmt.Sprintf("alive %v, unheard %v, after %v", restore.Alive, restore.Unheard, time.Since(began)); got != tc.want {
+				t.Errorf("%s: got %s, want %s", name, got, tc.want)
+			}
+			if err := restore.Apply(t.Context(), 0); errors.Is(err, recovery.ErrAlive) != restore.Alive || err != nil && !restore.Alive {
+				t.Errorf("%s: the restore gives %v", name, err)
+			}
+		})
+	}
+}
