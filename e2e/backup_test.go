@@ -63,7 +63,7 @@ func TestRunbookABackupOutlivesItsFilesAndRevivesNoErasure(t *testing.T) {
 	points, sold := readings(hoursAgo(2), 20), turbineNames[0]
 	c.write("wind", points)
 	listed := c.files("wind", c.Nodes(model.Reader)...)
-	backup, id := c.backUp("--url", c.Nodes(model.Reader)[0].URL) // which has to get a writer to hold it
+	backup, id := c.backUp("--url", c.Nodes(model.Reader)[0].URL()) // which has to get a writer to hold it
 	later := c.uploaded("later")
 
 	erasure := c.erase("wind", sold)
