@@ -29,13 +29,13 @@ func (c cluster) backUp(args ...string) (file, id string) {
 	return file, answer.ID
 }
 
-// erase deletes a turbine, waits until a checkpoint knows of that, and returns the delete's index.
-func (c cluster) erase(table, turbine string) (index uint64) {
+// erase deletes a turbine from wind, waits until a checkpoint knows of that, and returns the delete's index.
+func (c cluster) erase(turbine string) (index uint64) {
 	c.t.Helper()
 	var answer struct {
 		Index uint64 `json:"index,string"`
 	}
-	c.check(json.Unmarshal([]byte(c.keelson("delete", table, "--from", "now-1d", "--to", "now", "--tag", "turbine="+turbine, "--yes", "--json")), &answer))
+	c.check(json.Unmarshal([]byte(c.keelson("delete", "wind", "--from", "now-1d", "--to", "now", "--tag", "turbine="+turbine, "--yes", "--json")), &answer))
 	c.eventually("a checkpoint has the delete", func(ctx context.Context) error {
 		manifest, err := checkpoint.Newest(ctx, c.objects(), checkpoint.AnyEpoch)
 		if err == nil && manifest.Position().Index < answer.Index {
@@ -66,7 +66,7 @@ func TestRunbookABackupOutlivesItsFilesAndRevivesNoErasure(t *testing.T) {
 	backup, id := c.backUp("--url", c.Nodes(model.Reader)[0].URL()) // which has to get a writer to hold it
 	later := c.uploaded("later")
 
-	erasure := c.erase("wind", sold)
+	erasure := c.erase(sold)
 	_, err := c.client().Commit(c.ctx(), model.Change{ID: model.NewID(), Remove: []model.File{later}})
 	c.check(err)
 	c.awaitGone([]model.File{later})
@@ -80,7 +80,7 @@ func TestRunbookABackupOutlivesItsFilesAndRevivesNoErasure(t *testing.T) {
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, points))
 
 	c.keelson("job", "confirm-clock", "now")
-	c.erase("wind", sold)
+	c.erase(sold)
 	c.killWriters()
 	c.restore("--from", backup)
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, except(sold, points)))
@@ -108,7 +108,7 @@ func TestRunbookTakeBackWhatARestoreDropped(t *testing.T) {
 	corrected := slices.Concat(second(1), second(2))
 	c.write("wind", slices.Concat(second(2), second(3)))
 	c.write("wind", corrected)
-	c.erase("wind", sold)
+	c.erase(sold)
 	time.Sleep(1500 * time.Millisecond) // within a second of a write, a delete counts as the later
 	again := second(4)
 	c.write("wind", again)
@@ -121,7 +121,7 @@ func TestRunbookTakeBackWhatARestoreDropped(t *testing.T) {
 	// What happens after the restore is later than all of that.
 	newest := second(3)
 	c.write("wind", newest)
-	c.erase("wind", gone)
+	c.erase(gone)
 	want := except(gone, slices.Concat(except(sold, slices.Concat(kept, corrected)), newest, again))
 	c.try("take-back", "--dry-run").expect(t, 0, "Would take back", foreign.Key)
 	for range 2 {

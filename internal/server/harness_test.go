@@ -20,6 +20,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -96,7 +97,7 @@ func startWith(t testing.TB, members roster.Roster, credentials *identity.Creden
 		Self: founder, Term: 1, Leader: founder.Name, Leading: true, Near: map[uint64]roster.Report{founder.ID: {Live: true}},
 	}}
 	c.replica.Restore(state.New(members))
-	r := &rig{t: t, solo: c, Server: New(Config{Node: service.New(service.Config{Replica: c.replica, Consensus: c}), Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})}
+	r := &rig{t: t, solo: c, Server: New(Config{Node: service.New(service.Config{Replica: c.replica, Consensus: c}), Bucket: bucket.NewMemory(time.Now), Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})}
 	_, err := c.Propose(t.Context(), statetest.Tick(members.Level, time.Now(), 0))
 	r.check(err)
 

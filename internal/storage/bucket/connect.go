@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
@@ -31,10 +30,6 @@ const (
 	idleConnections = 256
 	readAttempts    = 3
 	maxReadBackoff  = 200 * time.Millisecond
-	// A retry that fails is paid for by ten reads that succeed, beyond a first hundred. So a store that
-	// throttles gets little more traffic than was asked for.
-	retryCost   = 10
-	retryBudget = 100 * retryCost
 )
 
 // Config says where a bucket is.
@@ -112,11 +107,10 @@ func tune(o *s3.Options, endpoint string) {
 	o.Logger = logging.Nop{}
 	// AWS_MAX_ATTEMPTS would otherwise override the retryer below.
 	o.RetryMaxAttempts = 0
+	// Its retries have a budget, so a store that throttles gets little more traffic than was asked for.
 	o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
 		r.MaxAttempts = readAttempts
 		r.Backoff = retry.NewExponentialJitterBackoff(maxReadBackoff)
-		r.RateLimiter = ratelimit.NewTokenRateLimit(retryBudget)
-		r.RetryCost, r.RetryTimeoutCost, r.NoRetryIncrement = retryCost, retryCost, 1
 	})
 	if endpoint != "" {
 		o.BaseEndpoint = &endpoint

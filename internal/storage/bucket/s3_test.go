@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -197,4 +198,20 @@ func TestSlowRefusalOfALargeWriteIsNotLost(t *testing.T) {
 	store := buckettest.Open(t, bucket.Config{URL: "s3://keelson", Endpoint: server.URL, Credentials: testKey})
 	_, err := store.Create(t.Context(), "k", make([]byte, 3<<20))
 	wantError(t, err, bucket.ErrPrecondition)
+}
+
+func TestAStoreThatThrottlesGetsFewRetries(t *testing.T) {
+	store, requests := scripted(t, refuse(http.StatusServiceUnavailable, "SlowDown"))
+	const reads = 300
+	var group sync.WaitGroup
+	for range reads {
+		group.Go(func() {
+			if _, _, err := store.Get(t.Context(), "k"); !errors.Is(err, bucket.ErrThrottled) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+	if group.Wait(); requests.Load() > reads*3/2 {
+		t.Errorf("%d reads took %d requests", reads, requests.Load())
+	}
 }

@@ -3,9 +3,11 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -13,7 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Delete is a delete that was saved after the source. A restore applies it again, or erased rows would return.
+// Delete is a delete, or the drop of a table, that was saved after the source. A restore applies it again, or erased rows would return.
 type Delete struct {
 	ID    string            `json:"id"`
 	Index uint64            `json:"index"`
@@ -24,14 +26,19 @@ type Delete struct {
 	To    time.Time         `json:"to"`
 	Shard *string           `json:"shard,omitempty"`
 	Tags  map[string]string `json:"tags,omitempty"`
-	// NotApplied says why its rows are back, if they are.
+	// NotApplied says which of its rows are back and why, if any are.
 	NotApplied string `json:"notApplied,omitempty"`
 
 	order *logpb.Order
 }
 
 // deleteIn returns the rows that an order removes, or nil.
-func deleteIn(order *logpb.Order) *logpb.RowDelete { return order.GetDelete() }
+func deleteIn(order *logpb.Order) *logpb.RowDelete {
+	if id := order.GetDrop(); id != nil {
+		return &logpb.RowDelete{Id: id, MinTime: math.MinInt64, MaxTime: math.MaxInt64}
+	}
+	return order.GetDelete()
+}
 
 // learnLater finds what the newest checkpoint knows beyond a backup. A backup must be usable whatever has
 // become of the checkpoints, so a failure is only reported.
@@ -108,11 +115,27 @@ func (r *Restore) applyLater() {
 	r.source.InheritHolds(r.Source.Index, r.later)
 	for i := range r.Deletes {
 		if d := &r.Deletes[i]; d.NotApplied == "" {
-			if err := r.obey(d.order); err != nil {
-				d.NotApplied = err.Error()
-			}
+			d.NotApplied = r.repeat(d.order)
 		}
 	}
+}
+
+// repeat obeys an order again, and says what it could not do. The restored policies may refuse what the later
+// ones allowed. The rows must go all the same, so it then deletes them in the way that the least can refuse.
+func (r *Restore) repeat(order *logpb.Order) (shortfall string) {
+	refusal := r.obey(order)
+	if refusal == nil {
+		return ""
+	}
+	d := deleteIn(order)
+	plain := &logpb.RowDelete{Id: d.Id, MinTime: d.MinTime, MaxTime: d.MaxTime, Shard: d.Shard, Tags: d.Tags}
+	if r.source.Level() >= level.Three {
+		plain.Cut, plain.Opaque = logpb.RowDelete_CUT_KEEP, d.Opaque
+	}
+	if err := r.obey(&logpb.Order{By: order.By, Table: order.Table, Action: &logpb.Order_Delete{Delete: plain}}); err != nil {
+		return err.Error()
+	}
+	return "the table's rows are deleted, but a rollup may still count them: " + refusal.Error()
 }
 
 func (r *Restore) obey(order *logpb.Order) error {
