@@ -55,6 +55,7 @@ func (w *writer) serveRoute(call peer.Call) {
 		return
 	}
 	w.tell(func(*voter.Core) { w.hurry(from.Member) })
+	w.connected(from.ID, call.Purpose().Kind)
 	w.helpers.met(from.Member)
 	sender := voter.Sender{Member: from.Member, Boot: from.Boot}
 	receive := func(m proto.Message) {

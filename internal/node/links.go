@@ -98,6 +98,7 @@ func (w *writer) openRoute(ctx context.Context, to roster.Member, kind peer.Kind
 	w.group.Go(func() {
 		for ctx.Err() == nil {
 			if conn, err := w.node.dial(ctx, w.self, to, peer.Purpose{Kind: kind}); err == nil {
+				w.connected(to.ID, kind)
 				r.carry(ctx, conn)
 			}
 			_ = r.redial.WaitUntil(ctx, runtime.Now().Add(timers.Redial)) // The loop sees ctx end.
@@ -105,6 +106,13 @@ func (w *writer) openRoute(ctx context.Context, to roster.Member, kind peer.Kind
 		}
 	})
 	return r
+}
+
+// connected follows each new connection to or from a peer.
+func (w *writer) connected(id uint64, kind peer.Kind) {
+	if kind == peer.Data {
+		w.tell(func(c *voter.Core) { c.Reconnected(id) })
+	}
 }
 
 // carry sends the queue until the peer's keepalives stop. Their echo keeps an idle route open at the

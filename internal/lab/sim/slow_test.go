@@ -59,3 +59,25 @@ func TestABareMajorityUnderLoadWritesTheLedgerFiveTimesASecond(t *testing.T) {
 		t.Errorf("%d writes in 4 s", writes)
 	}
 }
+
+// A change or its answer is lost with a connection, and the term goes on. It must not wait for a timeout.
+func TestAChangeIsPassedOnAgainWhenItsConnectionIsReplaced(t *testing.T) {
+	for name, disturb := range map[string]func(s *Script, leader, follower *Node){
+		"the follower is paused until its connections are closed": func(s *Script, _, follower *Node) {
+			follower.Pause()
+			s.Run(2 * timers.DeadRoute)
+			s.After(time.Millisecond, follower.Resume)
+		},
+		"its connections are reset": func(s *Script, leader, follower *Node) { s.Reset(follower, leader) },
+		"the leader's ones are reset": func(s *Script, leader, follower *Node) {
+			s.After(time.Millisecond, func() { s.Reset(leader, follower) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := Start(t, Config{Writers: 3})
+			leader, followers := s.Writers()
+			disturb(s, leader, followers[0])
+			s.commitFor(200*time.Millisecond, time.Millisecond, 300*time.Millisecond, followers[0])
+		})
+	}
+}
