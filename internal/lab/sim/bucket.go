@@ -109,6 +109,9 @@ func (b bucketClient) write(ctx context.Context, key string, body []byte, old st
 	if n.denied != "" && strings.Contains(key, n.denied) {
 		serve = func(reply func(error)) { reply(errDenied) }
 	}
+	if detain, arrive := n.detain, serve; detain != nil && strings.HasPrefix(key, ledgerPrefix) {
+		serve = func(reply func(error)) { detain(func() { arrive(reply) }) }
+	}
 	err = b.request(ctx, serve)
 	return unlessFailed(etag, err), err
 }

@@ -136,7 +136,7 @@ func (s *scenario) restore(n *Node) {
 	n.Skew, n.Load, n.Lag, n.Sync, n.dropsData, n.ambush = 0, 0, 0, s.sync, false, nil
 	n.BucketLatency, n.BucketTrouble, n.BucketThrottle, n.BucketDown = s.bucketLatency, s.bucketTrouble, 0, false
 	n.ExecutorHangs, n.ReadsFail, n.OwnsNothing = false, false, false
-	n.denied, n.hold, n.Computing, n.disk.synced = "", 0, 0, nil
+	n.denied, n.hold, n.Computing, n.detain, n.disk.synced = "", 0, 0, nil, nil
 	n.StallDisk(false)
 	n.Resume()
 	if p := n.process; p != nil && p.noExecutor {
@@ -159,6 +159,9 @@ func (s *scenario) restoreAll() {
 func (s *scenario) storm() {
 	if s.chance(0.8) { // The others are struck while they form.
 		s.Until(5*time.Second, 50*time.Millisecond, func() bool { return s.ruled })
+	}
+	if s.Writers > 2 && s.chance(0.1) {
+		s.forgetInElection()
 	}
 	if s.Writers > 2 && s.chance(0.4) {
 		s.beginDuel()

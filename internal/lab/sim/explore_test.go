@@ -28,6 +28,7 @@ var rarePaths = []string{
 	"leading: sick: bucket", "leading: sick: cpu", "leading: sick: disk", "leading: sick: load",
 	"a fault at a vote", "a fault at a change of voters", "a fault at a snapshot's hint", "a fault at a snapshot's fetch",
 	"a fault at a snapshot's write", "a fault at a write of the ledger", "a fault at the gate", "a follower is swamped",
+	"a rollback inside an election", "suspension", "a narrow uplink", "409 to a write that overlaps",
 	"dropping a log that does not lead to the snapshot", "a bit flips", "a majority is rolled back", "the cluster halts",
 	"this disk is old, and catches up in a new term", "with no bucket, change refused: no_majority",
 	"the handover timed out", "handing over: sick: links", "removal done",

@@ -63,6 +63,8 @@ type Node struct {
 	denied string
 	// ambush, if set, is called as a task is about to call the bucket, the log or a peer.
 	ambush func()
+	// detain, if set, is given each of its writes of the ledger as that is about to arrive.
+	detain func(arrive func())
 	// hold, if set, is how long a writer's loop is held up once.
 	hold time.Duration
 	// removing is set while an operator's request to remove it is open.
