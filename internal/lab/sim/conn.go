@@ -144,8 +144,8 @@ func (e *conn) meddle(m proto.Message) (lost bool) {
 
 // transmit takes as long as the link's bandwidth demands, and sends a long packet in parts.
 func (e *conn) transmit(p packet, size int) error {
-	if shared := e.link().bottleneck; shared != nil {
-		return e.queue(shared, p, size)
+	if err := e.queue(size); err != nil {
+		return err
 	}
 	for l := e.link(); size > 0 && l.bandwidth > 0; {
 		part := min(size, max(1, l.bandwidth/int(time.Second/peer.ProgressInterval)))
@@ -161,20 +161,19 @@ func (e *conn) transmit(p packet, size int) error {
 	return nil
 }
 
-// queue is transmit through a bottleneck.
-func (e *conn) queue(shared *bottleneck, p packet, size int) error {
-	for c := e.p.c; ; size -= packetBytes {
-		crossed := shared.enter(c.now, min(size, packetBytes))
+// queue takes a packet through the link's bottleneck, for as long as it has one.
+func (e *conn) queue(size int) error {
+	for c, l := e.p.c, e.link(); size > 0 && l.bottleneck != nil; size -= packetBytes {
+		crossed := l.bottleneck.enter(c.now, min(size, packetBytes))
 		e.p.busy(crossed - bottleneckQueue - c.now)
 		if err := e.failure(); err != nil {
 			return err
 		}
-		if e.last = max(e.last, crossed+c.Delay+c.Latency); size <= packetBytes {
-			e.post(p)
-			return nil
+		if e.last = max(e.last, crossed+c.Delay+c.Latency); size > packetBytes {
+			e.post(packet{})
 		}
-		e.post(packet{})
 	}
+	return nil
 }
 
 func (e *conn) Write(p []byte) (int, error) {
