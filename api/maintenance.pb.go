@@ -1651,7 +1651,7 @@ type Policy struct {
 	Index uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	// How long its oldest due work has waited. A rollup is at least as late as those that feed it.
 	Late *durationpb.Duration `protobuf:"bytes,9,opt,name=late,proto3" json:"late,omitempty"`
-	// Zero from level 3, which refuses a write that a rollup could not count.
+	// Always zero: a write that a rollup could not count is refused.
 	UncountedFiles uint64 `protobuf:"varint,10,opt,name=uncounted_files,json=uncountedFiles,proto3" json:"uncounted_files,omitempty"`
 	// Of a rollup that begins at a given time.
 	From *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=from,proto3" json:"from,omitempty"`

@@ -12,11 +12,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // scriptedNode gives the answers that a real cluster gives only rarely, or at great size.
@@ -139,6 +141,20 @@ func TestATagIsReadAsInLineProtocol(t *testing.T) {
 	} {
 		if tags, err := (tagFlags{[]string{typed}}).tags(); err != nil || len(tags) != 1 || tags[want[0]] != want[1] {
 			t.Errorf("%s: got %q, %v", typed, tags, err)
+		}
+	}
+}
+
+func TestAListingIsPrintedAsOneMessage(t *testing.T) {
+	for n := range 3 {
+		listing := model.Listing{Read: model.Read{WholeUntil: time.Unix(60, 0)}}
+		for range n {
+			listing.Files = append(listing.Files, model.File{ID: model.NewID(), Key: "[]", PendingDeletes: []model.Delete{{Index: 7}}})
+		}
+		var out strings.Builder
+		got, want := &api.ListFilesResponse{}, &api.ListFilesResponse{Files: api.FilesOf(listing.Files), Read: api.ReadOf(listing.Read), WholeUntil: api.TimeOf(60e9)}
+		if err := errors.Join(printListing(&out, listing), protojson.Unmarshal([]byte(out.String()), got)); err != nil || !proto.Equal(got, want) {
+			t.Errorf("printed %s: %v", out.String(), err)
 		}
 	}
 }

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -59,17 +62,40 @@ func (c *filesCommand) Run(ctx context.Context, s *session) error {
 	}
 	// The client takes the first instant of 1970 for all of time.
 	listing.Files = slices.DeleteFunc(listing.Files, func(f model.File) bool { return !f.Span.Overlaps(span) })
-	answer := &api.ListFilesResponse{Files: api.FilesOf(listing.Files), Read: api.ReadOf(listing.Read), WholeUntil: api.OptionalTimeOf(listing.Read.WholeUntil)}
-	return s.show(answer, func() {
-		var bytes uint64
-		files := newTable(s.Out, "KEY", "SHARD", "FROM", "TO", "ROWS", "SIZE", "PENDING DELETES")
-		for _, f := range listing.Files {
-			files.row(f.Key, f.Shard, time.Unix(0, f.Span.Min), time.Unix(0, f.Span.Max), f.Rows, formatBytes(f.Bytes), len(f.PendingDeletes))
-			bytes += f.Bytes
+	if s.JSON {
+		return printListing(s.Out, listing)
+	}
+	var size uint64
+	files := newTable(s.Out, "KEY", "SHARD", "FROM", "TO", "ROWS", "SIZE", "PENDING DELETES")
+	for _, f := range listing.Files {
+		files.row(f.Key, f.Shard, time.Unix(0, f.Span.Min), time.Unix(0, f.Span.Max), f.Rows, formatBytes(f.Bytes), len(f.PendingDeletes))
+		size += f.Bytes
+	}
+	files.flush()
+	fmt.Fprintf(s.Err, "%s, %s (%s)\n", count(len(listing.Files), "file"), formatBytes(size), describeRead(listing.Read))
+	return nil
+}
+
+// printListing writes a ListFilesResponse as JSON, one file at a time. With many pending deletes, all
+// of it would not fit in memory.
+func printListing(to io.Writer, listing model.Listing) error {
+	frame, err := jsonForm.Marshal(&api.ListFilesResponse{Read: api.ReadOf(listing.Read), WholeUntil: api.OptionalTimeOf(listing.Read.WholeUntil)})
+	if err != nil {
+		return err
+	}
+	before, after, _ := bytes.Cut(frame, []byte("[]")) // files is its only list
+	out, separator := bufio.NewWriter(to), ""
+	fmt.Fprintf(out, "%s[", before)
+	for i := range listing.Files {
+		file, err := jsonForm.Marshal(api.FilesOf(listing.Files[i : i+1])[0])
+		if err != nil {
+			return err
 		}
-		files.flush()
-		fmt.Fprintf(s.Err, "%s, %s (%s)\n", count(len(listing.Files), "file"), formatBytes(bytes), describeRead(listing.Read))
-	})
+		fmt.Fprintf(out, "%s%s", separator, file)
+		separator = ","
+	}
+	fmt.Fprintf(out, "]%s\n", after)
+	return out.Flush()
 }
 
 func listTables(ctx context.Context, s *session) error {

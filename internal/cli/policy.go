@@ -170,9 +170,6 @@ func describeState(p *api.Policy) string {
 	if p.HeldBackBy != "" {
 		state += "; waits for " + p.HeldBackBy
 	}
-	if p.UncountedFiles > 0 {
-		state += fmt.Sprintf("; files in frozen windows, not counted: %d", p.UncountedFiles)
-	}
 	return state
 }
 

@@ -73,13 +73,15 @@ func explain(err error) error {
 	return refusal
 }
 
+var jsonForm = protojson.MarshalOptions{EmitDefaultValues: true}
+
 // show prints an answer: as JSON if that was asked for, and otherwise by text.
 func (s *session) show(answer proto.Message, text func()) error {
 	if !s.JSON {
 		text()
 		return nil
 	}
-	line, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(answer)
+	line, err := jsonForm.Marshal(answer)
 	if err != nil {
 		return err
 	}

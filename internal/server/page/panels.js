@@ -11,8 +11,8 @@ import { between, count, duration, instant, seconds } from "./format.js";
  * @typedef {{live?: boolean, silence?: string, lag?: string, staleness?: string, health?: Health}} Report
  * @typedef {{name: string, role: string, address: string, voter?: boolean, safeToStop?: boolean, report?: Report}} Member
  * @typedef {{term: string, leader: string, reason?: string, since: string}} Term
- * @typedef {{kind: string, table: string, keep?: string, into?: string, window?: string, paused?: boolean, late?: string}} Policy
- * @typedef {{kind: string, table: string, windowStart?: string, landed?: string, files?: string, node: string, term: string}} Run
+ * @typedef {{kind: string, table: string, keep?: string, into?: string, window?: string, paused?: boolean, late?: string, heldBackBy?: string}} Policy
+ * @typedef {{kind: string, table: string, into?: string, windowStart?: string, landed?: string, files?: string, node: string, term: string}} Run
  * @typedef {{kind: string, table?: string, state: string, stuckOn?: string, node?: string, since?: string}} Job
  * @typedef {{name: string, role: string, version?: string, time: string, term?: string, leader?: string,
  *   appliedIndex?: string, files?: string, level?: number, failureTolerance?: number, problems?: {kind: string, message: string}[],
@@ -143,8 +143,9 @@ function policies(s) {
     text(p.table), p.kind,
     text(p.kind === "rollup" ? `every ${duration(seconds(p.window))} into ${p.into}` : `keep ${duration(seconds(p.keep))}`),
     pill(p.paused ? "warn" : punctuality(p), (p.paused ? "paused, " : "") + (seconds(p.late) < 1 ? "on time" : `${duration(seconds(p.late))} late`)),
+    text(p.heldBackBy),
   ]);
-  return [table(["Table", "Kind", "Rule", "State"], rows, "No policy is set.")];
+  return [table(["Table", "Kind", "Rule", "State", "Waits for"], rows, "No policy is set.")];
 }
 
 /** @type {Panel} */
@@ -166,7 +167,7 @@ function pulse(s) {
   const newestFirst = [...(s.runs ?? [])].reverse();
   if (newestFirst.length === 0) return [quiet("Nothing has landed yet.")];
   const span = Math.max(60, between(newestFirst.at(-1)?.landed, s.time));
-  const lanes = [...Map.groupBy(newestFirst, (r) => `${r.kind} of ${r.table}`)].slice(0, 6).sort(([a], [b]) => a.localeCompare(b));
+  const lanes = [...Map.groupBy(newestFirst, (r) => (r.into ? `rollup into ${r.into}` : `${r.kind} of ${r.table}`))].slice(0, 6).sort(([a], [b]) => a.localeCompare(b));
   const cells = lanes.flatMap(([label, landings]) => [
     titled(element("span", "", label), label),
     element("div", "lane", ...landings.map((r) => {
