@@ -42,7 +42,15 @@ func TestInfluxDBsClientLosesNoGoodPoint(t *testing.T) {
 	case <-c.ctx().Done():
 		t.Fatal("the client's caller was not told of the line that was refused")
 	}
+	fromTest := func() error {
+		return gateway.WriteAPIBlocking("tidewell", "test").WriteRecord(c.ctx(), fmt.Sprintf("wind,turbine=%s power=999 %d", points[0].turbine, points[0].at.UnixNano()))
+	}
+	if err := fromTest(); err == nil || !strings.Contains(err.Error(), "bucket=prod") {
+		t.Errorf("the same point in another bucket: %v", err)
+	}
 	c.check(holdsExactly(c.ctx(), c.client(c.leader()), "wind", time.Second, points))
+	c.keelson("drop", "wind", "--yes")
+	c.check(fromTest())
 
 	// A certificate cannot be passed on, and a 503 makes a client keep its batch.
 	if status, answer, err := c.post(c.ctx(), reader.URL()+"/api/v2/write", "text/plain", strings.NewReader("wind power=1")); status != http.StatusServiceUnavailable {
@@ -113,4 +121,24 @@ func TestTheQueryCommandShowsStringsAndLargeIntegersRightly(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOnlyThePointsThatNoRollupCouldCountAreRefused(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m", "--delay", "0")
+	expired, backfill := readings(hoursAgo(50), 2), slices.Concat(readings(hoursAgo(51), 2), readings(hoursAgo(49), 2))
+	c.write("wind", expired)
+	c.awaitRollups(c.client(), "wind_1m", expired)
+	c.keelson("policy", "retention", "wind", "1d", "--yes")
+	c.eventually("the raw points expire", func(ctx context.Context) error { return holdsExactly(ctx, c.client(), "wind", time.Second, nil) })
+	c.keelson("policy", "retention", "wind", "30d", "--yes")
+
+	late := readings(hoursAgo(50).Add(30*time.Second), 1)[:1]
+	lines := lineProtocol("wind", slices.Concat(late, backfill)) + "wind_1m power=1\n"
+	status, answer, err := c.post(c.ctx(), c.leader().URL()+"/api/v2/write", "text/plain", strings.NewReader(lines))
+	if status != http.StatusUnprocessableEntity || !strings.Contains(answer, "frozen") || !strings.Contains(answer, `"refused":2`) {
+		t.Fatalf("%d %s %v", status, answer, err)
+	}
+	c.awaitRollups(c.client(), "wind_1m", slices.Concat(backfill[:len(backfill)/2], expired, backfill[len(backfill)/2:]))
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
@@ -14,16 +15,20 @@ func doorOf(table string, policy model.Policy, o options) func(at int64) error {
 	if first := origin(policy.Origin); !first.agrees(o.origin) {
 		always = closed("table %q takes points from %s, which those from %s would overwrite: name the same bucket, or another measurement", table, first, o.origin)
 	}
+	open := model.Span{Min: 1} // the minute of an earlier line, which saves asking for each
 	return func(at int64) error {
 		switch {
 		case always != nil:
 			return always
 		case at < policy.Cutoff:
 			return closed("the time %s is past the retention of table %q%s", formatTime(at), table, o.precisionHint())
-		case policy.Door == nil:
+		case policy.Door == nil || open.Holds(at):
 			return nil
 		}
-		if _, reason := policy.Door.Closed(model.Span{Min: at, Max: at}); reason != nil {
+		minute := model.Span{Min: points.WindowStart(at, time.Minute), Max: points.WindowEnd(at, time.Minute)}
+		if _, reason := policy.Door.Closed(minute); reason == nil {
+			open = minute
+		} else if _, reason := policy.Door.Closed(model.Span{Min: at, Max: at}); reason != nil {
 			return closed("%v", reason)
 		}
 		return nil

@@ -116,11 +116,15 @@ func (s *queries) answer(ctx context.Context, q query) (*api.QueryResponse, erro
 }
 
 func (s *queries) read(ctx context.Context, q query) (*api.QueryResponse, error) {
-	result := newAggregate(q.selection.Span, q.every, s.catalog.Policy(q.selection.Table).Grain)
+	grain := s.catalog.Policy(q.selection.Table).Grain
+	result := newAggregate(q.selection.Span, q.every, grain)
 	selection := model.Selection{Table: q.selection.Table, Span: result.reach()}
 	listing, label, err := s.catalog.Scan(ctx, selection, q.freshness)
 	if err != nil {
 		return nil, err
+	}
+	if s.catalog.Policy(q.selection.Table).Grain != grain { // the node has caught up with a new rollup
+		return s.read(ctx, q)
 	}
 	listed := time.Now()
 	files, err := collectReadable(listing)

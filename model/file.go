@@ -62,7 +62,7 @@ func (f *File) Seen() uint64 { return cmp.Or(f.AsOf, f.Index) }
 // returns the value of one of the row's tags, or "" if the row lacks it.
 func (f *File) Hides(time int64, tag func(key string) string) bool {
 	for i := range f.PendingDeletes {
-		if d := &f.PendingDeletes[i]; d.Span.Holds(time) && Carries(d.Tags, tag) && d.Striping.Holds(tag) {
+		if f.PendingDeletes[i].Hides(time, tag) {
 			return true
 		}
 	}
@@ -89,6 +89,11 @@ type Delete struct {
 	Shard *string
 	// Striping narrows it further. Only a rollup by stripes makes such a delete, in its target.
 	Striping Striping
+}
+
+// Hides reports whether the delete takes a row, which is given as to File.Hides.
+func (d *Delete) Hides(time int64, tag func(key string) string) bool {
+	return d.Span.Holds(time) && Carries(d.Tags, tag) && d.Striping.Holds(tag)
 }
 
 // Change adds and removes files atomically. Retries of it must keep its ID.

@@ -39,6 +39,9 @@ func (s *State) commit(encoded encodedChange) error {
 		live.PendingDeletes, live.Expired = named.PendingDeletes, named.Expired
 		change.Remove[i] = live
 	}
+	if err := s.jobs.CheckOrigins(change.Origins); err != nil {
+		return err
+	}
 	if err := s.jobs.Admit(change.Add, change.Remove, s.env()); err != nil {
 		return err
 	}
@@ -46,6 +49,7 @@ func (s *State) commit(encoded encodedChange) error {
 		s.ids.use(change.Add[i].ID)
 	}
 	s.catalog.Swap(change.Add, change.Remove)
+	s.jobs.RecordOrigins(change.Origins)
 	s.jobs.Record(change.Add, change.Remove, s.env())
 	return nil
 }

@@ -41,3 +41,17 @@ func TestALeaseNeverReachesAnEarlierRelease(t *testing.T) {
 		t.Error("it may be proposed at level 2, or not at level 3")
 	}
 }
+
+func TestATableKeepsItsFirstOrigin(t *testing.T) {
+	l := statetest.New(t)
+	for i, c := range []struct {
+		table, origin string
+		saved         bool
+	}{{"wind", "prod", true}, {"wind", "test", false}, {"solar", "test", true}, {"wind", "prod", true}} {
+		change := adding(l, c.table)
+		change.Origins = map[string]string{c.table: c.origin}
+		if outcome := l.Apply(l.Encode(change)); (outcome.Refusal == nil) != c.saved {
+			t.Errorf("change %d was answered %v", i, outcome)
+		}
+	}
+}
