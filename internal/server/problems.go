@@ -38,6 +38,7 @@ const (
 	collectionLate = "collection_late"
 	sweepHeld      = "sweep_held"
 	clockBehind    = "clock_behind"
+	mixedTable     = "mixed_table"
 	clockWrong     = "clock_wrong"
 	settingsDiffer = "settings_differ"
 	badCredentials = "credentials"
@@ -46,7 +47,7 @@ const (
 
 var problemKinds = []string{
 	noLeader, noLedger, notReady, stale, writerDown, writerStalled, writersSick,
-	halted, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
+	halted, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
 type problems []*api.Problem
@@ -57,6 +58,9 @@ func (p *problems) add(kind, format string, args ...any) {
 
 func (s *Server) withProblems(status *api.GetStatusResponse) *api.GetStatusResponse {
 	status.Problems = append(problemsOf(status), s.credentialProblems(status.Time.AsTime())...)
+	if view := s.node.Replica().View(); view != nil {
+		status.Problems = append(status.Problems, mixedProblems(view.Jobs())...)
+	}
 	return status
 }
 

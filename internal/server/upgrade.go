@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -125,6 +126,20 @@ func (p *problems) inUpgrade(status *api.GetStatusResponse) {
 	}
 	p.add(unfinished, "The cluster is at level %d, and every voter supports level %d. Run `keelson upgrade finish`, or roll back.%s",
 		status.Level, status.NewestLevel, first)
+}
+
+// mixedProblems names the tables that an older level let hold two kinds of rows.
+func mixedProblems(work *jobs.View) (found problems) {
+	for _, table := range work.Mixed()[:min(len(work.Mixed()), maxNamed)] {
+		if r := work.Table(table).Rollup; r != nil {
+			found.add(mixedTable, "Table %q holds raw rows beside the rollups of %q, and a query adds the two up. "+
+				"Copy the raw rows to another table, and remove them with `keelson delete --shard`, naming their shard.", table, r.Source)
+		} else {
+			found.add(mixedTable, "Table %q takes raw rows, and also holds those of a rollup that was cleared. A query adds the two up, and deletes from "+
+				"the rollup's source do not reach them. Remove them with `keelson delete --shard %s`.", table, model.RollupShard)
+		}
+	}
+	return found
 }
 
 // buildOf returns a member's build, or nil if it is not known. The first release reports none, so

@@ -63,7 +63,7 @@ type deletePlan struct {
 func (v *View) planDelete(table string, d *logpb.RowDelete, files Lister) ([]Reach, error) {
 	p, span := deletePlan{View: v, files: files, delete: d}, SpanOf(d)
 	var err error
-	if r := v.Table(table).Rollup; r == nil {
+	if r := v.Table(table).Rollup; r == nil || v.IsMixed(table) && d.Shard != nil && *d.Shard != model.RollupShard {
 		p.reaches = []Reach{{Table: table, Hidden: p.over(span, d.Shard)}}
 		err = p.climb(table, span, d.Shard == nil)
 	} else if err = p.checkNoneBelow(r, span); err == nil {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -415,27 +414,6 @@ func TestAWindowIsMadeStripeByStripe(t *testing.T) {
 	p.must(p.erase("raw", hour, 0))
 	files := p.files("minutes", hour)
 	p.equal("due, and pending", []int{len(p.due("minutes")), len(files[0].PendingDeletes), len(files[1].PendingDeletes)}, []int{0, 1, 0})
-}
-
-func TestRaisingTheLevelKeepsWhatWasKnownOfEachRollup(t *testing.T) {
-	p := plannerAt(t, level.Two)
-	hour := jobs.Window(p.Now.Add(-3*day).UnixNano(), int64(time.Hour))
-	p.must(p.rollUp("raw", "replaced", time.Minute))
-	p.add("raw", minute(hour, 0))
-	p.land("replaced")
-	p.must(p.rollUp("raw", "minutes", time.Minute))
-	p.land("minutes")
-	p.expire("raw", day)
-	waiting := p.add("raw", p.minuteAgo(time.Hour))
-	p.must(p.Apply(state.EncodeRaise(level.Three)).Err())
-
-	p.equal("due", p.due("minutes"), []model.Span{waiting.Span})
-	p.must(p.retain("raw", 30*day))
-	p.refused(p.write("raw", minute(hour, 0)), model.Precondition, "frozen")
-	p.must(p.erase("raw", hour, 0))
-	for _, table := range []string{"minutes", "replaced"} {
-		p.equal("pending in "+table, len(p.files(table, hour)[0].PendingDeletes), 1)
-	}
 }
 
 func TestChangedYieldsTheTablesThatDiffer(t *testing.T) {

@@ -59,7 +59,7 @@ func (v *View) proto(chunks int) *logpb.JobsState {
 		stored.Tables = append(stored.Tables, t.proto())
 	}
 	if !v.early {
-		stored.TableChunks, stored.Erasures = new(uint32(chunks)), v.erasures
+		stored.TableChunks, stored.Erasures, stored.Mixed = new(uint32(chunks)), v.erasures, v.mixed
 	}
 	return stored
 }

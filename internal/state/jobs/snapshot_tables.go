@@ -63,7 +63,7 @@ func (s *State) loadTables(stored *logpb.JobsState, chunks [][]byte) error {
 	if !s.early && len(stored.Tables) > 0 || slices.ContainsFunc(stored.Erasures, func(e *logpb.Erasure) bool { return e.Delete == nil }) {
 		return errMissingPart
 	}
-	s.erasures = stored.Erasures
+	s.erasures, s.mixed = stored.Erasures, stored.Mixed
 	for _, table := range stored.Tables {
 		if err := (level2{s}).edit(table.Name).load(table); err != nil {
 			return fmt.Errorf("table %q: %w", table.Name, err)

@@ -115,6 +115,7 @@ type View struct {
 	// erasures holds the users' deletes that have not finished, and erased the latest that have.
 	erasures []*logpb.Erasure
 	erased   queue
+	mixed    []string
 
 	open     []*logpb.Job
 	setbacks []*logpb.Setback

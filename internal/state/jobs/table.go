@@ -89,6 +89,7 @@ func (v *View) checkRoom(names ...string) error {
 // tidy forgets what no longer bears on any row: a cleared rollup that has none, and then a table about
 // which there is nothing to remember.
 func (s *State) tidy(name string, env Env) {
+	s.unmix(name, env)
 	t := s.Table(name)
 	if t == blank || len(t.Targets) > 0 || t.Rollup != nil && !t.Rollup.Cleared {
 		return

@@ -2071,8 +2071,10 @@ type JobsState struct {
 	Holds    []*Hold   `protobuf:"bytes,40,rep,name=holds,proto3" json:"holds,omitempty"`
 	Requeued *Requeued `protobuf:"bytes,41,opt,name=requeued,proto3" json:"requeued,omitempty"`
 	// From level 3, when the last parts are this many chunks of tables.
-	TableChunks   *uint32    `protobuf:"varint,16,opt,name=table_chunks,json=tableChunks,proto3,oneof" json:"table_chunks,omitempty"`
-	Erasures      []*Erasure `protobuf:"bytes,17,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	TableChunks *uint32    `protobuf:"varint,16,opt,name=table_chunks,json=tableChunks,proto3,oneof" json:"table_chunks,omitempty"`
+	Erasures    []*Erasure `protobuf:"bytes,17,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	// The tables that held both raw rows and a rollup's when the cluster reached level 3, and still do.
+	Mixed         []string `protobuf:"bytes,30,rep,name=mixed,proto3" json:"mixed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2194,6 +2196,13 @@ func (x *JobsState) GetTableChunks() uint32 {
 func (x *JobsState) GetErasures() []*Erasure {
 	if x != nil {
 		return x.Erasures
+	}
+	return nil
+}
+
+func (x *JobsState) GetMixed() []string {
+	if x != nil {
+		return x.Mixed
 	}
 	return nil
 }
@@ -3403,7 +3412,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x03R\x04next\x12\x18\n" +
 	"\afounded\x18\x04 \x01(\x03R\afounded\x12\x1a\n" +
-	"\bprefixes\x18( \x03(\tR\bprefixes\"\xa2\x05\n" +
+	"\bprefixes\x18( \x03(\tR\bprefixes\"\xb8\x05\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -3417,7 +3426,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05holds\x18( \x03(\v2\x14.keelson.log.v1.HoldR\x05holds\x124\n" +
 	"\brequeued\x18) \x01(\v2\x18.keelson.log.v1.RequeuedR\brequeued\x12&\n" +
 	"\ftable_chunks\x18\x10 \x01(\rH\x00R\vtableChunks\x88\x01\x01\x123\n" +
-	"\berasures\x18\x11 \x03(\v2\x17.keelson.log.v1.ErasureR\berasures\x1a/\n" +
+	"\berasures\x18\x11 \x03(\v2\x17.keelson.log.v1.ErasureR\berasures\x12\x14\n" +
+	"\x05mixed\x18\x1e \x03(\tR\x05mixed\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x0f\n" +

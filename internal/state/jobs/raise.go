@@ -1,0 +1,144 @@
+package jobs
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Raise turns the mirror into the state itself, as the cluster reaches level 3. It hides no row and
+// removes no file. Where the old rules kept too little to tell, a window counts as short, so that no
+// answer calls it whole.
+//
+// The jobs that are open were planned under the old rules: a rollup can no longer land, and the
+// others are judged by the new.
+func (s *State) Raise(env Env) {
+	if !s.early {
+		return
+	}
+	old := s.old.sorted()
+	s.early, s.old = false, directory[level2Table]{}
+	s.tables.freeze()
+	s.setbacks = without(s.setbacks, func(b *logpb.Setback) bool { return b.Job.Kind == Rollup })
+	// Each step needs the one before it done for all tables, since it follows their chains.
+	for _, step := range []func(*level2Table, Env){s.convertGrain, s.convertTarget, s.convertFrozen, s.convertDeletes} {
+		for _, t := range old {
+			step(t, env)
+		}
+	}
+	slices.SortStableFunc(s.erasures, func(a, b *logpb.Erasure) int { return cmp.Compare(a.Delete.Index, b.Delete.Index) })
+	for _, t := range old {
+		s.tidy(t.Name, env)
+	}
+}
+
+func (s *State) convertGrain(t *level2Table, _ Env) {
+	s.edit(t.Name).Grain = time.Duration(s.Table(t.Name).Rollup.window())
+}
+
+// convertTarget gives a record to a table that holds the rows of a rollup which was cleared, or was
+// replaced by another. One that also holds raw rows stays a raw table, so that it goes on taking writes.
+func (s *State) convertTarget(t *level2Table, env Env) {
+	if t.source == "" {
+		return
+	}
+	policy := &logpb.Policy{Kind: Rollup, Into: t.Name, Window: t.grain, Index: env.At.Index, At: env.Clock.Wall}
+	cleared := s.Table(t.Name).Rollup == nil && holdsRollups(env.Catalog, t.Name)
+	if cleared && !holdsRaw(env.Catalog, t.Name) && s.checkChain(t.source, policy) == nil {
+		s.link(t.source, policy).Cleared = true
+	} else if s.mixes(t.Name, env.Catalog) {
+		s.mixed = append(s.mixed, t.Name)
+	}
+}
+
+// convertFrozen decides the windows of each rollup of a table.
+func (s *State) convertFrozen(t *level2Table, env Env) {
+	for r := range s.RollupsOf(t.Name) {
+		if r.Cleared {
+			s.guessWindows(r, env)
+		} else {
+			s.alignFrozen(t, env)
+		}
+	}
+}
+
+// guessWindows stands in for the windows that the old rules forgot when a rollup was cleared. They are
+// dirty where the source has all of its rows. Elsewhere they are frozen, and may lack what came since.
+func (s *State) guessWindows(r *Tier, env Env) {
+	extent, _ := env.Catalog.Extent(r.Into)
+	since := model.Span{Min: extent.Min, Max: math.MaxInt64}
+	for expired := range s.Table(r.Source).expired.within(model.AllTime()) {
+		s.edit(r.Into).Rollup.frozen.add(r.align(expired.Span))
+		if expired.Overlaps(since) {
+			s.markShort(r, Clip(expired.Span, since))
+		}
+	}
+	s.markData(r, model.AllTime(), env)
+}
+
+// alignFrozen freezes whole windows where the old rules froze any that a span touched. They could also
+// freeze one that waited for the rollup below it, and they counted the files that were added to frozen
+// windows without saying where. Unless all of those files are still there, it could be anywhere.
+func (s *State) alignFrozen(t *level2Table, env Env) {
+	r := s.edit(t.Rollup.Into).Rollup
+	r.frozen = timeline{}
+	var found uint64
+	for frozen := range t.frozen.within(model.AllTime()) {
+		span := r.align(frozen.Span)
+		s.freeze(r, span, env)
+		if t.Uncounted == 0 {
+			continue
+		}
+		for file := range env.Catalog.AddedAfter(t.Name, frozen.Index) {
+			if file.Span.Overlaps(span) {
+				s.markShort(r, Clip(file.Span, span))
+				found++
+			}
+		}
+	}
+	if found < t.Uncounted {
+		for frozen := range t.frozen.within(model.AllTime()) {
+			s.markShort(r, frozen.Span)
+		}
+	}
+}
+
+// convertDeletes opens an erasure for each pending delete of a user. Under the old rules it reaches a
+// rollup only through the windows that it made dirty, so it waits for those, and leaves the others be.
+func (s *State) convertDeletes(t *level2Table, env Env) {
+	for _, d := range t.Deletes {
+		if d.Record.Revision {
+			continue
+		}
+		erasure := &logpb.Erasure{Table: t.Name, Delete: d.Record, Parts: []*logpb.Erasure_Part{{Table: t.Name}}}
+		for r := range s.above(t.Name) {
+			part, span := &logpb.Erasure_Part{Table: r.Into}, r.align(d.Span)
+			for below := range s.chain(r.Into) {
+				part.Kept = part.Kept || s.keeps(r, below, span, env.Catalog)
+				if below.Source == t.Name {
+					break
+				}
+			}
+			for _, waiting := range slices.Collect(r.dirty.within(span)) {
+				s.remake(r, Clip(waiting.Span, span), env)
+				part.Remade = !r.Cleared
+			}
+			erasure.Parts = append(erasure.Parts, part)
+		}
+		s.erasures = append(s.erasures, erasure)
+	}
+}
+
+// keeps reports whether a rollup has rows in a span that will never be made again, because one at or
+// below it is cleared or frozen there.
+func (s *State) keeps(r, below *Tier, span model.Span, files Lister) bool {
+	fixed := []model.Span{span}
+	if !below.Cleared {
+		fixed = slices.Collect(below.frozenWithin(span))
+	}
+	return slices.ContainsFunc(fixed, func(windows model.Span) bool { return hasFiles(files, r.Into, windows) })
+}
