@@ -141,11 +141,8 @@ func (s *State) markAbove(f *model.File, env Env) {
 }
 
 // thaw opens the frozen windows that a new file reaches. Those that hold rows, which only a cleared
-// rollup lets it reach, stay frozen and lack it, as do the windows before the rollup's start.
+// rollup lets it reach, stay frozen and lack it.
 func (s *State) thaw(r *Tier, span model.Span, env Env) {
-	if start := startOf(r.Policy); span.Min < start {
-		s.markShort(r, Clip(span, Through(start-1)))
-	}
 	for _, frozen := range slices.Collect(r.frozenWithin(span)) {
 		if _, held := s.heldInChain(r, frozen, earlier{env.Catalog, env.At.Index}); held {
 			s.markShort(r, frozen)

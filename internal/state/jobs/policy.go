@@ -165,17 +165,11 @@ func (s *State) startRollup(table string, policy *logpb.Policy, env Env) {
 	}
 	r := s.link(table, policy)
 	s.markData(r, model.AllTime(), env)
-	s.inheritShort(r, model.AllTime(), env)
+	s.inheritShort(r, model.AllTime())
 }
 
-// inheritShort marks the windows of a span that lack points because the source does, or because they
-// come before the rollup's start.
-func (s *State) inheritShort(r *Tier, span model.Span, env Env) {
-	if start := startOf(r.Policy); span.Min < start {
-		if held, found := s.shows(env.Catalog, r.Source, Clip(span, Through(start-1))); found {
-			s.markShort(r, model.Span{Min: held.Min, Max: min(span.Max, start-1)})
-		}
-	}
+// inheritShort marks the windows of a span that lack points because the source does.
+func (s *State) inheritShort(r *Tier, span model.Span) {
 	if below := s.Table(r.Source).Rollup; below != nil {
 		for short := range below.short.within(span) {
 			s.markShort(r, Clip(short.Span, span))

@@ -35,7 +35,7 @@ func (v *View) planReopen(table string, span model.Span, files Lister, clock Clo
 			r.frozen.cut(windows)
 			r.short.cut(windows)
 			s.markData(r, windows, env)
-			s.inheritShort(r, windows, env)
+			s.inheritShort(r, windows)
 		}
 	}}, nil
 }

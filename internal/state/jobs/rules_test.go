@@ -259,6 +259,14 @@ func TestARollupStartsWhereItIsTold(t *testing.T) {
 	p.wholeUntil("sums", model.AllTime(), old.Span.Min)
 }
 
+func TestAPointOnItsWayIsMissedByARollupThatStartsLater(t *testing.T) {
+	p, hour := chained(t)
+	p.add("raw", minute(hour, 0))
+	p.must(p.order(&logpb.Order{Table: "minutes", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "later", Window: int64(time.Hour), From: new(hour.Max + 1)}}}))
+	p.land("minutes", "later")
+	p.wholeUntil("later", hour, hour.Min)
+}
+
 func TestADeleteReachesFrozenRollupsAndCutsNoneUnasked(t *testing.T) {
 	p, hour := chained(t)
 	p.add("raw", minute(hour, 0))

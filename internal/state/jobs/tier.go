@@ -149,8 +149,11 @@ func (s *State) detach(r *Tier) {
 	s.forgetSetbacks(Rollup, r.Source, r.Into)
 }
 
-// mark makes the windows that a change touches dirty, unless they are frozen.
+// mark makes the windows that a change touches dirty, unless they are frozen or before the start.
 func (s *State) mark(r *Tier, change Stretch) {
+	if start := startOf(r.Policy); change.Min < start {
+		s.markShort(r, Clip(change.Span, Through(start-1)))
+	}
 	span, counted := r.counted(change.Span)
 	if !counted {
 		return
