@@ -748,7 +748,9 @@ type DeleteResponse struct {
 	// The rollup tables that go on counting some of the deleted rows: with "keep", or below level 3.
 	FrozenRollups []string `protobuf:"bytes,3,rep,name=frozen_rollups,json=frozenRollups,proto3" json:"frozen_rollups,omitempty"`
 	// Only of a dry run: the impact on each rollup above the table that the delete reaches.
-	Rollups       []*Impact `protobuf:"bytes,4,rep,name=rollups,proto3" json:"rollups,omitempty"`
+	Rollups []*Impact `protobuf:"bytes,4,rep,name=rollups,proto3" json:"rollups,omitempty"`
+	// The backups that may keep the rows in the bucket, each with its id and the end of its hold.
+	Backups       []string `protobuf:"bytes,40,rep,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +809,13 @@ func (x *DeleteResponse) GetFrozenRollups() []string {
 func (x *DeleteResponse) GetRollups() []*Impact {
 	if x != nil {
 		return x.Rollups
+	}
+	return nil
+}
+
+func (x *DeleteResponse) GetBackups() []string {
+	if x != nil {
+		return x.Backups
 	}
 	return nil
 }
@@ -2739,12 +2748,13 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
-	"\x06_shard\"\xa7\x01\n" +
+	"\x06_shard\"\xc1\x01\n" +
 	"\x0eDeleteResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\x12%\n" +
 	"\x0efrozen_rollups\x18\x03 \x03(\tR\rfrozenRollups\x12,\n" +
-	"\arollups\x18\x04 \x03(\v2\x12.keelson.v1.ImpactR\arollups\"@\n" +
+	"\arollups\x18\x04 \x03(\v2\x12.keelson.v1.ImpactR\arollups\x12\x18\n" +
+	"\abackups\x18( \x03(\tR\abackups\"@\n" +
 	"\x12ListDeletesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"k\n" +

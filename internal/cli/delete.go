@@ -52,7 +52,7 @@ func (c *deleteCommand) Run(ctx context.Context, s *session) error {
 			matchless = warnOfNoMatch(s, impactsOf(answer))
 		}
 		if c.DryRun {
-			warnOfFrozenRollups(s, answer)
+			warnOfCopies(s, answer)
 		}
 		return answer, err
 	}); !ok {
@@ -62,7 +62,7 @@ func (c *deleteCommand) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return c.failure(err)
 	}
-	warnOfFrozenRollups(s, saved)
+	warnOfCopies(s, saved)
 	switch {
 	case c.Wait:
 		fmt.Fprintf(s.Err, "The delete is saved at index %d, and reads omit its rows.\n", saved.Index)
@@ -90,7 +90,11 @@ func warnOfNoMatch(s *session, impacts []*api.Impact) (certain bool) {
 	return certain
 }
 
-func warnOfFrozenRollups(s *session, answer *api.DeleteResponse) {
+// warnOfCopies names what the delete does not reach.
+func warnOfCopies(s *session, answer *api.DeleteResponse) {
+	for _, backup := range answer.GetBackups() {
+		fmt.Fprintf(s.Err, "Warning: backup %s may keep the rows in the bucket. `keelson backups release` ends that.\n", printable(backup))
+	}
 	for _, table := range answer.GetFrozenRollups() {
 		fmt.Fprintf(s.Err, "Warning: %s goes on counting some of these rows, in windows whose raw data has expired.\n", printable(table))
 	}

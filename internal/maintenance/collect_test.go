@@ -231,6 +231,21 @@ func TestAnOperatorCanStopTheSweepWithinTheGrace(t *testing.T) {
 	}
 }
 
+func TestWhatAJobUploadedInVainGoesWithNoSweepAndItsSealsStay(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.holdSweep(true)
+		c.dueWindow()
+		freezer := c.newFreezer()
+		old := c.elect(freezer.after("create data"))
+		freezer.await()
+		reserved := c.view().Jobs().Obstacles(jobs.Rollup, "raw", old.term, clockOf(c.view()))[0].Outputs
+		c.elect()
+		c.await("sums", 3)
+		c.until("it goes", settings.Grace+5*time.Second, func() bool { return c.size(reserved[0]) < 0 })
+		c.equal("seals", c.present(reserved[1:]...), reserved[1:])
+	})
+}
+
 func TestTheSweepSparesTheOutputOfALongJob(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.dueWindow()

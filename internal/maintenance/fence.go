@@ -19,6 +19,9 @@ const (
 	// gatherWait lets the jobs that are planned together at a takeover share the first swap.
 	gatherWait = 3 * time.Millisecond
 
+	// keyPace is how often some stores take a write to one key.
+	keyPace = time.Second
+
 	firstRetry = 20 * time.Millisecond
 	lastRetry  = time.Second
 )
@@ -42,6 +45,7 @@ type fence struct {
 	etag     string
 	attempts uint64
 	patience time.Duration
+	swapped  time.Time
 }
 
 func newFence(deps Deps, term Term, progress *progress) *fence {
@@ -76,6 +80,12 @@ func (f *fence) persist(ctx context.Context, done func() bool) error {
 			f.countFenced()
 			return err
 		case err == nil:
+			step.advance(0)
+			continue
+		}
+		// Such a store has only asked this leader to wait. The next swap gates all that has come meanwhile.
+		if early := keyPace - f.Runtime.Now().Sub(f.swapped); early > 0 && errors.Is(err, bucket.ErrThrottled) && failures == 0 {
+			_ = f.Runtime.Sleep(ctx, early) // the next call sees ctx end
 			step.advance(0)
 			continue
 		}
@@ -147,7 +157,7 @@ func (f *fence) swap(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.etag = etag
+	f.etag, f.swapped = etag, f.Runtime.Now()
 	f.passed.Store(head.Index)
 	return nil
 }

@@ -337,3 +337,29 @@ func TestOneSwapGatesManyJobs(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreThatTakesOneWriteASecondToAKeyLeavesNoLeaderBehind(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		var written time.Time // the fence makes one call at a time
+		leader := c.elect(latency(40*time.Millisecond), on("swap "+HeadKey, func(_ context.Context, call func() error) error {
+			if time.Since(written) < time.Second {
+				return bucket.ErrThrottled
+			}
+			written = time.Now()
+			return call()
+		}))
+		c.rollUp("raw", "sums", time.Second)
+		for range 100 {
+			c.write("raw", point(time.Since(epoch), "a", 1))
+			time.Sleep(300 * time.Millisecond)
+			c.equal("why it is behind", leader.whyBehind(), "")
+		}
+		c.until("every point is counted", 3*time.Second, func() bool {
+			sum := 0
+			for _, value := range c.values("sums") {
+				sum += value
+			}
+			return sum == 100
+		})
+	})
+}

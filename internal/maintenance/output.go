@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -55,17 +56,40 @@ func (w *worker) checkContent(ctx context.Context, key string) error {
 	return err
 }
 
-func (w *worker) sealOutputs(ctx context.Context, job *logpb.Job) error {
-	return machine.Each(w.Runtime, job.Outputs, func(_ int, key string) error { return w.seal(ctx, key) })
+// sealOutputs returns the keys that had an object already.
+func (w *worker) sealOutputs(ctx context.Context, job *logpb.Job) (taken []string, err error) {
+	return w.keysWhere(job.Outputs, func(key string) (bool, error) { return w.seal(ctx, key) })
+}
+
+// withContent returns the keys that are seen to have an object which is no seal. The sweep finds any other.
+func (w *worker) withContent(ctx context.Context, keys []string) []string {
+	ctx, cancel := w.Runtime.WithTimeout(ctx, minPatience)
+	defer cancel()
+	written, _ := w.keysWhere(keys, func(key string) (bool, error) { return w.checkContent(ctx, key) == nil, nil })
+	return written
+}
+
+// keysWhere tests all keys at once.
+func (w *worker) keysWhere(keys []string, test func(string) (bool, error)) ([]string, error) {
+	passed := make([]string, len(keys))
+	err := machine.Each(w.Runtime, keys, func(i int, key string) error {
+		ok, err := test(key)
+		if ok {
+			passed[i] = key
+		}
+		return err
+	})
+	return slices.DeleteFunc(passed, func(key string) bool { return key == "" }), err
 }
 
 // seal makes the bucket refuse every later write of a key. An object that is already there does
 // that just as well, and must be left alone: its job may have landed after all.
-func (w *worker) seal(ctx context.Context, key string) error {
-	if _, err := w.create(ctx, object{key: key}); err != nil && !errors.Is(err, bucket.ErrPrecondition) {
-		return fmt.Errorf("seal %s: %w", key, err)
+func (w *worker) seal(ctx context.Context, key string) (taken bool, err error) {
+	_, err = w.create(ctx, object{key: key})
+	if taken = errors.Is(err, bucket.ErrPrecondition); err != nil && !taken {
+		return false, fmt.Errorf("seal %s: %w", key, err)
 	}
-	return nil
+	return taken, nil
 }
 
 // create writes until the bucket answers yes or 412. It reports whether an attempt before that

@@ -10,6 +10,7 @@ import (
 
 	"github.com/oklog/ulid/v2"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -107,11 +108,18 @@ func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 	case refusal.Reason == model.Fenced:
 		w.countFenced()
 	case refusal.Reason == model.Conflict || refusal.Reason == model.NoMajority:
-		w.close(ctx, job, nil)
+		w.close(ctx, job, nil, keysOf(e.result)...)
 	default:
-		w.close(ctx, job, fmt.Errorf("%w: %w", errResultRefused, err))
+		w.close(ctx, job, fmt.Errorf("%w: %w", errResultRefused, err), keysOf(e.result)...)
 	}
 	return err
+}
+
+func keysOf(result *logpb.JobResult) (keys []string) {
+	for _, output := range result.Outputs {
+		keys = append(keys, output.Key)
+	}
+	return keys
 }
 
 func (w *worker) act(ctx context.Context, job *logpb.Job, e effects) error {
@@ -135,11 +143,12 @@ func (w *worker) deleteKeys(ctx context.Context, job *logpb.Job, keys []string) 
 
 // abandon closes a job whose writes may be under way, here or on another node.
 func (w *worker) abandon(ctx context.Context, job *logpb.Job, failure error) {
-	if err := w.sealOutputs(ctx, job); err != nil {
+	taken, err := w.sealOutputs(ctx, job)
+	if err != nil {
 		w.setBack(ctx, job, errors.Join(failure, err))
 		return
 	}
-	w.close(ctx, job, failure)
+	w.close(ctx, job, failure, w.withContent(ctx, taken)...)
 }
 
 // setBack records a failure of a job that stays open, because it may still write.
@@ -147,9 +156,14 @@ func (w *worker) setBack(ctx context.Context, job *logpb.Job, failure error) {
 	_ = w.end(ctx, job, &logpb.JobEnd{Unsealed: true}, failure) // it stays open either way
 }
 
-// close ends a job that can no longer write. If that fails, the leader settles it later.
-func (w *worker) close(ctx context.Context, job *logpb.Job, failure error) {
-	_ = w.end(ctx, job, &logpb.JobEnd{}, failure)
+// close ends a job that can no longer write, and condemns the objects that it has written. If that fails,
+// the leader settles it later.
+func (w *worker) close(ctx context.Context, job *logpb.Job, failure error, written ...string) {
+	end := &logpb.JobEnd{}
+	if w.Replica.View().Level() >= level.Three {
+		end.Written = written
+	}
+	_ = w.end(ctx, job, end, failure)
 }
 
 func (w *worker) end(ctx context.Context, job *logpb.Job, end *logpb.JobEnd, failure error) error {

@@ -143,6 +143,14 @@ func (r recoveryService) ListBackups(ctx context.Context, _ *connect.Request[api
 	return connect.NewResponse(res), nil
 }
 
+// backupsBefore names the backups that may keep an object which had left the catalog by an index.
+func backupsBefore(view *state.View, index uint64) (names []string) {
+	for _, hold := range view.Jobs().HoldsBefore(index, jobs.Clock(view.Clock())) {
+		names = append(names, fmt.Sprintf("%q (%s, until %s)", hold.Name, model.ID(hold.Id), jobs.FormatTime(hold.Until)))
+	}
+	return names
+}
+
 func backupOf(hold *logpb.Hold, objects uint64, view *state.View) *api.BackupHold {
 	backup := &api.BackupHold{
 		Id: model.ID(hold.Id).String(), Name: hold.Name, Index: hold.Index, By: hold.By,

@@ -41,7 +41,7 @@ func (s maintenanceService) Delete(ctx context.Context, req *connect.Request[api
 	if err != nil {
 		return nil, err
 	}
-	res := &api.DeleteResponse{Index: index, FrozenRollups: view.Jobs().FrozenRollups(order.Table, jobs.SpanOf(d))}
+	res := &api.DeleteResponse{Index: index, FrozenRollups: view.Jobs().FrozenRollups(order.Table, jobs.SpanOf(d)), Backups: backupsBefore(view, index)}
 	if d.Cut == logpb.RowDelete_CUT_KEEP {
 		for _, part := range findErasure(view.Jobs(), index).GetParts() {
 			if part.Kept {
@@ -100,6 +100,7 @@ func (s maintenanceService) dryRunDelete(ctx context.Context, order *logpb.Order
 		return nil, err
 	}
 	res := &api.DeleteResponse{Impact: impacts[0], Rollups: impacts[1:], FrozenRollups: view.Jobs().FrozenRollups(order.Table, jobs.SpanOf(d))}
+	res.Backups = backupsBefore(view, view.Position().Index+1)
 	for _, reach := range reaches {
 		if len(reach.Kept) > 0 {
 			res.FrozenRollups = append(res.FrozenRollups, reach.Table)

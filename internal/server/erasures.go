@@ -80,11 +80,7 @@ func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 
 // objectsLeft says what keeps objects that may hold the rows of a finished delete, if anything does.
 func objectsLeft(view *state.View, erasure *logpb.Erasure) string {
-	var backups []string
-	for _, hold := range view.Jobs().HoldsBefore(erasure.Finished, jobs.Clock(view.Clock())) {
-		backups = append(backups, fmt.Sprintf("%q (%s, until %s)", hold.Name, model.ID(hold.Id), jobs.FormatTime(hold.Until)))
-	}
-	switch {
+	switch backups := backupsBefore(view, erasure.Finished); {
 	case len(backups) > 0:
 		return "the end of the backups that keep its old objects: " + strings.Join(backups, ", ")
 	case view.Jobs().Collected() < erasure.Tombstones:

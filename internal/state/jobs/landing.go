@@ -23,6 +23,8 @@ func (s *State) end(end *logpb.JobEnd, env Env) error {
 			return err
 		}
 		s.gated = s.gated || job.Kind != Compaction
+	} else {
+		s.buryWritten(job, end.Written, env.Clock)
 	}
 	s.open = without(s.open, func(open *logpb.Job) bool { return open == job })
 	s.finishErasures(written(job), env)

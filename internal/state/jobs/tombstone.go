@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -119,6 +120,16 @@ func (s *State) bury(files []model.File, clock Clock) {
 			burial = &logpb.Burial{HeldFrom: files[i].Index, HeldTo: newest}
 		}
 		s.buryKey(files[i].Key, burial, clock)
+	}
+}
+
+// buryWritten condemns what a job has uploaded in vain. Left to the sweep, a copy of rows would outlast their
+// erasure, and outside the swept prefixes would stay for good.
+func (s *State) buryWritten(job *logpb.Job, written []string, clock Clock) {
+	for _, key := range job.Outputs {
+		if slices.Contains(written, key) && s.checkBurial(1) == nil {
+			s.buryKey(key, nil, clock)
+		}
 	}
 }
 

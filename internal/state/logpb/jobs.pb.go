@@ -1377,7 +1377,9 @@ type JobEnd struct {
 	Result  *JobResult             `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	Failure string                 `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Only records the failure: the job stays open, because its keys could not be sealed.
-	Unsealed      bool `protobuf:"varint,4,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	Unsealed bool `protobuf:"varint,4,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	// Of a job that does not land: those of its reserved keys under which it has left an object.
+	Written       []string `protobuf:"bytes,40,rep,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1438,6 +1440,13 @@ func (x *JobEnd) GetUnsealed() bool {
 		return x.Unsealed
 	}
 	return false
+}
+
+func (x *JobEnd) GetWritten() []string {
+	if x != nil {
+		return x.Written
+	}
+	return nil
 }
 
 type JobResult struct {
@@ -3324,12 +3333,13 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\tlease_end\x18\x0f \x01(\x03R\bleaseEnd\x12\x12\n" +
 	"\x04into\x18\x10 \x01(\tR\x04into\x124\n" +
 	"\bstriping\x18\x11 \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x16\n" +
-	"\x06inputs\x18\x12 \x03(\fR\x06inputs\"\x81\x01\n" +
+	"\x06inputs\x18\x12 \x03(\fR\x06inputs\"\x9b\x01\n" +
 	"\x06JobEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.keelson.log.v1.JobResultR\x06result\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x1a\n" +
-	"\bunsealed\x18\x04 \x01(\bR\bunsealed\"\x94\b\n" +
+	"\bunsealed\x18\x04 \x01(\bR\bunsealed\x12\x18\n" +
+	"\awritten\x18( \x03(\tR\awritten\"\x94\b\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x01 \x01(\x04R\treadIndex\x12\x1f\n" +

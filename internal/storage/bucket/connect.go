@@ -68,6 +68,7 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the AWS settings: %w", err)
 	}
+	followKeysFile(ctx, &settings)
 	clock := new(storeClock)
 	client := s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.HTTPClient = readsDates{o.HTTPClient, clock}

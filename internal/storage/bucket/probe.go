@@ -126,6 +126,9 @@ func (p probe) createFresh(ctx context.Context, key, body string) (string, error
 	if err == nil && etag == "" {
 		return "", unfit("it sends no ETag")
 	}
+	if err == nil && p.Time().IsZero() {
+		return "", unfit("it sends no Date, without which no time is safe to delete by")
+	}
 	return etag, err
 }
 
