@@ -36,8 +36,8 @@ var (
 // seams are the files in which a package that is otherwise bound meets the real machine.
 var seams = []string{"model/id.go"}
 
-// independent holds the load and the checks of the promises. With code of the product's, they could share its bugs.
-const independent = "internal/lab/promise/"
+// independent matches the checkers. With code of the product's, they could share its bugs.
+var independent = regexp.MustCompile(`^internal/lab/(promise|history/meaning)/`)
 
 // layer is a row of the table, counted from the top.
 type layer struct{ row, io int }
@@ -111,7 +111,7 @@ func (table layers) checkImport(name string, own layer, imported string) (why st
 		return "which does I/O"
 	case strings.HasPrefix(name, "engine/") && strings.HasPrefix(dir, "internal/"):
 		return "which is not public"
-	case strings.HasPrefix(name, independent) && !strings.HasPrefix(dir, independent):
+	case independent.MatchString(name) && !independent.MatchString(dir):
 		return "which the checker must not share with the product"
 	}
 	return ""
@@ -168,6 +168,7 @@ func TestEachRuleCatchesABreach(t *testing.T) {
 		{"engine/internal/points", `import "` + module + `/internal/machine"`, "not public"},
 		{"internal/lab/promise/load", `import "` + module + `/api"`, "must not share"},
 		{"internal/lab/promise/check", `import "` + module + `/model"`, "must not share"},
+		{"internal/lab/history/meaning", `import "` + module + `/model"`, "must not share"},
 		{"internal/state", `import "os"`, "reaches the machine"},
 		{"internal/cluster/learner", `import "net/http"`, "reaches the machine"},
 		{"internal/state/jobs", `var now = time.Now`, "uses time.Now"},

@@ -1,0 +1,135 @@
+package history
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"regexp"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+)
+
+const (
+	quickSeeds = 20
+	longSeeds  = 400
+)
+
+var (
+	first    = flag.Uint64("from", 1, "the first seed")
+	seeds    = flag.Uint64("seeds", longSeeds, "how many seeds TestManyHistories draws")
+	failures = flag.Int("failures", 5, "stop after this many seeds have failed")
+	shrink   = flag.Bool("shrink", true, "shrink a history that fails")
+	oldLevel = flag.Int("level", 0, "draw histories that stay at this old level, and excuse none of its faults")
+	replay   = flag.String("replay", "", "the file of the history that TestReplay plays")
+)
+
+// rare must each be reached by some seed, or the seeds have stopped testing it.
+var rare = []string{
+	"write refused", "a write is saved in part", "abandon", "foreign", "foreign refused", "delete", "delete refused", "a rollup's own rows are deleted",
+	"rollup refused", "pause", "clear", "reopen", "drop", "stripe", "clock", "elect", "crash", "restore", "a restore loses a file",
+	"a restore repeats a delete", "raise",
+}
+
+func TestAFewHistories(t *testing.T) { search(t, 1, quickSeeds) }
+
+func TestManyHistories(t *testing.T) {
+	need.Long(t)
+	reached := search(t, *first, *seeds)
+	for _, what := range slices.Sorted(maps.Keys(reached)) {
+		t.Logf("%7d %s", reached[what], what)
+	}
+	for _, what := range rare {
+		if reached[what] == 0 && *seeds >= longSeeds && *oldLevel == 0 && !t.Failed() {
+			t.Errorf("no seed reached %q", what)
+		}
+	}
+}
+
+// search plays a range of seeds on every core, and counts those that reached each thing.
+func search(t *testing.T, from, count uint64) map[string]int {
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	var mu sync.Mutex
+	var taken, failed atomic.Uint64
+	reached := map[string]int{}
+	t.Run("cores", func(t *testing.T) {
+		for core := range runtime.GOMAXPROCS(0) {
+			t.Run(fmt.Sprint(core), func(t *testing.T) {
+				t.Parallel()
+				for i := taken.Add(1) - 1; i < count && failed.Load() < uint64(*failures); i = taken.Add(1) - 1 {
+					result := playSeed(t, from+i)
+					if result.Fault != nil {
+						failed.Add(1)
+					}
+					mu.Lock()
+					reached["the end"]++
+					for what := range result.Reached {
+						reached[what]++
+					}
+					mu.Unlock()
+				}
+			})
+		}
+	})
+	return reached
+}
+
+func playSeed(t *testing.T, seed uint64) Result {
+	h, options := Draw(seed), Options{Strict: *oldLevel != 0}
+	if options.Strict {
+		h = DrawOld(seed, *oldLevel)
+	}
+	result := Play(t, h, options)
+	if result.Fault == nil {
+		return result
+	}
+	shortest := result
+	if *shrink {
+		Shrink(h[:len(result.Trace)], func(shorter History) bool {
+			again := Play(t, shorter, options)
+			if kindOf(again.Fault) != kindOf(result.Fault) {
+				return false
+			}
+			shortest = again
+			return true
+		})
+	}
+	t.Errorf("seed %d: %v\n%s", seed, shortest.Fault, strings.Join(shortest.Trace, "\n"))
+	return result
+}
+
+var particulars = regexp.MustCompile(`\S*\d\S*|:.*`)
+
+// kindOf keeps shrinking from drifting to another fault.
+func kindOf(fault error) string { return particulars.ReplaceAllString(fmt.Sprint(fault), "") }
+
+func TestReplay(t *testing.T) {
+	if *replay == "" {
+		t.Skip("name a history's file with -replay")
+	}
+	logger := slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	result := Play(t, Parse(string(must(os.ReadFile(*replay)))), Options{Strict: *oldLevel != 0, Logger: logger})
+	t.Log("\n" + strings.Join(result.Trace, "\n"))
+	if result.Fault != nil {
+		t.Error(result.Fault)
+	}
+}
+
+func TestShrinkingKeepsOnlyWhatMatters(t *testing.T) {
+	h := Parse("sleep 1s\nwrite raw a@1s b@2s c@3s # three points\n\nhold\nelect\nheal")
+	got := Shrink(h, func(h History) bool { return strings.Contains(h.String(), "b@2s") && slices.Contains(h, "elect") })
+	if want := (History{"write raw b@2s", "elect"}); !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
+	}
+	if !slices.Equal(Draw(7), Draw(7)) {
+		t.Error("a seed drew two histories")
+	}
+}

@@ -1,0 +1,107 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// link is a way to the bucket and the log, which a step can slow down or hold up.
+type link struct {
+	bucket.Store
+
+	mu    sync.Mutex
+	delay time.Duration
+	// held is closed when uploads of data may go on. It is nil while they may.
+	held chan struct{}
+}
+
+func (l *link) slow(delay time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.delay = delay
+}
+
+// hold stops each upload, and so each job between reading its inputs and landing.
+func (l *link) hold() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.held == nil {
+		l.held = make(chan struct{})
+	}
+}
+
+func (l *link) heal() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.held != nil {
+		close(l.held)
+	}
+	l.delay, l.held = 0, nil
+}
+
+func (l *link) travel(ctx context.Context) error {
+	l.mu.Lock()
+	delay := l.delay
+	l.mu.Unlock()
+	if delay > 0 {
+		machine.Sleep(ctx, delay)
+	}
+	return ctx.Err()
+}
+
+func (l *link) Create(ctx context.Context, key string, body []byte) (string, error) {
+	l.mu.Lock()
+	held := l.held
+	l.mu.Unlock()
+	if held != nil && len(body) > 0 && !strings.HasPrefix(key, model.OwnPrefix) {
+		select {
+		case <-held:
+		case <-ctx.Done():
+		}
+	}
+	if err := l.travel(ctx); err != nil {
+		return "", err
+	}
+	return l.Store.Create(ctx, key, body)
+}
+
+// objects is a database's view of a bucket.
+type objects struct{ store bucket.Store }
+
+func (o objects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	body, err := o.store.GetRange(ctx, key, offset, length)
+	if errors.Is(err, bucket.ErrNotFound) {
+		err = fmt.Errorf("%s: %w", key, model.ErrNoObject)
+	}
+	return body, err
+}
+
+func (o objects) Upload(ctx context.Context, key string, body []byte) error {
+	_, err := o.store.Create(ctx, key, body)
+	return err
+}
+
+// proposer is the log as one leader or a compactor reaches it.
+type proposer struct {
+	cluster *cluster
+	link    *link
+	term    uint64
+}
+
+func (p proposer) Term() uint64 { return p.term }
+func (proposer) Behind(string)  {}
+
+func (p proposer) Propose(ctx context.Context, command []byte) (model.Position, error) {
+	if err := p.link.travel(ctx); err != nil {
+		return model.Position{}, err
+	}
+	return p.cluster.proposeIn(p.term, command)
+}

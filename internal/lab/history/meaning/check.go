@@ -1,0 +1,156 @@
+package meaning
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Sight is what a table showed at one instant.
+type Sight struct {
+	// Points holds the points that its rows count.
+	Points []Point
+	// Whole holds the spans in which a rollup claims to count every point that was saved below it.
+	Whole []Span
+}
+
+func (s Sight) whole(row Span) bool {
+	return slices.ContainsFunc(s.Whole, func(span Span) bool { return span.covers(row) })
+}
+
+// Observe checks what a table shows. Every table must be observed after each step, in the order of Tables.
+func (m *Model) Observe(name string, sight Sight, now Time) error {
+	t := m.table(name)
+	for _, member := range m.family(t) {
+		member.reached = max(member.reached, member.cutoff(now))
+	}
+	if t.raw() {
+		sight.Whole = []Span{{Always, Never}}
+	}
+	m.excuseCleared(t)
+	for _, p := range sight.Points {
+		if _, told := t.points[p]; !told {
+			return fmt.Errorf("%s shows %v, which was never saved for it", name, p)
+		}
+	}
+	before := maps.Clone(t.points)
+	for _, p := range t.sorted() {
+		after, fault := t.judge(p, before, sight, now)
+		if fault != "" && (t.raw() || !m.lenient) {
+			return fmt.Errorf("%s %s", name, fault)
+		}
+		t.points[p] = after
+	}
+	return nil
+}
+
+func (t *table) sorted() []Point {
+	return slices.SortedFunc(maps.Keys(t.points), func(a, b Point) int { return cmp.Compare(a.Serial, b.Serial) })
+}
+
+// judge returns a point's new standing, and what is wrong with it. After a fault the standing is what a
+// tolerant model goes on with.
+func (t *table) judge(p Point, before map[Point]standing, sight Sight, now Time) (after standing, fault string) {
+	was, row := before[p], t.row(p.Time)
+	after = standing{was.duty, slices.Contains(sight.Points, p), was.cause}
+	whole, due := sight.whole(row), row.To <= t.cutoff(now)
+	rowStays := slices.ContainsFunc(sight.Points, func(q Point) bool { return q.Series == p.Series && row.holds(q.Time) && before[q].shown })
+	switch {
+	case after.shown && !t.raw() && row.To <= t.From:
+		return after, fmt.Sprintf("counts %v, which is before its start", p)
+	case was.duty == free:
+	case was.duty == barred && after.shown:
+		return standing{duty: free, shown: true}, fmt.Sprintf("shows %v, which was %s", p, was.cause)
+	case was.duty == outdated && after.shown && whole:
+		return after, fmt.Sprintf("still counts %v, which was %s, and claims to be whole there", p, was.cause)
+	case was.duty == outdated && was.shown && !after.shown && !due:
+		after.duty = barred
+	case was.duty == barred, was.duty == outdated, after.shown:
+
+	// From here on the point is owed, forgone or excused, and does not show.
+	case was.shown && !due:
+		return standing{duty: excused}, fmt.Sprintf("has lost %v, which its retention keeps", p)
+	case was.shown && rowStays && !t.raw():
+		return standing{duty: excused}, fmt.Sprintf("has lost %v and kept the rest of its row", p)
+	case due && t.raw():
+		return standing{cause: expired}, ""
+	case due:
+		after.duty = excused // It may have come and gone. If the source still has it, it may come again.
+	case was.duty == owed && whole && t.raw():
+		return after, fmt.Sprintf("lacks %v, which was saved", p)
+	case was.duty != excused && whole:
+		return after, fmt.Sprintf("does not count %v, and claims to be whole there", p)
+	}
+	return after, fault
+}
+
+// Settled returns the work on a table that was due by a time and has not been done, unless something
+// that an operator can see holds it back: a pause, a clear or a foreign file.
+func (m *Model) Settled(name string, sight Sight, by Time) error {
+	t := m.table(name)
+	if m.lenient || m.blocked(t) {
+		return nil
+	}
+	counted, dropped := m.countedBy(t, by), m.droppedBy(t, by)
+	for _, p := range t.sorted() {
+		switch s, row := t.points[p], t.row(p.Time); {
+		case row.To <= counted && s.duty == owed && !s.shown:
+			return fmt.Errorf("%s never counts %v", name, p)
+		case row.To <= counted && s.duty == outdated && s.shown:
+			return fmt.Errorf("%s never stops counting %v, which was %s", name, p, s.cause)
+		case row.To <= dropped && s.shown:
+			return fmt.Errorf("%s never drops %v, which is past its retention", name, p)
+		case row.To <= counted && s.duty == owed && !sight.whole(row) && !m.mayLack(t, row):
+			return fmt.Errorf("%s never says that it is whole at %v", name, row.From)
+		}
+	}
+	return nil
+}
+
+// blocked reports whether a table's family holds a foreign file.
+func (m *Model) blocked(t *table) bool {
+	for p, s := range m.family(t)[0].points {
+		if p.foreign() && s.shown {
+			return true
+		}
+	}
+	return false
+}
+
+// mayLack reports whether a window may rightly never be called whole.
+func (m *Model) mayLack(t *table, row Span) bool {
+	return t.raw() || slices.ContainsFunc(m.downward(t), func(below *table) bool {
+		return !below.raw() && row.From < below.From || (len(below.lost) > 0 || below.interrupted) && m.worn(t, row)
+	})
+}
+
+// countedBy returns the end of the windows that are due in a rollup and in all that it is made from.
+func (m *Model) countedBy(t *table, by Time) Time {
+	if m.halted(t, Paused) || m.halted(t, Cleared) {
+		return Always
+	}
+	var delay time.Duration
+	for _, below := range m.downward(t) {
+		delay = max(delay, below.Delay)
+	}
+	return t.row(by - delay).From
+}
+
+// droppedBy returns the time before which retention has nothing to wait for. It takes whole windows of
+// every rollup above, once they are counted.
+func (m *Model) droppedBy(t *table, by Time) Time {
+	through := t.cutoff(by)
+	for _, member := range slices.Concat(m.upward(t), m.downward(t)) {
+		if !member.raw() && member.filling != Cleared {
+			through = min(through, m.countedBy(member, by))
+		}
+	}
+	for _, above := range m.upward(t) {
+		if through != Always {
+			through = min(through, WindowOf(through, widest([]*table{above})).From)
+		}
+	}
+	return through
+}

@@ -1,0 +1,264 @@
+// Package meaning says what retention, rollups and deletes mean, as a map of points. It knows nothing
+// of files, jobs or logs, and imports nothing of the product's, so it cannot share the product's bugs.
+//
+// A raw table shows each point that was saved and has not been overwritten or deleted. A rollup counts
+// those same points, by window, however long ago its source dropped them. Retention alone may take a
+// point from a table, and only from that table. What the product cannot keep to, it must refuse.
+//
+// A Model is told each order that was accepted, and shown every table after each step. It returns an
+// error when the product has accepted what it cannot honour, or shows what it must not.
+package meaning
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+// Time counts from the start of a history, which is on the boundary of every window.
+type Time = time.Duration
+
+// The ends of time.
+const (
+	Always Time = math.MinInt64
+	Never  Time = math.MaxInt64
+)
+
+// Span holds the times from From up to, but not including, To.
+type Span struct{ From, To Time }
+
+func (s Span) holds(t Time) bool    { return s.From <= t && t < s.To }
+func (s Span) covers(o Span) bool   { return s.From <= o.From && o.To <= s.To }
+func (s Span) overlaps(o Span) bool { return s.From < o.To && o.From < s.To }
+
+// WindowOf returns the window of a width that holds an instant.
+func WindowOf(t Time, width time.Duration) Span {
+	from := t - (t%width+width)%width
+	return Span{from, from + width}
+}
+
+// Point is one write of one value.
+type Point struct {
+	// Series is empty for the one row of a foreign file, which no rollup can read.
+	Series string
+	Time   Time
+	// Serial tells apart the writes to one series and time.
+	Serial int
+}
+
+func (p Point) foreign() bool  { return p.Series == "" }
+func (p Point) String() string { return fmt.Sprintf("%s@%v#%d", p.Series, p.Time, p.Serial) }
+
+// A duty is what one table must do about one point.
+type duty int
+
+const (
+	// barred points must not show. That goes for any point of which a table has not been told.
+	barred duty = iota
+	// owed points must show wherever the table claims to be whole, and must not go once they have shown.
+	owed
+	// forgone points need never show, but a window that lacks one is not whole. They must not go once they have shown.
+	forgone
+	// excused points are forgone ones that are no longer missed, since retention or a restore has taken them.
+	excused
+	// outdated points have been overwritten or deleted below. They must not show where the table claims to be whole.
+	outdated
+	// free points may come and go, since an operator has given them up.
+	free
+)
+
+// standing is a point's place in one table.
+type standing struct {
+	duty  duty
+	shown bool
+	// cause says why the point is barred or outdated.
+	cause string
+}
+
+// Status is what an operator has last said of a policy.
+type Status int
+
+// A table that never had a policy counts as Cleared.
+const (
+	Cleared Status = iota
+	Active
+	Paused
+)
+
+// Rollup defines a target.
+type Rollup struct {
+	Source        string
+	Window, Delay time.Duration
+	// From is where it starts, or Always.
+	From Time
+}
+
+type table struct {
+	name   string
+	points map[Point]standing
+
+	// The zero Rollup is a raw table's.
+	Rollup
+	filling Status
+	// interrupted is set once the rollup has been cleared, or has run under an old level's rules.
+	interrupted bool
+
+	keep     time.Duration
+	expiring Status
+	// reached is the latest cutoff that retention has ever had here.
+	reached Time
+	// lost holds the spans of the files that restores have lost.
+	lost []Span
+}
+
+func (t *table) raw() bool { return t.Window == 0 }
+
+// row returns the times that share a row with an instant.
+func (t *table) row(at Time) Span { return WindowOf(at, max(1, t.Window)) }
+
+// cutoff is the time before which retention may take rows.
+func (t *table) cutoff(now Time) Time {
+	if t.expiring != Active {
+		return Always
+	}
+	return now - t.keep
+}
+
+// empty reports whether the table shows no point.
+func (t *table) empty() bool {
+	for _, s := range t.points {
+		if s.shown {
+			return false
+		}
+	}
+	return true
+}
+
+// change gives a new standing to each point that the table has been told of.
+func (t *table) change(to func(Point, *standing)) {
+	for p, s := range t.points {
+		to(p, &s)
+		t.points[p] = s
+	}
+}
+
+// Model is what every table must hold.
+type Model struct {
+	tables map[string]*table
+	// lenient is set while the rules of an old level apply. See Tolerate.
+	lenient bool
+}
+
+// New returns the model of an empty cluster.
+func New() *Model { return &Model{tables: map[string]*table{}} }
+
+// Clone returns a copy, as a backup holds one.
+func (m *Model) Clone() *Model {
+	clone := &Model{tables: map[string]*table{}, lenient: m.lenient}
+	for name, t := range m.tables {
+		copied := *t
+		copied.points, copied.lost = maps.Clone(t.points), slices.Clone(t.lost)
+		clone.tables[name] = &copied
+	}
+	return clone
+}
+
+// Tables names the tables, each after its source.
+func (m *Model) Tables() (names []string) {
+	for _, name := range slices.Sorted(maps.Keys(m.tables)) {
+		if t := m.tables[name]; m.source(t) == nil {
+			for _, member := range m.upward(t) {
+				names = append(names, member.name)
+			}
+		}
+	}
+	return names
+}
+
+// Window returns a target's window, or zero for any other table.
+func (m *Model) Window(name string) time.Duration {
+	if t := m.tables[name]; t != nil {
+		return t.Window
+	}
+	return 0
+}
+
+// Rows returns, in order, the windows of a table in which it has been told of a point.
+func (m *Model) Rows(name string) (rows []Span) {
+	t := m.table(name)
+	for p, s := range t.points {
+		if s.duty != barred {
+			rows = append(rows, t.row(p.Time))
+		}
+	}
+	slices.SortFunc(rows, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	return slices.Compact(rows)
+}
+
+func (m *Model) table(name string) *table {
+	if m.tables[name] == nil {
+		m.tables[name] = &table{name: name, points: map[Point]standing{}, reached: Always}
+	}
+	return m.tables[name]
+}
+
+func (m *Model) source(t *table) *table { return m.tables[t.Source] }
+
+// upward returns a table and every rollup above it, each after its source.
+func (m *Model) upward(t *table) []*table {
+	tables := []*table{t}
+	for _, name := range slices.Sorted(maps.Keys(m.tables)) {
+		if above := m.tables[name]; above.Source == t.name {
+			tables = append(tables, m.upward(above)...)
+		}
+	}
+	return tables
+}
+
+// downward returns a table and those that it is made from, the raw one last.
+func (m *Model) downward(t *table) (tables []*table) {
+	for ; t != nil; t = m.source(t) {
+		tables = append(tables, t)
+	}
+	return tables
+}
+
+// family returns a raw table and every rollup above it, given any one of them.
+func (m *Model) family(t *table) []*table {
+	below := m.downward(t)
+	return m.upward(below[len(below)-1])
+}
+
+// vacant reports whether no point shows in a table or above it, so that it can be given to another use.
+func (m *Model) vacant(t *table) bool {
+	return !slices.ContainsFunc(m.upward(t), func(t *table) bool { return !t.empty() })
+}
+
+// widest returns the widest window of some tables.
+func widest(tables []*table) time.Duration {
+	width := time.Duration(1)
+	for _, t := range tables {
+		width = max(width, t.Window)
+	}
+	return width
+}
+
+// worn reports whether retention or a restore may ever have taken a row near a span from any table of
+// a family. Only there can a window be past recounting, so only there may the product refuse.
+func (m *Model) worn(t *table, span Span) bool {
+	family := m.family(t)
+	for _, member := range family {
+		near := Span{member.row(span.From).From, member.row(span.To - 1).To}
+		if slices.ContainsFunc(family, func(other *table) bool {
+			return near.From < other.reached || slices.ContainsFunc(other.lost, near.overlaps)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p Point) instant() Span { return Span{p.Time, p.Time + 1} }

@@ -1,0 +1,227 @@
+package meaning
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// The causes for which a point is barred or outdated.
+const (
+	overwritten = "overwritten"
+	deleted     = "deleted"
+	expired     = "expired"
+	lost        = "lost"
+	dropped     = "dropped"
+)
+
+// Write saves a point. Every rollup above owes it from then on, whatever its status.
+func (m *Model) Write(name string, p Point) error {
+	t := m.table(name)
+	if !t.raw() && (t.filling != Cleared || !m.vacant(t)) {
+		return fmt.Errorf("%s is a rollup, and took the raw point %v", name, p)
+	} else if !t.raw() {
+		m.redefine(t, Rollup{})
+	}
+	m.withdraw(t, overwritten, func(old Point) bool { return old.Series == p.Series && old.Time == p.Time }, Span{})
+	t.points[p] = standing{duty: owed}
+	for _, above := range m.upward(t)[1:] {
+		above.inherit(p, m.source(above).points[p])
+	}
+	return nil
+}
+
+// inherit takes a point on, as it stands in the source.
+func (t *table) inherit(p Point, below standing) {
+	switch early := t.row(p.Time).To <= t.From; {
+	case below.duty == barred, early && below.duty != owed && !below.shown, early && below.duty == outdated:
+	case below.duty != owed && (!below.shown || below.duty == outdated || below.duty == free):
+		t.points[p] = standing{duty: below.duty, cause: below.cause}
+	case early:
+		t.points[p] = standing{duty: forgone}
+	default:
+		t.points[p] = standing{duty: owed}
+	}
+}
+
+// redefine gives a vacant table another source or none. It and those above owe what the source has left.
+func (m *Model) redefine(t *table, r Rollup) {
+	t.Rollup, t.filling = r, Cleared
+	for _, member := range m.upward(t) {
+		clear(member.points)
+		if source := m.source(member); source != nil {
+			for p, below := range source.points {
+				member.inherit(p, below)
+			}
+		}
+	}
+}
+
+// restart makes a vacant rollup, and those above, owe what the source has where no row has ever gone.
+func (m *Model) restart(t *table) {
+	for _, member := range m.upward(t) {
+		for p, below := range m.source(member).points {
+			if !m.worn(t, p.instant()) {
+				member.inherit(p, below)
+			}
+		}
+	}
+}
+
+// Delete takes the points of some series in a span from a table and from every rollup above it. It
+// takes effect at once, but for the windows that it cuts, which have to be counted again.
+func (m *Model) Delete(name string, span Span, picks func(series string) bool) {
+	t := m.table(name)
+	if !t.raw() && t.filling == Cleared && m.vacant(t) {
+		return // It has nothing to delete, and may have been forgotten.
+	}
+	atOnce := span
+	if m.lenient {
+		atOnce = Span{}
+	}
+	m.withdraw(t, deleted, func(p Point) bool { return span.holds(p.Time) && picks(p.Series) }, atOnce)
+}
+
+// Choose comes after a Delete whose caller has said what becomes of a cut window that cannot be counted
+// again. To widen gives up the series' other points there, and to keep gives up deleting any.
+func (m *Model) Choose(name string, span Span, picks func(series string) bool, widen bool) {
+	from := m.table(name)
+	for _, t := range m.upward(from) {
+		t.change(func(p Point, s *standing) {
+			row := t.row(p.Time)
+			below := m.source(t)
+			cut := row.overlaps(span) && !span.covers(row) && (t == from || m.halted(t, Cleared) || m.worn(t, row))
+			if picks(p.Series) && (cut && widen != span.holds(p.Time) && (s.duty != barred || s.shown) || t != from && s.duty != barred && below.points[p].duty == free) {
+				s.duty = free
+			}
+		})
+	}
+}
+
+// Remove takes a foreign file out of its table.
+func (m *Model) Remove(name string, file Point) {
+	m.withdraw(m.table(name), deleted, func(p Point) bool { return p == file }, Span{})
+}
+
+// withdraw bars points from a table, and from the windows above that lie within atOnce.
+func (m *Model) withdraw(from *table, cause string, picks func(Point) bool, atOnce Span) {
+	for _, t := range m.upward(from) {
+		t.change(func(p Point, s *standing) {
+			switch {
+			case !picks(p) || s.cause == deleted && s.duty == barred:
+			case t == from || atOnce.covers(t.row(p.Time)) || s.duty == barred:
+				s.duty, s.cause = barred, cause
+			case s.cause != deleted:
+				s.duty, s.cause = outdated, cause
+			}
+		})
+	}
+}
+
+// SetRollup adds a rollup, or sets one again. Setting one again ends a clear, and not a pause.
+func (m *Model) SetRollup(into string, r Rollup) error {
+	source, t := m.table(r.Source), m.table(into)
+	status := max(Active, t.filling)
+	same := t.Source == r.Source && t.Window == r.Window && (r.From == Always || r.From == t.From)
+	if same && t.filling == Cleared && m.vacant(t) {
+		m.restart(t)
+	} else if !same {
+		if err := m.checkRollup(source, t, r.Window); err != nil {
+			return fmt.Errorf("the rollup of %s into %s was accepted, though %w", r.Source, into, err)
+		}
+		m.redefine(t, r)
+	}
+	t.Delay, t.filling = r.Delay, status
+	return nil
+}
+
+func (m *Model) checkRollup(source, t *table, window time.Duration) error {
+	switch {
+	case slices.Contains(m.downward(source), t):
+		return errors.New("that is a cycle")
+	case !m.vacant(t):
+		return errors.New("it holds other rows")
+	case !t.raw() && t.Source != source.name && t.filling != Cleared:
+		return fmt.Errorf("that ends the rollup of %s", t.Source)
+	case !source.raw() && window%source.Window != 0,
+		slices.ContainsFunc(m.upward(t)[1:], func(above *table) bool { return above.Window%window != 0 }):
+		return errors.New("a window of the chain would be cut by the one above")
+	}
+	return nil
+}
+
+// SetRetention sets how long a table keeps its rows. It ends a clear, and not a pause.
+func (m *Model) SetRetention(name string, keep time.Duration) {
+	t := m.table(name)
+	if t.keep = keep; t.expiring == Cleared {
+		t.expiring = Active
+	}
+}
+
+// SwitchRetention pauses, resumes or clears a table's retention.
+func (m *Model) SwitchRetention(name string, to Status) { m.table(name).expiring = to }
+
+// SwitchRollup pauses, resumes or clears the rollup that fills a table.
+func (m *Model) SwitchRollup(into string, to Status) {
+	t := m.table(into)
+	t.filling, t.interrupted = to, t.interrupted || to == Cleared
+}
+
+// Drop takes a table's points, its retention and the rollup that fills it. Cleared rollups above keep theirs.
+func (m *Model) Drop(name string) error {
+	t := m.table(name)
+	for _, above := range m.upward(t)[1:] {
+		if above.Source == name && (above.filling != Cleared || !t.raw() && !m.vacant(above)) {
+			return fmt.Errorf("%s was dropped, though %s is made from it", name, above.name)
+		}
+	}
+	t.change(func(_ Point, s *standing) { *s = standing{cause: dropped} })
+	t.Rollup, t.filling, t.expiring, t.lost = Rollup{}, Cleared, Cleared, []Span{{Always, Never}}
+	return nil
+}
+
+// Reopen gives up what the rollups above a table count in a span and could not count again.
+func (m *Model) Reopen(name string, span Span) {
+	for _, t := range m.upward(m.table(name))[1:] {
+		t.change(func(p Point, s *standing) {
+			if below := m.source(t).points[p]; s.duty != barred && t.row(p.Time).overlaps(span) && (below.duty == free || below.duty == barred || !below.shown && below.duty != owed) {
+				s.duty = free
+			}
+		})
+	}
+}
+
+// The product may refuse what it cannot honour, and nothing else. The next two say where it can.
+
+// MustTakeWrite reports whether nothing could keep a rollup from counting a point.
+func (m *Model) MustTakeWrite(name string, p Point, now Time) bool {
+	t := m.table(name)
+	return t.raw() && !m.lenient && p.Time >= now-m.keptFor(t) && !m.worn(t, p.instant())
+}
+
+// keptFor counts a paused retention too, which may refuse what it would take on resuming.
+func (m *Model) keptFor(t *table) time.Duration {
+	keep := Never / 2
+	for _, member := range m.family(t) {
+		if member.expiring != Cleared {
+			keep = min(keep, member.keep-widest(m.family(t)))
+		}
+	}
+	return keep
+}
+
+// MustTakeDelete reports whether every window that a delete cuts can be counted again.
+func (m *Model) MustTakeDelete(name string, span Span) bool {
+	t := m.table(name)
+	return t.raw() && !m.lenient && !slices.ContainsFunc(m.upward(t)[1:], func(above *table) bool {
+		return slices.ContainsFunc([]Time{span.From, span.To}, func(end Time) bool {
+			return above.row(end).From != end && (m.halted(above, Cleared) || m.worn(above, above.row(end)))
+		})
+	})
+}
+
+// halted reports whether a rollup, or one that it is made from, has a status.
+func (m *Model) halted(t *table, status Status) bool {
+	return slices.ContainsFunc(m.downward(t), func(below *table) bool { return !below.raw() && below.filling == status })
+}

@@ -1,0 +1,133 @@
+package history
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/tidewell-grid/keelson/engine"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
+	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/server"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// node is all that runs on a cluster: a server with the engine, leaders and a compactor. It stands in
+// for a *keelson.Node as the engine's host.
+type node struct {
+	*service.Service
+	cluster  *cluster
+	server   *server.Server
+	executor model.Executor
+	client   *http.Client
+	logger   *slog.Logger
+	// ingest carries the uploads of writes, and work all of maintenance.
+	ingest, work *link
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	// stopLeader ends the newest leader, and stopDeposed the one before it.
+	stopLeader, stopDeposed context.CancelFunc
+}
+
+func startNode(c *cluster, logger *slog.Logger) *node {
+	n := newNode(c, logger)
+	n.maintain()
+	return n
+}
+
+// newNode serves requests, and does no maintenance yet.
+func newNode(c *cluster, logger *slog.Logger) *node {
+	n := &node{cluster: c, logger: logger, ingest: &link{Store: c.store}, work: &link{Store: c.store}, stopLeader: func() {}, stopDeposed: func() {}}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.Service = service.New(service.Config{Replica: c.replica, Consensus: c, Objects: objects{c.store}})
+	n.server = server.New(server.Config{Node: n.Service, Bucket: c.store, Logger: logger})
+	n.executor = engine.AttachTo(n, objects{n.ingest})
+	n.SetExecutor(n.executor)
+
+	listener := pipes{make(chan net.Conn), n.ctx}
+	n.client = &http.Client{Transport: &http.Transport{DialContext: listener.dial, DisableCompression: true}}
+	c.elect()
+	c.tick(0)
+	n.running.Go(func() { _ = n.server.Serve(n.ctx, listener, func() {}) })
+	n.running.Go(func() { c.keepTime(n.ctx) })
+	return n
+}
+
+func (n *node) maintain() {
+	n.elect()
+	n.running.Go(func() { _ = n.runner("compactor-1").Compact(n.ctx, proposer{n.cluster, n.work, anyTerm}) })
+}
+
+func (n *node) stop() {
+	n.client.CloseIdleConnections()
+	n.cancel()
+	n.running.Wait()
+}
+
+func (n *node) runner(name string) *maintenance.Runner {
+	return maintenance.NewRunner(maintenance.Deps{
+		Node: name, Replica: n.cluster.replica, Bucket: n.work, Probed: true,
+		Executor: n.executor, Objects: objects{n.cluster.store}, Runtime: machine.System(), Logger: n.logger,
+	})
+}
+
+// elect starts the leader of the next term. The one that it deposes has not heard, and goes on.
+func (n *node) elect() {
+	n.stopDeposed()
+	ctx, stop := context.WithCancel(n.ctx)
+	n.stopDeposed, n.stopLeader = n.stopLeader, stop
+	term := proposer{n.cluster, n.work, n.cluster.elect()}
+	n.running.Go(func() { _ = n.runner(founder.Name).Lead(ctx, term) })
+}
+
+func (*node) Role() model.Role { return model.Writer }
+func (*node) Overloaded() bool { return false }
+func (n *node) Level() int     { return int(n.cluster.replica.Roster().Level) }
+
+func (*node) ToWriter() http.Handler { return nil } // It is one.
+
+func (n *node) Handle(pattern string, right model.Right, handler http.Handler) {
+	n.server.Handle(pattern, right, handler)
+}
+
+func (n *node) Scan(ctx context.Context, selection model.Selection, fresh model.Freshness) (iter.Seq[model.File], model.Read, error) {
+	view, read, err := n.Select(ctx, selection, fresh)
+	if err != nil {
+		return nil, read, err
+	}
+	return view.Files(selection), read, nil
+}
+
+// pipes is a listener with no socket, since fake time stands still while a goroutine waits on one.
+type pipes struct {
+	dialled chan net.Conn
+	open    context.Context
+}
+
+func (p pipes) dial(context.Context, string, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	select {
+	case p.dialled <- far:
+		return near, nil
+	case <-p.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (p pipes) Accept() (net.Conn, error) {
+	select {
+	case conn := <-p.dialled:
+		return conn, nil
+	case <-p.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (pipes) Close() error   { return nil }
+func (pipes) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)} }

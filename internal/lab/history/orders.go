@@ -1,0 +1,126 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
+)
+
+func (p *player) order(method string, request fields) error {
+	return p.node.change("MaintenanceService/"+method, request)
+}
+
+func (p *player) over(table string, span meaning.Span) fields {
+	return fields{"table": table, "minTime": p.instant(span.From), "maxTime": p.instant(span.To - 1)}
+}
+
+// erasure is a delete, or the drop of a table.
+type erasure struct {
+	id         string
+	table      string
+	span       meaning.Span
+	tag, value string
+	// choice is empty, "widen" or "keep".
+	choice string
+	drops  bool
+	// index is where it was saved, or just after.
+	index uint64
+}
+
+func (e erasure) picks(series string) bool {
+	return map[string]string{"turbine": series, "site": sites[series]}[e.tag] == e.value
+}
+
+func (e erasure) tell(m *meaning.Model) error {
+	if e.drops {
+		return m.Drop(e.table)
+	}
+	if m.Delete(e.table, e.span, e.picks); e.choice != "" {
+		m.Choose(e.table, e.span, e.picks, e.choice == "widen")
+	}
+	return nil
+}
+
+func (p *player) erase(e erasure, method string, request fields) error {
+	if err := p.order(method, request); err != nil {
+		return err
+	}
+	if e.id, e.index = request["id"].(string), p.cluster.replica.Position().Index; p.backup != nil {
+		p.backup.later = append(p.backup.later, e)
+	}
+	return e.tell(p.model)
+}
+
+func (p *player) delete(w words) error {
+	e := erasure{table: w[0], span: w.span(1)}
+	request := p.over(e.table, e.span)
+	for _, option := range w[3:] {
+		if tag, value, ok := strings.Cut(option, "="); ok {
+			e.tag, e.value, request["tags"] = tag, value, fields{tag: value}
+		} else {
+			e.choice, request["cutWindows"] = option, option
+		}
+	}
+	err := p.erase(e, "Delete", request)
+	if refused, ok := errors.AsType[refusal](err); ok && p.skew == 0 && p.model.MustTakeDelete(e.table, e.span) {
+		return fmt.Errorf("%s refused a delete that it could carry out: %s", e.table, string(refused))
+	}
+	if err == nil && p.model.Window(e.table) > 0 {
+		p.Reached["a rollup's own rows are deleted"] = true
+	}
+	return err
+}
+
+func (p *player) drop(w words) error {
+	e := erasure{table: w[0], span: meaning.Span{From: meaning.Always, To: meaning.Never}, drops: true}
+	return p.erase(e, "DropTable", fields{"table": w[0]})
+}
+
+func (p *player) setRollup(w words) error {
+	r := meaning.Rollup{Source: w[0], Window: w.time(2), Delay: w.time(3), From: meaning.Always}
+	request := fields{"table": r.Source, "into": w[1], "window": seconds(r.Window), "delay": seconds(r.Delay)}
+	if len(w) > 4 {
+		r.From = w.time(4)
+		request["from"] = p.instant(r.From)
+	}
+	if err := p.order("SetRollup", request); err != nil {
+		return err
+	}
+	return p.model.SetRollup(w[1], r)
+}
+
+func (p *player) setRetention(w words) error {
+	err := p.order("SetRetention", fields{"table": w[0], "keep": seconds(w.time(1))})
+	if err == nil {
+		p.model.SetRetention(w[0], w.time(1))
+	}
+	return err
+}
+
+func (p *player) switchPolicy(method string, to meaning.Status) func(words) error {
+	return func(w words) error {
+		request, tell := fields{"table": w[0], "kind": "retention"}, p.model.SwitchRetention
+		if len(w) > 1 {
+			request["kind"], request["into"], tell = "rollup", w[1], p.model.SwitchRollup
+		}
+		err := p.order(method, request)
+		if err == nil {
+			tell(w[len(w)-1], to)
+		}
+		return err
+	}
+}
+
+func (p *player) reopen(w words) error {
+	err := p.order("Reopen", p.over(w[0], w.span(1)))
+	if err == nil {
+		p.model.Reopen(w[0], w.span(1))
+	}
+	return err
+}
+
+func (p *player) stripe(w words) error {
+	return p.order("SetStripe", fields{"table": w[0], "tag": w[1]})
+}
