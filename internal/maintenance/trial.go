@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
-	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -17,16 +16,19 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
-// A trial asks whether another writer would get done what the leader does not. A follower rehearses
-// the work until it has succeeded several times. The leader then rehearses the same work in the same
-// way, for twice as long, and needs one success. So nothing moves for a fault that all share, that has
-// ended, or that no rehearsal shows, and no limit has to guess how fast the bucket should be.
+// A trial asks whether another writer would get done what the leader does not. A follower rehearses the
+// work several times. If that goes well, the leader rehearses the same work in the same way, twice as often
+// and for twice as long, and must succeed nearly as often. So nothing moves for a fault that all share, that
+// has ended, or that no rehearsal shows, and no limit has to guess how fast the bucket should be.
 const (
-	// passingRuns is the successes that pass a trial. Fewer do, down to two, once it has taken trialTime.
-	// It fails when the failures are ahead by two.
-	passingRuns = 5
+	// passingRuns is the successes that pass a trial. Two do, if they take trialTime and none has failed.
+	// A trial fails when the failures are ahead by two.
+	passingRuns = 8
 	trialTime   = time.Second
-	runPause    = 20 * time.Millisecond
+	// allowance is how many fewer successes the leader needs.
+	allowance = 2
+	// failedRunPause keeps a fault of a moment from failing all of the leader's runs.
+	failedRunPause = 40 * time.Millisecond
 
 	// Work rests after its trial. The rest doubles until the leader has failed at it anew.
 	minTrialRest = 2 * time.Second
@@ -102,20 +104,15 @@ func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
 		if rest.length = min(max(minTrialRest, 2*rest.length), maxTrialRest); began.Sub(rest.began) < rest.length {
 			continue
 		}
-		err := w.try(ctx, u)
+		pass, err := w.try(ctx, u)
 		t.rests[u.name] = trialRest{index, runtime.Now(), rest.length}
-		if err == nil {
-			return lead.Pass{Work: u.name, Took: runtime.Now().Sub(began)}, nil
-		}
-		return lead.Pass{}, onlyUnfit(err)
+		return pass, onlyUnfit(err)
 	}
 	return lead.Pass{}, nil
 }
 
-var errGateIsOpen = errors.New("the leader has passed the gate")
-
 // try gives up when a step stalls, as the leader's own would be said to have.
-func (w *Runner) try(ctx context.Context, u undone) error {
+func (w *Runner) try(ctx context.Context, u undone) (lead.Pass, error) {
 	r := w.newRehearsal()
 	ctx, stop := context.WithCancel(ctx)
 	tasks := r.Runtime.NewGroup()
@@ -131,25 +128,22 @@ func (w *Runner) try(ctx context.Context, u undone) error {
 		step := r.progress.begin(nil, "the read of the head", 0)
 		w.trials.head, _, _ = ReadHead(ctx, r.Bucket) // If that fails, so does the rehearsal.
 		if step.end(); gateIsOpen(w.trials.head, r.Replica.View()) {
-			return errGateIsOpen
+			return lead.Pass{}, nil
 		}
 	}
-	for began, passed, failed := r.Runtime.Now(), 0, 0; ; {
+	pass := lead.Pass{Work: u.name}
+	for began := r.Runtime.Now(); pass.Succeeded < passingRuns && (pass.Succeeded < 2 || pass.Failed > 0 || pass.Took < trialTime); {
 		switch err := r.run(ctx, u.job); {
 		case err == nil:
-			passed++
-		case failed > passed || errors.Is(err, bucket.ErrUnfit):
-			return err
+			pass.Succeeded++
+		case pass.Failed > pass.Succeeded || ctx.Err() != nil || errors.Is(err, bucket.ErrUnfit):
+			return lead.Pass{}, err
 		default:
-			failed++
+			pass.Failed++
 		}
-		if passed == passingRuns || passed >= 2 && failed == 0 && r.Runtime.Now().Sub(began) >= trialTime {
-			return nil
-		}
-		if err := r.Runtime.Sleep(ctx, runPause); err != nil {
-			return err
-		}
+		pass.Took = r.Runtime.Now().Sub(began)
 	}
+	return pass, nil
 }
 
 // Match reports whether this leader can do the work with which a follower has passed a trial. A
@@ -163,14 +157,19 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 	r, patience := w.newRehearsal(), max(trialTime, 2*pass.Took)
 	ctx, cancel := r.Runtime.WithTimeout(ctx, patience)
 	defer cancel()
-	for {
-		// One call that hangs must not decide it.
-		hedging := machine.Hedging{Delay: patience / 4, Settles: func(error) bool { return true }}
-		_, err := machine.Hedge(ctx, r.Runtime, hedging, func(ctx context.Context, _ int) (any, error) { return nil, r.run(ctx, work[i].job) })
-		if err == nil || errors.Is(err, bucket.ErrUnfit) || r.Runtime.Sleep(ctx, runPause) != nil {
-			return err == nil, onlyUnfit(err)
+	owed, runs := max(1, pass.Succeeded-pass.Failed-allowance), max(1, pass.Succeeded+pass.Failed)
+	for tries := 2 * max(passingRuns, runs); owed > 0 && tries >= owed && ctx.Err() == nil; tries-- {
+		attempt, cancel := r.Runtime.WithTimeout(ctx, 2*patience/time.Duration(runs)) // One call that hangs must not decide it.
+		err := r.run(attempt, work[i].job)
+		if cancel(); err == nil {
+			owed--
+		} else if errors.Is(err, bucket.ErrUnfit) {
+			return false, err
+		} else {
+			_ = r.Runtime.Sleep(ctx, failedRunPause) // The loop sees ctx end.
 		}
 	}
+	return owed == 0, nil
 }
 
 // gateIsOpen reports whether a head is the leader's, and names each job that has had time to pass.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -31,30 +32,38 @@ func (w *writer) readRecords(ctx context.Context) error {
 	}
 }
 
-// keepWitness writes this writer's witness and reads the ledger, in turn, and tells the Core how the
-// bucket answers. While its own calls or its leader's fail, it only writes, and more often: the lead
-// must not move to a writer that has merely not tried.
+// keepWitness calls the bucket at the pace that the lead.Policy sets, and tells it how that goes. Once a
+// second the call is a write of this writer's witness, and otherwise a read of the ledger. A write that
+// fails is repeated, and one comes sooner while the leader is in doubt: the lead must not move to a writer
+// that can merely read.
 func (w *writer) keepWitness(ctx context.Context) error {
-	keeper := discovery.NewKeeper(w.records, w.cfg.witness(w.cluster, w.self.ID, w.self.Boot))
-	var err error
-	for write := true; ctx.Err() == nil; write = !write || err != nil || w.doubts.Load().Bucket {
-		began := w.cfg.Runtime.Now()
-		w.tell((*voter.Core).CallingBucket)
-		var ledger trust.Stored
-		if write {
-			err = keeper.Raise(ctx, w.witnessable())
-		} else {
-			ledger, err = discovery.ReadLedger(ctx, w.records, w.cluster)
+	store := w.node.records.Steady(timers.Witness / 4) // A few lost requests must not look like a long outage.
+	keeper := discovery.NewKeeper(store, w.cfg.witness(w.cluster, w.self.ID, w.self.Boot))
+	for wrote := (time.Time{}); ctx.Err() == nil; {
+		began, spacing := w.cfg.Runtime.Now(), timers.Witness
+		if w.chores.Load().Doubted {
+			spacing /= 2
 		}
-		result := err
+		w.tell(func(c *voter.Core) { c.Lead.Calling() })
+		var ledger trust.Stored
+		var err error
+		if began.Sub(wrote) < spacing {
+			ledger, err = discovery.ReadLedger(ctx, store, w.cluster)
+		} else if err = keeper.Raise(ctx, w.witnessable()); err == nil {
+			wrote = w.cfg.Runtime.Now()
+		}
 		w.bucketFails.Store(err != nil)
-		w.tell(func(c *voter.Core) { c.CalledBucket(ledger, result) })
+		w.tell(func(c *voter.Core) {
+			c.Lead.Called(err)
+			c.LedgerRead(ledger)
+		})
 
-		due := func() time.Time {
-			if err != nil || w.doubts.Load().Bucket {
-				return began.Add(timers.Retry)
+		due := func() time.Time { // The next write does not wait for the pace.
+			next, write := began.Add(cmp.Or(w.chores.Load().Pace, timers.Retry)), wrote.Add(timers.Witness)
+			if err == nil && write.After(began) && write.Before(next.Add(timers.Retry)) {
+				return write
 			}
-			return began.Add(timers.Witness / 2)
+			return next
 		}
 		for w.cfg.Runtime.Now().Before(due()) && w.doubted.WaitUntil(ctx, due()) == nil {
 			continue

@@ -19,6 +19,8 @@ type term struct {
 	// ctx ends when this node learns that the term has.
 	ctx context.Context
 	end context.CancelFunc
+	// behind is what maintenance last said.
+	behind bool
 }
 
 // lead runs maintenance in the given term, or with zero in none.
@@ -32,7 +34,7 @@ func (w *writer) lead(number uint64) {
 	}
 	if w.term == nil && number != 0 {
 		ctx, end := context.WithCancel(w.ctx)
-		w.term = &term{w, number, ctx, end}
+		w.term = &term{writer: w, number: number, ctx: ctx, end: end}
 		w.node.maintainer.lead(ctx, w.term)
 	}
 }
@@ -47,7 +49,11 @@ func (t *term) Propose(ctx context.Context, command []byte) (model.Position, err
 
 // Behind tells the Core whether due maintenance is getting done.
 func (t *term) Behind(reason string) {
-	t.writer.tell(func(c *voter.Core) { c.Behind(t.number, reason) })
+	if reason != "" && !t.behind {
+		t.writer.cfg.Logger.Warn("maintenance is behind", "because", reason)
+	}
+	t.behind = reason != ""
+	t.writer.tell(func(c *voter.Core) { c.Lead.Behind(t.number, reason != "") })
 }
 
 // trialPause only spaces the looks at the state. A trial bounds its own requests.
@@ -57,8 +63,8 @@ const trialPause = 100 * time.Millisecond
 // leader, it tries to match each follower's pass.
 func (w *writer) runTrials(ctx context.Context) error {
 	for w.behind.Wait(ctx) == nil {
-		for d := w.doubts.Load(); d.Maintenance != 0 || d.Challenge != (lead.Pass{}); d = w.doubts.Load() {
-			if err := w.runTrial(ctx, *d); err != nil {
+		for chores := w.chores.Load(); chores.Trial != 0 || chores.Rival != 0; chores = w.chores.Load() {
+			if err := w.runTrial(ctx, *chores); err != nil {
 				return fmt.Errorf("cannot use the bucket: %w", err)
 			}
 			if w.cfg.Runtime.Sleep(ctx, trialPause) != nil {
@@ -69,16 +75,16 @@ func (w *writer) runTrials(ctx context.Context) error {
 	return nil
 }
 
-func (w *writer) runTrial(ctx context.Context, d voter.Doubts) error {
+func (w *writer) runTrial(ctx context.Context, chores lead.Chores) error {
 	runner := w.node.maintainer.runner
-	if d.Maintenance == 0 {
-		matched, err := runner.Match(ctx, d.Challenge)
-		w.tell(func(c *voter.Core) { c.Matched(d.Challenge, matched) })
+	if chores.Rival != 0 {
+		matched, err := runner.Match(ctx, chores.Pass)
+		w.tell(func(c *voter.Core) { c.Lead.Matched(chores, matched) })
 		return err
 	}
 	pass, err := runner.Trial(ctx)
 	if pass != (lead.Pass{}) {
-		w.tell(func(c *voter.Core) { c.Passed(d.Maintenance, pass) })
+		w.tell(func(c *voter.Core) { c.Lead.Passed(chores, pass) })
 	}
 	return err
 }

@@ -22,17 +22,16 @@ type Election struct {
 	heard time.Duration
 	// jitter is the longest recent silence of a leader that proved to be alive, as of jitterAt.
 	jitter, jitterAt time.Duration
-	// gaveUp is when this writer last gave up a term of its own, or zero.
-	gaveUp time.Duration
 
 	vacancy
 }
 
 // vacancy is the time without a leader. It is zero while there is one.
 type vacancy struct {
-	// opens is when the first candidate stands, and ballot is the time that the last vote was given.
-	opens, ballot time.Duration
-	// again is when this writer asks again, and allies is what Stand was told when it last asked.
+	// opens is when the first candidate stands, and ballot is the time that the last vote was given,
+	// besides that for its travel.
+	opens, ballot, travel time.Duration
+	// again is when this writer asks again, and allies is what stand was told when it last asked.
 	again  time.Duration
 	allies int
 }
@@ -59,41 +58,34 @@ func (e *Election) Patience(now time.Duration) time.Duration {
 
 // Gone reports whether the leader has been silent for too long. Where every candidate is starved of
 // CPU, the leader is probably no worse, and gets all the time that there is.
-func (e *Election) Gone(now time.Duration, allStarved func() bool) bool {
+func (e *Election) Gone(now, trip time.Duration, allStarved func() bool) bool {
 	silence := now - e.heard
-	return silence >= timers.MaxSilence || silence >= e.Patience(now) && !allStarved()
+	return silence >= timers.MaxSilence || silence >= max(trip, e.Patience(now)) && !allStarved()
 }
 
 // Voted gives a vote, for this writer or another, time to be counted. Writers that disagree on their
 // ranks could split every vote in step, so from the second vote on each also waits a random time.
-func (e *Election) Voted(now time.Duration, random uint64) {
+func (e *Election) Voted(now, trip time.Duration, random uint64) {
 	e.ballot = min(max(timers.MinBallot, 2*e.ballot), timers.MaxBallot)
-	e.opens = now + e.ballot
+	e.travel = 2 * trip
+	e.opens = now + e.ballot + e.travel
 	if e.ballot > timers.MinBallot {
 		e.opens += time.Duration(random % uint64(e.ballot/2))
 	}
 }
 
 // Synced reports that the vote has reached the disk. Only now is it sent, so a slow disk has not used up its ballot.
-func (e *Election) Synced(now time.Duration) { e.opens = max(e.opens, now+e.ballot) }
+func (e *Election) Synced(now time.Duration) { e.opens = max(e.opens, now+e.ballot+e.travel) }
 
-// GaveUp reports that this writer has stepped down for lack of results. Its log is likely the
-// longest, so it would win again if it did not wait. It still stands in the end, since it may hold
-// the only log that can win.
-func (e *Election) GaveUp(now time.Duration) { e.gaveUp = now }
-
-// Stand reports whether a writer with no leader should now ask for votes. allies grows with the
+// stand reports whether a writer with no leader should now ask for votes. allies grows with the
 // peers that have no leader either. A peer that still had one ignored the last request, so each new ally
 // is asked at once.
-func (e *Election) Stand(now time.Duration, rank, allies int) bool {
+func (e *Election) stand(now, trip time.Duration, rest func(time.Duration) time.Duration, rank, allies int) bool {
 	e.opens = cmp.Or(e.opens, now)
-	turn := e.opens + time.Duration(rank)*max(timers.Turn, e.ballot/2)
-	if e.gaveUp != 0 { // The rest shrinks, so that of two such writers the one that failed last stands last.
-		turn += time.Duration(float64(timers.Rest) * max(0, 1-ratio(e.opens-e.gaveUp, timers.Forgiven)))
-	}
+	turn := e.opens + time.Duration(rank)*max(timers.Turn, trip, e.ballot/2) + rest(e.opens)
 	if now < turn || now < e.again && allies <= e.allies {
 		return false
 	}
-	e.again, e.allies = now+2*timers.Turn, allies
+	e.again, e.allies = now+2*timers.Turn+trip, allies
 	return true
 }

@@ -1,12 +1,3 @@
-// Package lead decides who should lead. It knows nothing of Raft, does no I/O and reads no clock.
-//
-// A term ends for one of three reasons:
-//
-//   - Gone: the followers no longer hear the leader (Election).
-//   - No results: the leader fails at something, and another writer is seen to do better (Judge).
-//   - Asked: by an operator, or because the process is stopping.
-//
-// Whatever the reason, one ranking names the successor (Rank).
 package lead
 
 import (
@@ -19,8 +10,7 @@ import (
 
 const (
 	// A strain reaches 1 when this share of recent time was lost to pauses, or when the disk has on
-	// average been at its present write for this share of timers.SlowDisk, or changes have
-	// waited for the ledger for this share of timers.SlowBucket.
+	// average been at its present write for this share of timers.SlowDisk.
 	sickLostTime = 0.3
 	sickWait     = 0.2
 	// recent is the time constant of those means.
@@ -40,7 +30,7 @@ type Meter struct {
 	Present roster.Health
 	peak    roster.Health
 
-	lostTime, diskWait, ledgerWait float64
+	lostTime, diskWait float64
 	// lastWrite is the strain of the disk's last write.
 	lastWrite float64
 	// wrote and reached are set once a write to the disk, and a call to the bucket, have succeeded.
@@ -48,15 +38,16 @@ type Meter struct {
 	// calling is set from the start of a call to the bucket until one succeeds, and bucketWait is for how long.
 	calling, failed bool
 	bucketWait      time.Duration
+	// call is the age of the last call, and usualCall is the mean of those that have lately succeeded.
+	call, usualCall time.Duration
 }
 
 // Sample is what a writer sees at one tick.
 type Sample struct {
 	// Elapsed is the time since the last tick, and Awake is that time without the pauses.
 	Elapsed, Awake time.Duration
-	// DiskWait is how long the disk has been at its present write. LedgerWait is how long entries
-	// that a majority holds have waited for their evidence.
-	DiskWait, LedgerWait time.Duration
+	// DiskWait is how long the disk has been at its present write.
+	DiskWait time.Duration
 	// Load is the embedding database's, where 1 is all that it can take.
 	Load float64
 }
@@ -69,14 +60,10 @@ func (m *Meter) Tick(s Sample) {
 	weight, disk := 1-math.Exp(-ratio(s.Elapsed, recent)), ratio(s.DiskWait, timers.SlowDisk)
 	m.lostTime += weight * (ratio(max(0, s.Elapsed-2*timers.Tick), s.Elapsed) - m.lostTime)
 	m.diskWait += weight * (min(disk/sickWait, maxPeak) - m.diskWait)
-	m.ledgerWait += weight * (min(ratio(s.LedgerWait, timers.SlowBucket)/sickWait, maxPeak) - m.ledgerWait)
 	if m.calling {
-		m.bucketWait += s.Awake
+		m.bucketWait, m.call = m.bucketWait+s.Awake, m.call+s.Awake
 	}
-	m.Present = roster.Health{
-		CPU: m.lostTime / sickLostTime, Disk: max(disk, m.diskWait),
-		Bucket: max(ratio(max(m.bucketWait, s.LedgerWait), timers.SlowBucket), m.ledgerWait),
-	}
+	m.Present = roster.Health{CPU: m.lostTime / sickLostTime, Disk: max(disk, m.diskWait), Bucket: ratio(max(m.bucketWait, m.usualCall), timers.SlowBucket)}
 	if s.Load > 0 { // false for NaN
 		m.Present.Load = min(s.Load, maxPeak)
 	}
@@ -97,13 +84,14 @@ func (m *Meter) Wrote(took time.Duration) {
 }
 
 // Calling reports the start of a call to the bucket.
-func (m *Meter) Calling() { m.calling = true }
+func (m *Meter) Calling() { m.calling, m.call = true, 0 }
 
 // Called reports its end.
 func (m *Meter) Called(err error) {
 	if m.failed = err != nil; m.failed {
 		m.peak.Bucket = max(m.peak.Bucket, failedCall)
 	} else {
+		m.usualCall += (min(m.call, timers.SlowBucket) - m.usualCall) / 4
 		m.reached, m.calling, m.bucketWait = true, false, 0
 	}
 }
@@ -111,13 +99,10 @@ func (m *Meter) Called(err error) {
 // BucketFails reports whether the last call to the bucket failed.
 func (m *Meter) BucketFails() bool { return m.failed }
 
-// Doubts names what a writer cannot show to work. A low strain alone does not: a writer that has just
-// started has one, because it has not been failing for long.
-type Doubts struct{ Disk, Bucket, Maintenance bool }
-
-// Doubts returns this writer's.
-func (m *Meter) Doubts() Doubts {
-	return Doubts{Disk: !m.wrote, Bucket: !m.reached || m.failed || m.Present.Bucket >= 1/bucket.margin}
+// BucketInDoubt reports whether the writer cannot show that the bucket works for it. A low strain alone
+// does not: a writer that has just started has one, because it has not been failing for long.
+func (m *Meter) BucketInDoubt() bool {
+	return !m.reached || m.failed || m.bucketWait >= timers.SlowBucket/4
 }
 
 func combine(a, b roster.Health, f func(a, b float64) float64) roster.Health {

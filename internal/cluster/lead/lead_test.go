@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
@@ -15,59 +16,108 @@ const ms = time.Millisecond
 
 type health = roster.Health
 
-func TestRankPutsTheHealthyAndCurrentFirstAndIgnoresNoise(t *testing.T) {
-	candidates := []Candidate{
-		{ID: 1, Health: health{Load: 2}}, {ID: 2, Lagging: true}, {ID: 3, Health: health{CPU: 0.6}},
-		{ID: 5, Health: health{Disk: 0.01}}, {ID: 4, Health: health{Disk: 0.2}},
+type pulse = peerpb.Pulse
+
+// follower is an able follower of writer 1.
+func follower(id uint64, h health, change ...func(*pulse)) Writer {
+	w := Writer{ID: id, Present: true, Live: true, Current: true, Pulse: &pulse{Leader: 1, Eligible: true, Health: peerpb.NewHealth(h)}}
+	for _, c := range change {
+		c(w.Pulse)
 	}
-	Rank(candidates)
+	return w
+}
+
+// leading returns the policy of writer 1, which has just won, and what it sees.
+func leading(followers ...Writer) (*Policy, *Observation) {
+	p, o := &Policy{now: time.Second}, &Observation{Now: time.Second, Term: 1, Leader: 1, Self: Writer{ID: 1}, Peers: followers, Working: true}
+	o.Voters.New = []uint64{1}
+	for _, w := range followers {
+		o.Voters.New = append(o.Voters.New, w.ID)
+	}
+	p.Begin(o.Now, 1)
+	return p, o
+}
+
+func TestRankPutsTheHealthyAndCurrentFirstAndIgnoresNoise(t *testing.T) {
+	lagging := follower(3, health{})
+	lagging.Current = false
+	p, o := leading(follower(7, health{}, barredFrom(noMaintenance)), follower(2, health{Load: 2}), lagging, follower(4, health{CPU: 0.6}),
+		follower(6, health{Disk: 0.01}), follower(5, health{Disk: 0.2}))
 	var order []uint64
-	for _, c := range candidates {
+	for _, c := range p.rank(o) {
 		order = append(order, c.ID)
 	}
-	if want := []uint64{4, 5, 3, 2, 1}; !slices.Equal(order, want) {
+	if want := []uint64{5, 6, 4, 3, 2, 7}; !slices.Equal(order, want) {
 		t.Fatalf("got %v, want %v", order, want)
 	}
 }
 
+func barredFrom(h harm) func(*pulse) { return func(p *pulse) { p.Barred = uint32(h) } }
+
+func crossing(d, trip time.Duration) func(*pulse) {
+	return func(p *pulse) { p.Crossing, p.RoundTrip = int64(d), int64(trip) }
+}
+
+func inDoubt(p *pulse) { p.DiskInDoubt, p.BucketInDoubt = true, true }
+
+// verdict returns why a leader goes within a minute, and after how long. look gives what it sees at each moment.
+func verdict(look func(since time.Duration) (results, Writer), outdone, coolingDown bool) (string, time.Duration) {
+	p, o := leading(follower(2, health{}))
+	for since := timers.Tick; since < time.Minute; since += timers.Tick {
+		o.Now += timers.Tick
+		if p.office.results, o.Peers[0] = look(since); outdone {
+			p.office.rival(2).outdidUntil = time.Hour
+		}
+		if _, why := p.office.judge(o, timers.Tick, p.rank(o), coolingDown); why != nil {
+			return why.name, since - timers.Tick
+		}
+	}
+	return "", 0
+}
+
 func TestTheLeadMovesOnlyToAWriterThatDoesBetter(t *testing.T) {
+	sick := func(h health) results { return results{Health: h, noBucket: h.Bucket >= 1} }
+	other := func(h health, change ...func(*pulse)) Writer { return follower(2, h, change...) }
+	sound, batch := other(health{}), results{batchWait: 4 * time.Second, batchBytes: 5 << 20}
 	for name, tc := range map[string]struct {
-		own       Results
-		successor Candidate
-		want      string
-		after     time.Duration
+		own                  results
+		successor            Writer
+		outdone, coolingDown bool
+		want                 string
+		after                time.Duration
 	}{
-		"all is well":                    {Results{Health: health{Disk: 0.9}}, Candidate{Maintains: true}, "", 0},
-		"its disk hangs":                 {Results{Health: health{Disk: 1}}, Candidate{}, "disk", timers.Confirm},
-		"all disks are slow":             {Results{Health: health{Disk: 3}}, Candidate{Health: health{Disk: 1}}, "", 0},
-		"it hangs among slow disks":      {Results{Health: health{Disk: 16}}, Candidate{Health: health{Disk: 4}}, "disk", timers.Confirm},
-		"its bucket fails":               {Results{Health: health{Bucket: 1}}, Candidate{}, "bucket", timers.ConfirmBucket},
-		"the other was only lucky":       {Results{Health: health{Bucket: 3}}, Candidate{Health: health{Bucket: failedCall}}, "", 0},
-		"it was only unlucky":            {Results{Health: health{Bucket: 60}}, Candidate{Health: health{Bucket: failedCall}}, "", 0},
-		"changes wait for its bucket":    {Results{Health: health{Bucket: 8}, LedgerWait: 8 * time.Second}, Candidate{Health: health{Bucket: 2}}, "bucket", timers.ConfirmBucket},
-		"its entries are stuck":          {Results{Stuck: true}, Candidate{Health: health{Load: 4}}, "links", timers.ConfirmLinks},
-		"its links are narrow":           {Results{BatchWait: time.Second, BatchBytes: 5 << 20}, Candidate{Crossing: 10 * ms}, "links", timers.ConfirmLinks},
-		"all links are narrow":           {Results{BatchWait: 4 * time.Second, BatchBytes: 5 << 20}, Candidate{Crossing: 200 * ms}, "", 0},
-		"the other has not yet tried":    {Results{Health: health{Disk: 9, Bucket: 9}}, Candidate{Doubts: Doubts{Disk: true, Bucket: true}}, "", 0},
-		"only a slow one has the bucket": {Results{Health: health{Bucket: 9}}, Candidate{Health: health{Disk: 2}}, "bucket", timers.ConfirmBucket},
-		"its maintenance fails":          {Results{Behind: true, CoolingDown: true}, Candidate{Maintains: true}, "maintenance", timers.Confirm},
-		"it would fail for anyone":       {Results{Behind: true}, Candidate{}, "", 0},
-		"the other could not maintain":   {Results{Health: health{Disk: 4}}, Candidate{Doubts: Doubts{Maintenance: true}}, "", 0},
-		"that beats a dead disk":         {Results{Health: health{Disk: 10}}, Candidate{Doubts: Doubts{Maintenance: true}}, "disk", timers.Confirm},
-		"it is loaded":                   {Results{Health: health{Load: 1}}, Candidate{Health: health{Load: 0.5}}, "load", timers.Confirm},
-		"the load followed the lead":     {Results{Health: health{Load: 2}, CoolingDown: true}, Candidate{}, "", 0},
-		"the other's disk is worse":      {Results{Health: health{Load: 2}}, Candidate{Health: health{Disk: 2}}, "", 0},
-		"the other is merely loaded":     {Results{Health: health{Disk: 3}}, Candidate{Health: health{Load: 2}}, "disk", timers.Confirm},
-		"all lack the bucket too":        {Results{Health: health{Disk: 1, Bucket: 60}}, Candidate{Health: health{Bucket: 60}}, "disk", timers.Confirm},
+		"all is well":                      {own: sick(health{Disk: 0.9}), successor: sound, outdone: true},
+		"its disk hangs":                   {own: sick(health{Disk: 1}), successor: sound, want: "disk", after: timers.Confirm},
+		"all disks are slow":               {own: sick(health{Disk: 3}), successor: other(health{Disk: 1})},
+		"it hangs among slow disks":        {own: sick(health{Disk: 16}), successor: other(health{Disk: 4}), want: "disk", after: timers.Confirm},
+		"its bucket fails":                 {own: sick(health{Bucket: 1}), successor: sound, want: "bucket", after: timers.ConfirmBucket},
+		"the other has failed too, before": {own: sick(health{Bucket: 3}), successor: other(health{Bucket: 2}), want: "bucket", after: timers.ConfirmBucket},
+		"its bucket is slow":               {own: results{usualCall: 600 * ms}, successor: other(health{Bucket: 0.1}), want: "bucket", after: timers.ConfirmBucket},
+		"all buckets are slow":             {own: results{usualCall: 600 * ms}, successor: other(health{Bucket: 0.3})},
+		"its entries are stuck":            {own: results{stuck: true}, successor: other(health{Load: 4}), want: "links", after: timers.ConfirmLinks},
+		"they are stuck on long links":     {own: results{stuck: true}, successor: other(health{}, crossing(0, 800*ms)), want: "links", after: timers.ConfirmLinks + 1600*ms},
+		"its links are narrow":             {own: batch, successor: other(health{}, crossing(10*ms, 0)), want: "links", after: timers.ConfirmLinks},
+		"all links are narrow":             {own: batch, successor: other(health{}, crossing(200*ms, 0))},
+		"all links are long":               {own: results{batchWait: 2 * time.Second, batchBytes: 100}, successor: other(health{}, crossing(10*ms, 800*ms))},
+		"the other has not yet tried":      {own: sick(health{Disk: 9, Bucket: 9}), successor: other(health{}, inDoubt)},
+		"only a slow one has the bucket":   {own: sick(health{Bucket: 9}), successor: other(health{Disk: 2}), want: "bucket", after: timers.ConfirmBucket},
+		"its maintenance fails":            {own: results{behind: true}, successor: sound, outdone: true, coolingDown: true, want: "maintenance", after: timers.Tick},
+		"it would fail for anyone":         {own: results{behind: true}, successor: sound},
+		"the other could not maintain":     {own: sick(health{Disk: 4}), successor: other(health{}, barredFrom(noMaintenance))},
+		"that beats a dead disk":           {own: sick(health{Disk: 10}), successor: other(health{}, barredFrom(noMaintenance)), want: "disk", after: timers.Confirm},
+		"and a lost bucket":                {own: sick(health{Bucket: 2}), successor: other(health{}, barredFrom(noMaintenance)), want: "bucket", after: timers.ConfirmBucket},
+		"the other saved nothing":          {own: sick(health{Bucket: 2}), successor: other(health{}, barredFrom(noSaves))},
+		"nor does the leader":              {own: results{stuck: true}, successor: other(health{}, barredFrom(noSaves)), want: "links", after: timers.ConfirmLinks},
+		"it is loaded":                     {own: sick(health{Load: 1}), successor: other(health{Load: 0.5}), want: "load", after: timers.Confirm},
+		"the load followed the lead":       {own: sick(health{Load: 2}), successor: sound, coolingDown: true},
+		"the other's disk is worse":        {own: sick(health{Load: 2}), successor: other(health{Disk: 2})},
+		"the other is merely loaded":       {own: sick(health{Disk: 3}), successor: other(health{Load: 2}), want: "disk", after: timers.Confirm},
+		"all lack the bucket too": {
+			own: sick(health{Disk: 1, Bucket: 60}), successor: other(health{Bucket: 60}, func(p *pulse) { p.BucketInDoubt = true }), want: "disk", after: timers.Confirm,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var judge Judge
-			got, after := "", time.Duration(0)
-			for now := time.Second; now < time.Minute && got == ""; now += timers.Tick {
-				if _, why := judge.Review(now, tc.own, []Candidate{tc.successor}); why != nil {
-					got, after = why.Name, now-time.Second
-				}
-			}
+			got, after := verdict(func(time.Duration) (results, Writer) { return tc.own, tc.successor }, tc.outdone, tc.coolingDown)
 			if got != tc.want || after != tc.after {
 				t.Fatalf("got %q after %v, want %q after %v", got, after, tc.want, tc.after)
 			}
@@ -75,25 +125,92 @@ func TestTheLeadMovesOnlyToAWriterThatDoesBetter(t *testing.T) {
 	}
 }
 
-func TestAMomentOfResultsStartsTheWaitAgain(t *testing.T) {
-	var judge Judge
-	for now := time.Second; now < time.Minute; now += timers.Tick {
-		if _, why := judge.Review(now, Results{Stuck: now%time.Second != 0}, []Candidate{{}}); why != nil {
-			t.Fatalf("a leader that commits every second goes at %v", now)
+func TestALeaderWithNoBucketGivesWayToAnImperfectWriterAndNotToALuckyOne(t *testing.T) {
+	for share, within := range map[int]time.Duration{1: 0, 3: 6 * time.Second, 7: 2 * time.Second} {
+		why, after := verdict(func(since time.Duration) (results, Writer) {
+			throttled := int(since/timers.Retry)%10 >= share
+			return results{Health: health{Bucket: 60}, noBucket: true}, follower(2, health{Bucket: failedCall}, func(p *pulse) { p.BucketInDoubt = throttled })
+		}, false, false)
+		if (why != "") != (within > 0) || after > within {
+			t.Errorf("with %d calls in 10 getting through: got %q after %v", share, why, after)
 		}
 	}
 }
 
-func TestTheCoolDownDoublesAndIsForgotten(t *testing.T) {
-	now := time.Unix(1e9, 0)
-	terms := []roster.Term{{ForHealth: true, Since: now.Add(-time.Hour)}, {Since: now}}
-	for _, want := range []time.Duration{0, 2, 4, 8, 16, 32, 64, 120, 120} {
-		if got := CoolDown(terms, now); got != want*time.Second {
-			t.Fatalf("after %d terms: got %v, want %d s", len(terms), got, want)
-		}
-		terms = append(terms, roster.Term{ForHealth: true, Since: now})
+func TestAMomentOfResultsStartsTheWaitAgain(t *testing.T) {
+	if why, after := verdict(func(since time.Duration) (results, Writer) {
+		return results{stuck: since%time.Second != 0, noBucket: since%time.Second != 0}, follower(2, health{})
+	}, false, false); why != "" {
+		t.Fatalf("a leader that commits and reaches the bucket every second goes for %s after %v", why, after)
 	}
 }
+
+func TestTheCoolDownDoublesAndIsForgotten(t *testing.T) {
+	var m memory
+	now := time.Hour
+	for _, want := range []time.Duration{0, 2, 4, 8, 16, 32, 64, 120, 120} {
+		o := &Observation{Peers: []Writer{{Pulse: &pulse{Failures: uint32(m.failures(now))}}}}
+		if got := coolDown(o); got != want*time.Second {
+			t.Fatalf("after %d failures: got %v, want %d s", m.count, got, want)
+		}
+		m.note(now, slowService, true)
+	}
+	if m.failures(now+timers.Forgotten) != 0 {
+		t.Fatal("they are never forgotten")
+	}
+}
+
+func TestABarGrowsWithRepeatsAndResultsClearIt(t *testing.T) {
+	p, o := leading(follower(2, health{}))
+	for _, want := range []time.Duration{10 * time.Second, time.Minute, 6 * time.Minute} {
+		p.memory.note(o.Now, noMaintenance, false)
+		if p.memory.bar(o.Now+want-ms) != noMaintenance || p.memory.bar(o.Now+want) != slowService {
+			t.Fatalf("failure %d does not bar it for %v", p.memory.count, want)
+		}
+	}
+	p.Called(nil)
+	for range timers.Forgiven / timers.Tick {
+		o.Now += timers.Tick
+		p.Decide(o)
+	}
+	if p.memory != (memory{}) {
+		t.Fatalf("it remembers %+v", p.memory)
+	}
+}
+
+func TestPaddingGrowsOnlyWhileItCrossesAtOnce(t *testing.T) {
+	for rate, want := range map[int][]int{20_000: {4 << 10}, 250_000: {4 << 10, 16 << 10}, 1e9: {4 << 10, 16 << 10, 64 << 10, 256 << 10}} {
+		var l padding
+		var sent []int
+		_, o := leading(follower(2, health{}))
+		for arrives := time.Duration(0); o.Now < paddingLife; o.Now += timers.Tick {
+			if o.Now >= arrives {
+				o.Peers[0].YourPadding = int64(l.sent)
+			}
+			for _, a := range l.next(o, 0, true) {
+				sent, arrives = append(sent, a.Bytes), o.Now+time.Duration(a.Bytes)*time.Second/time.Duration(rate)
+			}
+		}
+		if !slices.Equal(sent, want) {
+			t.Errorf("at %d bytes a second it sent %v, want %v", rate, sent, want)
+		}
+	}
+}
+
+func TestTheRoundTripIsThatOfTheNearestMajority(t *testing.T) {
+	_, o := leading(follower(2, health{}), follower(3, health{}), follower(4, health{}), follower(5, health{}))
+	for i, away := range []time.Duration{time.Hour, 30 * ms, 800 * ms, 0} {
+		o.Peers[i].Away = away
+	}
+	for i, want := range []time.Duration{30 * ms, 800 * ms, timers.MaxRoundTrip} {
+		if got := o.roundTrip(); got != want {
+			t.Errorf("got %v, want %v", got, want)
+		}
+		o.Peers[3-i].Present = false
+	}
+}
+
+func noRest(time.Duration) time.Duration { return 0 }
 
 func TestCandidatesStandInTurnAndAskEachNewAlly(t *testing.T) {
 	var e Election
@@ -105,22 +222,23 @@ func TestCandidatesStandInTurnAndAskEachNewAlly(t *testing.T) {
 		{1000 * ms, 2, 0, false}, {1030 * ms, 2, 0, false}, {1040 * ms, 2, 0, true},
 		{1040 * ms, 2, 0, false}, {1040 * ms, 2, 1, true}, {1070 * ms, 2, 1, false}, {1080 * ms, 2, 1, true},
 	} {
-		if got := e.Stand(step.now, step.rank, step.allies); got != step.want {
+		if got := e.stand(step.now, 0, noRest, step.rank, step.allies); got != step.want {
 			t.Fatalf("%+v: got %v", step, got)
 		}
 	}
-	if e.Voted(1100*ms, 0); e.Stand(1150*ms, 0, 4) || !e.Stand(1160*ms, 0, 4) {
+	if e.Voted(1100*ms, 0, 0); e.stand(1150*ms, 0, noRest, 0, 4) || !e.stand(1160*ms, 0, noRest, 0, 4) {
 		t.Fatal("a vote did not get exactly its ballot")
 	}
 }
 
 func TestALeaderThatGaveUpStandsLateAndThenAsBefore(t *testing.T) {
 	var e Election
-	e.GaveUp(time.Second)
-	if e.Stand(time.Second, 0, 0) || !e.Stand(time.Second+timers.Rest, 0, 0) {
+	var m memory
+	m.note(time.Second, noSaves, false)
+	if e.stand(time.Second, 0, m.rest, 0, 0) || !e.stand(time.Second+timers.Rest, 0, m.rest, 0, 0) {
 		t.Fatal("it did not wait exactly its rest")
 	}
-	if e.Heard(time.Minute); !e.Stand(time.Minute, 0, 0) {
+	if e.Heard(time.Minute); !e.stand(time.Minute, 0, m.rest, 0, 0) {
 		t.Fatal("it still waits a minute later")
 	}
 }
@@ -128,13 +246,13 @@ func TestALeaderThatGaveUpStandsLateAndThenAsBefore(t *testing.T) {
 func TestPatienceLearnsFromNearMissesOnly(t *testing.T) {
 	var e Election
 	never := func() bool { return false }
-	if e.Survived(0, 5*time.Second); !e.Gone(timers.MinSilence, never) {
+	if e.Survived(0, 5*time.Second); !e.Gone(timers.MinSilence, 0, never) {
 		t.Fatal("a real fault taught patience")
 	}
-	if e.Survived(0, 120*ms); e.Gone(230*ms, never) || !e.Gone(240*ms, never) {
+	if e.Survived(0, 120*ms); e.Gone(230*ms, 0, never) || !e.Gone(240*ms, 0, never) {
 		t.Fatalf("its patience is %v after a silence of 120 ms", e.Patience(0))
 	}
-	if always := func() bool { return true }; e.Gone(timers.MaxSilence-ms, always) || !e.Gone(timers.MaxSilence, always) {
+	if always := func() bool { return true }; e.Gone(timers.MaxSilence-ms, 0, always) || !e.Gone(timers.MaxSilence, 0, always) {
 		t.Fatal("among starved writers it does not wait the longest")
 	}
 }
@@ -158,6 +276,7 @@ func TestTheMeterRemembersAPeakAndCapsOnlyThat(t *testing.T) {
 	near("one failed call", m.Peak().Bucket, failedCall)
 	run(time.Minute, Sample{Load: math.NaN()})
 	near("a minute of failure", m.Peak().Bucket, 60)
+	m.Calling()
 	m.Called(nil)
 	run(halfLife, Sample{})
 	near("the present, after a success", m.Present.Strain(), 0)

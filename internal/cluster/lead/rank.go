@@ -6,37 +6,61 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
-// Candidate is a voter that is there, willing to lead, and hears enough others to save a change.
-type Candidate struct {
-	ID     uint64
-	Health roster.Health
-	Doubts Doubts
-	// Led is the last term that it led, or zero.
-	Led uint64
-	// Lagging is set if it lacks entries that another candidate has.
-	Lagging bool
-	// Crossing is how long its padding took to reach a majority, or zero if it has sent none.
-	Crossing time.Duration
-	// Maintains is set if it has passed a trial of the maintenance that its leader fails at.
-	Maintains bool
+// candidate is a voter that is there, willing to lead, and hears enough others to save a change.
+type candidate struct {
+	Writer
+	health roster.Health
+	barred harm
+	// lagging is set if it would keep changes waiting after a handover, or be refused votes in an election.
+	lagging bool
+	// outdid is set if it has passed a trial of maintenance that its leader could not match.
+	outdid bool
 }
 
-// Rank sorts the candidates, best first. Lagging counts as much as being sick. The cost is coarse so
-// that noise does not change the order, on which the writers must agree without talking.
-// Among equals, the one that has not led for longest goes first. Otherwise two writers with faults that
-// only a leader shows would pass the lead between them for ever.
-func Rank(candidates []Candidate) {
-	cost := func(c Candidate) float64 {
-		strain := min(c.Health.Strain(), maxPeak)
-		if c.Lagging {
-			strain++
+func (c candidate) trip() time.Duration {
+	return min(time.Duration(c.GetRoundTrip()), timers.MaxRoundTrip)
+}
+
+func (w Writer) leaderless() bool { return w.Present && w.GetLeader() == 0 }
+
+// rank returns the candidates, best first. A leader can hand over only to its own followers.
+//
+// Those that are barred come last. Then comes the cost, in which lagging counts as much as being sick. It
+// is coarse so that noise does not change the order, on which the writers must agree without talking.
+// Any preference among healthy writers belongs next. Last, the one that has not led for longest goes first.
+func (p *Policy) rank(o *Observation) (ranked []candidate) {
+	leading, newest := p.office != nil, o.Self.GetLast().Model()
+	for _, w := range append(slices.Clip(o.Peers), o.Self) {
+		able := w.Live && !w.GetOutnumbered() && slices.Contains(o.Voters.New, w.ID) && (!leading || w.GetLeader() == o.Self.ID)
+		if w.GetEligible() && w.ID != o.Leader && (able || w.ID == o.Self.ID) {
+			ranked = append(ranked, candidate{Writer: w, health: w.GetHealth().Model(), barred: harm(w.GetBarred())})
+			if w.leaderless() { // The others' logs are still growing.
+				newest = trust.Newest(newest, w.GetLast().Model())
+			}
 		}
-		return math.Floor(4 * strain)
 	}
-	slices.SortFunc(candidates, func(a, b Candidate) int {
-		return cmp.Or(cmp.Compare(cost(a), cost(b)), cmp.Compare(a.Led, b.Led), cmp.Compare(a.ID, b.ID))
+	for i, c := range ranked {
+		ranked[i].lagging = leading && !c.Current || !leading && c.leaderless() && trust.Newer(newest, c.GetLast().Model())
+	}
+	slices.SortFunc(ranked, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.barred, b.barred), cmp.Compare(a.cost(), b.cost()), cmp.Compare(a.Led, b.Led), cmp.Compare(a.ID, b.ID))
 	})
+	return ranked
+}
+
+func (c candidate) cost() float64 {
+	strain := min(c.health.Strain(), maxPeak)
+	if c.lagging {
+		strain++
+	}
+	return math.Floor(4 * strain)
+}
+
+func allStarved(candidates []candidate) bool {
+	return len(candidates) > 0 && !slices.ContainsFunc(candidates, func(c candidate) bool { return c.health.CPU < 1 })
 }

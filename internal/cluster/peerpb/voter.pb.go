@@ -302,14 +302,19 @@ type Pulse struct {
 	BucketInDoubt bool `protobuf:"varint,30,opt,name=bucket_in_doubt,json=bucketInDoubt,proto3" json:"bucket_in_doubt,omitempty"`
 	// From a leader: its entries are slow to arrive. Its followers send each other padding.
 	LinksInDoubt bool `protobuf:"varint,37,opt,name=links_in_doubt,json=linksInDoubt,proto3" json:"links_in_doubt,omitempty"`
-	// From a follower: the nanoseconds that its padding took to reach a majority, or zero.
+	// From a follower: the nanoseconds that 256 KiB would take to reach a majority, or zero.
 	Crossing int64 `protobuf:"varint,38,opt,name=crossing,proto3" json:"crossing,omitempty"`
 	// From a leader: maintenance that is due fails. Its followers try that maintenance.
 	Behind bool `protobuf:"varint,31,opt,name=behind,proto3" json:"behind,omitempty"`
-	// From a follower: it has passed a trial of that maintenance; of which work, and in how many nanoseconds.
-	Maintains  bool   `protobuf:"varint,32,opt,name=maintains,proto3" json:"maintains,omitempty"`
-	PassedWork string `protobuf:"bytes,41,opt,name=passed_work,json=passedWork,proto3" json:"passed_work,omitempty"`
-	PassedIn   int64  `protobuf:"varint,42,opt,name=passed_in,json=passedIn,proto3" json:"passed_in,omitempty"`
+	// From a follower: it has passed a trial of that maintenance, and how.
+	Maintains bool  `protobuf:"varint,32,opt,name=maintains,proto3" json:"maintains,omitempty"`
+	Pass      *Pass `protobuf:"bytes,41,opt,name=pass,proto3" json:"pass,omitempty"`
+	// The nanoseconds in which a majority answers the sender.
+	RoundTrip int64 `protobuf:"varint,44,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	// How often the sender has lately given way for lack of results, and the least harm of which it may
+	// relieve a leader: 1 for no maintenance, 2 for no saves.
+	Failures uint32 `protobuf:"varint,45,opt,name=failures,proto3" json:"failures,omitempty"`
+	Barred   uint32 `protobuf:"varint,46,opt,name=barred,proto3" json:"barred,omitempty"`
 	// The receiver's process, as the sender knows it.
 	YourBoot uint64 `protobuf:"fixed64,16,opt,name=your_boot,json=yourBoot,proto3" json:"your_boot,omitempty"`
 	// From a leader: the last entry that the receiver has acknowledged.
@@ -324,8 +329,10 @@ type Pulse struct {
 	Receiving bool      `protobuf:"varint,33,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	Objection Objection `protobuf:"varint,18,opt,name=objection,proto3,enum=keelson.peer.v1.Objection" json:"objection,omitempty"`
 	// When it was sent, by the sender's own clock, and the same of the last pulse from the receiver.
-	Sent          int64 `protobuf:"varint,23,opt,name=sent,proto3" json:"sent,omitempty"`
-	Echo          int64 `protobuf:"varint,24,opt,name=echo,proto3" json:"echo,omitempty"`
+	Sent int64 `protobuf:"varint,23,opt,name=sent,proto3" json:"sent,omitempty"`
+	Echo int64 `protobuf:"varint,24,opt,name=echo,proto3" json:"echo,omitempty"`
+	// The nanoseconds since that pulse arrived.
+	Held          int64 `protobuf:"varint,42,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,16 +563,30 @@ func (x *Pulse) GetMaintains() bool {
 	return false
 }
 
-func (x *Pulse) GetPassedWork() string {
+func (x *Pulse) GetPass() *Pass {
 	if x != nil {
-		return x.PassedWork
+		return x.Pass
 	}
-	return ""
+	return nil
 }
 
-func (x *Pulse) GetPassedIn() int64 {
+func (x *Pulse) GetRoundTrip() int64 {
 	if x != nil {
-		return x.PassedIn
+		return x.RoundTrip
+	}
+	return 0
+}
+
+func (x *Pulse) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *Pulse) GetBarred() uint32 {
+	if x != nil {
+		return x.Barred
 	}
 	return 0
 }
@@ -633,6 +654,82 @@ func (x *Pulse) GetEcho() int64 {
 	return 0
 }
 
+func (x *Pulse) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+// Pass is a lead.Pass.
+type Pass struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Work          string                 `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
+	Succeeded     uint32                 `protobuf:"varint,2,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
+	Failed        uint32                 `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
+	Took          int64                  `protobuf:"varint,4,opt,name=took,proto3" json:"took,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pass) Reset() {
+	*x = Pass{}
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pass) ProtoMessage() {}
+
+func (x *Pass) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pass.ProtoReflect.Descriptor instead.
+func (*Pass) Descriptor() ([]byte, []int) {
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Pass) GetWork() string {
+	if x != nil {
+		return x.Work
+	}
+	return ""
+}
+
+func (x *Pass) GetSucceeded() uint32 {
+	if x != nil {
+		return x.Succeeded
+	}
+	return 0
+}
+
+func (x *Pass) GetFailed() uint32 {
+	if x != nil {
+		return x.Failed
+	}
+	return 0
+}
+
+func (x *Pass) GetTook() int64 {
+	if x != nil {
+		return x.Took
+	}
+	return 0
+}
+
 // Op is one request for the leader. One of command, transfer, remove and read is set.
 type Op struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -648,7 +745,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[4]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +757,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[4]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +770,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{4}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Op) GetSeq() uint64 {
@@ -723,7 +820,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[5]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +832,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[5]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +845,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{5}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Transfer) GetTo() string {
@@ -776,7 +873,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[6]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +885,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[6]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +898,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{6}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Forward) GetTerm() uint64 {
@@ -835,7 +932,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[7]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +944,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[7]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +957,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{7}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Answer) GetSeq() uint64 {
@@ -921,7 +1018,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[8]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1030,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[8]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1043,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{8}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answers) GetBoot() uint64 {
@@ -986,7 +1083,7 @@ type Keepalive struct {
 
 func (x *Keepalive) Reset() {
 	*x = Keepalive{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[9]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1095,7 @@ func (x *Keepalive) String() string {
 func (*Keepalive) ProtoMessage() {}
 
 func (x *Keepalive) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[9]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1108,7 @@ func (x *Keepalive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepalive.ProtoReflect.Descriptor instead.
 func (*Keepalive) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{9}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{10}
 }
 
 var File_keelson_peer_v1_voter_proto protoreflect.FileDescriptor
@@ -1029,8 +1126,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\xba\n" +
-	"\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\x8e\v\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
@@ -1061,10 +1157,12 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x0elinks_in_doubt\x18% \x01(\bR\flinksInDoubt\x12\x1a\n" +
 	"\bcrossing\x18& \x01(\x03R\bcrossing\x12\x16\n" +
 	"\x06behind\x18\x1f \x01(\bR\x06behind\x12\x1c\n" +
-	"\tmaintains\x18  \x01(\bR\tmaintains\x12\x1f\n" +
-	"\vpassed_work\x18) \x01(\tR\n" +
-	"passedWork\x12\x1b\n" +
-	"\tpassed_in\x18* \x01(\x03R\bpassedIn\x12\x1b\n" +
+	"\tmaintains\x18  \x01(\bR\tmaintains\x12)\n" +
+	"\x04pass\x18) \x01(\v2\x15.keelson.peer.v1.PassR\x04pass\x12\x1d\n" +
+	"\n" +
+	"round_trip\x18, \x01(\x03R\troundTrip\x12\x1a\n" +
+	"\bfailures\x18- \x01(\rR\bfailures\x12\x16\n" +
+	"\x06barred\x18. \x01(\rR\x06barred\x12\x1b\n" +
 	"\tyour_boot\x18\x10 \x01(\x06R\byourBoot\x128\n" +
 	"\n" +
 	"your_match\x18\x11 \x01(\v2\x19.keelson.peer.v1.PositionR\tyourMatch\x12 \n" +
@@ -1075,7 +1173,13 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\treceiving\x18! \x01(\bR\treceiving\x128\n" +
 	"\tobjection\x18\x12 \x01(\x0e2\x1a.keelson.peer.v1.ObjectionR\tobjection\x12\x12\n" +
 	"\x04sent\x18\x17 \x01(\x03R\x04sent\x12\x12\n" +
-	"\x04echo\x18\x18 \x01(\x03R\x04echoJ\x04\b\b\x10\tJ\x04\b\x0f\x10\x10J\x04\b\x13\x10\x14J\x04\b\x15\x10\x16J\x04\b\x19\x10\x1a\"\x93\x01\n" +
+	"\x04echo\x18\x18 \x01(\x03R\x04echo\x12\x12\n" +
+	"\x04held\x18* \x01(\x03R\x04heldJ\x04\b\b\x10\tJ\x04\b\x0f\x10\x10J\x04\b\x13\x10\x14J\x04\b\x15\x10\x16J\x04\b\x19\x10\x1a\"d\n" +
+	"\x04Pass\x12\x12\n" +
+	"\x04work\x18\x01 \x01(\tR\x04work\x12\x1c\n" +
+	"\tsucceeded\x18\x02 \x01(\rR\tsucceeded\x12\x16\n" +
+	"\x06failed\x18\x03 \x01(\rR\x06failed\x12\x12\n" +
+	"\x04took\x18\x04 \x01(\x03R\x04took\"\x93\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x125\n" +
@@ -1122,37 +1226,39 @@ func file_keelson_peer_v1_voter_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_peer_v1_voter_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_peer_v1_voter_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_keelson_peer_v1_voter_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_keelson_peer_v1_voter_proto_goTypes = []any{
 	(Objection)(0),         // 0: keelson.peer.v1.Objection
 	(*Position)(nil),       // 1: keelson.peer.v1.Position
 	(*Health)(nil),         // 2: keelson.peer.v1.Health
 	(*Build)(nil),          // 3: keelson.peer.v1.Build
 	(*Pulse)(nil),          // 4: keelson.peer.v1.Pulse
-	(*Op)(nil),             // 5: keelson.peer.v1.Op
-	(*Transfer)(nil),       // 6: keelson.peer.v1.Transfer
-	(*Forward)(nil),        // 7: keelson.peer.v1.Forward
-	(*Answer)(nil),         // 8: keelson.peer.v1.Answer
-	(*Answers)(nil),        // 9: keelson.peer.v1.Answers
-	(*Keepalive)(nil),      // 10: keelson.peer.v1.Keepalive
-	(*logpb.Settings)(nil), // 11: keelson.log.v1.Settings
+	(*Pass)(nil),           // 5: keelson.peer.v1.Pass
+	(*Op)(nil),             // 6: keelson.peer.v1.Op
+	(*Transfer)(nil),       // 7: keelson.peer.v1.Transfer
+	(*Forward)(nil),        // 8: keelson.peer.v1.Forward
+	(*Answer)(nil),         // 9: keelson.peer.v1.Answer
+	(*Answers)(nil),        // 10: keelson.peer.v1.Answers
+	(*Keepalive)(nil),      // 11: keelson.peer.v1.Keepalive
+	(*logpb.Settings)(nil), // 12: keelson.log.v1.Settings
 }
 var file_keelson_peer_v1_voter_proto_depIdxs = []int32{
 	1,  // 0: keelson.peer.v1.Pulse.last:type_name -> keelson.peer.v1.Position
 	1,  // 1: keelson.peer.v1.Pulse.saved:type_name -> keelson.peer.v1.Position
 	3,  // 2: keelson.peer.v1.Pulse.build:type_name -> keelson.peer.v1.Build
-	11, // 3: keelson.peer.v1.Pulse.settings:type_name -> keelson.log.v1.Settings
+	12, // 3: keelson.peer.v1.Pulse.settings:type_name -> keelson.log.v1.Settings
 	2,  // 4: keelson.peer.v1.Pulse.health:type_name -> keelson.peer.v1.Health
-	1,  // 5: keelson.peer.v1.Pulse.your_match:type_name -> keelson.peer.v1.Position
-	0,  // 6: keelson.peer.v1.Pulse.objection:type_name -> keelson.peer.v1.Objection
-	6,  // 7: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
-	5,  // 8: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
-	8,  // 9: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 5: keelson.peer.v1.Pulse.pass:type_name -> keelson.peer.v1.Pass
+	1,  // 6: keelson.peer.v1.Pulse.your_match:type_name -> keelson.peer.v1.Position
+	0,  // 7: keelson.peer.v1.Pulse.objection:type_name -> keelson.peer.v1.Objection
+	7,  // 8: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
+	6,  // 9: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
+	9,  // 10: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_keelson_peer_v1_voter_proto_init() }
@@ -1166,7 +1272,7 @@ func file_keelson_peer_v1_voter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_peer_v1_voter_proto_rawDesc), len(file_keelson_peer_v1_voter_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,8 @@ const (
 	Presence = 500 * ms
 	// QuorumCheck is how often a leader makes sure that a majority still answers.
 	QuorumCheck = 750 * ms
+	// MaxRoundTrip is the most that a measured round trip adds to any wait. An election and a save take five.
+	MaxRoundTrip = 1500 * ms
 	// DeadDisk is the age of a write at which its writer no longer counts toward a majority.
 	DeadDisk = 2 * time.Second
 )
@@ -52,9 +54,6 @@ const (
 	MaxBallot = 1200 * ms
 	// Handover is the longest that changes wait for a successor that does not take over.
 	Handover = 500 * ms
-	// A leader that gave up stands Rest later than the others. That shrinks to nothing in the time of Forgiven.
-	Rest     = 3 * time.Second
-	Forgiven = 20 * time.Second
 )
 
 // When a leader has no results. A disk write or a call to the bucket that takes as long as its Slow
@@ -62,15 +61,28 @@ const (
 const (
 	SlowDisk   = 220 * ms
 	SlowBucket = time.Second
+	// SlowCalls is the usual time of a call at which a leader looks for a writer with a quicker way to the bucket.
+	SlowCalls = 250 * ms
 	// SlowLinks is how long entries may be on their way before the followers time their own links.
 	SlowLinks = 500 * ms
 
 	Confirm       = 80 * ms
-	ConfirmBucket = 300 * ms
+	ConfirmBucket = 1200 * ms
 	ConfirmLinks  = 1500 * ms
+)
 
-	// PassOver is how long a writer that could not maintain is no relief for a leader that can.
-	PassOver = 10 * time.Minute
+// What a writer's failures as leader cost.
+const (
+	// A mild failing is borne for FirstCoolDown after one failure of any writer, and twice as long after each more.
+	FirstCoolDown = 2 * time.Second
+	MaxCoolDown   = 2 * time.Minute
+	// FirstBar is how long a writer that could not maintain is no relief for a leader that can.
+	FirstBar = 10 * time.Second
+	// A writer that has given way for a grave failing stands Rest later than the others. That shrinks to nothing in the time of Forgiven.
+	Rest = 3 * time.Second
+	// Its failures are cleared once it has led with results for Forgiven, or after Forgotten.
+	Forgiven  = 20 * time.Second
+	Forgotten = 10 * time.Minute
 )
 
 // Trust in disks.

@@ -104,6 +104,11 @@ func (e *Evidence) Acknowledged(id uint64) uint64 {
 	return e.round.marks[id]
 }
 
+// Voted reports whether a writer has voted for this candidate, held or not.
+func (e *Evidence) Voted(id uint64) bool {
+	return e.round.kind == raftpb.MsgVoteResp && e.round.marks[id] > 0
+}
+
 // Proven returns the last index that has its evidence.
 func (e *Evidence) Proven() uint64 { return e.round.proven }
 

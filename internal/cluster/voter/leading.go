@@ -29,39 +29,30 @@ type leading struct {
 	// enrolIndex is the same for readers and compactors.
 	enrolIndex uint64
 	nextEnrol  time.Duration
-
-	judge   lead.Judge
-	backlog lead.Backlog
-	// commit is the commit index at the last review.
-	commit uint64
-	// behind is set while maintenance fails, and slowLinks while entries are slow to arrive.
-	behind, slowLinks bool
-
-	handover     *handover
-	nextHandover time.Duration
 }
 
 func (c *Core) beginTerm() {
 	c.leading = &leading{term: c.term(), began: c.awake, clockedAt: c.awake, rosterIndex: c.last.Index}
-	c.leading.record = roster.Term{Leader: c.Self.Name, Reason: c.reason, ForHealth: forHealth(c.reason), Since: c.wall}
+	c.leading.record = roster.Term{Leader: c.Self.Name, Reason: c.reason, ForHealth: lead.ForHealth(c.reason), Since: c.wall}
 	if c.roster.Level >= level.Three {
 		c.leading.record.First = c.last.Index
 	}
 	c.changes.last = min(c.changes.last, c.last.Index)
 	c.evidence.Lead(c.term(), c.last.Index)
 	c.Logger.Info("leading", "term", c.term(), "reason", c.reason)
-	c.election.Heard(c.awake)
-	c.reason = reasonStepDown
+	c.Lead.Begin(c.awake, c.term())
+	c.reason = lead.ReasonStepDown
 }
 
 func (c *Core) endTerm() {
 	c.Logger.Info("no longer leading", "term", c.term())
 	c.leading, c.abandoned = nil, c.leading.term
+	c.Lead.End()
 }
 
 // govern does what only a leader does.
 func (c *Core) govern() {
-	if c.steerHandover(); c.quorums.Quorum(c.live) {
+	if c.quorums.Quorum(c.live) {
 		c.keepTime()
 		c.reconcile()
 		c.enrol()
@@ -74,7 +65,7 @@ func (c *Core) propose(entries ...*raftpb.Entry) bool {
 	if c.applied.Index < c.changes.last || c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.Self.ID, Entries: entries}) != nil {
 		return false
 	}
-	c.leading.backlog.Appended(payload(entries))
+	c.Lead.Appended(payload(entries))
 	if c.last.Index += uint64(len(entries)); entries[0].GetType() != raftpb.EntryNormal {
 		c.changes.last = c.last.Index
 	}

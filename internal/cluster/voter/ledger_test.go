@@ -118,7 +118,7 @@ func TestAHandoverInABareMajorityTakesOneTerm(t *testing.T) {
 				t.Fatalf("answer %v; term %d -> %d; the target leads: %v", r.Err, term, f[0].Status().Term, s.Leader() == f[0])
 			}
 		})
-		for _, slow := range []string{"successor", "followers"} {
+		for _, slow := range []string{"successor", "voter", "followers"} {
 			t.Run(fmt.Sprint("stalled disk/slow ", slow, "/", latency), func(t *testing.T) {
 				s, leader, f := start(t, writers(3))
 				all(s, func(n *sim.Node) { n.BucketLatency = latency })
@@ -133,8 +133,8 @@ func TestAHandoverInABareMajorityTakesOneTerm(t *testing.T) {
 					return false
 				})
 				s.Await("the handover", time.Second, func() bool { return successor != nil })
-				if slow == "successor" {
-					f = []*sim.Node{successor}
+				if slow != "followers" {
+					f = slices.DeleteFunc(f, func(n *sim.Node) bool { return (n == successor) != (slow == "successor") })
 				}
 				for _, stalled := range []bool{true, false} { // The votes take longer than the ballot.
 					for _, n := range f {

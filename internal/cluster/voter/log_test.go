@@ -72,7 +72,7 @@ func TestAnEntryThatIsBeingOverwrittenCommitsNoOtherInItsPlace(t *testing.T) {
 	s.Run(time.Second)
 
 	// 3. a is elected again. Its disk stalls, so it applies its old entries but not yet its new one.
-	phase = 3
+	phase, a.Sync = 3, ms/100 // Its own vote is on its disk before another's is cast.
 	link([]*sim.Node{a, b, c})
 	s.Await("a leads again", 5*time.Second, leads(a))
 	phase = 4

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -42,7 +43,7 @@ func (c *Core) reconcile() {
 // rosterIdle reports whether a change to the roster may start. None does during a handover, because
 // a target with an unapplied configuration change refuses to campaign.
 func (c *Core) rosterIdle() bool {
-	return c.applied.Index >= c.leading.rosterIndex && c.leading.handover == nil
+	return c.applied.Index >= c.leading.rosterIndex && !c.Lead.Urgent()
 }
 
 func (c *Core) nextStepFor(p *peer) *logpb.RosterCommand {
@@ -78,7 +79,7 @@ func (c *Core) nameTaken(p *peer) bool {
 }
 
 func (c *Core) caughtUp(p *peer) bool {
-	return p.pulse.GetApplied() >= c.roster.Reconfigured && time.Duration(p.pulse.GetStaleness()) < timers.Presence
+	return p.pulse.GetApplied() >= c.roster.Reconfigured && time.Duration(p.pulse.GetStaleness()) < timers.Presence+3*c.Lead.RoundTrip()
 }
 
 // vet returns the roster after cmd, unless cmd would be vetoed or would leave no live majority.
@@ -118,7 +119,7 @@ func (c *Core) serveRemove(r *requests.Request) bool {
 	case m.ID == c.Self.ID:
 		// A leader that is removed steps down with no successor, so the next leader removes it.
 		if _, err = c.vet(swap(0, m.ID)); err == nil {
-			return c.handOverFor(r, "", reasonRemoval)
+			return c.handOverFor(r, "", lead.ReasonRemoval)
 		}
 	case m.Votes():
 		err = c.changeRoster(swap(0, m.ID))

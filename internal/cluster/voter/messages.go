@@ -56,6 +56,9 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		c.receiveCandidacy(m)
 	case raftpb.MsgVoteResp:
+		if m.GetReject() {
+			c.opposed = max(c.opposed, m.GetTerm())
+		}
 		// This process may be a restored copy of the one that asked, with a shorter log. The vote was
 		// for the longer one. The first release does not say whom it answers.
 		if len(m.GetContext()) == 0 || bytes.Equal(m.GetContext(), bootBytes(c.Boot)) {
@@ -131,7 +134,7 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 			to.longAfter, to.longSent = after, c.awake
 		}
 	case raftpb.MsgTimeoutNow:
-		m.Context, m.Index = c.leading.handoverNote(), new(c.last.Index)
+		m.Context, m.Index = handoverNote(c.Lead.Reason()), new(c.last.Index)
 	case raftpb.MsgSnap:
 		// The message is only a hint. Raft repeats it each heartbeat until the peer has caught up,
 		// so losing it, or the peer, leaves nothing to clean up.

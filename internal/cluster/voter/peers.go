@@ -31,12 +31,8 @@ type peer struct {
 	// abandoned is the last term that it has stopped leading.
 	abandoned uint64
 
-	// passOverUntil is in the future if its maintenance was behind when it was last heard leading.
-	passOverUntil time.Duration
-	// answered is the last of its passes that this node, as leader, has tried to match. outdidUntil is
-	// in the future if it has just failed to.
-	answered    lead.Pass
-	outdidUntil time.Duration
+	// pulsed is when that pulse arrived, and away is the round trip that it showed.
+	pulsed, away time.Duration
 	// arrivingUntil is in the future while the bytes of a long message from it arrive.
 	arrivingUntil time.Duration
 	// loadingUntil is in the future while this node, as its leader, tells it to fetch a snapshot.
@@ -159,7 +155,7 @@ func (c *Core) admit(from Sender) *peer {
 		c.peers.pulseSoon()
 	}
 	if p.givenUp {
-		c.election.Survived(c.awake, c.awake-p.heard)
+		c.Lead.Survived(c.awake, c.awake-p.heard)
 	}
 	p.Address, p.connected, p.heard, p.givenUp = from.Address, true, c.awake, false
 	return p
@@ -200,7 +196,7 @@ func (c *Core) Disconnected(from Sender) {
 	if p := c.peers.byID[from.ID]; p != nil && p.boot == from.Boot {
 		p.connected = false
 		if c.raft.BasicStatus().Lead == p.ID {
-			c.forgetLeader(reasonCrash)
+			c.forgetLeader(lead.ReasonCrash)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
@@ -27,8 +29,8 @@ func (c *Core) sendPulses() {
 	}
 }
 
-func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
-	doubts := c.meter.Doubts()
+// pulse returns what this node tells every peer.
+func (c *Core) pulse() *peerpb.Pulse {
 	pulse := &peerpb.Pulse{
 		Term:        c.disk.term,
 		Abandoned:   c.abandoned,
@@ -46,25 +48,11 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 		VotersPending: c.applied.Index < min(c.changes.last, c.hard.GetCommit()),
 		Trusted:       c.restart.Vouches(c.disk.term),
 
-		Health:        peerpb.NewHealth(c.meter.Peak()),
-		Eligible:      c.eligible(),
-		Leaving:       c.leaving,
-		Outnumbered:   !c.enough(c.live),
-		DiskInDoubt:   doubts.Disk,
-		BucketInDoubt: doubts.Bucket,
-		Writing:       c.disk.writing(),
-		Stalled:       c.disk.dead(c.awake),
-		Crossing:      int64(c.crossing),
-		Maintains:     c.pass != lead.Pass{},
-		PassedWork:    c.pass.Work,
-		PassedIn:      int64(c.pass.Took),
-
-		YourPadding: to.padding,
-		YourBoot:    to.boot,
-		Receiving:   to.arriving(),
-		Objection:   c.objectionTo(to),
-		Sent:        int64(c.awake),
-		Echo:        to.pulse.GetSent(),
+		Eligible:    c.eligible(),
+		Leaving:     c.leaving,
+		Outnumbered: !c.enough(c.live),
+		Writing:     c.disk.writing(),
+		Stalled:     c.disk.dead(c.awake),
 	}
 	if saved := c.saved(); saved != c.applied {
 		pulse.Saved = peerpb.NewPosition(saved)
@@ -72,6 +60,14 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 	if c.disk.term == c.term() { // Otherwise the leader would be named beside an earlier term.
 		pulse.Leader = c.lead
 	}
+	c.Lead.Report(pulse)
+	return pulse
+}
+
+func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
+	pulse := c.pulse()
+	pulse.YourBoot, pulse.YourPadding, pulse.Receiving, pulse.Objection = to.boot, to.padding, to.arriving(), c.objectionTo(to)
+	pulse.Sent, pulse.Echo, pulse.Held = int64(c.awake), to.pulse.GetSent(), int64(c.awake-to.pulsed)
 	if c.leading != nil {
 		// Beyond the applied index, the durable log may still hold an entry that is being overwritten.
 		// The term is then left out, and the peer checks only that its log is long enough.
@@ -81,8 +77,7 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 		}
 		others := func(id uint64) bool { return id != to.ID && c.live(id) }
 		pulse.Replaceable, pulse.LeavesBare = c.rosterIdle() && c.enough(others), !c.quorums.Strong(others)
-		pulse.LinksInDoubt = c.leading.slowLinks
-		pulse.YourMatch, pulse.Behind = peerpb.NewPosition(match), c.leading.behind
+		pulse.YourMatch = peerpb.NewPosition(match)
 	}
 	return pulse
 }
@@ -99,18 +94,12 @@ func (c *Core) receivePulse(from *peer, pulse *peerpb.Pulse) {
 		return
 	}
 	from.pulse, from.abandoned = pulse, max(from.abandoned, pulse.GetAbandoned())
-	if pulse.GetBehind() {
-		from.passOverUntil = c.awake + timers.PassOver
-	} else if pulse.GetLeader() == from.ID {
-		from.passOverUntil = 0
+	if from.pulsed = c.awake; from.answer(c.Boot).GetEcho() != 0 { // Each of the two clocks moves in ticks.
+		from.away = max(0, c.awake-time.Duration(pulse.GetEcho()+pulse.GetHeld())-2*timers.Tick)
 	}
-	if status := c.raft.BasicStatus(); status.Lead == from.ID {
-		if pulse.GetLeader() == raft.None && pulse.GetTerm() > status.GetTerm() || from.abandoned >= status.GetTerm() {
-			c.forgetLeader(reasonStepDown)
-		}
-		if !pulse.GetBehind() {
-			c.pass = lead.Pass{}
-		}
+	if status := c.raft.BasicStatus(); status.Lead == from.ID &&
+		(pulse.GetLeader() == raft.None && pulse.GetTerm() > status.GetTerm() || from.abandoned >= status.GetTerm()) {
+		c.forgetLeader(lead.ReasonStepDown)
 	}
 	c.compareHistory(from)
 	c.hear(from)

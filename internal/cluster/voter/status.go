@@ -15,7 +15,7 @@ func (c *Core) Status() roster.Status {
 		Self: c.Self, Term: c.term(), Leading: c.leading != nil, Waiting: c.waiting(),
 		Tolerance: c.quorums.Spare(c.live), Fleet: c.fleet.reports,
 		Near: map[uint64]roster.Report{c.Self.ID: {
-			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.meter.Peak(), Build: c.Build, Settings: c.Settings,
+			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.Lead.Peak(), Build: c.Build, Settings: c.Settings,
 		}},
 	}
 	if self, ok := c.roster.Member(c.Self.ID); ok {
@@ -40,7 +40,7 @@ func (c *Core) Status() roster.Status {
 func (c *Core) waiting() string {
 	self, member := c.roster.Member(c.Self.ID)
 	switch {
-	case !c.restart.Cleared() && (c.awake < timers.SilentBucket || c.meter.Doubts().Bucket):
+	case !c.restart.Cleared() && (c.awake < timers.SilentBucket || c.Lead.BucketInDoubt()):
 		return "too few writers have answered, and the bucket has not yet vouched for this disk"
 	case !c.restart.Cleared():
 		return "too few of the voters have answered. If every writer is up and connected, their disks are older than " +

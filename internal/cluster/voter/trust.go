@@ -14,7 +14,7 @@ func (c *Core) situation() trust.Situation {
 }
 
 // hasBucket reports whether this node can count on the ledger.
-func (c *Core) hasBucket() bool { return !c.meter.BucketFails() && !c.evidence.Failing() }
+func (c *Core) hasBucket() bool { return !c.Lead.BucketFails() && !c.evidence.Failing() }
 
 // enough reports whether the voters for which in holds could save a change with this node as leader.
 func (c *Core) enough(in func(id uint64) bool) bool {
@@ -41,6 +41,9 @@ func (c *Core) LedgerWritten(stands trust.Stored, err error) {
 	}
 	c.evidence.Wrote(c.awake, stands, err)
 }
+
+// LedgerRead takes the ledger as it was read at any time.
+func (c *Core) LedgerRead(stands trust.Stored) { c.evidence.Saw(stands) }
 
 // RecordsRead takes each attempt to read the ledger and the witnesses, up to the first that succeeds.
 func (c *Core) RecordsRead(records trust.Records, err error) {
@@ -103,7 +106,7 @@ func (c *Core) checkAcknowledged(from *peer) {
 func (c *Core) lostEntry(leader *peer, term, index uint64) {
 	switch spared := leader.pulse.GetReplaceable(); {
 	case term < c.raft.BasicStatus().GetTerm():
-	case spared && (!leader.pulse.GetLeavesBare() || !c.meter.Doubts().Bucket):
+	case spared && (!leader.pulse.GetLeavesBare() || !c.Lead.BucketInDoubt()):
 		c.stop(fmt.Errorf("%w: %s saw it acknowledge entry %d, which it lacks", ErrStartOver, leader.Name, index))
 	case spared && c.awake < timers.LastAnswer: // The leader may not know yet that the bucket is down. The first call tells.
 	default:

@@ -54,7 +54,7 @@ var basicPlants = []plant{
 		{"cluster/voter/time.go", "Wall: c.majorityClock(), Bucket: c.bucketClock,", "Wall: c.wall, Bucket: c.wall,"},
 	}},
 	{"a follower that never gives up on its leader", Lead, nil, []edit{
-		{"cluster/voter/election.go", "c.election.Gone(c.awake, allStarved)", "allStarved == nil"},
+		{"cluster/lead/policy.go", "case p.Gone(", "case false && p.Gone("},
 	}},
 	{"a staleness that misses a suspension", Reads, nil, []edit{
 		{"state/replica/freshness.go", "max(to.Sub(from), to.Round(0).Sub(from.Round(0)))", "to.Sub(from)"},
@@ -104,10 +104,10 @@ var releasedBugs = []plant{
 		{"cluster/lead/health.go", "Disk: max(disk, m.diskWait)", "Disk: min(max(disk, m.diskWait), maxPeak)"},
 	}},
 	{"a leader whose disk hangs leads on", Lead, []string{"AHungLeaderWithOneBadLinkGivesWay"}, []edit{
-		{"cluster/voter/handover.go", "why == nil ||", `why == nil || why.Name == "disk" || c.disk.dead(c.awake) ||`},
+		{"cluster/lead/office.go", "case why != nil:", `case why != nil && why.name != "disk" && t.results.Disk < 9:`},
 	}},
 	{"a leader that cannot commit leads on", Lead, []string{"ALeaderThatCannotCommitGivesWay"}, []edit{
-		{"cluster/lead/judge.go", "r.Stuck || r.BatchWait >= timers.SlowLinks && quicker(r, c)", "false"},
+		{"cluster/lead/failings.go", "r.stuck || r.batchWait >= timers.SlowLinks", "false"},
 	}},
 	{"a writer that cannot win bars every election", Lead, []string{"AWriterThatHearsAMajorityAndCannotWinBarsNoElection"}, []edit{
 		{"cluster/trust/restart.go", "s.Now-r.clearedAt < timers.Caution", "true"},
@@ -119,7 +119,7 @@ var releasedBugs = []plant{
 		{"node/records.go", "result, err := w.runErrand(ctx,", "brief, cancel := w.cfg.Runtime.WithTimeout(ctx, timers.Witness)\ndefer cancel()\nresult, err := w.runErrand(brief,"},
 	}},
 	{"a leader that lands no maintenance leads on", Lead, nil, []edit{
-		{"cluster/lead/judge.go", "r.Behind && c.Maintains", "false"},
+		{"cluster/lead/failings.go", "return c.outdid", "return false"},
 	}},
 	{"a leader whose probe has not passed looks healthy", Lead, nil, []edit{
 		{"maintenance/takeover.go", "awaitProbe(ctx, l.progress)", "awaitProbe(ctx, newProgress(l.Runtime))"},
@@ -134,16 +134,18 @@ var releasedBugs = []plant{
 		{"cluster/voter/messages.go", "payload(m.GetEntries()) >= longMessage", "false"},
 	}},
 	{"a large change topples its leader", Lead, []string{"ALargeChangeOnNarrowLinksIsAnsweredAndCostsNoTerm"}, []edit{
-		{"cluster/voter/handover.go", "p.pulse.GetReceiving() || ", ""},
+		{"cluster/voter/lead.go", "p.pulse.GetReceiving() || ", ""},
 	}},
 	{"a large change is given up on its way", Lead, []string{"ALargeChangeOnNarrowLinksIsAnsweredAndCostsNoTerm"}, []edit{
 		{"cluster/voter/requests.go", "patience = timers.LongAnswer", ""},
 	}},
 	{"one lucky call to the bucket moves the lead", Lead, []string{"ABucketThatThrottlesEveryoneMovesNoLead"}, []edit{
-		{"cluster/lead/health.go", "	peak.Disk = max(", "peak.Bucket = m.Present.Bucket\npeak.Disk = max("},
+		{"cluster/lead/failings.go", "*ahead = max(0, *ahead-elapsed/leak)", "_ = ahead"},
+		{"cluster/lead/failings.go", "*ahead > f.confirm+2*c.trip()", "*ahead > min(f.confirm, 300*time.Millisecond)"},
+		{"cluster/lead/failings.go", "r.Bucket >= 2*min(1, c.health.Bucket)", "r.Bucket >= 1"},
 	}},
 	{"slow disks shed ingest", Lead, []string{"SlowDisksOnEveryWriterShedNothing"}, []edit{
-		{"cluster/voter/health.go", "c.meter.Present.CPU >= shedCPU", "max(c.meter.Present.CPU, c.meter.Present.Disk) >= shedCPU"},
+		{"cluster/voter/core.go", "c.Lead.Present.CPU >= shedCPU", "max(c.Lead.Present.CPU, c.Lead.Present.Disk) >= shedCPU"},
 	}},
 	{"a follower's restart costs a term", Lead, []string{"RestartingAFollowerCostsNoTerm"}, []edit{
 		{"cluster/trust/restart.go", "term = max(term, a.Term)\n		}", "term = max(term, a.Term)\n}\nif len(r.answers) < len(voters.New)-1 { term++ }"},
@@ -199,7 +201,14 @@ var missingRules = []plant{
 		{"cluster/voter/trust.go", "spared := leader.pulse.GetReplaceable();", "spared := true;"},
 	}},
 	{"a loss that the bucket shows halts nothing", Disks, []string{"ALossBeyondThePromiseHaltsTheCluster"}, []edit{
-		{"cluster/voter/trust.go", "	c.Submit(&peerpb.Op{Command: command}, func(model.Position, error) {})", "_ = peerpb.Op{Command: command}"},
+		{"cluster/voter/history.go", "	c.Submit(&peerpb.Op{Command: command}, func(model.Position, error) {})", "_ = peerpb.Op{Command: command}"},
+	}},
+	{"writers that nobody vouches for win a term again", Saved, []string{"AReaderDoesNotJoinTwoHistoriesOfOneTerm"}, []edit{
+		{"cluster/trust/restart.go", "minLeap + boot%leapRange", "0"},
+	}},
+	{"the newest witness speaks for all", Disks, []string{"OneNewWitnessDoesNotHideWhatTheOthersShow"}, []edit{
+		{"cluster/trust/restart.go", "r.Each...)", "r.Each[:0]...)"},
+		{"cluster/trust/history.go", "term.First != 0", "false"},
 	}},
 	{"no barrier behind a change of voters", Lead, []string{"TheLongestLogKnowsOfASettlement"}, []edit{
 		{"cluster/voter/leading.go", "c.applied.Index < c.changes.last || ", ""},

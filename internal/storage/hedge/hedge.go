@@ -23,6 +23,7 @@ type Store struct {
 	bucket.Store
 	runtime machine.Runtime
 	tries   int
+	steady  time.Duration
 	// Each kind of call takes a time of its own.
 	reads, writes, listings *gauge
 }
@@ -38,6 +39,13 @@ func New(runtime machine.Runtime, store bucket.Store) Store {
 // Trying returns the same Store, but one that makes a call that fails so many times.
 func (s Store) Trying(times int) Store {
 	s.tries = times
+	return s
+}
+
+// Steady returns the same Store, but one whose copies of a request come at least this often, unless the
+// store is known to be slower or silent.
+func (s Store) Steady(interval time.Duration) Store {
+	s.steady = interval
 	return s
 }
 
@@ -70,6 +78,9 @@ func call[T any](ctx context.Context, s Store, g *gauge, request func(context.Co
 	limited, cancel := s.runtime.WithTimeout(ctx, limit)
 	defer cancel()
 	hedging := machine.Hedging{Delay: delay, MaxDelay: timers.MaxHedge, Tries: s.tries, Settles: settles}
+	if s.steady > 0 && g.expired.Load() == 0 {
+		hedging.MaxDelay = max(delay, s.steady)
+	}
 	result, err := machine.Hedge(limited, s.runtime, hedging, func(ctx context.Context, _ int) (T, error) {
 		began := s.runtime.Now()
 		result, err := request(ctx)

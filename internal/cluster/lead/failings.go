@@ -1,0 +1,191 @@
+package lead
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+)
+
+// results is how a leader fares.
+type results struct {
+	roster.Health
+	// usualCall is how long its calls to the bucket take, and noBucket is set while they do not get through.
+	usualCall time.Duration
+	noBucket  bool
+	// A batch of batchBytes has been on its way to a majority for batchWait.
+	batchWait  time.Duration
+	batchBytes uint64
+	// stuck is set if nothing has committed since the last look, and too few voters are at work on it.
+	// unheard is set if, besides, a majority is there, and gets no entries.
+	stuck, unheard bool
+	// behind is set while maintenance that is due fails.
+	behind bool
+}
+
+// harm is how much a leader fails to deliver.
+type harm uint32
+
+const (
+	slowService harm = iota
+	noMaintenance
+	noSaves
+)
+
+// failing is something that a leader can fail at.
+type failing struct {
+	name string
+	harm harm
+	// leaderOnly is set if no follower's measures would show it.
+	leaderOnly bool
+	// mild is set if it leaves the leader some results, and leading may itself bring it on. It could follow
+	// the lead from writer to writer, so it waits out a cool-down.
+	mild bool
+
+	fails func(results) bool
+	// A candidate must be seen to do better for confirm, while the leader fails without a break.
+	better  func(results, candidate) bool
+	confirm time.Duration
+}
+
+// failings has the gravest first.
+var failings = [...]failing{
+	{
+		name: "links", harm: noSaves, leaderOnly: true, confirm: timers.ConfirmLinks,
+		fails:  func(r results) bool { return r.stuck || r.batchWait >= timers.SlowLinks },
+		better: func(r results, c candidate) bool { return r.stuck && (c.ID != 0 || r.unheard) || quicker(r, c) },
+	},
+	{
+		name: "disk", confirm: timers.Confirm, fails: disk.sickens,
+		better: func(r results, c candidate) bool { return !c.GetDiskInDoubt() && disk.relieved(r, c) },
+	},
+	// While the leader is in doubt, all call the bucket at one pace. If it throttles them alike, it is most
+	// unlikely that one gets through a dozen times while another does not get through once. Calls that hang are
+	// fewer, so a candidate that has lately had trouble of its own starts to gain later.
+	{
+		name: "bucket", harm: noMaintenance, confirm: timers.ConfirmBucket,
+		fails: func(r results) bool { return r.noBucket },
+		better: func(r results, c candidate) bool {
+			return !c.GetBucketInDoubt() && r.Bucket >= 2*min(1, c.health.Bucket) && !c.worse(r, r.Bucket)
+		},
+	},
+	{
+		name: "maintenance", harm: noMaintenance, leaderOnly: true, confirm: timers.Tick,
+		fails:  func(r results) bool { return r.behind },
+		better: func(_ results, c candidate) bool { return c.outdid },
+	},
+	{
+		name: "bucket", mild: true, confirm: timers.ConfirmBucket,
+		fails: func(r results) bool { return r.usualCall >= timers.SlowCalls },
+		better: func(r results, c candidate) bool {
+			return bucket.margin*c.health.Bucket <= ratio(r.usualCall, timers.SlowBucket) && !c.GetBucketInDoubt() && !c.worse(r, 1)
+		},
+	},
+	{name: "cpu", mild: true, confirm: timers.Confirm, fails: cpu.sickens, better: cpu.relieved},
+	{name: "load", mild: true, confirm: timers.Confirm, fails: load.sickens, better: load.relieved},
+}
+
+// hidden returns the harm of a failing that the writer's measures will not show once it follows.
+func (f *failing) hidden(r results) harm {
+	if !f.leaderOnly || r.noBucket && !r.unheard && r.batchWait < timers.SlowLinks { // The bucket explains it.
+		return slowService
+	}
+	return f.harm
+}
+
+// strain is one part of a writer's health, and how many times better a successor must be at it.
+type strain struct {
+	of     func(roster.Health) float64
+	margin float64
+}
+
+// Two like disks or buckets easily differ threefold over one request, so those need the wider margin.
+var (
+	disk   = strain{func(h roster.Health) float64 { return h.Disk }, 4}
+	bucket = strain{func(h roster.Health) float64 { return h.Bucket }, 4}
+	cpu    = strain{func(h roster.Health) float64 { return h.CPU }, 2}
+	load   = strain{func(h roster.Health) float64 { return h.Load }, 2}
+)
+
+func (s strain) sickens(r results) bool { return s.of(r.Health) >= 1 }
+
+func (s strain) relieved(r results, c candidate) bool {
+	return s.of(r.Health) >= s.margin*s.of(c.health) && !c.worse(r, s.of(r.Health))
+}
+
+// worse reports whether a candidate would bring a strain of its own that is at least as great as the
+// one that it relieves, and would hand the lead back for it.
+func (c candidate) worse(r results, than float64) bool {
+	return slices.ContainsFunc([]strain{disk, bucket, cpu, load}, func(s strain) bool {
+		return s.of(c.health) >= max(1, than, s.margin*s.of(r.Health))
+	})
+}
+
+// rival is how one follower compares with its leader.
+type rival struct {
+	// ahead holds, for each failing, how long it has been seen to do better.
+	ahead [len(failings)]time.Duration
+	// answered is the last of its passes that the leader has tried to match. outdidUntil is in the future
+	// if the leader has just failed to.
+	answered    Pass
+	outdidUntil time.Duration
+}
+
+// leak is how many times more slowly a rival loses its advantage than it gains it. So one that is
+// imperfect too still wins, and scattered luck adds up to nothing.
+const leak = 8
+
+func (t *office) rival(id uint64) *rival {
+	if t.rivals[id] == nil {
+		t.rivals[id] = new(rival)
+	}
+	return t.rivals[id]
+}
+
+// judge applies the one rule: the lead moves when the leader fails at something and, for as long as that
+// takes to confirm, another writer is seen to do better. So a fault that all share moves nothing. The wait
+// covers the time in which a fault that struck all at once has yet to show in the others' pulses.
+//
+// It returns the successor, whose ID is zero to leave that to an election, and why, or nil.
+func (t *office) judge(o *Observation, elapsed time.Duration, ranked []candidate, coolingDown bool) (to candidate, why *failing) {
+	r := t.results
+	for i := range failings {
+		f, candidates := &failings[i], ranked
+		if !f.fails(r) {
+			for _, rival := range t.rivals {
+				rival.ahead[i] = 0
+			}
+			continue
+		}
+		harm := f.harm
+		if t.failed = o.Now; r.Disk >= ratio(timers.DeadDisk, timers.SlowDisk) {
+			harm = noSaves
+		}
+		if f.harm == noSaves {
+			candidates = append(slices.Clip(ranked), anElection(o))
+		}
+		for _, c := range candidates {
+			ahead := &t.rival(c.ID).ahead[i]
+			if c.outdid = o.Now < t.rival(c.ID).outdidUntil; c.barred > harm || !f.better(r, c) {
+				*ahead = max(0, *ahead-elapsed/leak)
+			} else if *ahead += elapsed; *ahead > f.confirm+2*c.trip() && why == nil && (!f.mild || !coolingDown) {
+				to, why = c, f
+			}
+		}
+	}
+	return to, why
+}
+
+// anElection is the last candidate of a leader that saves nothing. Its followers may be too far behind to
+// lead, and still bar the election of a writer that it cannot hear. It is as quick as the best of them.
+func anElection(o *Observation) candidate {
+	best := &peerpb.Pulse{RoundTrip: o.Self.GetRoundTrip()}
+	for _, w := range o.Peers {
+		if w.Live && w.GetLeader() == o.Self.ID && w.GetCrossing() > 0 && (best.GetCrossing() == 0 || w.GetCrossing() < best.GetCrossing()) {
+			best = w.Pulse
+		}
+	}
+	return candidate{Writer: Writer{Pulse: best}}
+}

@@ -1,0 +1,66 @@
+package lead
+
+import (
+	"math"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+)
+
+// barGrowth is how many times longer a bar lasts for each repeat, and for the greater harm.
+const barGrowth = 6
+
+// memory is the one record of failure: how often this writer has lately given way for lack of results.
+// The others read it in its pulse. It grows with each repeat, and is cleared by leading with results for
+// timers.Forgiven, by a restart, or after timers.Forgotten.
+//
+// What a writer's measures show, such as a lost bucket, bars it from nothing once they show that it has ended.
+type memory struct {
+	count int
+	at    time.Duration
+	// hidden is the harm of the last failure, if only leading showed that.
+	hidden harm
+	mild   bool
+}
+
+func (m *memory) note(now time.Duration, hidden harm, mild bool) {
+	*m = memory{m.failures(now) + 1, now, hidden, mild}
+}
+
+func (m *memory) failures(now time.Duration) int {
+	if now-m.at >= timers.Forgotten {
+		return 0
+	}
+	return m.count
+}
+
+// bar returns the least harm of which this writer may relieve a leader. Otherwise one with a quick disk
+// whose entries do not get out would be given the lead again and again.
+func (m *memory) bar(now time.Duration) harm {
+	if ratio(now-m.at, timers.FirstBar) >= math.Pow(barGrowth, float64(m.failures(now)+int(m.hidden)-2)) {
+		return slowService
+	}
+	return m.hidden
+}
+
+// rest returns how much later than the others a writer that has failed stands. Its log is likely the longest, so it
+// would win again if it did not wait. It stands in the end, since it may hold the only log that can win.
+// The rest shrinks, so that of two such writers the one that failed last stands last.
+func (m *memory) rest(now time.Duration) time.Duration {
+	if m.count == 0 || m.mild {
+		return 0
+	}
+	return time.Duration(float64(timers.Rest) * max(0, 1-ratio(now-m.at, timers.Forgiven)))
+}
+
+// coolDown is how long a leader bears a mild failing. It doubles with each failure that any writer remembers.
+func coolDown(o *Observation) time.Duration {
+	failures := o.Self.GetFailures()
+	for _, w := range o.Peers {
+		failures += w.GetFailures()
+	}
+	if failures == 0 {
+		return 0
+	}
+	return min(timers.FirstCoolDown<<min(failures-1, 16), timers.MaxCoolDown)
+}

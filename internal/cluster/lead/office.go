@@ -1,0 +1,134 @@
+package lead
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+)
+
+// Why a term began, for the record.
+const (
+	ReasonStart = "start"
+	// The leader was gone.
+	ReasonCrash    = "crash"
+	ReasonSilence  = "silence"
+	ReasonStepDown = "step-down"
+	// It had no results; the name of a failing follows.
+	reasonSick = "sick: "
+	// It was asked to go.
+	ReasonTransfer = "transfer"
+	ReasonShutdown = "shutdown"
+	ReasonRemoval  = "removal"
+)
+
+// ForHealth reports whether a term began because the last leader had no results.
+func ForHealth(reason string) bool { return strings.HasPrefix(reason, reasonSick) }
+
+// office is what a leader keeps for one term.
+type office struct {
+	// began is when the term did, and failed is when the leader last failed at anything.
+	began, failed time.Duration
+	term, commit  uint64
+	behind        bool
+	backlog       backlog
+	results       results
+	// rivals holds how each follower compares. Zero stands for an election.
+	rivals map[uint64]*rival
+
+	handover *handover
+	// No change is taken during a handover, and Raft's check for a majority starts again. So one that
+	// has been called off leaves a gap, until resumed.
+	resumed time.Duration
+}
+
+// handover is a transfer of the lead in progress.
+type handover struct {
+	Action
+	deadline time.Duration
+	// final is set if the leader steps down even if the successor does not take over.
+	final bool
+}
+
+// Begin reports that this writer has won a term.
+func (p *Policy) Begin(now time.Duration, term uint64) {
+	p.office = &office{term: term, began: now, failed: now, rivals: map[uint64]*rival{}}
+	p.Heard(now)
+}
+
+// End reports that it no longer leads.
+func (p *Policy) End() { p.office = nil }
+
+// Appended counts the bytes of a leader's new entries.
+func (p *Policy) Appended(bytes uint64) { p.office.backlog.behind += bytes }
+
+// Reason returns why this writer is handing over, or nothing.
+func (p *Policy) Reason() string {
+	if !p.Urgent() {
+		return ""
+	}
+	return p.office.handover.Reason
+}
+
+// MayHandOver reports whether a leader may begin a handover that it has been asked for.
+func (p *Policy) MayHandOver(now time.Duration) bool { return !p.Urgent() && now >= p.office.resumed }
+
+// HandOver begins a handover to the best candidate of those that are wanted. It does nothing if there is none.
+func (p *Policy) HandOver(o *Observation, wanted func(id uint64) bool, reason string) []Action {
+	ranked := p.rank(o)
+	if i := slices.IndexFunc(ranked, func(c candidate) bool { return wanted(c.ID) }); i >= 0 {
+		return p.begin(o, ranked[i], reason, false)
+	}
+	return nil
+}
+
+func (p *Policy) begin(o *Observation, to candidate, reason string, final bool) []Action {
+	h := &handover{Action{Verb: Announce, To: to.ID, Reason: reason}, o.Now + timers.Handover + 2*to.trip(), final}
+	p.office.handover = h
+	announced := []Action{h.Action}
+	return append(announced, p.steer(o)...)
+}
+
+func (p *Policy) steer(o *Observation) []Action {
+	switch t, h := p.office, p.office.handover; {
+	case o.Now > h.deadline && h.final:
+		h.Verb = StepDown
+	case o.Now > h.deadline:
+		t.handover, t.resumed = nil, o.Now+timers.QuorumCheck+2*p.trip+timers.Tick
+		return []Action{{Verb: CallOff, To: h.To}}
+	case h.Verb == Announce && o.writer(h.To).GetApplied() >= o.Reconfigured:
+		h.Verb = Transfer
+	default:
+		return nil
+	}
+	return []Action{p.office.handover.Action}
+}
+
+func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
+	t := p.office
+	t.results = results{Health: p.Present, usualCall: p.usualCall, noBucket: p.BucketInDoubt(), behind: t.behind}
+	t.results.stuck, t.commit = t.commit == o.Commit && !o.Working, o.Commit
+	t.results.unheard = t.results.stuck && o.Unheard
+	t.results.batchWait, t.results.batchBytes = t.backlog.review(o)
+
+	ranked := p.rank(o)
+	p.challenge(ranked)
+	to, why := t.judge(o, elapsed, ranked, o.Now < max(t.began, p.memory.at)+coolDown(o))
+	if o.Now-t.failed >= timers.Forgiven {
+		p.memory = memory{}
+	}
+	switch {
+	case t.handover != nil:
+		return p.steer(o)
+	case why != nil:
+		p.memory.note(o.Now, why.hidden(t.results), why.mild)
+		if to.ID == 0 {
+			return []Action{{Verb: StepDown, Reason: reasonSick + why.name}}
+		}
+		return p.begin(o, to, reasonSick+why.name, !why.mild)
+	case o.Self.GetLeaving() && p.MayHandOver(o.Now): // With nobody to take over, it leads to the end.
+		return p.HandOver(o, func(uint64) bool { return true }, ReasonShutdown)
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+// Package lead decides who should lead. It knows nothing of Raft, does no I/O and reads no clock.
+//
+// Every writer measures the same things in the same way (Meter), and tells the others in its pulse. A
+// Policy takes those pulses and returns actions. A term ends for one of three reasons:
+//
+//   - Gone: the followers no longer hear the leader (election.go).
+//   - No results: the leader fails at something, and another writer is seen to do better (failings.go).
+//   - Asked: by an operator, or because the process is stopping.
+//
+// Whatever the reason, one ranking names the successor (rank.go), and one record holds what a writer has
+// failed at (memory.go). Each wait for a peer grows with the round trip that is measured.
+package lead
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+)
+
+// Writer is a voter, by its last pulse.
+type Writer struct {
+	ID uint64
+	*peerpb.Pulse
+	// Present is set while it is heard, and Live if it could also acknowledge an entry.
+	Present, Live bool
+	// Current is set if it has applied nearly all that is saved.
+	Current bool
+	// Led is the last term that it has stopped leading.
+	Led uint64
+	// Away is the round trip to it.
+	Away time.Duration
+}
+
+// Observation is what a writer sees at one moment.
+type Observation struct {
+	Now          time.Duration
+	Term, Leader uint64
+	Voters       roster.Voters
+	Self         Writer
+	Peers        []Writer
+	// Waiting is set while it must not stand: its last votes may yet win, or its log may not.
+	Waiting bool
+
+	// The rest is for a leader. A successor would not campaign before it has applied the entry at Reconfigured.
+	Commit, Reconfigured uint64
+	// Working is set if enough voters are at work on the next commit. Unheard is set if a majority is
+	// there that could be, and is not.
+	Working, Unheard bool
+}
+
+// writer returns the zero Writer for one that has never been heard.
+func (o *Observation) writer(id uint64) Writer {
+	if i := slices.IndexFunc(o.Peers, func(w Writer) bool { return w.ID == id }); i >= 0 {
+		return o.Peers[i]
+	}
+	return Writer{}
+}
+
+// quorum reports whether this writer and the peers for which in holds are a majority.
+func (o *Observation) quorum(in func(Writer) bool) bool {
+	return o.Voters.Quorum(func(id uint64) bool { return id == o.Self.ID || in(o.writer(id)) })
+}
+
+// roundTrip is the time in which a majority answers, or with none present, all who are.
+func (o *Observation) roundTrip() (trip time.Duration) {
+	for _, far := range slices.SortedFunc(slices.Values(o.Peers), func(a, b Writer) int { return cmp.Compare(a.Away, b.Away) }) {
+		if far.Present && !o.quorum(func(w Writer) bool { return w.Present && w.Away <= trip }) {
+			trip = far.Away
+		}
+	}
+	return min(trip, timers.MaxRoundTrip)
+}
+
+// Verb is something for a writer to do.
+type Verb int
+
+// The verbs.
+const (
+	// GiveUp forgets the leader, and Stand asks for votes.
+	GiveUp Verb = iota
+	Stand
+	// Pad sends Bytes of padding to each peer but the leader.
+	Pad
+	// Announce begins a handover, Transfer calls its successor to campaign, and CallOff ends it.
+	Announce
+	Transfer
+	CallOff
+	// StepDown ends the term, and leaves the next to an election.
+	StepDown
+)
+
+// Action is a decision. To and Reason belong to a handover.
+type Action struct {
+	Verb   Verb
+	To     uint64
+	Reason string
+	Bytes  int
+}
+
+// Policy is one writer's part in deciding who leads. The zero value is ready for use.
+type Policy struct {
+	Meter
+	Election
+	memory  memory
+	padding padding
+	// office is nil unless this writer leads.
+	office *office
+
+	// These are as of the last observation.
+	now, trip time.Duration
+	term      uint64
+	// doubted is since when the leader, which may be this writer, has not got through to the bucket, or zero.
+	doubted time.Duration
+	chores  Chores
+	// pass is this follower's last, while its leader is behind.
+	pass Pass
+}
+
+// Decide must be called at each tick, and after each event while Urgent holds.
+func (p *Policy) Decide(o *Observation) []Action {
+	elapsed, leader := o.Now-p.now, o.writer(o.Leader)
+	if o.Term != p.term || !leader.GetBehind() {
+		p.pass = Pass{}
+	}
+	p.now, p.trip, p.term = o.Now, o.roundTrip(), o.Term
+	if p.office != nil {
+		leader = o.Self
+	}
+	p.planChores(leader)
+	switch {
+	case p.office != nil:
+		return p.lead(o, elapsed)
+	case o.Leader == 0:
+		return p.seekLead(o)
+	case p.Gone(o.Now, p.trip, func() bool { return allStarved(p.rank(o)) }):
+		return []Action{{Verb: GiveUp}}
+	}
+	return p.padding.next(o, p.trip, leader.GetLinksInDoubt())
+}
+
+// Urgent reports whether a handover waits for its successor.
+func (p *Policy) Urgent() bool { return p.office != nil && p.office.handover != nil }
+
+// RoundTrip returns the time in which a majority answers.
+func (p *Policy) RoundTrip() time.Duration { return p.trip }
+
+// Report adds to a pulse what the other writers' policies need to know.
+func (p *Policy) Report(pulse *peerpb.Pulse) {
+	pulse.Health, pulse.DiskInDoubt, pulse.BucketInDoubt = peerpb.NewHealth(p.Peak()), !p.wrote, p.BucketInDoubt()
+	pulse.RoundTrip, pulse.Crossing = int64(p.trip), int64(p.padding.crossing)
+	pulse.Failures, pulse.Barred = uint32(p.memory.failures(p.now)), uint32(p.memory.bar(p.now))
+	pulse.Maintains, pulse.Pass = p.pass != Pass{}, p.pass.proto()
+	if t := p.office; t != nil {
+		pulse.Behind, pulse.LinksInDoubt = t.behind, t.results.batchWait >= timers.SlowLinks+p.trip
+	}
+}
+
+func (p *Policy) seekLead(o *Observation) []Action {
+	if o.Waiting || !o.Self.GetEligible() {
+		return nil
+	}
+	rank := slices.IndexFunc(p.rank(o), func(c candidate) bool { return c.ID == o.Self.ID })
+	allies := o.Voters.Spare(func(id uint64) bool { return o.writer(id).leaderless() })
+	if p.stand(o.Now, p.trip, p.memory.rest, rank, allies) {
+		return []Action{{Verb: Stand}}
+	}
+	return nil
+}

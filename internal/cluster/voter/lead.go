@@ -1,0 +1,186 @@
+package voter
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// This file shows the lead.Policy what there is to see, and carries out what it decides.
+
+func (c *Core) observation() *lead.Observation {
+	o := &lead.Observation{
+		Now: c.awake, Term: c.term(), Leader: c.lead, Voters: c.quorums.Voters, Peers: make([]lead.Writer, 0, len(c.peers.all)+1),
+		Self:    lead.Writer{ID: c.Self.ID, Pulse: c.pulse(), Present: true, Led: c.abandoned},
+		Waiting: c.lead == raft.None && (c.disk.writing() || c.winning() || trust.Newer(c.floor(), c.last)),
+	}
+	for _, p := range c.peers.all {
+		if c.quorums.Has(p.ID) || p.ID == c.lead {
+			o.Peers = append(o.Peers, lead.Writer{
+				ID: p.ID, Pulse: p.pulse, Present: p.present(), Live: p.live(), Current: c.caughtUp(p), Led: p.abandoned, Away: p.away,
+			})
+		}
+	}
+	if c.leading != nil {
+		o.Commit, o.Reconfigured = c.hard.GetCommit(), c.leading.rosterIndex
+		o.Working, o.Unheard = c.enough(c.atWork), c.quorums.Quorum(c.live) && !c.quorums.Quorum(c.atWork)
+	}
+	return o
+}
+
+// atWork reports whether a voter does its part toward the next commit. Slow progress is progress: it
+// may still be receiving the entries, writing them, or loading a snapshot.
+func (c *Core) atWork(id uint64) bool {
+	// An index may have its evidence and yet not commit, if the others acknowledged it in a longer batch.
+	done, p := model.Position{Index: max(c.hard.GetCommit(), c.evidence.Proven()), Term: c.term()}, c.peers.byID[id]
+	switch {
+	case !c.live(id):
+		return false
+	case done.Index == c.last.Index, id == c.Self.ID, c.evidence.Acknowledged(id) > done.Index:
+		return true
+	}
+	return p.pulse.GetReceiving() || c.awake < p.loadingUntil || p.pulse.GetWriting() && trust.Newer(p.pulse.GetLast().Model(), done)
+}
+
+// act reports whether there was anything to do.
+func (c *Core) act(actions []lead.Action) bool {
+	for _, a := range actions {
+		switch a.Verb {
+		case lead.GiveUp:
+			if p := c.peers.byID[c.lead]; p != nil {
+				p.givenUp = true
+			}
+			c.forgetLeader(lead.ReasonSilence)
+		case lead.Stand:
+			c.evidence.Reset()
+			_ = c.raft.Campaign() // It cannot fail.
+		case lead.Pad:
+			for _, p := range c.peers.all {
+				if p.ID != c.lead && p.present() {
+					c.World.Send(p.Member, &peerpb.Answers{Padding: make([]byte, a.Bytes), PaddedAt: int64(c.awake)})
+				}
+			}
+		case lead.Announce:
+			c.Logger.Info("handing over", "to", c.peers.byID[a.To].Name, "reason", a.Reason)
+			c.peers.pulseSoon()
+		case lead.Transfer:
+			c.raft.TransferLeader(a.To)
+		case lead.CallOff:
+			c.Logger.Warn("the handover timed out")
+			c.raft.TransferLeader(c.Self.ID)
+		case lead.StepDown:
+			c.Logger.Warn("stepping down, since no successor has taken over", "reason", a.Reason)
+			c.enterTerm(c.term() + 1)
+		}
+	}
+	return len(actions) > 0
+}
+
+// leader returns the peer that leads, or nil. Raft follows any message of the term, even one that
+// arrives after its sender has said that it no longer leads. To pass changes to that peer would leave
+// them in doubt, where they could have been refused.
+func (c *Core) leader() *peer {
+	if p := c.peers.byID[c.lead]; p != nil && p.abandoned < c.term() {
+		return p
+	}
+	return nil
+}
+
+func (c *Core) heardLeader(m *raftpb.Message) {
+	if m.GetTerm() < c.raft.BasicStatus().GetTerm() {
+		return
+	}
+	// One lost heartbeat is no silence worth learning from.
+	if silence := c.Lead.Heard(c.awake); c.lead == m.GetFrom() && silence > 2*timers.Heartbeat+timers.Tick+c.Lead.RoundTrip() {
+		c.Lead.Survived(c.awake, silence)
+		c.Logger.Info("the leader was silent", "for", silence, "patience", c.Lead.Patience(c.awake))
+	}
+	c.reason = lead.ReasonSilence
+}
+
+func (c *Core) forgetLeader(reason string) {
+	_ = c.raft.ForgetLeader() // It cannot fail.
+	c.reason = reason
+}
+
+// eligible reports whether this node could lead the next term.
+func (c *Core) eligible() bool { return c.restart.Trusted() && !c.leaving && c.quorums.Has(c.Self.ID) }
+
+func (c *Core) standing() bool { return c.raft.BasicStatus().RaftState == raft.StateCandidate }
+
+// winning reports whether this candidate waits only for the ledger, or with no rival only for its voters'
+// disks. Either may take longer than any ballot. Were it to stand again or to help a rival meanwhile, a bare
+// majority with a slow bucket would never elect, and one slow sync would cost a term.
+func (c *Core) winning() bool {
+	coming := func(id uint64) bool {
+		p := c.peers.byID[id]
+		return id == c.Self.ID || c.evidence.Voted(id) || p.live() && p.pulse.GetWriting() && p.pulse.GetTerm() < c.term()
+	}
+	if c.evidence.Pending(c.last) {
+		return c.standing() && c.hasBucket()
+	}
+	return c.standing() && c.opposed < c.term() && c.awake < c.votedAt+timers.MaxBallot && c.quorums.Quorum(coming)
+}
+
+// receiveCandidacy takes a request for a vote or a pre-vote.
+func (c *Core) receiveCandidacy(m *raftpb.Message) {
+	if m.GetType() == raftpb.MsgVote {
+		// A majority has given up on the leader and the candidate's term has risen, so that leader is
+		// lost even if it has just spoken again. To ignore the vote would only cost another election.
+		c.enterTerm(m.GetTerm())
+		c.opposed = max(c.opposed, m.GetTerm())
+	} else if c.disk.term < c.term() {
+		return // Its last vote is not on its disk yet. A pre-vote would unseat a winner, with no vote to follow.
+	}
+	if !c.winning() && !trust.Newer(c.floor(), model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}) {
+		c.step(m)
+		c.drain() // The answer is addressed now, to the process that asked.
+	}
+}
+
+// handoverNote tells the successor why it is to lead.
+func handoverNote(reason string) []byte {
+	note, err := proto.Marshal(&logpb.Term{Reason: reason, ForHealth: lead.ForHealth(reason)})
+	must(err)
+	return note
+}
+
+// receiveHandover takes a leader's call to campaign. That campaign skips the pre-vote, so one that
+// comes late, when the leader has gone on past the call's index, must not start.
+func (c *Core) receiveHandover(m *raftpb.Message) {
+	var note logpb.Term
+	if c.eligible() && m.GetTerm() == c.term() && m.GetIndex() >= c.last.Index && proto.Unmarshal(m.GetContext(), &note) == nil {
+		c.reason = note.GetReason()
+		c.step(m)
+	}
+}
+
+// Resign makes this node hand over the lead and never take it again. It reports whether there is
+// nothing left to hand over, or nobody to hand it to. It stays for its successor's first commit, which
+// may need it for a strong quorum.
+func (c *Core) Resign() (done bool) {
+	if !c.leaving {
+		c.leaving = true
+		c.peers.pulseSoon()
+	}
+	inOffice := c.leading != nil || c.abandoned != 0 && c.abandoned+1 == c.term() && c.applied.Term < c.term()
+	return !inOffice || !c.successorExpected("") || !c.quorums.Quorum(c.live)
+}
+
+// successorExpected reports whether the named voter, or with no name any, is there and staying. Just
+// after an election or a restart it is not a successor yet, and will be in a moment.
+func (c *Core) successorExpected(name string) bool {
+	return slices.ContainsFunc(c.peers.all, func(p *peer) bool {
+		there := p.present() && (name == "" || p.Name == name) || p.boot == 0 && p.Name == name // or not yet met
+		return there && c.quorums.Has(p.ID) && !p.pulse.GetLeaving()
+	})
+}

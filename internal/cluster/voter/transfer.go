@@ -1,0 +1,50 @@
+package voter
+
+import (
+	"errors"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// serveTransfer takes one step toward an operator's transfer, and reports whether it has been
+// answered. The old leader starts it; the new one, to which it is sent again, answers it.
+func (c *Core) serveTransfer(r *requests.Request) bool {
+	transfer := r.Op.GetTransfer()
+	transfer.Pin(c.term())
+	if to := transfer.GetTo(); to != c.Self.Name && (to != "" || c.term() <= transfer.GetFromTerm()) {
+		return c.handOverFor(r, to, lead.ReasonTransfer)
+	}
+	r.Conclude(model.Position{Index: c.last.Index, Term: c.term()}, nil)
+	return true
+}
+
+// handOverFor starts the handover that a request needs, or lets it wait for its successor. It reports
+// whether the request has been answered.
+func (c *Core) handOverFor(r *requests.Request, name, reason string) bool {
+	wanted := func(id uint64) bool { return name == "" || c.peers.byID[id].Name == name }
+	switch m, known := c.roster.Named(name); {
+	case c.Lead.Urgent():
+		return false
+	case r.HandedOver == c.term():
+		r.Fail(errors.New("the chosen writer did not take over in time"))
+	case !c.Lead.MayHandOver(c.awake):
+		return false
+	case c.act(c.Lead.HandOver(c.observation(), wanted, reason)):
+		r.HandedOver, r.InDoubt = c.term(), true
+		return false
+	case c.successorExpected(name) && c.awake-r.Since < timers.NoLeader:
+		return false
+	case name == "":
+		r.Fail(model.Refuse(model.Precondition, "no other writer is able to lead"))
+	case !known:
+		r.Fail(model.Refuse(model.NotFound, "no member is named %q", name))
+	case m.Role != model.Writer:
+		r.Fail(model.Refuse(model.Precondition, "%s is a %s, and only writers lead", name, m.Role))
+	default:
+		r.Fail(model.Refuse(model.Precondition, "%s is down, leaving or still catching up", name))
+	}
+	return true
+}
