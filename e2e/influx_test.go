@@ -121,6 +121,7 @@ func TestTheQueryCommandShowsStringsAndLargeIntegersRightly(t *testing.T) {
 			})
 		}
 	}
+	c.try("query", "wind_1m", "kw").expect(t, 0, "whole until")
 }
 
 func TestOnlyThePointsThatNoRollupCouldCountAreRefused(t *testing.T) {

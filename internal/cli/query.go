@@ -45,7 +45,11 @@ func (c *queryCommand) Run(ctx context.Context, s *session) error {
 			rows.row(cellsOfRow(r)...)
 		}
 		rows.flush()
-		fmt.Fprintf(s.Err, "%s (%s)\n", count(len(answer.Rows), "row"), describeRead(answer.Read.Model()))
+		read := answer.Read.Model()
+		if answer.WholeUntil != nil {
+			read.WholeUntil = answer.WholeUntil.AsTime()
+		}
+		fmt.Fprintf(s.Err, "%s (%s)\n", count(len(answer.Rows), "row"), describeRead(read))
 	})
 }
 
