@@ -80,7 +80,7 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 	returned := w.Runtime.NewSignal()
 	w.Runtime.NewGroup().Go(func() {
 		defer returned.Raise()
-		if account, failure = guarded(ctx, &watchedObjects{Objects: w.Objects, step: step}, sink, do); parted.Swap(true) {
+		if account, failure = guarded(ctx, &watchedObjects{worker: w, step: step}, sink, do); parted.Swap(true) {
 			w.calls.count(table, -1)
 		}
 	})
@@ -120,21 +120,4 @@ func (w *worker) rewrite(ctx context.Context, c call, task model.RewriteTask) (m
 		err = account.Check(task.Inputs, outputs.outputs)
 	}
 	return outputs, account, err
-}
-
-// watchedObjects takes each read that succeeds for a sign of life. All that a call has read adds to
-// its time, since it may compute on that at the end, without reading.
-type watchedObjects struct {
-	model.Objects
-	step *step
-	read atomic.Int64
-}
-
-func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	o.step.allow(timeFor(o.read.Load()) + timeFor(min(length, 1<<32)))
-	data, err := o.Objects.GetRange(ctx, key, offset, length)
-	if err == nil {
-		o.step.advance(timeFor(o.read.Add(int64(len(data)))))
-	}
-	return data, err
 }

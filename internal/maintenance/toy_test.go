@@ -84,10 +84,10 @@ func byPoint(a, b row) int {
 }
 
 func hidden(file model.File, r row) bool {
-	return slices.ContainsFunc(file.Expired, instant(r.Time).Overlaps) || slices.ContainsFunc(file.PendingDeletes, func(d model.Delete) bool {
-		return d.Span.Covers(instant(r.Time)) && (d.Tags == nil || d.Tags["turbine"] == r.Turbine)
-	})
+	return file.Hides(r.Time, r.tag)
 }
+
+func (r row) tag(string) string { return r.Turbine }
 
 func encode(rows []row) model.Output {
 	if len(rows) == 0 {

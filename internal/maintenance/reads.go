@@ -1,0 +1,46 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// watchedObjects is the bucket as one call to the executor reads it. Each read that succeeds is a sign of
+// life. All that a call has read adds to its time, since it may compute on that at the end, without reading.
+type watchedObjects struct {
+	worker *worker
+	step   *step
+	read   atomic.Int64
+}
+
+func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	transfer := timeFor(min(length, 1<<32))
+	o.step.allow(timeFor(o.read.Load()) + transfer)
+	data, err := o.worker.readHedged(ctx, key, offset, length, transfer)
+	if err == nil {
+		o.step.advance(timeFor(o.read.Add(int64(len(data)))))
+	}
+	return data, err
+}
+
+// readHedged asks again, beside the first request, before a lost one would count as a stall. The wait follows
+// the recent reads, so a store that is slow for all of them gets no more.
+func (w *worker) readHedged(ctx context.Context, key string, offset, length int64, transfer time.Duration) ([]byte, error) {
+	hedging := machine.Hedging{
+		Delay: max(stallAfter/2+transfer, 2*time.Duration(w.usualRead.Load())), MaxDelay: maxPatience,
+		Settles: func(err error) bool { return errors.Is(err, model.ErrNoObject) },
+	}
+	return machine.Hedge(ctx, w.Runtime, hedging, func(ctx context.Context, _ int) ([]byte, error) {
+		began := w.Runtime.Now()
+		data, err := w.Objects.GetRange(ctx, key, offset, length)
+		if err == nil {
+			w.usualRead.Store(max(int64(w.Runtime.Now().Sub(began)), w.usualRead.Load()*3/4))
+		}
+		return data, err
+	})
+}

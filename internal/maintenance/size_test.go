@@ -1,0 +1,262 @@
+package maintenance
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// fleet returns a point of value 1 for each of some turbines.
+func fleet(d time.Duration, turbines int) (rows []row) {
+	for i := range turbines {
+		rows = append(rows, point(d, fmt.Sprint("t", i), 1))
+	}
+	return rows
+}
+
+func (c *cluster) awaitTotal(table string, want int) {
+	c.t.Helper()
+	c.until(fmt.Sprint(table, " sums to ", want), time.Minute, func() bool { return total(c.values(table)) == want })
+}
+
+func TestWindowsThatShareAFileShareAJob(t *testing.T) {
+	atEachLevel(t, func(c *cluster) {
+		var rows []row
+		for s := -time.Hour; s < 0; s += time.Second {
+			rows = append(rows, point(s, "a", 1))
+		}
+		c.write("raw", rows...)
+		c.rollUp("raw", "sums", time.Second)
+		leader := c.elect()
+		c.until("the rollup", time.Second, func() bool { return c.late("raw", jobs.Rollup) == 0 && len(c.runs(jobs.Rollup)) > 0 })
+		c.awaitTotal("sums", 3600)
+		c.equal("reads of the file", len(leader.answers("range data/raw")), 2) // the newest window goes first
+	})
+}
+
+func TestAFailingWindowIsPartedFromThoseThatShareItsJob(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		var rows []row
+		for m := -100 * time.Minute; m < 0; m += time.Minute {
+			rows = append(rows, point(m, "a", 1))
+		}
+		c.write("raw", rows...)
+		bad := c.write("raw", point(-70*time.Minute, "b", 1))
+		c.rollUp("raw", "sums", time.Minute)
+		c.elect(using(toy{afterRead: func(_ context.Context, inputs []model.File) error {
+			if slices.ContainsFunc(inputs, func(f model.File) bool { return f.ID == bad.ID }) {
+				return errors.New("bad page")
+			}
+			return nil
+		}}))
+		c.awaitTotal("sums", 99)
+		time.Sleep(time.Minute)
+		c.equal("what is named", jobs.SpanOf(c.setbacks()[0].Job), jobs.Window(bad.Span.Min, int64(time.Minute)))
+		c.equal("setbacks", len(c.setbacks()), 1)
+	})
+}
+
+func TestARollupThatIsTooLargeIsSplitAndNeverFails(t *testing.T) {
+	for name, test := range map[string]struct {
+		windows, turbines int
+		striped           bool
+		// largest is the most rows that one output may have.
+		largest uint64
+	}{
+		"by windows":              {windows: 50, turbines: 10, largest: 40},
+		"by stripes":              {windows: 1, turbines: 300, striped: true, largest: 40},
+		"by windows and stripes":  {windows: 6, turbines: 300, striped: true, largest: 40},
+		"by the executor, if not": {windows: 6, turbines: 300, largest: 300},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				var rows []row
+				for w := range test.windows {
+					rows = append(rows, fleet(-time.Duration(1+w)*time.Minute, test.turbines)...)
+				}
+				c.write("raw", rows...)
+				c.rollUp("raw", "sums", time.Minute)
+				if test.striped {
+					c.stripe("raw")
+				}
+				leader := c.elect(using(streamingToy{maxRows: 40}))
+				c.awaitTotal("sums", len(rows))
+				c.write("raw", point(-time.Minute, "t7", 100))
+				c.awaitTotal("sums", len(rows)+99)
+				time.Sleep(time.Minute)
+				c.equal("rows", len(c.rows("sums")), len(rows))
+				c.equal("lateness", c.late("raw", jobs.Rollup), time.Duration(0))
+				leader.set(func(n *node) { c.equal("reports of being behind", n.behind, []string{}) })
+				for _, file := range c.files("sums") {
+					if file.Rows > test.largest {
+						t.Errorf("an output has %d rows", file.Rows)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestTheMemoryOfJobsIsBoundedAndABacklogLeavesRoom(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		var mu sync.Mutex
+		var held, peak int64
+		hold := func(bytes int64) {
+			mu.Lock()
+			defer mu.Unlock()
+			held += bytes
+			peak = max(peak, held)
+		}
+		for i := range 20 {
+			table := fmt.Sprint("large-", i)
+			c.rollUp(table, table+"-sums", time.Minute)
+			for m := range 100 {
+				c.add(heavy(table, -time.Duration(1+m)*time.Minute))
+			}
+		}
+		c.elect(using(heavyToy{streamingToy{during: func(inputs []model.File, budget model.Budget) {
+			hold(budget.Memory)
+			defer hold(-budget.Memory)
+			if inputs[0].Table != "raw" {
+				time.Sleep(time.Second)
+			}
+		}}}))
+		time.Sleep(10 * time.Second)
+		c.dueWindow()
+		if took := c.await("sums", 1, 2); took > 6*time.Second {
+			t.Errorf("a small table waited %s behind a backlog of 500 s", took)
+		}
+		landed := map[string]int{}
+		for _, run := range c.runs(jobs.Rollup) {
+			landed[run.Table]++
+		}
+		for i := range 20 {
+			if n := landed[fmt.Sprint("large-", i)]; n < 2 || n > 4 {
+				t.Errorf("the tables had unequal turns: %v", landed)
+				break
+			}
+		}
+		hold(0)
+		c.equal("the most memory, in MiB", peak>>20, 512)
+	})
+}
+
+// heavy is a file of a gigabyte, which has no object. heavyToy finds no row in it.
+func heavy(table string, d time.Duration) model.File {
+	file := foreign(table, d, d)
+	file.Bytes, file.Meta = 1<<30, []byte("heavy")
+	return file
+}
+
+type heavyToy struct{ streamingToy }
+
+func (heavyToy) Owns(model.File) bool { return true }
+
+func (x heavyToy) StreamRollup(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
+	if x.toy.Owns(task.Inputs[0]) {
+		return x.streamingToy.StreamRollup(ctx, objects, task, sink)
+	}
+	x.during(task.Inputs, task.Budget)
+	return nil
+}
+
+// gushingToy puts out five files of 5 MiB, and then does something.
+type gushingToy struct {
+	heavyToy
+	then func() error
+}
+
+func (x gushingToy) StreamRollup(_ context.Context, _ model.Objects, task model.RollupTask, sink model.Sink) error {
+	for range 5 {
+		writer, err := sink.Create()
+		if err != nil {
+			return err
+		}
+		if _, err := writer.Write(bytes.Repeat([]byte{' '}, 5<<20)); err != nil {
+			return err
+		}
+		_ = writer.Finish(encode([]row{{Time: task.Span.Min}})) // a careless executor
+	}
+	return x.then()
+}
+
+func TestLargeOutputsAreUploadedWhileTheJobRuns(t *testing.T) {
+	start := func(c *cluster, then func() error, options ...option) *node {
+		c.rollUp("raw", "sums", time.Minute)
+		c.add(heavy("raw", -time.Minute))
+		return c.elect(append(options, using(gushingToy{then: then}))...)
+	}
+	t.Run("but not before the gate", func(t *testing.T) {
+		scenario(t, func(c *cluster) {
+			var leader atomic.Pointer[node]
+			leader.Store(start(c, func() error {
+				c.equal("uploads before the call returns", len(leader.Load().answers("create data")), 4)
+				return nil
+			}, on("create _keelson/head", failWith(errDenied))))
+			time.Sleep(10 * time.Second)
+			c.equal("uploads before the gate", leader.Load().answers("create data"), []string{})
+			leader.Load().set(healthy)
+			c.until("the rollup", time.Minute, func() bool { return len(c.files("sums")) == 5 })
+		})
+	})
+	t.Run("and a lost one voids it", func(t *testing.T) {
+		scenario(t, func(c *cluster) {
+			var attempts atomic.Int64
+			start(c, func() error { return nil }, on("create data", func(_ context.Context, call func() error) error {
+				if attempts.Add(1) <= 2*createAttempts {
+					return errLost
+				}
+				return call()
+			}))
+			c.until("the job", time.Second, func() bool { return attempts.Load() > 0 })
+			keys := c.view().Jobs().Open()[slices.IndexFunc(c.view().Jobs().Open(), isRollup)].Outputs
+			c.until("its failure", time.Minute, func() bool { return len(c.setbacks()) > 0 })
+			c.equal("files", c.files("sums"), []string{})
+			c.equal("the size of the lost output's seal", c.size(keys[0]), 0)
+			c.until("the retry", time.Minute, func() bool { return len(c.files("sums")) == 5 })
+		})
+	})
+}
+
+func isRollup(job *logpb.Job) bool { return job.Kind == jobs.Rollup }
+
+func TestManySmallWindowsShareFewEntries(t *testing.T) {
+	const tables = 1000
+	scenario(t, func(c *cluster) {
+		for i := range tables {
+			table := fmt.Sprint("raw-", i)
+			c.rollUp(table, table+"-sums", time.Minute)
+			c.write(table, point(-time.Minute, "a", 1))
+		}
+		leader := c.elect(latency(40*time.Millisecond), on("propose", func(_ context.Context, call func() error) error {
+			time.Sleep(5 * time.Millisecond)
+			return call()
+		}))
+		time.Sleep(500 * time.Millisecond)
+		c.equal("runs", len(c.runs(jobs.Rollup)), tables)
+		if entries := len(leader.answers("propose")); entries > tables/20 {
+			t.Errorf("%d windows took %d entries", tables, entries)
+		}
+	})
+}
+
+func TestALostReadIsSentAgain(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		leader := c.elect(on("range data", once(hang)))
+		if took := c.await("sums", 3); took > time.Second {
+			t.Errorf("the rollup took %s", took)
+		}
+		leader.set(func(n *node) { c.equal("reports of being behind", n.behind, []string{}) })
+	})
+}
