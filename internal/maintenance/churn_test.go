@@ -43,50 +43,70 @@ func TestEveryAnswerIsRightUnderChurn(t *testing.T) {
 	need.Long(t)
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			atEachLevel(t, func(c *cluster) {
-				dice, truth := rand.New(rand.NewPCG(seed, 0)), map[row]int{}
-				past := func() time.Duration { return -time.Duration(1+dice.IntN(150)) * 2 * time.Second }
-				turbine := func() string { return string(rune('a' + dice.IntN(3))) }
-				want := func() (rows []row) {
-					for _, p := range slices.SortedFunc(maps.Keys(truth), byPoint) {
-						rows = append(rows, row{Time: p.Time, Value: truth[p]})
-					}
-					return rows
-				}
-				c.rollUp("raw", "tens", 10*time.Second)
-				c.rollUp("tens", "minutes", time.Minute)
-				nodes := []*node{c.elect(flaky(seed)), c.compactor("first", flaky(seed+1)), c.compactor("second", flaky(seed+2))}
-
-				for step := range 150 {
-					switch die := dice.IntN(20); {
-					case die == 0:
-						nodes = append(nodes, c.elect(flaky(dice.Uint64()), forwarding))
-					case die < 4:
-						from, which := past(), []string{"", turbine()}[dice.IntN(2)]
-						span := model.Span{Min: at(from), Max: at(from + time.Duration(dice.IntN(40))*time.Second)}
-						c.delete("raw", span, which)
-						maps.DeleteFunc(truth, func(p row, _ int) bool { return span.Covers(instant(p.Time)) && (which == "" || which == p.Turbine) })
-					default:
-						rows := []row{point(past(), turbine(), step), point(past(), turbine(), step)}
-						c.write("raw", rows...)
-						for _, r := range rows {
-							truth[row{Time: r.Time, Turbine: r.Turbine}] = r.Value
-						}
-					}
-					c.equal("raw", c.values("raw"), valuesOf(want()))
-					time.Sleep(time.Duration(dice.IntN(400)) * time.Millisecond)
-				}
-
-				for _, n := range nodes {
-					n.set(healthy)
-				}
-				time.Sleep(5 * time.Minute)
-				c.equal("raw", c.values("raw"), valuesOf(want()))
-				c.equal("tens", c.values("tens"), valuesOf(sums(want(), 10*time.Second)))
-				c.equal("minutes", c.values("minutes"), valuesOf(sums(want(), time.Minute)))
-				c.equal("pending deletes", len(c.view().Jobs().Table("raw").Deletes), 0)
-				c.equal("halt", c.view().Jobs().Halt(), "")
+			atEachLevel(t, func(c *cluster) { c.churn(seed, 3, using(toy{})) })
+			t.Run("by stripes", func(t *testing.T) {
+				scenario(t, func(c *cluster) {
+					c.keepsTags = true
+					c.stripe("raw")
+					c.stripe("tens")
+					c.churn(seed, 8, using(streamingToy{maxRows: 2}))
+				})
 			})
 		})
 	}
+}
+
+// totals returns the sum of each window of a rollup, which has one row for it unless it keeps tags.
+func (c *cluster) totals(table string, window time.Duration) []int {
+	if c.keepsTags {
+		return valuesOf(sums(c.rows(table), window))
+	}
+	return c.values(table)
+}
+
+func (c *cluster) churn(seed uint64, turbines int, executor option) {
+	dice, truth := rand.New(rand.NewPCG(seed, 0)), map[row]int{}
+	past := func() time.Duration { return -time.Duration(1+dice.IntN(150)) * 2 * time.Second }
+	turbine := func() string { return string(rune('a' + dice.IntN(turbines))) }
+	want := func() (rows []row) {
+		for _, p := range slices.SortedFunc(maps.Keys(truth), byPoint) {
+			rows = append(rows, row{Time: p.Time, Value: truth[p]})
+		}
+		return rows
+	}
+	c.rollUp("raw", "tens", 10*time.Second)
+	c.rollUp("tens", "minutes", time.Minute)
+	nodes := []*node{c.elect(executor, flaky(seed)), c.compactor("first", executor, flaky(seed+1)), c.compactor("second", executor, flaky(seed+2))}
+
+	for step := range 150 {
+		switch die := dice.IntN(20); {
+		case die == 0:
+			nodes = append(nodes, c.elect(executor, flaky(dice.Uint64()), forwarding))
+		case die < 4:
+			from, which := past(), []string{"", turbine()}[dice.IntN(2)]
+			span := model.Span{Min: at(from), Max: at(from + time.Duration(dice.IntN(40))*time.Second)}
+			c.delete("raw", span, which)
+			maps.DeleteFunc(truth, func(p row, _ int) bool { return span.Covers(instant(p.Time)) && (which == "" || which == p.Turbine) })
+		default:
+			rows := []row{point(past(), turbine(), step), point(past(), turbine(), step)}
+			c.write("raw", rows...)
+			for _, r := range rows {
+				truth[row{Time: r.Time, Turbine: r.Turbine}] = r.Value
+			}
+		}
+		c.equal("raw", c.values("raw"), valuesOf(want()))
+		time.Sleep(time.Duration(dice.IntN(400)) * time.Millisecond)
+	}
+
+	for _, n := range nodes {
+		n.set(healthy)
+	}
+	time.Sleep(5 * time.Minute)
+	c.equal("raw", c.values("raw"), valuesOf(want()))
+	c.equal("tens", c.totals("tens", 10*time.Second), valuesOf(sums(want(), 10*time.Second)))
+	c.equal("minutes", c.totals("minutes", time.Minute), valuesOf(sums(want(), time.Minute)))
+	for t := range c.view().Jobs().Tables() {
+		c.equal("pending deletes of "+t.Name, len(t.Deletes), 0)
+	}
+	c.equal("halt", c.view().Jobs().Halt(), "")
 }

@@ -99,7 +99,7 @@ func TestANarrowDeleteDoesNotWaitForAWideOne(t *testing.T) {
 			c.write("raw", fleet(time.Duration(i), 2)...)
 		}
 		c.delete("raw", model.AllTime(), "t0")
-		c.elect(using(streamingToy{during: func([]model.File, model.Budget) { time.Sleep(time.Second) }}))
+		c.elect(using(streamingToy{during: func([]model.File, model.Budget) { c.sleep(time.Second) }}))
 		time.Sleep(100 * time.Millisecond)
 		narrow := c.delete("raw", instant(at(files-1)), "t1")
 		c.until("the narrow delete", 2*time.Second, func() bool { return c.removed()[narrow.Index] == 1 })

@@ -40,6 +40,8 @@ type cluster struct {
 	entries []state.Entry
 	// skew is added to the writers' clocks.
 	skew time.Duration
+	// keepsTags is set if the rollups are made by a streamingToy.
+	keepsTags bool
 	// leaderless stops the replicated clock.
 	leaderless bool
 }
@@ -117,6 +119,9 @@ func (c *cluster) rollBack(to model.Position) {
 	c.replica.Restore(s)
 }
 
+// sleep ends early with the test.
+func (c *cluster) sleep(d time.Duration) { _ = machine.System().Sleep(c.ctx, d) }
+
 func (c *cluster) view() *state.View { return c.replica.View() }
 
 func (c *cluster) check(err error) {
@@ -181,6 +186,7 @@ func (c *cluster) delete(table string, span model.Span, turbine string) model.Po
 	d := &logpb.RowDelete{Id: model.NewID().Bytes(), MinTime: span.Min, MaxTime: span.Max}
 	if turbine != "" {
 		d.Tags = []*logpb.RowDelete_Tag{{Name: "turbine", Value: turbine}}
+		d.Opaque = !c.keepsTags && c.view().Level() >= level.Three
 	}
 	return c.order(&logpb.Order{Table: table, Action: &logpb.Order_Delete{Delete: d}})
 }
@@ -232,13 +238,13 @@ func (c *cluster) checkInvariants() {
 			}
 		}
 	}
-	landed := map[string]bool{}
+	landed := map[string]uint64{}
 	for run := range view.Jobs().Runs() {
-		effect := fmt.Sprint(run.Kind, run.Table, run.MinTime, run.InputIndex)
-		if landed[effect] {
+		effect, stripes := fmt.Sprint(run.Kind, run.Table, run.Into, run.MinTime, run.InputIndex), jobs.StripingOf(run).Stripes.Bits()
+		if landed[effect]&stripes != 0 {
 			c.t.Errorf("landed twice: %v", run)
 		}
-		landed[effect] = true
+		landed[effect] |= stripes
 	}
 }
 

@@ -128,7 +128,7 @@ func TestTheMemoryOfJobsIsBoundedAndABacklogLeavesRoom(t *testing.T) {
 			hold(budget.Memory)
 			defer hold(-budget.Memory)
 			if inputs[0].Table != "raw" {
-				time.Sleep(time.Second)
+				c.sleep(time.Second)
 			}
 		}}}))
 		time.Sleep(10 * time.Second)

@@ -122,7 +122,7 @@ func (r *rollupTurn) walkFrom(from int64) (stop int64, stopped bool) {
 // offerFirst offers the jobs for the first windows of a due span, and returns the end of those windows.
 func (r *rollupTurn) offerFirst(due model.Span, dirty model.Striping) (done int64, room bool) {
 	for {
-		free, series, shared, found := r.freeStart(due, dirty)
+		free, series, found := r.freeStart(due, dirty)
 		if !found {
 			return free.Max, true
 		}
@@ -133,16 +133,15 @@ func (r *rollupTurn) offerFirst(due model.Span, dirty model.Striping) (done int6
 		if r.skips(s) {
 			return s.span.Max, true
 		}
-		if !r.offer(r.jobFor(s, r.seriesFor(s, series, shared))) {
+		if !r.offer(r.jobFor(s, r.seriesFor(s, series))) {
 			return 0, false
 		}
 	}
 }
 
 // freeStart returns as much of the start of a span as one job may take, and which of the dirty series.
-// If other jobs have some series of the first window, it is shared. If they have all, none is found, and
-// the span is one in which that is so.
-func (r *rollupTurn) freeStart(due model.Span, dirty model.Striping) (free model.Span, series model.Striping, shared, found bool) {
+// If other jobs have all of them in the first window, none is found, and the span is one in which that is so.
+func (r *rollupTurn) freeStart(due model.Span, dirty model.Striping) (free model.Span, series model.Striping, found bool) {
 	free, series, found = due, dirty, true
 	var held []model.Striping
 	for _, job := range r.taken {
@@ -157,24 +156,23 @@ func (r *rollupTurn) freeStart(due model.Span, dirty model.Striping) (free model
 		}
 	}
 	if !found || len(held) > 0 && (!r.byStripes() || slices.ContainsFunc(held, series.Overlaps)) {
-		return free, series, true, false
+		return free, series, false
 	}
 	for _, cut := range r.cuts {
 		if cut = r.window(cut).Max; free.Holds(cut) {
 			free.Max = cut
 		}
 	}
-	return free, series, len(held) > 0, true
+	return free, series, true
 }
 
-// seriesFor returns which of a stretch's free series its next job takes. A small one takes every series
-// if it can, since a part has to be cut out of the earlier rollup's file.
-func (r *rollupTurn) seriesFor(s stretch, free model.Striping, shared bool) model.Striping {
-	small := s.inputs.bytes <= jobBytes && r.lesson.stripes == 0
-	if !shared && (small || s.unreadable || !r.byStripes()) {
-		free = model.Striping{}
-	}
-	if !r.byStripes() || s.unreadable {
+// seriesFor returns which of a stretch's free series its next job takes. It takes no others: they may have
+// landed for these inputs already.
+func (r *rollupTurn) seriesFor(s stretch, free model.Striping) model.Striping {
+	switch {
+	case !r.byStripes():
+		return model.Striping{}
+	case s.unreadable:
 		return free
 	}
 	if free.All() {
