@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -90,7 +89,7 @@ func (c *Cluster) deleteRows(table string, span model.Span, kind string) *Change
 	predicate := &logpb.RowDelete{Id: c.newID().Bytes(), MinTime: span.Min, MaxTime: span.Max}
 	if kind != "" {
 		predicate.Tags = []*logpb.RowDelete_Tag{{Name: "kind", Value: kind}}
-		predicate.Opaque = c.View() != nil && c.View().Level() >= level.Three // the sums have no tags
+		predicate.Opaque = true // the sums have no tags
 	}
 	change := c.order(&logpb.Order{Table: table, Action: &logpb.Order_Delete{Delete: predicate}})
 	change.effect = func() {
