@@ -46,7 +46,7 @@ func (n *Node) AwaitReady(ctx context.Context) error { return n.service.AwaitRea
 // until ctx ends or for 30 s if that has no deadline.
 //
 // After any other error, commit the same change again to learn its outcome, and leave its objects
-// alone: the sweep removes them if they were never registered.
+// alone: the sweep removes those under [Node.Folder] that were never registered.
 //
 // A reader's or compactor's credential has no right to commit. Such a node needs a token that has, in
 // the file "token" of its credential directory.

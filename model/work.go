@@ -40,7 +40,8 @@ type Inspector interface {
 }
 
 // Describer is an Executor that can tell what an object holds when no catalog lists it, so that
-// what a restore has dropped can be taken back.
+// what a restore has dropped can be taken back. That may add a row twice, as both an object and the merge
+// of it are unlisted, so it suits only a format in which a row overrides its copy.
 type Describer interface {
 	// Describe returns a *Refusal unless the object is a sound file of raw rows, and names its table.
 	Describe(ctx context.Context, objects Objects, key string, size int64) (File, error)

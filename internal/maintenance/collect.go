@@ -50,14 +50,16 @@ func (l *leader) collect(ctx context.Context) time.Duration {
 }
 
 // extend lengthens an empty batch over the tombstones that are due, and reports whether the limit on its
-// deletes ended it. Those that only pass to a hold cost the bucket nothing.
+// deletes ended it. Those that pass to a hold cost the bucket nothing, and each replica some time.
 func extend(view *state.View, batch *logpb.Collection, deletes int) (full bool) {
-	reading := readingSince(view)
+	reading, passes := readingSince(view), jobs.MaxFiles
 	for tombstone, held := range view.Jobs().Queued(batch) {
-		if deletes == 0 || tombstone.Number-batch.First == jobs.MaxCollect || !tombstone.Due(clockOf(view)) || tombstone.At >= reading {
+		if deletes == 0 || passes == 0 || tombstone.Number-batch.First == jobs.MaxCollect || !tombstone.Due(clockOf(view)) || tombstone.At >= reading {
 			break
 		}
-		if batch.Below = tombstone.Number + 1; !held {
+		if batch.Below = tombstone.Number + 1; held {
+			passes--
+		} else {
 			deletes--
 		}
 	}

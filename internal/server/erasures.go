@@ -85,6 +85,8 @@ func objectsLeft(view *state.View, erasure *logpb.Erasure) string {
 		return "the end of the backups that keep its old objects: " + strings.Join(backups, ", ")
 	case view.Jobs().Collected() < erasure.Tombstones:
 		return "the delete grace, and then the deletion of the old objects"
+	case view.Jobs().Sweep().Held:
+		return "the release of the sweep: an object that no file lists, as after a restore, may hold the rows"
 	}
 	return ""
 }

@@ -3,6 +3,7 @@ package jobs
 import (
 	"bytes"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -72,41 +73,56 @@ func (v *View) findHold(id []byte) int {
 
 func (h hold) spent(now int64) bool { return !Stands(h.Hold, now) && h.kept.len() == 0 }
 
-// covers reports whether a tombstone's object may be part of the hold's state. Its number means something
-// only in the first queue.
-func (h hold) covers(t Tombstone, inFirstQueue bool) bool {
-	switch {
-	case strings.HasPrefix(t.Key, model.OwnPrefix):
-		return false
-	case h.Lost:
-		id, err := model.KeyID(t.Key)
-		return err != nil || !id.Timestamp().After(time.Unix(0, h.At).Add(idLead))
-	case t.Burial.GetOrphan():
-		return false
-	}
-	return t.Burial.GetHeldFrom() <= h.Index && h.Index <= t.Burial.GetHeldTo() ||
-		inFirstQueue && h.FirstTombstone <= t.Number && t.Number < h.EndTombstone
-}
-
 // keeperOf returns the place of the hold that keeps a tombstone of a batch the longest, or -1. It also
 // returns the tombstone with every such hold in its burial, so that it can be given another number.
 func (v *View) keeperOf(t Tombstone, batch *logpb.Collection) (keeper int, _ Tombstone) {
-	keeper, noted := -1, t
-	for i, h := range v.holds {
-		if !Stands(h.Hold, batch.Now) || !h.covers(t, len(batch.Hold) == 0) {
+	keeper = -1
+	if len(v.holds) == 0 || strings.HasPrefix(t.Key, model.OwnPrefix) {
+		return keeper, t
+	}
+	burial, earliest := t.Burial, int64(0)
+	for i := range v.holds {
+		switch h := v.holds[i].Hold; {
+		case !Stands(h, batch.Now):
+			continue
+		case h.Lost:
+			if earliest == 0 {
+				earliest = earliestUse(t.Key)
+			}
+			if earliest > h.At {
+				continue
+			}
+		case fallsUnder(burial, h):
+		case len(batch.Hold) == 0 && h.FirstTombstone <= t.Number && t.Number < h.EndTombstone && !burial.GetOrphan():
+			t.Burial = widened(t.Burial, h.Index)
+		default:
 			continue
 		}
-		if keeper < 0 || h.Until > v.holds[keeper].Until {
+		if keeper < 0 || v.holds[i].Until > v.holds[keeper].Until {
 			keeper = i
 		}
-		if b := noted.Burial; !h.covers(noted, false) {
-			noted.Burial = &logpb.Burial{HeldFrom: h.Index, HeldTo: max(h.Index, b.GetHeldTo())}
-			if b != nil {
-				noted.Burial.HeldFrom = min(h.Index, b.HeldFrom)
-			}
-		}
 	}
-	return keeper, noted
+	return keeper, t
+}
+
+func fallsUnder(b *logpb.Burial, h *logpb.Hold) bool {
+	return b != nil && b.HeldFrom <= h.Index && h.Index <= b.HeldTo
+}
+
+func widened(b *logpb.Burial, index uint64) *logpb.Burial {
+	if b == nil {
+		return &logpb.Burial{HeldFrom: index, HeldTo: index}
+	}
+	return &logpb.Burial{HeldFrom: min(b.HeldFrom, index), HeldTo: max(b.HeldTo, index)}
+}
+
+// earliestUse returns a time before which no history can have listed a key.
+func earliestUse(key string) int64 {
+	id, err := model.KeyID(key)
+	if err != nil {
+		return math.MinInt64
+	}
+	return id.Timestamp().Add(-idLead).UnixNano()
 }
 
 // HoldOf returns the order that keeps the objects of this state, which has the given index and clock.

@@ -67,6 +67,9 @@ func (p probe) checkAll(ctx context.Context, etag string) error {
 		},
 		func() error { return p.checkRaces(ctx) },
 	})
+	if err == nil && p.Time().IsZero() {
+		err = unfit("it sends no Date, without which no time is safe to delete by")
+	}
 	doomed := append(p.raceKeys(), p.prefix+plainKey, p.prefix+absentKey)
 	if err == nil {
 		err = p.briefly(ctx, func(ctx context.Context) error {
@@ -125,9 +128,6 @@ func (p probe) createFresh(ctx context.Context, key, body string) (string, error
 	}
 	if err == nil && etag == "" {
 		return "", unfit("it sends no ETag")
-	}
-	if err == nil && p.Time().IsZero() {
-		return "", unfit("it sends no Date, without which no time is safe to delete by")
 	}
 	return etag, err
 }

@@ -118,6 +118,7 @@ func TestProbeNamesWhatAStoreGetsWrong(t *testing.T) {
 		"current ETag was refused": {put: func(m *bucket.Memory, key string, body []byte, etag string) (string, error) {
 			return bucket.Replace(background, m, key, body, strings.Trim(etag, `"`))
 		}},
+		"sends no Date":     {Memory: bucket.NewMemory(func() time.Time { return time.Time{} })},
 		"sends no ETag":     {put: func(*bucket.Memory, string, []byte, string) (string, error) { return "", nil }},
 		"the PUT before it": {get: func(*bucket.Memory, string) ([]byte, string, error) { return nil, "", bucket.ErrNotFound }},
 		"other bytes":       {part: func(m *bucket.Memory, key string) ([]byte, error) { return m.GetRange(background, key, 0, 2) }},
