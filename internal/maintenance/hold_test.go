@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -134,5 +136,52 @@ func TestAnObjectThatCannotBeDeletedDoesNotCountAsCollected(t *testing.T) {
 		leader.set(func(n *node) { n.locked = "" })
 		c.until("it does", 3*settings.Grace, func() bool { return c.view().Jobs().Collected() >= next })
 		c.equal("objects", c.present(file.Key), []string{})
+	})
+}
+
+func TestAHoldThatIsReleasedDuringACollectionLeavesNothing(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.holdSweep(true)
+		held := c.write("raw", point(0, "a", 1))
+		b := c.hold(c.view(), time.Hour)
+		c.remove(held, c.write("raw", point(1, "a", 1)))
+		freezer := c.newFreezer()
+		c.elect(freezer.before("delete"))
+		time.Sleep(settings.Grace)
+		freezer.await()
+		c.check(c.release(b))
+		freezer.thaw()
+		c.until("it goes", 5*time.Second, func() bool { return c.size(held.Key) < 0 })
+	})
+}
+
+func TestALaterBackupStaysWholeWhenAnEarlierOneIsRestored(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		old := c.elect()
+		shared := c.write("raw", point(0, "a", 1))
+		var file bytes.Buffer
+		c.check(snapshot.Write(&file, c.view()))
+		first := c.hold(c.view(), time.Minute)
+		c.write("raw", point(1, "a", 1))
+		second := c.hold(c.view(), time.Hour)
+		old.stop()
+		<-old.done
+
+		restored, err := snapshot.Read(&file)
+		c.check(err)
+		restored.BeginEpoch(state.Epoch{Number: 2, Position: model.Position{Index: 1e9, Term: 100}, Began: time.Now()}, nil)
+		restored.InheritHolds(first.Index, c.view())
+		c.locked(func() {
+			c.term = 100
+			c.replica.Restore(restored)
+		})
+		c.elect()
+		time.Sleep(time.Second)
+		c.holdSweep(false)
+		c.remove(shared)
+		time.Sleep(59 * time.Minute)
+		c.equal("its objects", c.present(second.keys...), second.keys)
+		time.Sleep(2 * time.Minute)
+		c.equal("its objects after its hold", c.present(second.keys...), []string{})
 	})
 }
