@@ -158,6 +158,7 @@ func TestAHoldThatIsReleasedDuringACollectionLeavesNothing(t *testing.T) {
 func TestALaterBackupStaysWholeWhenAnEarlierOneIsRestored(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		old := c.elect()
+		c.nextCheckpoint()
 		shared := c.write("raw", point(0, "a", 1))
 		var file bytes.Buffer
 		c.check(snapshot.Write(&file, c.view()))
