@@ -109,7 +109,7 @@ func describeImpact(i *api.Impact) string {
 	switch match := i.GetMatch(); {
 	case match.GetComplete():
 		text += fmt.Sprintf(": %d of its %s", match.Rows, count(i.TableRows, "row"))
-	case i.GetTableRows() > 0:
+	case i.GetRows() > 0:
 		text += fmt.Sprintf(": up to %d of its %s", i.Rows, count(i.TableRows, "row"))
 	}
 	return text

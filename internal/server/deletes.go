@@ -160,6 +160,9 @@ func (s maintenanceService) DropTable(ctx context.Context, req *connect.Request[
 	if err != nil {
 		return nil, err
 	}
+	if impacts[0].TableFiles == 0 && s.node.Replica().View().Jobs().Table(order.Table).Name == "" {
+		return nil, model.Refuse(model.NotFound, "table %q has no file and no policy", order.Table)
+	}
 	return connect.NewResponse(&api.DropTableResponse{Impact: impacts[0]}), nil
 }
 

@@ -166,6 +166,9 @@ func namePolicy(kind jobs.Kind, into string) string {
 }
 
 func describeSpan(span model.Span) string {
+	if span == model.AllTime() {
+		return "all time"
+	}
 	return fmt.Sprintf("from %s to %s", jobs.FormatTime(span.Min), jobs.FormatTime(span.Max))
 }
 
