@@ -1891,10 +1891,12 @@ func (x *ListPoliciesRequest) GetTable() string {
 }
 
 type ListPoliciesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Policies      []*Policy              `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
-	Read          *Read                  `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
-	Stripes       []*Stripe              `protobuf:"bytes,3,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Policies []*Policy              `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
+	Read     *Read                  `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	Stripes  []*Stripe              `protobuf:"bytes,3,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	// By table: the one source, such as an InfluxDB bucket, that it takes rows from.
+	Origins       map[string]string `protobuf:"bytes,4,rep,name=origins,proto3" json:"origins,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1946,6 +1948,13 @@ func (x *ListPoliciesResponse) GetRead() *Read {
 func (x *ListPoliciesResponse) GetStripes() []*Stripe {
 	if x != nil {
 		return x.Stripes
+	}
+	return nil
+}
+
+func (x *ListPoliciesResponse) GetOrigins() map[string]string {
+	if x != nil {
+		return x.Origins
 	}
 	return nil
 }
@@ -2841,11 +2850,15 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\"+\n" +
 	"\x13ListPoliciesRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\x9a\x01\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\x9f\x02\n" +
 	"\x14ListPoliciesResponse\x12.\n" +
 	"\bpolicies\x18\x01 \x03(\v2\x12.keelson.v1.PolicyR\bpolicies\x12$\n" +
 	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\x12,\n" +
-	"\astripes\x18\x03 \x03(\v2\x12.keelson.v1.StripeR\astripes\"\x8a\x01\n" +
+	"\astripes\x18\x03 \x03(\v2\x12.keelson.v1.StripeR\astripes\x12G\n" +
+	"\aorigins\x18\x04 \x03(\v2-.keelson.v1.ListPoliciesResponse.OriginsEntryR\aorigins\x1a:\n" +
+	"\fOriginsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x01\n" +
 	"\rPolicyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
@@ -2937,7 +2950,7 @@ func file_keelson_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_maintenance_proto_rawDescData
 }
 
-var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),   // 0: keelson.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),  // 1: keelson.v1.SetRetentionResponse
@@ -2977,104 +2990,106 @@ var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*ListOrdersRequest)(nil),     // 35: keelson.v1.ListOrdersRequest
 	(*ListOrdersResponse)(nil),    // 36: keelson.v1.ListOrdersResponse
 	nil,                           // 37: keelson.v1.DeleteRequest.TagsEntry
-	(*durationpb.Duration)(nil),   // 38: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
-	(*Read)(nil),                  // 40: keelson.v1.Read
-	(*Striping)(nil),              // 41: keelson.v1.Striping
+	nil,                           // 38: keelson.v1.ListPoliciesResponse.OriginsEntry
+	(*durationpb.Duration)(nil),   // 39: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 40: google.protobuf.Timestamp
+	(*Read)(nil),                  // 41: keelson.v1.Read
+	(*Striping)(nil),              // 42: keelson.v1.Striping
 }
 var file_keelson_v1_maintenance_proto_depIdxs = []int32{
-	38, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
+	39, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.SetRetentionResponse.impact:type_name -> keelson.v1.Impact
 	3,  // 2: keelson.v1.Impact.match:type_name -> keelson.v1.Match
-	38, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
-	38, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
-	39, // 5: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
-	39, // 6: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
-	39, // 7: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
-	39, // 8: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
+	39, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
+	39, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
+	40, // 5: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
+	40, // 6: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
+	40, // 7: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
+	40, // 8: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
 	37, // 9: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
 	2,  // 10: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
 	2,  // 11: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
 	13, // 12: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
-	40, // 13: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
+	41, // 13: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
 	14, // 14: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
-	39, // 15: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
-	39, // 16: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
-	39, // 17: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
-	39, // 18: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
+	40, // 15: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
+	40, // 16: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
+	40, // 17: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
+	40, // 18: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
 	2,  // 19: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
 	2,  // 20: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
 	2,  // 21: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
-	39, // 22: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
-	39, // 23: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
-	39, // 24: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
-	41, // 25: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
+	40, // 22: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
+	40, // 23: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
+	40, // 24: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
+	42, // 25: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
 	19, // 26: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
-	40, // 27: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
-	38, // 28: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
-	38, // 29: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
-	38, // 30: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
-	38, // 31: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
-	39, // 32: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
-	39, // 33: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
+	41, // 27: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
+	39, // 28: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
+	39, // 29: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
+	39, // 30: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
+	39, // 31: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
+	40, // 32: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
+	40, // 33: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
 	22, // 34: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
-	40, // 35: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	41, // 35: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
 	23, // 36: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
-	39, // 37: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
-	39, // 38: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
-	39, // 39: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
-	39, // 40: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
-	28, // 41: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
-	38, // 42: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
-	38, // 43: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
-	40, // 44: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
-	39, // 45: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	39, // 46: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
-	34, // 47: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
-	40, // 48: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
-	0,  // 49: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
-	4,  // 50: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
-	8,  // 51: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
-	9,  // 52: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	11, // 53: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
-	15, // 54: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
-	17, // 55: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
-	6,  // 56: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
-	20, // 57: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	24, // 58: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	26, // 59: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	26, // 60: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	26, // 61: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	29, // 62: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	31, // 63: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	32, // 64: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	32, // 65: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	33, // 66: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	35, // 67: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 68: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	5,  // 69: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	27, // 70: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
-	10, // 71: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	12, // 72: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
-	16, // 73: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
-	18, // 74: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
-	7,  // 75: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
-	21, // 76: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	25, // 77: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	27, // 78: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	27, // 79: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	27, // 80: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	30, // 81: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	27, // 82: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	27, // 83: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	27, // 84: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	27, // 85: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	36, // 86: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	68, // [68:87] is the sub-list for method output_type
-	49, // [49:68] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	38, // 37: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
+	40, // 38: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	40, // 39: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	40, // 40: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	40, // 41: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	28, // 42: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	39, // 43: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	39, // 44: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	41, // 45: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	40, // 46: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	40, // 47: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	34, // 48: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	41, // 49: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	0,  // 50: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
+	4,  // 51: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
+	8,  // 52: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
+	9,  // 53: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	11, // 54: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
+	15, // 55: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
+	17, // 56: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
+	6,  // 57: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
+	20, // 58: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	24, // 59: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	26, // 60: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	26, // 61: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	26, // 62: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	29, // 63: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	31, // 64: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	32, // 65: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	32, // 66: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	33, // 67: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	35, // 68: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 69: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	5,  // 70: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	27, // 71: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
+	10, // 72: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	12, // 73: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
+	16, // 74: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
+	18, // 75: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
+	7,  // 76: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
+	21, // 77: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	25, // 78: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	27, // 79: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	27, // 80: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	27, // 81: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	30, // 82: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	27, // 83: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	27, // 84: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	27, // 85: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	27, // 86: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	36, // 87: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	69, // [69:88] is the sub-list for method output_type
+	50, // [50:69] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_maintenance_proto_init() }
@@ -3093,7 +3108,7 @@ func file_keelson_v1_maintenance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_maintenance_proto_rawDesc), len(file_keelson_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -56,6 +56,9 @@ func TestSeveralRollupsOfATableAreRunPausedAndDroppedApart(t *testing.T) {
 	c.keelson("policy", "rollup", "wind_1m", "--into", "wind_1h", "--window", "1h")
 	c.keelson("policy", "rollup", "wind", "--into", "recent", "--window", "5m", "--from", stamp(hoursAgo(4)))
 	c.keelson("policy", "stripe", "wind", "turbine")
+	_, _, err := c.post(c.ctx(), c.leader().URL()+"/api/v2/write?bucket=prod", "text/plain", strings.NewReader("solar power=1"))
+	c.check(err)
+	c.try("policy", "list", "--table", "solar").expect(t, 0, "solar takes rows from", "prod")
 	c.awaitExactly("wind_1h", time.Hour, slices.Concat(early, late))
 	c.awaitExactly("recent", 5*time.Minute, late)
 	if raw, top := c.wholeUntil("wind"), c.wholeUntil("wind_1h"); !raw.IsZero() || top.Before(hoursAgo(1)) {

@@ -47,8 +47,18 @@ first can hold only half of the budget for long.
 
 The deadline must be lifted after each write. In HTTP/2 it resets the stream when it passes, whether or not anything is being written.
 
+## The status of 100,000 tables
+
+With a retention and two rollups on each, a status was 22 MB and took 3.8 s, and a scrape was 45 MB and took 13 s. The status page and every
+learner ask again and again. A status now has the 1,000 policies that are furthest behind. Finding them still takes 3 s
+(`BenchmarkSurveyOf100000Turbines`), most of it in looking for each table's oldest expired file, so the result is kept for ten times as long as it took.
+The scheduler's queue would answer at once, but only the leader has one, and lateness must show when there is no leader.
+
 ## Gzip
 
 Connect's hook for a decompressor is not told which request it serves, so it cannot charge one. Charging a compressed body at deflate's
 worst ratio, until it is decoded, would let eight bodies of 32 KiB fill the budget. So the server unzips bodies itself, gRPC's messages
 one by one, and Connect sees plain ones.
+
+All of this costs a commit nothing that `BenchmarkCommit` can see: 18.5 to 21.5 µs before and 17.9 to 20.2 after, in four alternating runs. A first
+comparison, one build after the other, showed 25 against 40. That was the machine's other work.

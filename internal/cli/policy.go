@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -135,6 +137,9 @@ func (c *policyList) Run(ctx context.Context, s *session) error {
 		printPolicies(s.Out, listed.Policies)
 		for _, stripe := range listed.Stripes {
 			fmt.Fprintf(s.Out, "%s is striped by %s.\n", printable(stripe.Table), printable(stripe.Tag))
+		}
+		for _, table := range slices.Sorted(maps.Keys(listed.Origins)) {
+			fmt.Fprintf(s.Out, "%s takes rows from %s.\n", printable(table), printable(listed.Origins[table]))
 		}
 	})
 }

@@ -138,8 +138,11 @@ func (s maintenanceService) ListPolicies(ctx context.Context, req *connect.Reque
 		if req.Msg.Table == "" {
 			tables = view.Jobs().SortedTables()
 		}
-		res := &api.ListPoliciesResponse{Policies: policiesOf(view, tables, time.Now()), Read: read}
+		res := &api.ListPoliciesResponse{Policies: policiesOf(view, tables, time.Now()), Read: read, Origins: map[string]string{}}
 		for _, t := range tables {
+			if t.Origin != "" {
+				res.Origins[t.Name] = t.Origin
+			}
 			if t.StripeTag != "" {
 				res.Stripes = append(res.Stripes, &api.Stripe{Table: t.Name, Tag: t.StripeTag})
 			}
