@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,8 @@ type Hedging struct {
 	Delay, MaxDelay time.Duration
 	// Until there have been so many Tries, one that fails is followed by the next at once.
 	Tries int
+	// Most, if set, bounds the attempts. It is no less than Tries.
+	Most int
 	// Settles, if set, tells the errors that are answers, and so end the call as a success does.
 	Settles func(error) bool
 }
@@ -34,12 +37,15 @@ func Hedge[T any](ctx context.Context, runtime Runtime, h Hedging, attempt func(
 	results, attempts := NewQueue[result](runtime, math.MaxInt), runtime.NewGroup()
 	var failure error
 	for started, failed, delay, next := 0, 0, h.Delay, runtime.Now(); ; {
-		if now, number := runtime.Now(), started; !now.Before(next) {
+		if now, number := runtime.Now(), started; !now.Before(next) && number != cmp.Or(h.Most, -1) {
 			attempts.Go(func() {
 				value, err := attempt(ctx, number)
 				results.Offer(result{value, err})
 			})
 			started, next, delay = started+1, now.Add(delay), min(2*delay, max(h.Delay, h.MaxDelay))
+		}
+		if started == h.Most {
+			next = runtime.Now().Add(time.Hour)
 		}
 		if err := results.WaitUntil(ctx, next); err != nil {
 			return *new(T), errors.Join(err, failure)
@@ -57,3 +63,13 @@ func Hedge[T any](ctx context.Context, runtime Runtime, h Hedging, attempt func(
 		}
 	}
 }
+
+// Usual follows how long a kind of call takes, by the slower of its recent answers. Twice that is a
+// Delay at which a peer that is slow for every call gets no second attempts.
+type Usual struct{ took atomic.Int64 }
+
+// Observe takes the time of an answer.
+func (u *Usual) Observe(took time.Duration) { u.took.Store(max(int64(took), u.took.Load()*3/4)) }
+
+// Time returns zero until there has been one.
+func (u *Usual) Time() time.Duration { return time.Duration(u.took.Load()) }

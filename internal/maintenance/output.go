@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
-// createAttempts bounds the writes of one object. Each waits twice as long as the one before.
+// createAttempts is how often an object is written to a store that fails.
 const createAttempts = 4
 
 var errSealed = errors.New("the key has been sealed")
@@ -93,20 +94,29 @@ func (w *worker) seal(ctx context.Context, key string) (taken bool, err error) {
 }
 
 // create writes until the bucket answers yes or 412. It reports whether an attempt before that
-// answer may have been applied.
+// answer may have been applied. A slow attempt is never given up for a new one, which would be as slow.
 func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
-	patience := 2*minPatience + timeFor(int64(len(o.body)))
-	for attempt := range createAttempts {
-		call, cancel := w.Runtime.WithTimeout(ctx, patience<<attempt)
-		_, err = w.Bucket.Create(call, o.key, o.body)
-		cancel()
-		if err == nil || errors.Is(err, bucket.ErrPrecondition) || ctx.Err() != nil {
-			break
-		}
-		if !errors.Is(err, bucket.ErrConflict) {
-			doubt = true
-			_ = w.Runtime.Sleep(ctx, firstRetry<<attempt) // the next attempt sees ctx end
-		}
+	transfer := timeFor(int64(len(o.body)))
+	hedging := machine.Hedging{
+		Delay: max(2*minPatience, 2*w.usualWrite.Time()) + transfer, MaxDelay: maxPatience, Tries: createAttempts, Most: createAttempts,
+		Settles: func(err error) bool { return errors.Is(err, bucket.ErrPrecondition) },
 	}
-	return doubt, err
+	var open atomic.Int32 // counts the attempts that have not been refused
+	_, err = machine.Hedge(ctx, w.Runtime, hedging, func(ctx context.Context, attempt int) (etag string, err error) {
+		if attempt > 0 {
+			_ = w.Runtime.Sleep(ctx, retryPause(attempt-1)) // the call sees ctx end
+		}
+		ctx, cancel := w.Runtime.WithTimeout(ctx, hedging.Delay<<createAttempts)
+		defer cancel()
+		began := w.Runtime.Now()
+		open.Add(1)
+		switch etag, err = w.Bucket.Create(ctx, o.key, o.body); {
+		case err == nil:
+			w.usualWrite.Observe(w.Runtime.Now().Sub(began) - transfer)
+		case errors.Is(err, bucket.ErrPrecondition), errors.Is(err, bucket.ErrConflict):
+			open.Add(-1)
+		}
+		return etag, err
+	})
+	return open.Load() > 0, err
 }

@@ -7,8 +7,13 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
+
+// throttledReads is how often a read is repeated that the store turns away. Were one to fail its job, a job of
+// many reads would never land on a busy store, and would read all its inputs again at each attempt.
+const throttledReads = 5
 
 // watchedObjects is the bucket as one call to the executor reads it. Each read that succeeds is a sign of
 // life. All that a call has read adds to its time, since it may compute on that at the end, without reading.
@@ -22,6 +27,9 @@ func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, lengt
 	transfer := timeFor(min(length, 1<<32))
 	o.step.allow(timeFor(o.read.Load()) + transfer)
 	data, err := o.worker.readHedged(ctx, key, offset, length, transfer)
+	for again := 0; again < throttledReads && errors.Is(err, bucket.ErrThrottled) && o.worker.Runtime.Sleep(ctx, retryPause(again)) == nil; again++ {
+		data, err = o.worker.readHedged(ctx, key, offset, length, transfer)
+	}
 	if err == nil {
 		o.step.advance(timeFor(o.read.Add(int64(len(data)))))
 	}
@@ -32,14 +40,14 @@ func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, lengt
 // the recent reads, so a store that is slow for all of them gets no more.
 func (w *worker) readHedged(ctx context.Context, key string, offset, length int64, transfer time.Duration) ([]byte, error) {
 	hedging := machine.Hedging{
-		Delay: max(stallAfter/2+transfer, 2*time.Duration(w.usualRead.Load())), MaxDelay: maxPatience,
+		Delay: max(stallAfter/2+transfer, 2*w.usualRead.Time()), MaxDelay: maxPatience,
 		Settles: func(err error) bool { return errors.Is(err, model.ErrNoObject) },
 	}
 	return machine.Hedge(ctx, w.Runtime, hedging, func(ctx context.Context, _ int) ([]byte, error) {
 		began := w.Runtime.Now()
 		data, err := w.Objects.GetRange(ctx, key, offset, length)
 		if err == nil {
-			w.usualRead.Store(max(int64(w.Runtime.Now().Sub(began)), w.usualRead.Load()*3/4))
+			w.usualRead.Observe(w.Runtime.Now().Sub(began))
 		}
 		return data, err
 	})

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/oklog/ulid/v2"
@@ -31,8 +30,8 @@ type worker struct {
 	streamer model.Streamer
 	// gate returns once the job that was opened at an index may write.
 	gate func(ctx context.Context, index uint64) error
-	// usualRead is the time of the slower of the executor's recent reads.
-	usualRead *atomic.Int64
+	// usualRead is of the executor's reads, and usualWrite of what uploads take beyond the time for their bytes.
+	usualRead, usualWrite *machine.Usual
 	// ends is nil but on a leader.
 	ends *ends
 	// resent is set if the log may commit a command twice, as it does across a change of leader.
@@ -42,7 +41,7 @@ type worker struct {
 func newWorker(deps Deps, log Log, calls *calls) worker {
 	return worker{
 		Deps: deps, log: log, progress: newProgress(deps.Runtime),
-		usualRead: new(atomic.Int64), calls: calls, callLimit: workLimit, streamer: model.StreamerOf(deps.Executor),
+		usualRead: new(machine.Usual), usualWrite: new(machine.Usual), calls: calls, callLimit: workLimit, streamer: model.StreamerOf(deps.Executor),
 		gate: func(context.Context, uint64) error { return nil },
 	}
 }

@@ -41,7 +41,6 @@ var hardships = []hardship{
 		load := 1 + 2*s.dice.Float64()
 		onEach(majority, func(n *Node) { n.Load = load })
 	}},
-	// A job fails if any of its requests does, and then backs off, so an unlucky one waits long.
 	{name: "a throttling bucket", slack: 10 * time.Second, begin: func(_ *scenario, majority []*Node) {
 		onEach(majority, func(n *Node) { n.BucketThrottle = 0.3 })
 	}},
@@ -107,7 +106,13 @@ func fillLink(s *scenario, majority []*Node) {
 
 // handicaps are what one writer of the majority may suffer. It still votes and acknowledges, so a bare
 // majority needs it, but should not lead.
-var handicaps = []fault{cutBucket, cutBucket, failReads, starve}
+var handicaps = []fault{cutBucket, cutBucket, refuseBucket, failReads, starve}
+
+// refuseBucket has the bucket answer 503 to every request of a node.
+func refuseBucket(s *scenario, n *Node) {
+	s.note(n.Name, "the bucket throttles")
+	n.BucketThrottle = 1
+}
 
 // starve leaves a process a tenth of its CPU, in pauses that are too short to count as silence.
 func starve(s *scenario, n *Node) {
@@ -160,7 +165,7 @@ func (s *scenario) inThisEra(delay time.Duration, do func()) {
 // narrowUplink sends all that leaves a machine through one narrow link.
 func narrowUplink(s *scenario, n *Node) {
 	s.note(n.Name, "a narrow uplink")
-	s.Share([]*Node{n}, s.Nodes, s.narrowBandwidth())
+	s.Share([]*Node{n}, s.Nodes, pick(s.Cluster, 20<<10, s.narrowBandwidth()))
 	s.undo(func() { s.throttleLinks(n, 0) })
 	s.send(s.anyBulkChange(), maxAttempts)
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
 // These scripts test package node on stores and links that are slow.
@@ -83,13 +86,14 @@ func TestAChangeIsPassedOnAgainWhenItsConnectionIsReplaced(t *testing.T) {
 }
 
 func TestThrottlingDoesNotMultiplyTheRequests(t *testing.T) {
+	need.Long(t)
 	for _, down := range []int{0, 2} {
 		s := Start(t, Config{Writers: 5})
 		leader, followers := s.Writers()
 		onEach(followers[:down], (*Node).Crash)
 		requestsUnder := func(share float64) (requests int) {
 			onEach(s.Nodes, func(n *Node) { n.BucketThrottle, n.Requests = share, 0 })
-			for range 100 {
+			for range 300 {
 				s.Commit(leader)
 				s.Run(clientPause)
 			}
@@ -102,5 +106,22 @@ func TestThrottlingDoesNotMultiplyTheRequests(t *testing.T) {
 				t.Errorf("with %d writers down, %v throttled raised the requests from %d to %d", down, share, usual, requests)
 			}
 		}
+	}
+}
+
+func TestARollupLandsOnAnAwkwardStore(t *testing.T) {
+	for name, burden := range map[string]func(*Script){
+		"uploads are slow and must not overlap": func(s *Script) { s.Manners = Manners{Uploading: 3 * time.Second, Overlaps: true} },
+		"a third of the requests is throttled":  func(s *Script) { onEach(s.Nodes, func(n *Node) { n.BucketThrottle = 0.3 }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := Start(t, Config{Writers: 3})
+			for range 20 {
+				s.Send(s.Leader(), s.write(keptTable, 2*window, 0)).Succeeds(time.Second)
+			}
+			burden(s)
+			s.Send(s.Leader(), s.setPolicy(keptTable, &logpb.Policy{Kind: jobs.Rollup, Into: sumsOf(keptTable), Window: int64(window)}))
+			s.Await("it lands", leadWithin, func() bool { return len(s.data.landed) > 0 })
+		})
 	}
 }

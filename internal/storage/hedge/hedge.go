@@ -52,19 +52,20 @@ func (s Store) Steady(interval time.Duration) Store {
 // gauge follows how long one kind of call takes.
 type gauge struct {
 	leastLimit time.Duration
-	// usual is the time of the slower of the recent answers, and expired the limit that the last call ran into, or zero.
-	usual, expired atomic.Int64
+	usual      machine.Usual
+	// expired is the limit that the last call ran into, or zero.
+	expired atomic.Int64
 }
 
 func (g *gauge) answered(took time.Duration) {
-	g.usual.Store(max(int64(took), g.usual.Load()*3/4))
+	g.usual.Observe(took)
 	g.expired.Store(0)
 }
 
 // waits returns when a call is first made again, and when it is given up. The limit grows each time
 // that it is met, or a store that is slower than it would never be heard.
 func (g *gauge) waits() (delay, limit time.Duration) {
-	usual := time.Duration(g.usual.Load())
+	usual := g.usual.Time()
 	return max(timers.Hedge, 2*usual), min(max(g.leastLimit, 4*usual, 2*time.Duration(g.expired.Load())), timers.SlowestBucket)
 }
 
