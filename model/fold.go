@@ -1,0 +1,30 @@
+package model
+
+import "context"
+
+// Folder is a Streamer that can sum a window's files as they land, so that little is left to read
+// when the window is due.
+type Folder interface {
+	// BeginFold does no I/O, and ignores the task's Inputs.
+	BeginFold(RollupTask) Fold
+}
+
+// Fold is a rollup under way. It is only a cache: whichever files it was given, in whatever order and
+// with whatever errors, Finish puts out what StreamRollup would. Its methods may be called
+// concurrently. It needs no closing.
+type Fold interface {
+	// Add sums the files, as listed, that it does not know yet. A backlog is best given in one call.
+	// After ErrTooLarge the fold holds nothing, and is of no more use.
+	Add(ctx context.Context, objects Objects, files ...File) error
+	// Replace says that a merge or a rewrite has put the outputs in the place of the inputs, which spares
+	// reading them. It does no I/O. Each input must carry the PendingDeletes and Expired with which it was
+	// last listed: the fold cannot tell otherwise which rows were left out.
+	Replace(inputs, outputs []File)
+	// Finish waits for the calls of Add that are under way. It reads the task's Inputs that it does not know,
+	// and sums again the series that a newer delete or an overwrite has changed. It starts afresh if it has
+	// summed a file that is not among the Inputs and was not replaced, or was begun for other windows or
+	// stripes. The fold can then be added to, and finished again.
+	Finish(ctx context.Context, objects Objects, task RollupTask, sink Sink) error
+	// Size estimates its memory in bytes.
+	Size() int64
+}
