@@ -114,6 +114,11 @@ func TestRunbookTakeBackWhatARestoreDropped(t *testing.T) {
 	again := second(4)
 	c.write("wind", again)
 	foreign := c.uploaded("other")
+	body, _, err := c.objects().Get(c.ctx(), c.files("wind")[0].Key)
+	c.check(err)
+	neighbours := "staging/data/wind/" + model.NewID().String() + ".parquet"
+	_, err = c.objects().Create(c.ctx(), neighbours, body)
+	c.check(err)
 	c.killWriters()
 	if report := c.restore("--from", backup); len(report.Recent()) < 4 {
 		t.Fatalf("the report is %+v", report)
@@ -124,7 +129,7 @@ func TestRunbookTakeBackWhatARestoreDropped(t *testing.T) {
 	c.write("wind", newest)
 	c.erase(gone)
 	want := except(gone, slices.Concat(except(sold, slices.Concat(kept, corrected)), newest, again))
-	c.try("take-back", "--dry-run").expect(t, 0, "Would take back", foreign.Key)
+	c.try("take-back", "--dry-run").expect(t, 0, "Would take back", foreign.Key, neighbours)
 	for range 2 {
 		c.try("take-back", "--yes").expect(t, 0, "Took back")
 		c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, want))

@@ -38,7 +38,27 @@ and the previous one's, and condemns a key when none of the three names it. So a
 Two holes showed while writing this. The orphan sweep stays out of `_keelson/`, so the packs of a job that never lands would stay
 for good. And one pack deleted by accident would spoil every later checkpoint, unnoticed until the worst day. One listing, at a
 term's first checkpoint and then hourly, closes both: it condemns strays, and a missing pack makes the next checkpoint whole.
-A pack that is damaged in place is still noticed only by whoever loads it.
+A pack that was damaged in place was still noticed only by whoever loaded it, which was the restore.
+
+## Reading back
+
+One flipped bit in a shared pack spoiled all three kept checkpoints and every later one, and nothing said so. Three cures were weighed:
+
+| | Cost at 10 million files | Why not |
+|---|---|---|
+| A whole checkpoint every so often | 550 MB written each time | Finds nothing, so damage lasts for the whole interval, and is never logged. |
+| Compare ETags in the hourly listing | Nothing | Catches an overwrite, but not rot, and an ETag need not be a hash. |
+| Read the packs back and check their sums | 2 MiB/s; each pack every 5 minutes | Chosen. |
+
+Packs that this leader has never read come first, so a fresh upload is checked by the next checkpoint. A lost one makes that
+checkpoint whole: rewriting only its parts would save little on so rare a day. A pack that gives errors three times running counts as lost, as
+one that a lifecycle rule has archived would; throttling and timeouts do not count, since 550 MB of uploads cure no slow bucket.
+
+That left the listing only its search for strays. It had been on the path of a term's first checkpoint, so a bucket with versions, which
+needed 35 s to page past its delete markers, got no checkpoint after a transfer. It now runs beside them.
+
+"One listing finds the newest" was also an assumption, about order. The keys are now compared. A restore reads every page; a learner stops at
+the first that has a manifest, since any recent one will do.
 
 **Not foreseen:** the queue of tombstones is now never empty for long. A fault test that waited for an empty queue failed, and now
 demands that no file's tombstone is left.

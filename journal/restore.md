@@ -37,6 +37,48 @@ They are left out and named, since every query over them would fail. Their rows 
 catalog does not list; those are named too, and kept while the sweep is held. A lost rollup is made again. The rollup of lost
 raw data is left alone.
 
+## Is the cluster dead?
+
+The first rule was that the witnesses and the head stand still for 3 s. Writers that restart while their folder lists slowly never write a
+witness again, and go on saving. A restore ended such a cluster while it saved 675 changes.
+
+- *Watch for longer.* A leader swaps the head at least every 30 s, for its checkpoint. That costs every restore 45 s, and misses writers that have lost the bucket.
+- *Ask `/readyz`.* It needs no credential, but means the wrong thing both ways: a survivor of a lost majority is ready for some seconds, and
+  a writer whose bucket fails may save while it is not.
+- *Ask what each writer has applied*, in a header of `/livez`. Two answers that differ prove life, and a refused connection or two equal
+  answers show a stop. Chosen, with the long watch for any writer that cannot be asked.
+
+Asking made a new mistake possible: the witnesses in a copy of a bucket name the original's writers, which are alive. They also name the bucket, so
+only those that name this one are asked. The endpoint cannot be part of that, as every node may have its own route. A copy under the same name
+therefore needs `--ignore-writers`. Refusing a restore wrongly costs a flag, and allowing one wrongly costs the cluster.
+
+## Later deletes
+
+Restoring a backup brought an erased turbine back, though the newest checkpoint's history named the delete. Naming it in the report would have met the
+rule, but leaves the rows readable from the first second until someone types it again. Applying it by default has the opposite risk, since
+a mistaken delete is the commonest reason to reach for a backup. The default that leaks nothing won, because the other mistake can be put right: the
+backup's objects are still held, so the restore can be run again with `--undo-delete`.
+
+The orders are fed to the state machine itself, after the epoch begins, so they reach rollups by the ordinary rules. An order makes a checkpoint due within 3 s
+in place of 30. Writing each delete to the bucket before its answer would close that window, and would make deletes fail whenever the bucket does.
+
+## Taking back
+
+A restore from a checkpoint dropped 2,000 acknowledged points whose objects were all there.
+
+- *Register the old keys.* The lost history may have condemned them, and its DELETE may still be on its way.
+- *Add them during the restore.* The order of writes is then plain. But the command has no executor, and an operator who decides a day later is too late.
+- *Write the points again.* They would override every correction made since the restore, and undo every erasure.
+- *Rewrite each object with an index of its own.* A rewrite stores each row's original index, and a restore leaves a billion unused ones between the epochs.
+  Each object gets one of those, in the order of the ids, with the later deletes as its pending ones. Chosen.
+
+It is not automatic, since nothing in the bucket tells an acknowledged write from a refused one. Objects from over a minute before the source are left: they were
+never saved, and could undo a correction.
+
+**The first run gave a wrong answer.** Of two writes of one point, the earlier won. Ids had just been moved to the cluster's clock, which stands still between
+ticks, so two writes within 250 ms had the same time and random order. A node now moves that time on by its own clock, for at most 500 ms. The second
+mistake was found by reading: a staging cluster within this one's prefix has unlisted files of the same tables, so taking back asks the sweep's rule of ownership.
+
 ## Comparing replicas
 
 Replicas are seldom at one index, and keeping old views to hash would pin their memory. `keelson audit` commits a mark instead,
@@ -45,7 +87,6 @@ It shows replicas that decided differently, not memory that was corrupted afterw
 
 ## Limits
 
-- "Still running" is judged from the bucket. Writers that have a majority but cannot reach the bucket look stopped, and go on saving
-  changes until their next gate halts them. Hence the runbook's step to stop them.
+- Writers that have a majority, and can reach neither the bucket nor the operator's machine, look stopped. They go on saving
+  changes until their next gate halts them. The restore names them, and the runbook has a step to stop them.
 - A delete that the old leader had already sent can remove an object after the listing. An audit finds that.
-- An unlisted object cannot be registered again under its key. Copy it to a key with a new id, and commit that.

@@ -76,7 +76,7 @@ func (c *restoreCommand) survey(ctx context.Context, console *Console) (*recover
 	}
 	restore, err := recovery.Survey(ctx, store, source, watch)
 	if err == nil && restore.Alive && !c.DryRun {
-		err = recovery.ErrAlive
+		err = fmt.Errorf("%w, or pass --ignore-writers if this bucket is a copy of theirs", recovery.ErrAlive)
 	}
 	for _, index := range c.UndoDelete {
 		if err == nil {

@@ -52,7 +52,7 @@ type Lister interface {
 	List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error)
 }
 
-// Claims tells whose an object is, for the sweep and for an audit alike. It has one user at a time.
+// Claims tells whose an object is, for the sweep, an audit and taking back alike. It has one user at a time.
 type Claims struct {
 	view      *state.View
 	store     Lister
@@ -73,13 +73,21 @@ func (c *Claims) Prefixes() []string { return c.territory }
 // cluster's own, can no longer be registered, and is not a seal that must stay.
 func (c *Claims) Sweeps(ctx context.Context, o bucket.Object) (bool, error) {
 	id, _ := model.KeyID(o.Key) // a barred key has one
-	switch {
-	case !c.view.Jobs().Barred(o.Key, clockOf(c.view)) || isKeptSeal(o, id, c.view) || !c.territory.holds(o.Key):
+	if !c.view.Jobs().Barred(o.Key, clockOf(c.view)) || isKeptSeal(o, id, c.view) {
 		return false, nil
-	case strings.HasPrefix(o.Key, jobs.Folder(c.view.Roster().Cluster)):
+	}
+	return c.Owns(ctx, o.Key)
+}
+
+// Owns reports whether an object that the catalog does not list is the cluster's own.
+func (c *Claims) Owns(ctx context.Context, key string) (bool, error) {
+	switch {
+	case !c.territory.holds(key):
+		return false, nil
+	case strings.HasPrefix(key, jobs.Folder(c.view.Roster().Cluster)):
 		return true, nil
 	}
-	guest, err := c.inOtherCluster(ctx, path.Dir(o.Key))
+	guest, err := c.inOtherCluster(ctx, path.Dir(key))
 	return err == nil && !guest, err
 }
 

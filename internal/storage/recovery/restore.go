@@ -49,9 +49,7 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	if err != nil {
 		return err
 	}
-	if epoch.Began, err = r.now(ctx); err != nil {
-		return err
-	}
+	epoch.Began = r.now()
 	r.Start.Time = epoch.Began.UTC()
 	r.source.BeginEpoch(epoch, r.lost)
 	r.applyLater()
@@ -74,17 +72,12 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 
 // now takes the earlier of this machine's clock and the bucket's. The horizon never moves back, so
 // one clock that is far ahead must not set it.
-func (r *Restore) now(ctx context.Context) (time.Time, error) {
-	now := time.Now()
-	for head, err := range bucket.Objects(ctx, r.store, maintenance.HeadKey) {
-		if written := head.Modified.Add(time.Second); head.Key == maintenance.HeadKey && written.Before(now) {
-			now = written // listings count whole seconds
-		}
-		if err != nil {
-			return now, err
-		}
+func (r *Restore) now() time.Time {
+	now, reached := time.Now(), r.store.Time()
+	if latest := reached.Add(time.Second); !reached.IsZero() && latest.Before(now) { // the bucket counts whole seconds
+		return latest
 	}
-	return now, nil
+	return now
 }
 
 // upload writes the restored state and the report.

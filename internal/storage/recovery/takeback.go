@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -28,6 +29,9 @@ const (
 	takeWidth = 8
 	takeTime  = 2 * time.Second
 )
+
+// errNotOwned keeps the rows of another cluster, whose prefix lies within this one's, out of its tables.
+var errNotOwned = model.Refuse(model.Precondition, "it is outside the cluster's folder and its declared prefixes, so it may be another's")
 
 // Host is the running node through which objects are taken back.
 type Host interface {
@@ -135,8 +139,17 @@ func (t *taker) takeAll(ctx context.Context, lot []Object, first uint64, taken *
 		return err
 	}
 	rows, errs := make([]uint64, len(lot)), make([]error, len(lot))
+	claims := maintenance.NewClaims(view, t.store)
+	for i, o := range lot {
+		owned, err := claims.Owns(ctx, o.Key)
+		if errs[i] = err; err == nil && !owned {
+			errs[i] = errNotOwned
+		}
+	}
 	_ = machine.Each(machine.System(), lot, func(i int, o Object) error {
-		rows[i], errs[i] = t.take(ctx, view, deletes, o, first+uint64(i))
+		if errs[i] == nil {
+			rows[i], errs[i] = t.take(ctx, view, deletes, o, first+uint64(i))
+		}
 		return nil
 	})
 	for i, err := range errs {
