@@ -80,12 +80,16 @@ func freezeLeaderAndBackfill(t *testing.T, store *local.Store, at step) {
 	stale := c.Node(held.Node)
 	stale.Freeze()
 
-	// Its successor finishes that work. Then retention is lengthened and the window is filled again.
+	// Its successor finishes that work. Then retention is lengthened, and the window is reopened and filled again.
 	c.awaitGone(expiring)
 	successor := c.leader()
 	c.keelson("policy", "retention", "wind", "30d", "--yes", "--url", successor.URL())
+	c.check(holdsExactly(c.ctx(), reader, "wind_1m", time.Minute, first)) // It froze when its raw data expired.
+	c.keelson("policy", "reopen", "wind", "--yes", "--url", successor.URL(),
+		"--from", window.Format(time.RFC3339Nano), "--to", window.Add(time.Hour-1).Format(time.RFC3339Nano))
 	backfill := readings(window, 30)
 	c.write("wind", backfill)
+	c.eventually("the backfill is rolled up", func(ctx context.Context) error { return holdsExactly(ctx, reader, "wind_1m", time.Minute, backfill) })
 	live := slices.Concat(c.files("wind", successor), c.files("wind_1m", successor))
 
 	thawed := time.Now()
@@ -111,7 +115,7 @@ func freezeLeaderAndBackfill(t *testing.T, store *local.Store, at step) {
 	}
 	c.checkPresent(live)
 	c.check(holdsExactly(c.ctx(), reader, "wind", time.Second, backfill))
-	c.check(holdsExactly(c.ctx(), reader, "wind_1m", time.Minute, first)) // It froze when its raw data expired.
+	c.check(holdsExactly(c.ctx(), reader, "wind_1m", time.Minute, backfill))
 	c.checkRunsOnce()
 }
 

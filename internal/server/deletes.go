@@ -27,7 +27,8 @@ func (s maintenanceService) Delete(ctx context.Context, req *connect.Request[api
 		return nil, err
 	}
 	order := &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_Delete{Delete: d}}
-	if len(d.Tags) > 0 && !s.node.KeepsTags() {
+	opaque := len(d.Tags) > 0 && !s.node.KeepsTags()
+	if opaque {
 		view, err := s.beforeOrder(ctx, order)
 		if err != nil {
 			return nil, err
@@ -38,6 +39,12 @@ func (s maintenanceService) Delete(ctx context.Context, req *connect.Request[api
 		return respond(s.dryRunDelete(ctx, order))
 	}
 	index, view, err := s.orderAndSee(ctx, req.Msg.Id, order)
+	if err == nil && opaque && !d.Opaque && view.Level() >= level.Three && index > view.Roster().Raised {
+		// An upgrade was finished while the order was on its way, so it was applied as if the rollups had tags.
+		id := model.NewID()
+		d.Id, d.Opaque, d.Cut = id[:], true, logpb.RowDelete_CUT_KEEP
+		index, view, err = s.orderAndSee(ctx, id.String(), order)
+	}
 	if err != nil {
 		return nil, err
 	}

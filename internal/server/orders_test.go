@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -166,5 +167,21 @@ func TestAnEarlierLevelRefusesWhatItWouldGetWrong(t *testing.T) {
 		{"ListDeletes", `{}`},
 	} {
 		r.maintain(c[0], c[1], http.StatusBadRequest, "keelson upgrade finish", refusedDetail)
+	}
+}
+
+func TestADeleteThatTheFinishOvertakesIsRepeatedForRollupsWithoutTags(t *testing.T) {
+	members := roster.Found("test", 1, founder, 1)
+	members.Level = level.Two
+	r := startWith(t, members, nil).reading()
+	r.maintain("SetRollup", `{"id":"ID","table":"t","into":"u","window":"60s"}`, http.StatusOK)
+	r.solo.change(func(c *solo) {
+		c.proposed = func() {
+			c.replica.Apply([]state.Entry{{Index: c.replica.Position().Index + 1, Term: 1, Data: state.EncodeRaise(level.Three)}})
+		}
+	})
+	r.maintain("Delete", `{"id":"ID","table":"t",`+allTime+`,"tags":{"a":"b"}}`, http.StatusOK)
+	if orders := slices.Collect(r.solo.replica.View().Jobs().Orders()); !orders[0].GetDelete().GetOpaque() {
+		t.Errorf("the last order is %v", orders[0])
 	}
 }
