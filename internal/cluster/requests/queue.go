@@ -178,6 +178,13 @@ func (q *Queue) ExpireSent(by time.Duration, cause error) {
 	}
 }
 
+// ExpireShort is ExpireSent for those with a command of less than the size.
+func (q *Queue) ExpireShort(by time.Duration, size int, cause error) {
+	for _, r := range q.takeSent(func(r *Request) bool { return r.Since <= by && len(r.Op.GetCommand()) < size }) {
+		r.Fail(cause)
+	}
+}
+
 // takeSent removes the sent requests that match, and returns them in order and in doubt.
 func (q *Queue) takeSent(match func(*Request) bool) (taken []*Request) {
 	matched := map[uint64]*Request{}

@@ -148,8 +148,8 @@ const (
 const (
 	// NoLeader is the wait for a leader that can save, after which it is refused.
 	NoLeader = 1500 * ms
-	// Answer is the wait for such a leader's answer, and LongAnswer the same while the bytes of a
-	// long message are moving.
+	// Answer is the wait for such a leader's answer, and LongAnswer the same for a long change while the
+	// bytes of such a message are moving. A short one then waits twice Answer.
 	Answer     = 5 * time.Second
 	LongAnswer = 30 * time.Second
 	// Backlog is the most work that a node has in flight. Once that is so and answers take as long as

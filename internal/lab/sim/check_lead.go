@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -15,18 +16,22 @@ const (
 	leadWithin = 10 * time.Second
 	// answerWithin is how long a running node may keep a request without an answer.
 	answerWithin = 15 * time.Second
+	// Where links have been shared, the copies of a long change cross one after another. It may then take longAnswerWithin.
+	longChange       = 64 << 10
+	longAnswerWithin = 31 * time.Second
 )
 
 // question is a request that a process has yet to answer.
 type question struct {
 	to       *process
 	waited   time.Duration
+	long     bool
 	answered bool
 }
 
 // expectAnswer wraps done. The answer takes a moment to reach the client.
-func (c *Cluster) expectAnswer(p *process, done requests.Done) requests.Done {
-	q := &question{to: p}
+func (c *Cluster) expectAnswer(p *process, op *peerpb.Op, done requests.Done) requests.Done {
+	q := &question{to: p, long: len(op.GetCommand()) >= longChange}
 	c.waiting = append(c.waiting, q)
 	return func(at model.Position, err error) {
 		q.answered = true
@@ -41,8 +46,12 @@ func (c *Cluster) checkAnswered() {
 		if q.to.paused {
 			continue
 		}
-		if q.waited += auditInterval; q.waited > answerWithin {
-			c.violate(Lead, "%s has neither saved nor refused a request in %v", q.to.node.Name, answerWithin)
+		limit := answerWithin
+		if q.long && c.shared {
+			limit = longAnswerWithin
+		}
+		if q.waited += auditInterval; q.waited > limit {
+			c.violate(Lead, "%s has neither saved nor refused a request in %v", q.to.node.Name, limit)
 		}
 	}
 }
@@ -65,8 +74,8 @@ type repeat struct {
 
 // checkRepeats demands that copies of a long append do not pile up. A narrow link would take minutes over them.
 func (c *Cluster) checkRepeats(w *writer, m *raftpb.Message) {
-	const long, mostInASecond = 64 << 10, 4
-	if !slices.ContainsFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return len(e.GetData()) >= long }) {
+	const mostInASecond = 4
+	if !slices.ContainsFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return len(e.GetData()) >= longChange }) {
 		return
 	}
 	r, after := w.repeats[m.GetTo()], model.Position{Index: m.GetIndex(), Term: m.GetTerm()}

@@ -85,25 +85,24 @@ func TestAChangeIsPassedOnAgainWhenItsConnectionIsReplaced(t *testing.T) {
 	}
 }
 
-func TestThrottlingDoesNotMultiplyTheRequests(t *testing.T) {
+// To find out who is throttled, a writer calls four times a second, and tries the gate. A bare majority
+// also tries the ledger five times, through itself and one peer.
+func TestThrottlingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 	need.Long(t)
-	for _, down := range []int{0, 2} {
+	const seconds, perWriter, forLedger = 30, 7, 10
+	for down, budget := range map[int]int{0: 5 * perWriter, 2: 3*perWriter + forLedger} {
 		s := Start(t, Config{Writers: 5})
 		leader, followers := s.Writers()
 		onEach(followers[:down], (*Node).Crash)
-		requestsUnder := func(share float64) (requests int) {
+		for _, share := range []float64{0.3, 0.7, 1} {
 			onEach(s.Nodes, func(n *Node) { n.BucketThrottle, n.Requests = share, 0 })
-			for range 300 {
+			for range seconds * time.Second / clientPause {
 				s.Commit(leader)
 				s.Run(clientPause)
 			}
-			onEach(s.Nodes, func(n *Node) { requests += n.Requests })
-			return requests
-		}
-		usual := requestsUnder(0)
-		for _, share := range []float64{0.3, 0.7, 1} {
-			if requests := requestsUnder(share); 2*requests > 5*usual {
-				t.Errorf("with %d writers down, %v throttled raised the requests from %d to %d", down, share, usual, requests)
+			requests := 0
+			if onEach(s.Nodes, func(n *Node) { requests += n.Requests }); requests > budget*seconds {
+				t.Errorf("with %d writers down and %v throttled, there were %d requests a second", down, share, requests/seconds)
 			}
 		}
 	}
