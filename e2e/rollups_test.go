@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -92,8 +94,9 @@ func TestSeveralRollupsOfATableAreRunPausedAndDroppedApart(t *testing.T) {
 }
 
 func TestADeleteIsFollowedUntilNoObjectHoldsItsRows(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Writers: 1, Flags: shortGrace})
+	c := start(t, local.Config{Writers: 1, Flags: append([]string{"--id-horizon", "10s"}, shortGrace...)})
 	points := readings(hoursAgo(2), 120)
 	c.write("wind", points)
 	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
@@ -110,9 +113,16 @@ func TestADeleteIsFollowedUntilNoObjectHoldsItsRows(t *testing.T) {
 	before := slices.Concat(c.files("wind"), c.files("wind_1m"))
 	c.try(append(all, "--tag", "turbine=north", "--yes", "--wait")...).expect(t, 0, "removed 120 rows from wind.", "removed 2 rows from wind_1m.", "may still hold")
 	c.awaitRollups(c.client(), "wind_1m", without(points, func(p point) bool { return p.turbine == "north" }))
+	orphan := model.File{Key: path.Join(path.Dir(before[0].Key), model.NewID().String()+".parquet")}
+	_, err := c.objects().Create(c.ctx(), orphan.Key, []byte("the first attempt at a write"))
+	c.check(err)
+	before = append(before, orphan)
+	c.keelson("job", "hold-sweep")
 	index := c.delete(slices.Concat(all[1:], []string{"--tag", "turbine=east"})...)
+	c.eventually("the delete names the sweep", func(context.Context) error { return c.try("job", "deletes", index).is(0, "the sweep, which is held") })
+	c.keelson("job", "release-sweep")
 	c.eventually("the delete is erased", func(context.Context) error {
-		return c.try("job", "deletes", index).is(0, "removed 120 rows from wind.", "No object that the catalog ever listed holds its rows")
+		return c.try("job", "deletes", index).is(0, "removed 120 rows from wind.", "No object in the bucket holds its rows")
 	})
 	for _, file := range before {
 		if _, _, err := c.objects().Get(c.ctx(), file.Key); err == nil {

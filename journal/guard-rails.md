@@ -45,6 +45,11 @@ counts as able. If it was not, the windows stay due and are named, as they are w
 
 ## "Erased"
 
-A delete is erased when it has finished in every table, the tombstones made until then are collected, and no backup from before holds objects. It says
-nothing of an upload that was never committed, such as a client's abandoned first attempt: only a pass of the sweep finds that, and waiting for one would
-delay every answer by the id horizon and a listing of the bucket. So the command speaks of the objects that the catalog ever listed.
+A delete is erased when it has finished in every table, the tombstones made until then are collected, no backup from before holds objects, and a pass
+of the sweep that began an id horizon later has ended and its orphans are collected.
+
+**The wrong guess** was that the last condition could be left out, by speaking only of objects that the catalog had listed. The model of histories then
+found "erased" rows in the bucket twice: in the first upload of a write that was sent again, and in the files of a history that a restore had ended. A
+user who asks wants to know about the bucket.
+
+The state keeps a short list of passes and not only the last. Passes come faster than the grace, so with a trickle of orphans the last one's would never be collected yet.

@@ -62,7 +62,7 @@ func printDeletion(out io.Writer, d *api.Deletion) {
 		}
 	}
 	if d.WaitsFor == "" {
-		fmt.Fprintln(out, "No object that the catalog ever listed holds its rows.")
+		fmt.Fprintln(out, "No object in the bucket holds its rows.")
 	} else {
 		fmt.Fprintf(out, "Objects in the bucket may still hold its rows: it waits for %s.\n", printable(d.WaitsFor))
 	}

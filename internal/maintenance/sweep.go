@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -48,6 +49,9 @@ func (s *sweeper) prepare(ctx context.Context, view *state.View, job *logpb.Job)
 	result := &logpb.JobResult{Cursor: view.Jobs().Sweep().Cursor}
 	if result.Cursor == "" {
 		s.known, s.read = nil, 0
+		if view.Level() >= level.Three {
+			result.Horizon = view.Clock().Horizon
+		}
 	}
 	store := watchedLister{s.worker, job}
 	claims, rest := NewClaims(view, store), territoryOf(view).from(result.Cursor)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -18,6 +19,9 @@ import (
 
 // listedErasures bounds the finished deletes in a list. An older one is still found by its index.
 const listedErasures = 1000
+
+// idLead is how far ahead of the cluster's last tick a node's new ids may be.
+const idLead = time.Second
 
 func (s maintenanceService) ListDeletes(ctx context.Context, req *connect.Request[api.ListDeletesRequest]) (*connect.Response[api.ListDeletesResponse], error) {
 	view, read, err := s.node.Read(ctx, model.Freshness{MinIndex: req.Msg.Index})
@@ -78,15 +82,26 @@ func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 	return out
 }
 
-// objectsLeft says what keeps objects that may hold the rows of a finished delete, if anything does.
+// objectsLeft says what keeps objects that may hold the rows of a finished delete, if anything does. Those
+// include orphans, such as the first upload of a write that was sent again.
 func objectsLeft(view *state.View, erasure *logpb.Erasure) string {
-	switch backups := backupsBefore(view, erasure.Finished); {
+	work := view.Jobs()
+	var backups []string
+	for hold := range work.Holds(jobs.Clock(view.Clock())) {
+		// The index of a history that a restore ended says nothing of this one's.
+		if hold.Index < erasure.Finished || hold.Lost && hold.At <= erasure.FinishedAt {
+			backups = append(backups, fmt.Sprintf("%q (%s, until %s)", hold.Name, model.ID(hold.Id), jobs.FormatTime(hold.Until)))
+		}
+	}
+	switch swept := work.SweptBefore() > erasure.FinishedAt+int64(idLead); {
 	case len(backups) > 0:
 		return "the end of the backups that keep its old objects: " + strings.Join(backups, ", ")
-	case view.Jobs().Collected() < erasure.Tombstones:
+	case !swept && work.Sweep().Held:
+		return "the sweep, which is held"
+	case work.Collected() < erasure.Tombstones:
 		return "the delete grace, and then the deletion of the old objects"
-	case view.Jobs().Sweep().Held:
-		return "the release of the sweep: an object that no file lists, as after a restore, may hold the rows"
+	case !swept:
+		return "the id horizon, and then the sweep for uploads that were never committed"
 	}
 	return ""
 }

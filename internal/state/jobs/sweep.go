@@ -16,6 +16,9 @@ import (
 // MaxSweptPrefixes bounds the prefixes that an operator may declare.
 const MaxSweptPrefixes = 256
 
+// maxPasses bounds the passes that wait for their orphans to be deleted. Forgetting one only delays SweptBefore.
+const maxPasses = 16
+
 // Folder returns the prefix that is named after a cluster. The name is random, and was drawn when the
 // cluster was founded, so no object under it is older than the cluster or another program's by chance.
 func Folder(cluster string) string { return cluster + "/" }
@@ -25,7 +28,7 @@ func (v *View) Sweep() *logpb.Sweep { return v.sweep }
 
 // restartSweep begins a new pass.
 func (s *State) restartSweep(held bool, prefixes []string) {
-	s.sweep = &logpb.Sweep{Held: held, Prefixes: prefixes, Founded: s.sweep.Founded}
+	s.sweep = &logpb.Sweep{Held: held, Prefixes: prefixes, Founded: s.sweep.Founded, Condemned: s.sweep.Condemned, Passes: s.sweep.Passes}
 }
 
 func (s *State) holdSweep(held bool) { s.restartSweep(held, s.sweep.Prefixes) }
@@ -101,6 +104,38 @@ func (s *State) landSweep(result *logpb.JobResult, env Env) error {
 		s.buryKey(key, burial, env.Clock)
 	}
 	s.sweep = proto.CloneOf(s.sweep)
+	if env.Level >= level.Three {
+		s.notePass(result)
+	}
 	s.sweep.Cursor, s.sweep.Next = result.Cursor, result.Next
 	return nil
+}
+
+// notePass keeps what SweptBefore needs to know of a landing.
+func (s *State) notePass(result *logpb.JobResult) {
+	sweep := s.sweep
+	if sweep.Cursor == "" {
+		sweep.Horizon = result.Horizon
+	}
+	if len(result.Orphans) > 0 {
+		sweep.Condemned = s.tombstones.end
+	}
+	if result.Cursor != "" || sweep.Horizon == 0 {
+		return
+	}
+	sweep.Passes = append(sweep.Passes[:min(len(sweep.Passes), maxPasses-1)], &logpb.Sweep_Pass{Horizon: sweep.Horizon, Condemned: sweep.Condemned})
+	for len(sweep.Passes) > 1 && sweep.Passes[1].Condemned <= s.Collected() {
+		sweep.Passes = sweep.Passes[1:]
+	}
+}
+
+// SweptBefore returns a time such that the sweep has found every orphan with an earlier id, and they have
+// been deleted or passed to a hold.
+func (v *View) SweptBefore() (horizon int64) {
+	for _, pass := range v.sweep.Passes {
+		if pass.Condemned <= v.Collected() {
+			horizon = max(horizon, pass.Horizon)
+		}
+	}
+	return horizon
 }

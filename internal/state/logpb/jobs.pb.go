@@ -1467,6 +1467,8 @@ type JobResult struct {
 	Orphans []string `protobuf:"bytes,8,rep,name=orphans,proto3" json:"orphans,omitempty"`
 	Cursor  string   `protobuf:"bytes,9,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Next    int64    `protobuf:"varint,10,opt,name=next,proto3" json:"next,omitempty"`
+	// Of the sweep that begins a pass: the id horizon in the state that it read.
+	Horizon int64 `protobuf:"varint,40,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// Of a checkpoint, which may also condemn orphans among the objects of checkpoints.
 	Checkpoint *Checkpoint `protobuf:"bytes,15,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Read, and found to hold no hidden row.
@@ -1574,6 +1576,13 @@ func (x *JobResult) GetCursor() string {
 func (x *JobResult) GetNext() int64 {
 	if x != nil {
 		return x.Next
+	}
+	return 0
+}
+
+func (x *JobResult) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
 	}
 	return 0
 }
@@ -1993,7 +2002,13 @@ type Sweep struct {
 	// When maintenance first ran. Only older builds read it.
 	Founded int64 `protobuf:"varint,4,opt,name=founded,proto3" json:"founded,omitempty"`
 	// Where it deletes besides the cluster's folder, in order.
-	Prefixes      []string `protobuf:"bytes,40,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Prefixes []string `protobuf:"bytes,40,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The id horizon at which the present pass began.
+	Horizon int64 `protobuf:"varint,41,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The number after that of the last orphan's tombstone.
+	Condemned uint64 `protobuf:"varint,42,opt,name=condemned,proto3" json:"condemned,omitempty"`
+	// The passes that have ended, oldest first: the last whose orphans are deleted, and those after it.
+	Passes        []*Sweep_Pass `protobuf:"bytes,43,rep,name=passes,proto3" json:"passes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2059,6 +2074,27 @@ func (x *Sweep) GetFounded() int64 {
 func (x *Sweep) GetPrefixes() []string {
 	if x != nil {
 		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *Sweep) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Sweep) GetCondemned() uint64 {
+	if x != nil {
+		return x.Condemned
+	}
+	return 0
+}
+
+func (x *Sweep) GetPasses() []*Sweep_Pass {
+	if x != nil {
+		return x.Passes
 	}
 	return nil
 }
@@ -3148,6 +3184,59 @@ func (x *JobResult_Output) GetStriping() *Striping {
 	return nil
 }
 
+// Pass says that each orphan with an id before the horizon has a tombstone below a number.
+type Sweep_Pass struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Horizon       int64                  `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Condemned     uint64                 `protobuf:"varint,2,opt,name=condemned,proto3" json:"condemned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sweep_Pass) Reset() {
+	*x = Sweep_Pass{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sweep_Pass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sweep_Pass) ProtoMessage() {}
+
+func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sweep_Pass.ProtoReflect.Descriptor instead.
+func (*Sweep_Pass) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{15, 0}
+}
+
+func (x *Sweep_Pass) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Sweep_Pass) GetCondemned() uint64 {
+	if x != nil {
+		return x.Condemned
+	}
+	return 0
+}
+
 type JobsState_Queue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
@@ -3158,7 +3247,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3259,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3428,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x19.keelson.log.v1.JobResultR\x06result\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x1a\n" +
 	"\bunsealed\x18\x04 \x01(\bR\bunsealed\x12\x18\n" +
-	"\awritten\x18( \x03(\tR\awritten\"\x94\b\n" +
+	"\awritten\x18( \x03(\tR\awritten\"\xae\b\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x01 \x01(\x04R\treadIndex\x12\x1f\n" +
@@ -3353,7 +3442,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\aorphans\x18\b \x03(\tR\aorphans\x12\x16\n" +
 	"\x06cursor\x18\t \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04next\x18\n" +
-	" \x01(\x03R\x04next\x12:\n" +
+	" \x01(\x03R\x04next\x12\x18\n" +
+	"\ahorizon\x18( \x01(\x03R\ahorizon\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x0f \x01(\v2\x1a.keelson.log.v1.CheckpointR\n" +
 	"checkpoint\x12=\n" +
@@ -3416,13 +3506,19 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"LastIntent\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"}\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa9\x02\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04held\x18\x01 \x01(\bR\x04held\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x03R\x04next\x12\x18\n" +
 	"\afounded\x18\x04 \x01(\x03R\afounded\x12\x1a\n" +
-	"\bprefixes\x18( \x03(\tR\bprefixes\"\xb8\x05\n" +
+	"\bprefixes\x18( \x03(\tR\bprefixes\x12\x18\n" +
+	"\ahorizon\x18) \x01(\x03R\ahorizon\x12\x1c\n" +
+	"\tcondemned\x18* \x01(\x04R\tcondemned\x122\n" +
+	"\x06passes\x18+ \x03(\v2\x1a.keelson.log.v1.Sweep.PassR\x06passes\x1a>\n" +
+	"\x04Pass\x12\x18\n" +
+	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xb8\x05\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -3505,7 +3601,7 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(JobKind)(0),              // 0: keelson.log.v1.JobKind
 	(RowDelete_Cut)(0),        // 1: keelson.log.v1.RowDelete.Cut
@@ -3539,11 +3635,12 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*JobResult_Pass)(nil),    // 29: keelson.log.v1.JobResult.Pass
 	(*JobResult_Input)(nil),   // 30: keelson.log.v1.JobResult.Input
 	(*JobResult_Output)(nil),  // 31: keelson.log.v1.JobResult.Output
-	(*JobsState_Queue)(nil),   // 32: keelson.log.v1.JobsState.Queue
-	(*Hold)(nil),              // 33: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),       // 34: keelson.log.v1.SweptPrefix
-	(*Collection)(nil),        // 35: keelson.log.v1.Collection
-	(*Requeued)(nil),          // 36: keelson.log.v1.Requeued
+	(*Sweep_Pass)(nil),        // 32: keelson.log.v1.Sweep.Pass
+	(*JobsState_Queue)(nil),   // 33: keelson.log.v1.JobsState.Queue
+	(*Hold)(nil),              // 34: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),       // 35: keelson.log.v1.SweptPrefix
+	(*Collection)(nil),        // 36: keelson.log.v1.Collection
+	(*Requeued)(nil),          // 37: keelson.log.v1.Requeued
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	3,  // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
@@ -3557,8 +3654,8 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	0,  // 8: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
 	0,  // 9: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
 	7,  // 10: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	33, // 11: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	34, // 12: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	34, // 11: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	35, // 12: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
 	4,  // 13: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
 	0,  // 14: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
 	26, // 15: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
@@ -3568,7 +3665,7 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	27, // 19: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
 	10, // 20: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
 	0,  // 21: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	35, // 22: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	36, // 22: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
 	5,  // 23: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
 	12, // 24: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
 	30, // 25: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
@@ -3581,39 +3678,40 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	10, // 32: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
 	0,  // 33: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
 	5,  // 34: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	23, // 35: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	10, // 36: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	14, // 37: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	16, // 38: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	17, // 39: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	32, // 40: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	13, // 41: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	33, // 42: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	36, // 43: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	8,  // 44: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	20, // 45: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	6,  // 46: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	7,  // 47: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	22, // 48: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	21, // 49: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	6,  // 50: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	22, // 51: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	22, // 52: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	22, // 53: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	5,  // 54: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	6,  // 55: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	6,  // 56: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	7,  // 57: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	22, // 58: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	22, // 59: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	22, // 60: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	11, // 61: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,  // 62: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	32, // 35: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	23, // 36: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	10, // 37: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	14, // 38: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	16, // 39: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	17, // 40: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	33, // 41: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	13, // 42: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	34, // 43: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	37, // 44: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	8,  // 45: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	20, // 46: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	6,  // 47: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	7,  // 48: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	22, // 49: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	21, // 50: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	6,  // 51: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	22, // 52: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	22, // 53: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	22, // 54: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	5,  // 55: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	6,  // 56: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	6,  // 57: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	7,  // 58: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	22, // 59: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	22, // 60: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	22, // 61: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	11, // 62: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,  // 63: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -3656,7 +3754,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
