@@ -84,7 +84,9 @@ func TestSeveralRollupsOfATableAreRunPausedAndDroppedApart(t *testing.T) {
 	c.try("drop", "recent").expect(t, 1, "nothing was changed", "--yes")
 	drop := []string{"drop", "recent", "--yes", "--id", model.NewID().String()}
 	dropped := c.keelson(drop...)
-	c.eventually("the table is gone", func(context.Context) error { return c.try("drop", "recent", "--dry-run").is(1, "no file and no policy") })
+	c.eventually("the table is gone", func(context.Context) error {
+		return c.try("drop", "recent", "--dry-run").is(1, "no file and no policy")
+	})
 	c.try(drop...).expect(t, 0, dropped)
 	c.keelson("policy", "clear", "rollup", "wind")
 	c.keelson("drop", "wind", "--yes")
