@@ -85,10 +85,7 @@ func openDirectory(files disk.FS, path string) (directory, error) {
 
 func (d directory) join(name string) string { return filepath.Join(d.path, name) }
 
-func (d directory) has(name string) bool {
-	_, err := d.files.Stat(d.join(name))
-	return !errors.Is(err, fs.ErrNotExist)
-}
+func (d directory) has(name string) bool { return disk.Holds(d.files, d.join(name)) }
 
 func (d directory) snapshots() snapshot.Dir {
 	return snapshot.Dir{FS: d.files, Path: d.join(snapshotDir)}

@@ -1,6 +1,11 @@
 package node
 
-import "github.com/tidewell-grid/keelson/internal/level"
+import (
+	"errors"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/storage/log"
+)
 
 // upgradeDirectory raises the directory to the cluster's level, so that an older build refuses it
 // as it starts, and rewrites a log of level 1.
@@ -19,5 +24,13 @@ func (w *writer) upgradeDirectory(id *identity) error {
 	if id.Version == level.One {
 		return nil
 	}
-	return w.log.Upgrade()
+	err := w.log.Upgrade()
+	if !errors.Is(err, log.ErrNoRoom) {
+		return err
+	}
+	if !w.warnedOfRoom {
+		w.warnedOfRoom = true
+		w.cfg.Logger.Warn("the log keeps the form of level 1 until there is room to convert it", "error", err)
+	}
+	return nil
 }

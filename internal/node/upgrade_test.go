@@ -67,3 +67,15 @@ func testUpgradeFrom(t *testing.T, from level.Level) {
 		t.Errorf("sound directories were set aside: %v", aside)
 	}
 }
+
+func TestAnEmptyVolumeInADataDirectoryIsNoDamage(t *testing.T) {
+	c := newCluster(t, 1)
+	for _, name := range []string{"log", "snapshot"} {
+		c.must(os.MkdirAll(filepath.Join(c.dir, "w9", name, "lost+found"), 0o700))
+	}
+	c.start("w9", model.Writer)
+	c.awaitReady()
+	if aside, _ := filepath.Glob(filepath.Join(c.dir, "*", "set-aside")); len(aside) > 0 {
+		t.Errorf("empty volumes were set aside: %v", aside)
+	}
+}

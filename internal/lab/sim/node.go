@@ -161,7 +161,7 @@ func (n *Node) Start() {
 // These are far below production's, so that short runs restart from snapshots and trimmed logs too.
 const (
 	snapshotInterval = 2 * time.Second
-	segmentBytes     = 8 << 10
+	segmentBytes     = 36 << 10
 )
 
 // run is the node's program.

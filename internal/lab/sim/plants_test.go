@@ -88,7 +88,7 @@ var releasedBugs = []plant{
 	}},
 	{"a flipped bit opens as a torn write", Disks, nil, []edit{
 		{"storage/log/segment/format.go", "if p.end < p.synced {", "if p.mark.end = min(p.mark.end, p.end); false {"},
-		{"storage/log/segment/format.go", "!unwritten(segment[offset:]) && n.payload(segment, offset) == nil", "false"},
+		{"storage/log/segment/format.go", "n.flipped(segment, broken) && !n.flipped(segment, broken+sectorSize)", "false"},
 	}},
 	{"a majority's word is enough", Saved, []string{"ARecentCopyInABareMajorityLosesNoSavedChange"}, []edit{
 		{"cluster/trust/quorum.go", "if q.Alone {", "if true {"},

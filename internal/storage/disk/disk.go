@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 )
 
 // ErrLocked says that somebody else holds a lock.
@@ -28,6 +29,8 @@ type FS interface {
 	// Remove removes a file or an empty directory.
 	Remove(path string) error
 	SyncDir(path string) error
+	// Free returns the bytes that may yet be written to the volume of a path.
+	Free(path string) (int64, error)
 	// Lock creates a file if need be, and holds it against every other Lock, in this process or
 	// another, until it is closed or the process ends. It does not wait: the error is ErrLocked.
 	Lock(path string) (io.Closer, error)
@@ -47,6 +50,16 @@ type File interface {
 type Info struct {
 	Size  int64
 	IsDir bool
+}
+
+// Holds reports whether a path may hold anything. It does not if it is absent, or is a directory with
+// nothing in it but what a new volume has.
+func Holds(files FS, path string) bool {
+	names, err := files.List(path)
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" })
 }
 
 // ReadFile returns the content of a file.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -276,6 +277,9 @@ func (m *Memory) SyncDir(path string) error {
 		return nil
 	})
 }
+
+// Free implements FS. The disk has no end.
+func (*Memory) Free(string) (int64, error) { return math.MaxInt64, nil }
 
 // Lock implements FS.
 func (m *Memory) Lock(path string) (lock io.Closer, err error) {

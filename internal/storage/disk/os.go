@@ -63,6 +63,15 @@ func (OS) SyncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
+// Free implements FS.
+func (OS) Free(path string) (int64, error) {
+	var volume syscall.Statfs_t
+	if err := syscall.Statfs(path, &volume); err != nil {
+		return 0, &os.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	return int64(volume.Bavail) * int64(volume.Bsize), nil //nolint:unconvert // The types differ among systems.
+}
+
 // Lock implements FS.
 func (OS) Lock(path string) (io.Closer, error) {
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)

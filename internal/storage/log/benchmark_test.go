@@ -12,7 +12,7 @@ import (
 
 func onDisk(b *testing.B) Dir {
 	d := on(disk.OS{})
-	d.Path, d.SegmentBytes = filepath.Join(b.TempDir(), "log"), 0
+	d.Path, d.SegmentBytes, d.PageBytes = filepath.Join(b.TempDir(), "log"), 0, 0
 	return d
 }
 

@@ -23,6 +23,8 @@ type history struct {
 	t     *rapid.T
 	files *disk.Memory
 	store *Store
+	// pageBytes is that of the next process, so that one log has batches of each layout.
+	pageBytes int
 	// saved were acknowledged or read back. The batch in doubt may be there too.
 	saved, inDoubt []Record
 	trimmed        uint64
@@ -55,6 +57,7 @@ func (h *history) before(disk.Op, string) error {
 // arm draws the next fault: a power cut, or one failed call after which the process restarts.
 func (h *history) arm() {
 	fuse, cut := rapid.IntRange(1, 60).Draw(h.t, "fuse"), rapid.Bool().Draw(h.t, "cut")
+	h.pageBytes = rapid.SampledFrom([]int{disk.SectorSize, defaultPageBytes}).Draw(h.t, "page")
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.frozen != nil {
@@ -73,7 +76,9 @@ func (h *history) failed(err error) bool {
 
 // reopen checks what the log holds, and that all of it would survive a power cut.
 func (h *history) reopen() (opened bool) {
-	store, got, err := on(h.files).Open()
+	d := on(h.files)
+	d.PageBytes = h.pageBytes
+	store, got, err := d.Open()
 	if h.failed(err) {
 		return false
 	}

@@ -27,7 +27,12 @@ type (
 	Contents = record.Contents
 )
 
-const defaultSegmentBytes = 16 << 20
+const (
+	defaultSegmentBytes = 16 << 20
+	defaultPageBytes    = 4096
+	// keptSegments hold two minutes of a log that is synced 300 times a second.
+	keptSegments = 10
+)
 
 // Dir is a directory that holds one log and nothing else. The caller keeps other processes out.
 type Dir struct {
@@ -36,10 +41,12 @@ type Dir struct {
 	Logger *slog.Logger
 	// SegmentBytes is the unit in which a log of level 2 is trimmed. Zero means 16 MiB.
 	SegmentBytes int
+	// PageBytes is the unit to which each sync is filled up. Zero means 4 KiB. The second release has 512.
+	PageBytes int
 }
 
 func (d Dir) segments() segment.Dir {
-	return segment.Dir{FS: d.FS, Path: d.Path, SegmentBytes: cmp.Or(d.SegmentBytes, defaultSegmentBytes)}
+	return segment.Dir{FS: d.FS, Path: d.Path, SegmentBytes: cmp.Or(d.SegmentBytes, defaultSegmentBytes), PageBytes: cmp.Or(d.PageBytes, defaultPageBytes)}
 }
 
 func (d Dir) level1() level1.Dir { return level1.Dir{FS: d.FS, Path: d.Path, Logger: d.Logger} }
@@ -50,8 +57,8 @@ func (d Dir) Create(at level.Level) error {
 	if err := disk.MakeDir(d.FS, d.Path); err != nil {
 		return err
 	}
-	if names, err := d.FS.List(d.Path); err != nil || len(names) > 0 {
-		return fmt.Errorf("create a log in %s: %w", d.Path, cmp.Or(err, fs.ErrExist))
+	if disk.Holds(d.FS, d.Path) {
+		return fmt.Errorf("create a log in %s: %w", d.Path, fs.ErrExist)
 	}
 	if at < level.Two {
 		return d.level1().Create()
@@ -138,6 +145,15 @@ func (s *Store) Append(records ...Record) error {
 // for its hard state.
 func (s *Store) Trim(index uint64) error {
 	return s.unlessFailed(func() error { return s.form().Trim(index) })
+}
+
+// Surplus returns the index to trim through for the log to keep its size, or zero. A sync takes a
+// page however little it holds, so the entries that fit in memory may be too many for the disk.
+func (s *Store) Surplus() uint64 {
+	if s.Level() == level.One {
+		return 0
+	}
+	return s.segments.Surplus(keptSegments)
 }
 
 // Prepare does work ahead that a later Append would wait for. It is called by the goroutine that trims.

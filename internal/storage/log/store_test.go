@@ -40,7 +40,7 @@ func must(t failer, err error) {
 
 // on returns a directory whose segments fill after a few records.
 func on(files disk.FS) Dir {
-	return Dir{FS: files, Path: "log", Logger: slog.New(slog.DiscardHandler), SegmentBytes: 8 << 10}
+	return Dir{FS: files, Path: "log", Logger: slog.New(slog.DiscardHandler), SegmentBytes: 8 << 10, PageBytes: disk.SectorSize}
 }
 
 func open(t failer, d Dir) (*Store, Contents) {

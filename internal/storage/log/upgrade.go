@@ -2,11 +2,20 @@ package log
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"path/filepath"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/log/level1"
 	"github.com/tidewell-grid/keelson/internal/storage/log/segment"
 )
+
+// upgradeReserve is the room that an upgrade leaves for the appends and snapshots that go on meanwhile.
+const upgradeReserve = 64 << 20
+
+// ErrNoRoom says that an upgrade has not begun. The log works as before.
+var ErrNoRoom = errors.New("too little free space")
 
 // Upgrade rewrites a log of level 1 at level 2, and does nothing to one that is there already.
 // Appends go on meanwhile, and wait only while the last records are copied. After a crash at any
@@ -19,6 +28,11 @@ import (
 //     an upgraded log, they would take it for a damaged one and set the directory aside.
 //  3. Call Upgrade, and call it again after each Open that finds such an identity.
 func (s *Store) Upgrade() error {
+	if s.Level() == level.One && s.failure.Load() == nil {
+		if err := s.dir.checkRoom(); err != nil {
+			return err
+		}
+	}
 	return s.unlessFailed(func() error {
 		old := s.old.Load()
 		if old == nil {
@@ -40,6 +54,25 @@ func (s *Store) Upgrade() error {
 		}
 		return s.dir.removeLevel1()
 	})
+}
+
+// checkRoom refuses to begin a copy that could fill the disk, which would stop the writer.
+func (d Dir) checkRoom() error {
+	free, err := d.FS.Free(d.Path)
+	if err != nil {
+		return err
+	}
+	names, err := d.FS.List(d.Path)
+	needed := int64(upgradeReserve)
+	for _, name := range names {
+		if info, err := d.FS.Stat(filepath.Join(d.Path, name)); err == nil && level1.Owns(name) { // Pebble may have just removed it.
+			needed += info.Size
+		}
+	}
+	if err == nil && free < needed {
+		err = fmt.Errorf("%w: a copy of %s needs %d MiB, and %d MiB are free", ErrNoRoom, d.Path, needed>>20, free>>20)
+	}
+	return err
 }
 
 // switchOver notes a failure before it lets appends go on. The draft may have been published

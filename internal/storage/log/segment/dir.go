@@ -30,6 +30,8 @@ type Dir struct {
 	Path string
 	// SegmentBytes is the size at which a segment is full.
 	SegmentBytes int
+	// PageBytes is what the disk writes as a whole, in a multiple of sectors.
+	PageBytes int
 }
 
 // Exists says whether a log was published here.

@@ -15,6 +15,9 @@ import (
 //
 // The first page holds two marks. Batches follow, each starting in a fresh sector, and then zeros.
 // The payloads of a batch hold its length (8), and then each record after its length (4).
+//
+// A power cut may spoil all of the page that a disk was writing. So empty batches fill the rest of
+// each batch's last page, and no page that holds a synced batch is written again.
 const (
 	sectorSize  = disk.SectorSize
 	payloadSize = sectorSize - 6
@@ -50,20 +53,39 @@ func (n number) appendSectors(sectors []byte, offset int, payload []byte) []byte
 
 // payload returns what the sector at an offset holds, or nil unless it is there and whole.
 func (n number) payload(segment []byte, offset int) []byte {
-	if offset+sectorSize > len(segment) {
+	if offset+sectorSize > len(segment) || !n.whole(segment[offset:][:sectorSize], offset) {
 		return nil
 	}
-	sector := segment[offset:][:sectorSize]
-	payload := sector[1:][:payloadSize]
-	if sector[0] != guard || sector[sectorSize-1] != guard || order.Uint32(sector[1+payloadSize:]) != n.checksum(offset, payload) {
-		return nil
-	}
-	return payload
+	return segment[offset+1:][:payloadSize]
 }
 
-// unwritten says whether a write has yet to reach one end of a sector. Batches are written over
-// zeros, so a power cut leaves each sector whole or unwritten. A flipped bit leaves it neither.
-func unwritten(sector []byte) bool { return sector[0] == 0 || sector[sectorSize-1] == 0 }
+func (n number) whole(sector []byte, offset int) bool {
+	return sector[0] == guard && sector[sectorSize-1] == guard && order.Uint32(sector[1+payloadSize:]) == n.checksum(offset, sector[1:][:payloadSize])
+}
+
+// pad appends empty batches to the sectors for an offset, up to the end of a page.
+func (n number) pad(sectors []byte, offset, page int) []byte {
+	for (offset+len(sectors))%page != 0 {
+		sectors = n.appendSectors(sectors, offset+len(sectors), order.AppendUint64(nil, batchPrefix))
+	}
+	return sectors
+}
+
+// flipped reports whether a sector is one bit from being whole.
+func (n number) flipped(segment []byte, offset int) bool {
+	if offset+sectorSize > len(segment) {
+		return false
+	}
+	sector := slices.Clone(segment[offset:][:sectorSize])
+	for bit := range 8 * sectorSize {
+		sector[bit/8] ^= 1 << (bit % 8)
+		if n.whole(sector, offset) {
+			return true
+		}
+		sector[bit/8] ^= 1 << (bit % 8)
+	}
+	return false
+}
 
 // mark says how much of a segment has been synced. Without it, a lost block at the end of the log
 // would look like a write that never happened.
@@ -91,6 +113,8 @@ type parsed struct {
 	// mark is the later of the two, and slot holds it.
 	mark mark
 	slot int
+	// unmarked is set if the page of both marks is lost. The mark is then the end.
+	unmarked bool
 	// synced is how far whole batches must reach.
 	synced int
 	// end follows the last whole batch. It may be past the mark, which trails by a sync.
@@ -99,6 +123,7 @@ type parsed struct {
 
 // readMarks allows one mark to be unreadable, since they are written in place. But a mark is
 // written only after a batch that the other does not cover was synced, so that batch must be there.
+// For the same reason, if their whole page is lost then the first batch must be there.
 func (n number) readMarks(segment []byte) (p parsed, err error) {
 	var best uint64
 	torn := 0
@@ -108,6 +133,9 @@ func (n number) readMarks(segment []byte) (p parsed, err error) {
 		} else if rank := order.Uint64(payload); rank > best {
 			best, p.slot = rank, slot
 		}
+	}
+	if torn == 2 {
+		return parsed{unmarked: true, synced: headerSize + sectorSize}, nil
 	}
 	end := best &^ 1
 	if end < headerSize || end%sectorSize != 0 {
@@ -166,8 +194,8 @@ func playBatch(batch []byte, play func(record.Record) error) error {
 	return nil
 }
 
-// parse plays the records of a segment's whole batches. What follows them is a torn write only if
-// it lies past the mark and each of its sectors is whole or unwritten. Anything else is damage.
+// parse plays the records of a segment's whole batches. Up to the mark they must all be whole. Past
+// it, anything may follow them but a flipped bit, which shows a batch that was written in full.
 func (n number) parse(segment []byte, play func(record.Record) error) (p parsed, err error) {
 	if p, err = n.readMarks(segment); err != nil {
 		return p, err
@@ -184,10 +212,16 @@ func (n number) parse(segment []byte, play func(record.Record) error) (p parsed,
 	if p.end < p.synced {
 		return p, record.Damaged("the batch at byte %d is unreadable, but was synced", p.end)
 	}
-	for offset := p.end; offset+sectorSize <= len(segment); offset += sectorSize {
-		if !unwritten(segment[offset:]) && n.payload(segment, offset) == nil {
-			return p, record.Damaged("the sector at byte %d fails its checksum", offset)
-		}
+	broken := p.end
+	for n.payload(segment, broken) != nil {
+		broken += sectorSize
+	}
+	// A page that is left from another segment may look so too, but then in each of its sectors.
+	if n.flipped(segment, broken) && !n.flipped(segment, broken+sectorSize) {
+		return p, record.Damaged("the sector at byte %d fails its checksum", broken)
+	}
+	if p.unmarked {
+		p.mark.end = p.end
 	}
 	return p, nil
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // aheadShare is the part of a segment that is filled with zeros at a time.
-const aheadShare = 64
+const aheadShare = 16
 
 // Log is an open log. One goroutine appends, and one trims and prepares. After an error it must only be closed.
 type Log struct {
@@ -45,7 +45,7 @@ func (l *Log) Append(records ...record.Record) (err error) {
 	if l.batch, err = appendBatch(l.batch[:0], records); err != nil {
 		return err
 	}
-	if err := l.tail.append(l.batch, l.dir.SegmentBytes/aheadShare); err != nil {
+	if err := l.tail.append(l.batch, l.dir.PageBytes, l.dir.SegmentBytes/aheadShare); err != nil {
 		return err
 	}
 	for _, r := range records {
@@ -109,6 +109,16 @@ func (l *Log) Trim(index uint64) error {
 		return err
 	}
 	return l.dir.removeBefore(first)
+}
+
+// Surplus returns the highest index in the segments ahead of the newest few, or zero.
+func (l *Log) Surplus(few int) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.sealed) < few {
+		return 0
+	}
+	return l.sealed[len(l.sealed)-few]
 }
 
 // Close releases the log.

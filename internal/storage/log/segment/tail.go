@@ -48,7 +48,7 @@ func (d Dir) reopenTail(n number, segment []byte, p parsed) (*tail, error) {
 		return nil, err
 	}
 	t := &tail{number: n, file: file, end: p.end, size: p.end, slot: p.slot}
-	if err = errors.Join(t.writeMark(p.mark), file.Truncate(int64(p.end))); err == nil {
+	if err = errors.Join(t.rewriteMarks(p), file.Truncate(int64(p.end))); err == nil {
 		err = t.writeAndSync(segment[p.mark.end:p.end], p.mark.end)
 	}
 	if err == nil && p.end > p.mark.end {
@@ -60,10 +60,21 @@ func (d Dir) reopenTail(n number, segment []byte, p parsed) (*tail, error) {
 	return t, nil
 }
 
+// rewriteMarks leaves alone the marks of an empty segment, which no batch could stand in for.
+func (t *tail) rewriteMarks(p parsed) error {
+	switch {
+	case p.unmarked:
+		return errors.Join(t.writeMark(p.mark), t.advanceMark())
+	case p.end > headerSize:
+		return t.writeMark(p.mark)
+	}
+	return nil
+}
+
 // append makes a batch durable. A small one that makes the file grow also writes zeros ahead, so
 // that the next ones are overwrites, whose syncs do not wait for the file system's journal.
-func (t *tail) append(batch []byte, ahead int) error {
-	t.sectors = t.number.appendSectors(t.sectors[:0], t.end, batch)
+func (t *tail) append(batch []byte, page, ahead int) error {
+	t.sectors = t.number.pad(t.number.appendSectors(t.sectors[:0], t.end, batch), t.end, page)
 	end := t.end + len(t.sectors)
 	if end > t.size && len(t.sectors) < ahead/4 {
 		t.sectors = append(t.sectors, make([]byte, ahead)...)
