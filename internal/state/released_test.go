@@ -1,0 +1,143 @@
+package state_test
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+var histories = flag.String("histories", "testdata/released", "a folder of histories that the second release has recorded")
+
+// step is one step of a history at level 1 or 2, as 9824077e0a7e applied it. The first has only the
+// roster, and each other one an entry or a restore. journal/levels.md says how they were recorded.
+type step struct {
+	Roster []byte
+	Entry  state.Entry
+	Epoch  *state.Epoch
+	Lost   []model.File
+	// Sum is that release's sumOf.
+	Sum uint32
+}
+
+// sumOf covers the bytes of the whole state, and the words of any refusal.
+func sumOf(v *state.View, o state.Outcome) uint32 {
+	return uint32(xxhash.Sum64String(fmt.Sprint(v.Hash(), v.VerdictHash(), o.Index, o.Err())))
+}
+
+func (s step) apply(to *state.State) state.Outcome {
+	if s.Epoch != nil {
+		to.BeginEpoch(*s.Epoch, s.Lost)
+		return state.Outcome{}
+	}
+	return to.Apply(s.Entry)
+}
+
+func readHistory(path string) (*state.State, []step, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	unzipped, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, nil, err
+	}
+	var steps []step
+	for decoder := gob.NewDecoder(unzipped); ; {
+		var s step
+		if err := decoder.Decode(&s); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, nil, err
+		}
+		steps = append(steps, s)
+	}
+	var stored logpb.Roster
+	if err := proto.Unmarshal(steps[0].Roster, &stored); err != nil {
+		return nil, nil, err
+	}
+	members, err := roster.FromProto(&stored)
+	return state.New(members), steps[1:], err
+}
+
+func eachHistory(t *testing.T, test func(*testing.T, *state.State, []step)) {
+	paths, err := filepath.Glob(filepath.Join(*histories, "*.gob.gz"))
+	if len(paths) == 0 {
+		t.Fatalf("no histories: %v", err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			s, steps, err := readHistory(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			test(t, s, steps)
+		})
+	}
+}
+
+// If this fails, a change needs a gate: see package level.
+func TestBelowLevel3EachEntryGivesTheBytesOfTheSecondRelease(t *testing.T) {
+	eachHistory(t, func(t *testing.T, s *state.State, steps []step) {
+		for i, step := range steps {
+			if outcome := step.apply(s); sumOf(s.View(), outcome) != step.Sum {
+				var cmd logpb.Command
+				_ = proto.Unmarshal(step.Entry.Data, &cmd) // A change of files is no message.
+				t.Fatalf("step %d gives another state or answer: %v, from %v", i, outcome.Err(), &cmd)
+			}
+			if i%100 == 99 {
+				s = throughSnapshot(t, s)
+			}
+		}
+	})
+}
+
+// The rest of the history then plays a leader that has not heard of the finish.
+func TestEveryReplicaConvertsAHistoryAlikeAndHidesNoRow(t *testing.T) {
+	eachHistory(t, func(t *testing.T, s *state.State, steps []step) {
+		cut := int(steps[len(steps)-1].Sum) % len(steps)
+		for _, step := range steps[:cut] {
+			step.apply(s)
+		}
+		loaded, before := throughSnapshot(t, s), listing(s.View())
+		raise := step{Entry: state.Entry{Index: s.Position().Index + 1, Term: s.Position().Term, Data: state.EncodeRaise(level.Three)}}
+		for i, step := range append([]step{raise}, steps[cut+1:]...) {
+			if first, second := step.apply(s), step.apply(loaded); sumOf(s.View(), first) != sumOf(loaded.View(), second) {
+				t.Fatalf("%d steps after the finish, a replica that began from a snapshot differs", i)
+			}
+			if i == 0 && listing(s.View()) != before {
+				t.Fatalf("the finish changed a listing")
+			}
+			if i%100 == 0 {
+				loaded = throughSnapshot(t, loaded) // Loading checks the rollups' records.
+			}
+		}
+	})
+}
+
+// listing sums every file, with the deletes and expiries that hide its rows.
+func listing(v *state.View) uint64 {
+	sum := xxhash.New()
+	for table := range v.Tables() {
+		for f := range v.Files(model.Selection{Table: table, Span: model.AllTime()}) {
+			fmt.Fprint(sum, f.ID, f.Expired, len(f.PendingDeletes))
+		}
+	}
+	return sum.Sum64()
+}
