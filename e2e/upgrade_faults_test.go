@@ -51,10 +51,13 @@ func (c cluster) cutPower(rig *fault.Rig) {
 
 // Each step gives one node the other build, by a restart that a fault may replace or accompany.
 func TestARollForwardAndBackSurvivesFaults(t *testing.T) {
-	released, current := builds(t)
-	c, rig := startWithPower(t, local.Config{Binary: released, BucketBinary: current, Writers: 3, Readers: 1, Compactors: 1})
+	fromEachRelease(t, testARollForwardAndBackSurvivesFaults)
+}
+
+func testARollForwardAndBackSurvivesFaults(t *testing.T, b builds) {
+	c, rig := startWithPower(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 1, Compactors: 1})
 	w := c.startWork(true)
-	other := map[string]string{released: current, current: released}
+	other := map[string]string{b.released: b.current, b.current: b.released}
 	random := rand.New(rand.NewPCG(*rollSeed, 0))
 	steps := []struct {
 		name string
@@ -85,7 +88,7 @@ func TestARollForwardAndBackSurvivesFaults(t *testing.T) {
 		}
 		step, n := steps[order[0]], candidates[random.IntN(len(candidates))]
 		order, n.Binary = order[1:], other[n.Binary]
-		t.Logf("seed %d: %s changes its build by %s; it is now the release: %v", *rollSeed, n.Name, step.name, n.Binary == released)
+		t.Logf("seed %d: %s changes its build by %s; it is now the release: %v", *rollSeed, n.Name, step.name, n.Binary == b.released)
 		step.do(n)
 		c.check(c.Start(c.ctx()))
 		c.awaitVoters(c.Nodes(model.Writer)...)
@@ -95,7 +98,7 @@ func TestARollForwardAndBackSurvivesFaults(t *testing.T) {
 
 	// A power cut right after the finish finds each directory at some point of its conversion.
 	for _, n := range c.Nodes() {
-		n.Binary = current
+		n.Binary = b.current
 	}
 	c.cutPower(rig)
 	c.check(c.Start(c.ctx()))
@@ -109,10 +112,13 @@ func TestARollForwardAndBackSurvivesFaults(t *testing.T) {
 
 // The open jobs' uploads arrive late, when the other build has taken over.
 func TestTheOtherBuildResumesAfterAPowerCutWithJobsOpen(t *testing.T) {
-	released, current := builds(t)
-	c, rig := startWithPower(t, local.Config{Binary: released, BucketBinary: current, Writers: 3, Readers: 1, Compactors: 1})
+	fromEachRelease(t, testTheOtherBuildResumesAfterAPowerCutWithJobsOpen)
+}
+
+func testTheOtherBuildResumesAfterAPowerCutWithJobsOpen(t *testing.T, b builds) {
+	c, rig := startWithPower(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 1, Compactors: 1})
 	w := c.startWork(true)
-	for _, next := range []string{current, released} {
+	for _, next := range []string{b.current, b.released} {
 		held := rig.Bucket.Inject(fault.BucketFault{Effect: fault.Hold, Match: func(r fault.Request) bool {
 			return r.Method == http.MethodPut && (strings.Contains(r.Key, "data/wind_1m/") || r.Node == "compactor-1" && strings.Contains(r.Key, "data/"))
 		}})

@@ -41,16 +41,16 @@ func (c cluster) awaitCheckpoint(want level.Level) {
 }
 
 // checkSupport fails the test unless `keelson upgrade`, asking one node, shows these newest levels.
-func (c cluster) checkSupport(asked *local.Node, want map[string]uint32) {
+func (c cluster) checkSupport(asked *local.Node, at level.Level, want map[string]level.Level) {
 	c.t.Helper()
 	c.eventually("the members' builds are shown", func(context.Context) error {
 		var shown api.Upgrade
 		c.check(protojson.Unmarshal([]byte(c.keelson("upgrade", "--json", "--url", asked.URL())), &shown))
-		got := map[string]uint32{}
+		got := map[string]level.Level{}
 		for _, m := range shown.Members {
-			got[m.Name] = m.Report.GetBuild().GetNewestLevel()
+			got[m.Name] = level.Level(m.Report.GetBuild().GetNewestLevel())
 		}
-		if fmt.Sprint(got) != fmt.Sprint(want) || shown.Level != 1 {
+		if fmt.Sprint(got) != fmt.Sprint(want) || shown.Level != uint32(at) {
 			return fmt.Errorf("level %d, and %v", shown.Level, got)
 		}
 		return nil
@@ -67,8 +67,12 @@ func TestANewClusterIsAtTheNewestLevel(t *testing.T) {
 
 func TestTheFinishNamesWhoIsInItsWay(t *testing.T) {
 	t.Parallel()
-	released, current := builds(t)
-	c := start(t, local.Config{Binary: released, BucketBinary: current, Writers: 3, Readers: 2})
+	fromEachRelease(t, testTheFinishNamesWhoIsInItsWay)
+}
+
+func testTheFinishNamesWhoIsInItsWay(t *testing.T, b builds) {
+	t.Parallel()
+	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 2})
 	writers, readers := c.Nodes(model.Writer), c.Nodes(model.Reader)
 	refused := func(names ...string) {
 		t.Helper()
@@ -76,41 +80,45 @@ func TestTheFinishNamesWhoIsInItsWay(t *testing.T) {
 		if named := strings.Count(said, "writer-") + strings.Count(said, "reader-"); named != len(names) {
 			t.Errorf("only %q are in the way: %s", names, said)
 		}
-		c.awaitLevel(level.One)
+		c.awaitLevel(b.level)
 	}
-	shown := map[string]uint32{"writer-1": 1, "writer-2": 1, "writer-3": 1, "reader-1": 1, "reader-2": 1}
-	c.checkSupport(writers[0], shown)
+	shown := map[string]level.Level{"writer-1": b.level, "writer-2": b.level, "writer-3": b.level, "reader-1": b.level, "reader-2": b.level}
+	c.checkSupport(writers[0], b.level, shown)
 	refused("writer-1", "writer-2", "writer-3", "reader-1", "reader-2")
 
-	c.switchTo(current, writers[0], writers[1], readers[0])
-	shown["writer-1"], shown["writer-2"], shown["reader-1"] = 2, 2, 2
+	c.switchTo(b.current, writers[0], writers[1], readers[0])
+	shown["writer-1"], shown["writer-2"], shown["reader-1"] = level.Newest, level.Newest, level.Newest
 	for _, n := range c.Nodes() {
-		c.checkSupport(n, shown)
+		c.checkSupport(n, b.level, shown)
 	}
 	refused("writer-3", "reader-2")
 
-	c.switchTo(current, writers[2])
+	c.switchTo(b.current, writers[2])
 	refused("reader-2")
 	c.eventually("status names the reader", func(context.Context) error { return c.try("status").is(3, "upgrade finish", "reader-2") })
 
-	c.switchTo(current, readers[1])
+	c.switchTo(b.current, readers[1])
 	c.check(writers[2].Stop())
 	c.eventually("the writer is down", func(context.Context) error { return c.try("status").is(3, "writer_down") })
 	refused("writer-3")
 
-	c.switchTo(current, writers[2])
+	c.switchTo(b.current, writers[2])
 	c.keelson("upgrade", "finish", "--yes", "--url", readers[0].URL())
 	c.awaitLevel(level.Newest)
 }
 
 func TestAfterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	released, current := builds(t)
-	c := start(t, local.Config{Binary: released, BucketBinary: current, Writers: 3, Readers: 2})
+	fromEachRelease(t, testAfterTheFinishTheReleaseIsRefusedAndLosesNothing)
+}
+
+func testAfterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T, b builds) {
+	t.Parallel()
+	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 2})
 	writer, reader, forgotten := c.Node("writer-1"), c.Node("reader-1"), c.Node("reader-2")
 	points := readings(hoursAgo(1), 20)
 	c.write("wind", points)
-	c.switchTo(current, append(c.Nodes(model.Writer), reader)...)
+	c.switchTo(b.current, append(c.Nodes(model.Writer), reader)...)
 
 	// A reader that is not live holds nothing up. It must stop when it wakes, and not serve on.
 	forgotten.Freeze()
@@ -128,9 +136,9 @@ func TestAfterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T) {
 	c.check(err)
 	for _, n := range []*local.Node{writer, reader, fresh} {
 		c.check(n.Stop())
-		n.Binary = released
+		n.Binary = b.released
 		run(t, c.Environ(), n.Argv()...).expect(t, 1, "format", "this build reads")
-		c.switchTo(current, n)
+		c.switchTo(b.current, n)
 		if aside, _ := filepath.Glob(filepath.Join(n.Data, "set-aside", "*", "snapshot")); len(aside) > 0 {
 			t.Errorf("%s was set aside", aside)
 		}
@@ -139,11 +147,15 @@ func TestAfterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T) {
 	c.checkSameState()
 }
 
-// A backup of level 1 is the way back after the finish, whichever build wrote it or restores it.
+// A backup from before the finish is the way back, whichever build wrote it or restores it.
 func TestARestoreKeepsTheLevelOfItsSource(t *testing.T) {
 	t.Parallel()
-	released, current := builds(t)
-	c := start(t, local.Config{Binary: released, BucketBinary: current, Writers: 1})
+	fromEachRelease(t, testARestoreKeepsTheLevelOfItsSource)
+}
+
+func testARestoreKeepsTheLevelOfItsSource(t *testing.T, b builds) {
+	t.Parallel()
+	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 1})
 	writer, points := c.leader(), readings(hoursAgo(1), 20)
 	c.write("wind", points)
 	backup := func() string {
@@ -165,22 +177,22 @@ func TestARestoreKeepsTheLevelOfItsSource(t *testing.T) {
 	}
 
 	ofRelease := backup()
-	restoreWith(current, "--from", ofRelease).expect(t, 0)
-	resumeWith(current, level.One)
+	restoreWith(b.current, "--from", ofRelease).expect(t, 0)
+	resumeWith(b.current, b.level)
 
 	unfinished := backup()
-	restoreWith(released, "--from", unfinished).expect(t, 0)
-	resumeWith(current, level.One)
+	restoreWith(b.released, "--from", unfinished).expect(t, 0)
+	resumeWith(b.current, b.level)
 
 	c.try("backup", filepath.Join(t.TempDir(), "way-back")).expect(t, 0, "held only once")
 	c.keelson("upgrade", "finish", "--yes")
 	c.try("backups").expect(t, 0, "way-back")
 	c.awaitCheckpoint(level.Newest)
 	finished := backup()
-	restoreWith(released, "--from", finished).expect(t, 1, "nothing was changed", "this build reads")
-	restoreWith(current).expect(t, 0)
-	resumeWith(current, level.Newest)
+	restoreWith(b.released, "--from", finished).expect(t, 1, "nothing was changed", "this build reads")
+	restoreWith(b.current).expect(t, 0)
+	resumeWith(b.current, level.Newest)
 
-	restoreWith(current, "--from", unfinished).expect(t, 0)
-	resumeWith(released, level.One)
+	restoreWith(b.current, "--from", unfinished).expect(t, 0)
+	resumeWith(b.released, b.level)
 }

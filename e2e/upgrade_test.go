@@ -20,14 +20,23 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// builds returns the last release's program, and this one.
-func builds(t *testing.T) (released, current string) {
+// builds are the programs at the two ends of an upgrade.
+type builds struct {
+	released, current string
+	// level is the release's.
+	level level.Level
+}
+
+func fromEachRelease(t *testing.T, test func(*testing.T, builds)) {
 	t.Helper()
 	current, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)
 	}
-	return localtest.Release(t), current
+	for _, release := range localtest.Releases() {
+		b := builds{release.Program(t), current, release.Level}
+		t.Run(fmt.Sprint("from level ", b.level), func(t *testing.T) { test(t, b) })
+	}
 }
 
 // roll restarts nodes on a build as the runbook says. Meanwhile each other node takes changes from a
@@ -106,32 +115,39 @@ func (c cluster) leadWith(writer *local.Node) {
 }
 
 func TestRunbookUpgradeAndRollBack(t *testing.T) {
-	released, current := builds(t)
-	c := start(t, local.Config{Binary: released, BucketBinary: current, Writers: 3, Readers: 2, Compactors: 1, TLS: true})
+	fromEachRelease(t, testRunbookUpgradeAndRollBack)
+}
+
+func testRunbookUpgradeAndRollBack(t *testing.T, b builds) {
+	c := start(t, local.Config{Binary: b.released, BucketBinary: b.current, Writers: 3, Readers: 2, Compactors: 1, TLS: true})
 	w := c.startWork(false)
 	writers, learners := c.Nodes(model.Writer), c.Nodes(model.Reader, model.Compactor)
+	// From level 2, a reader passes on only a change that comes with a token.
+	token := strings.TrimSpace(c.keelson("issue", "token", "sender", "--right", "ingest", "--authority", c.Credentials(identity.AuthorityDir)))
+	if b.level >= level.Two {
+		w.token = token
+	}
 
 	// Each build leads the other, and feeds it.
-	w.roll(current, writers[0], learners[0])
+	w.roll(b.current, writers[0], learners[0])
 	for _, leader := range []*local.Node{writers[0], writers[1]} {
 		c.leadWith(leader)
 		w.awaitRounds()
 		c.checkSameState()
 	}
-	w.roll(current, slices.Concat(writers[1:], learners[1:])...)
-	c.awaitLevel(level.One)
+	w.roll(b.current, slices.Concat(writers[1:], learners[1:])...)
+	c.awaitLevel(b.level)
 	c.eventually("status asks for the finish", func(context.Context) error { return c.try("status").is(3, "keelson upgrade finish") })
 
-	w.roll(released, slices.Concat(learners, writers)...)
-	w.roll(current, slices.Concat(writers, learners)...)
+	w.roll(b.released, slices.Concat(learners, writers)...)
+	w.roll(b.current, slices.Concat(writers, learners)...)
 	c.try("upgrade", "finish").expect(t, 1, "nothing was changed", "--yes")
 	c.try("upgrade", "finish", "--yes").expect(t, 0, fmt.Sprint("is at level ", level.Newest))
 	c.awaitLevel(level.Newest)
 	c.try("upgrade", "finish").expect(t, 0, "already")
 	c.eventually("status is calm", func(context.Context) error { return c.try("status").is(0) })
 
-	// From level 2, a reader passes on only a change that comes with a token.
-	w.token = strings.TrimSpace(c.keelson("issue", "token", "sender", "--right", "ingest", "--authority", c.Credentials(identity.AuthorityDir)))
-	w.roll(current, c.Nodes()...)
+	w.token = token
+	w.roll(b.current, c.Nodes()...)
 	w.checkDone()
 }

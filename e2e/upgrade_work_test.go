@@ -28,8 +28,8 @@ const (
 	roundsPerOrder = 10
 )
 
-// work uses all that the last release can do, and checks each answer: ingest, queries, commits that
-// are saved, refused and repeated, rollups, compaction, deletes and retention.
+// work uses all that the first release can do, and checks each answer: ingest, queries, commits that
+// are saved, refused and repeated, a chain of rollups, compaction, deletes and retention.
 type work struct {
 	cluster
 	// patient is set if faults are under way. A call may then fail and be repeated, but never be wrong.
@@ -55,10 +55,7 @@ func (c cluster) startWork(patient bool) *work {
 	for i, nodes := 0, c.Nodes(); i < len(nodes); i++ {
 		w.clients = append(w.clients, c.client(slices.Concat(nodes[i:], nodes[:i])...))
 	}
-	_, err := w.clients[0].Maintenance.SetRollup(c.ctx(), connect.NewRequest(&api.SetRollupRequest{
-		Id: model.NewID().String(), Table: "wind", Into: "wind_1m", Window: durationpb.New(time.Minute),
-	}))
-	c.check(err)
+	c.setChain()
 	w.running.Go(func() {
 		for round := 0; ctx.Err() == nil; round++ {
 			if err := w.round(round); err != nil {
@@ -71,6 +68,26 @@ func (c cluster) startWork(patient bool) *work {
 	})
 	c.t.Cleanup(w.end)
 	return w
+}
+
+// setChain rolls wind up by minute, and that by hour.
+func (c cluster) setChain() {
+	c.t.Helper()
+	for _, rollup := range []*api.SetRollupRequest{
+		{Table: "wind", Into: "wind_1m", Window: durationpb.New(time.Minute)},
+		{Table: "wind_1m", Into: "wind_1h", Window: durationpb.New(time.Hour)},
+	} {
+		rollup.Id = model.NewID().String()
+		_, err := c.client().Maintenance.SetRollup(c.ctx(), connect.NewRequest(rollup))
+		c.check(err)
+	}
+}
+
+// awaitChain waits until both of those rollups count exactly the points.
+func (c cluster) awaitChain(cl *client.Client, points []point) {
+	c.t.Helper()
+	c.awaitRollups(cl, "wind_1m", points)
+	c.eventually("the hours are right", func(ctx context.Context) error { return holdsExactly(ctx, cl, "wind_1h", time.Hour, points) })
 }
 
 func (w *work) end() {
@@ -205,7 +222,7 @@ func (w *work) checkDone() {
 	slices.SortFunc(w.added, model.ID.Compare)
 	for _, n := range w.Running() {
 		cl := w.client(n)
-		w.awaitRollups(cl, "wind_1m", w.wind)
+		w.awaitChain(cl, w.wind)
 		w.check(holdsExactly(w.ctx(), cl, "wind", time.Second, w.wind))
 		for table, points := range w.tables {
 			w.eventually("old rows have expired", func(ctx context.Context) error { return holdsExactly(ctx, cl, table, time.Second, points) })

@@ -10,37 +10,42 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/level"
 )
 
-// releaseCommit is the last release, from which a cluster must be able to roll.
-const releaseCommit = "fdb667862151"
+// Release is a commit from which a cluster must be able to roll.
+type Release struct {
+	Commit string
+	// Level is the newest that it supports.
+	Level level.Level
+}
 
-// Release returns the path of the last release's keelson program, which it builds from the git
-// history once and keeps in the user's cache. It skips the test if that cannot be done.
-func Release(t testing.TB) string {
+// Releases returns them all, oldest first.
+func Releases() []Release { return []Release{{"fdb667862151", level.One}, {"9824077e0a7e", level.Two}} }
+
+// building keeps parallel tests from building one release twice.
+var building sync.Mutex
+
+// Program returns the path of the release's keelson program, which it builds from the git history
+// once and keeps in the user's cache. It skips the test if that cannot be done.
+func (r Release) Program(t testing.TB) string {
 	t.Helper()
 	need.Long(t) // The first build takes a minute on two cores.
-	path, err := release()
+	building.Lock()
+	defer building.Unlock()
+	cache, err := os.UserCacheDir()
+	path := filepath.Join(cache, "keelson-releases", "keelson-"+r.Commit)
+	if _, missing := os.Stat(path); err == nil && missing != nil {
+		err = buildRelease(r.Commit, path)
+	}
 	if err != nil {
-		need.Missing(t, fmt.Sprintf("the git history back to %s, and that commit's modules (%v)", releaseCommit, err))
+		need.Missing(t, fmt.Sprintf("the git history back to %s, and that commit's modules (%v)", r.Commit, err))
 	}
 	return path
 }
 
-var release = sync.OnceValues(func() (string, error) {
-	cache, err := os.UserCacheDir()
-	if err != nil {
-		return "", err
-	}
-	path := filepath.Join(cache, "keelson-releases", "keelson-"+releaseCommit)
-	if _, err := os.Stat(path); err == nil {
-		return path, nil
-	}
-	return path, buildRelease(path)
-})
-
 // buildRelease builds beside path and renames, since several test programs may do so at once.
-func buildRelease(path string) error {
+func buildRelease(commit, path string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
@@ -54,7 +59,7 @@ func buildRelease(path string) error {
 		return err
 	}
 	for _, argv := range [][]string{
-		{"git", "-C", root, "archive", "--output", filepath.Join(source, "source.tar"), releaseCommit},
+		{"git", "-C", root, "archive", "--output", filepath.Join(source, "source.tar"), commit},
 		{"tar", "-xf", "source.tar"},
 		{"go", "build", "-trimpath", "-buildvcs=false", "-o", "keelson", "./cmd/keelson"},
 	} {
