@@ -84,11 +84,26 @@ every other engine, and stop those commits whenever the bucket is down. So only 
 Too many names cannot be refused at the door, since no writer knows what the others have put in a window. Sparse summaries cost an ordinary rollup nothing:
 106 to 113 ns a point before, and 105 to 113 after, in three alternating runs of `BenchmarkRollup` on 3 shared cores.
 
+## The roster's places
+
+A reader's key could open feeds under new ids until all 5,000 places were full. Readers share a certificate and choose their names and addresses,
+so the one thing that tells two apart is the host that a connection comes from.
+
+| Option | Why not |
+|---|---|
+| A small cap for each host | A thousand honest readers may come through one proxy, and the benchmark runs them on one machine. |
+| A host may take half of what is left | No eviction is needed, but 13 hosts in turn fill the roster, and sixty pods hold the key. |
+| A cap in each writer | It multiplies by the writers, and the leader enrols what all of them report. |
+| Equal shares, by eviction | Chosen. When all is taken, a newcomer takes the newest place of the role and host that have most. |
+
+One role on one host also stops at 2,000, so that it cannot bloat every snapshot. In the test 15,000 made-up readers come from 1, 3 and 60 hosts, and
+an earlier reader on one of them, a later one elsewhere and a compactor on the same host are all members.
+
 ## What stays weak
 
 - A compactor's work is to replace files, and nobody checks its output. Its credential can therefore lose rows, of any table.
 - Names are not proved. One compactor can take another's name and end its claims.
-- A reader's key can open feeds until the roster's 5,000 places are full. The writers' places are kept back.
+- A reader's key can make up readers until its host has 2,000, and so keep later readers on that same host, or behind the same proxy, out of the roster. They still serve.
 - A node that is shown a token can use it.
 - An ingest right can put a foreign file in a table before its first point, or one with no object in another engine's table. It can also fill
   a window with more summaries than one rollup holds.

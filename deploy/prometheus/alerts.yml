@@ -82,13 +82,20 @@ groups:
       - alert: KeelsonNeedsAttention
         expr: |
           max by (job, kind) (
-            keelson_problems{kind=~"job_parked|delete_late|collection_late|sweep_held|clock_behind"}
+            keelson_problems{kind=~"job_parked|delete_late|collection_late|sweep_held|clock_behind|settings_differ|mixed_table"}
             and on (job, instance) instance:keelson_witness
           ) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "Maintenance needs a person: {{ $labels.kind }}."
+
+      - alert: KeelsonClockWrong
+        expr: keelson_problems{kind="clock_wrong"} > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is over a minute from that of most writers."
 
       - alert: KeelsonFencedWrites
         expr: increase(keelson_fenced_writes_total[1h]) > 0

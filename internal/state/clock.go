@@ -32,7 +32,7 @@ type Clock struct {
 func (c Clock) Lag() time.Duration { return time.Duration(max(0, c.Wall-c.Now)) }
 
 // Present returns the time to put in a new id. The cluster accepts it whatever any one clock says.
-func (c Clock) Present() time.Time { return time.Unix(0, max(c.reached(), c.Horizon)) }
+func (c Clock) Present() time.Time { return time.Unix(0, max(c.Wall, c.Now, c.Horizon)) }
 
 // Tick is what a leader knows of the time.
 type Tick struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 const year = 365 * 24 * time.Hour
@@ -91,6 +92,13 @@ func TestIDsWorkWhileTheClocksAreWrongAndOnceTheyArePutRight(t *testing.T) {
 		l.Pass(time.Second)
 		l.Commit(l.Traffic(1), nil)
 	}
+}
+
+func TestIDsWorkAfterARestoreOnAMachineWhoseClockIsFast(t *testing.T) {
+	l := statetest.New(t)
+	l.State.BeginEpoch(state.Epoch{Number: 2, Position: model.Position{Index: 1e9, Term: l.Term}, Began: l.Now.Add(10 * time.Minute)}, nil)
+	l.Pass(time.Second)
+	mustSave(t, l.Apply(state.EncodeMark(l.IDAt(l.State.View().Clock().Present()))))
 }
 
 // Each history draws outages, new terms, jumps of both clocks, confirmations and other graces. A

@@ -89,7 +89,13 @@ func milliseconds(ns int64) uint64 { return uint64(ns) / uint64(time.Millisecond
 func (c Clock) expired(id model.ID) bool { return id.Time() < milliseconds(c.Horizon) }
 
 // reached is the latest time vouched for. One slow clock in a bare majority sets Wall back, but not Now.
-func (c Clock) reached() int64 { return max(c.Wall, c.Now) }
+// A restore on a machine whose clock is fast puts the horizon ahead of both, and from level 3 that counts.
+func (c Clock) reached() int64 {
+	if c.CountsDown {
+		return c.Present().UnixNano()
+	}
+	return max(c.Wall, c.Now)
+}
 
 func (c Clock) aheadBy(id model.ID, d time.Duration) bool {
 	return id.Time() > milliseconds(c.reached())+milliseconds(int64(d))
