@@ -65,3 +65,43 @@ Each of these planted bugs failed a test:
 | Level 1 stored as 1, and not left out | A node of the other build never loads the catalog |
 | The finish ignores a voter that is down | The finish is not refused |
 | A restore founds its epoch at the newest level | The restored cluster is at level 2 |
+
+## Level 3
+
+It replaces the rules for tables outright, so threading `if level` through them was never tried. The old rules are a frozen copy, and the rest of the
+program sees their tables through a mirror in the new form. The finish keeps that mirror, and repairs what it cannot express.
+
+**A directory now follows the level.** Its version used to stop at 2, the form of its log. The second release would then have started on a
+directory of level 3, and failed later, at a snapshot or in the log.
+
+### The same bytes as the second release
+
+Hashes of old and new nodes side by side only cover what a polite workload does, and most of the rules are refusals.
+
+| Option | Why not |
+|---|---|
+| One seeded generator that compiles against both commits | To make a landing that is accepted it must read the state, and that API is what changed. |
+| Record histories in the released commit, and replay them | Chosen. |
+
+In a checkout of 9824077e0a7e, `State.Apply` and `BeginEpoch` were wrapped to write each step with its `sumOf`. The tests of `state`, `jobs`, `maintenance`
+and `server` and 25 seeds of the simulator gave 478 histories. Each was run there four more times, a third of them at level 1, with one command
+in eight mutated, and up to four ticks in five replaced by random orders, commits, jobs and restores. That made 2,390 histories of 893,825 steps.
+This build matched every step. They reach all of the frozen copy but ten statements, most of them limits on size.
+`internal/state/testdata/released` keeps 48 that were picked greedily for coverage.
+
+### What the first converter missed
+
+It was written with the new rules, and then reviewed against what the old ones could leave behind.
+
+| Left by level 2 | At first | Now |
+|---|---|---|
+| A raw table that was once, by mistake, a target | It became a target for life, and refused all writes | It stays raw |
+| A target that holds raw rows | Queries added both up, with no word and no cure | Named, and cured by a delete of one shard |
+| A pending delete | It said that it had finished while its rollups still counted the rows | It waits for their dirty windows, and names the rollups that keep the rows |
+| Windows that expired while a rollup was cleared | Called whole | Short |
+| Uncounted files that have expired since | Called whole | All frozen windows are short, since nothing says which |
+
+Refusing the finish over a mixed table was the other choice. But someone may have loaded coarse history into a target on purpose, and their only way
+forward would have been to delete it. Nor does the finish carry an old delete into frozen windows: its author was told that it would not go there.
+
+To tell raw rows from a rollup's, the finish reads the record of each file in a target. That is the one entry whose time grows with the catalog.

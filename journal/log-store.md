@@ -74,3 +74,38 @@ The upgrade copies the log while appends go on. For 300,000 entries it took 0.54
 or a cluster of level 1, which a build without it would have to refuse, and a build tag would take no module out of `go.mod`.
 The `keelson` program would shrink by only 0.1 MB, since `keelson bucket` uses Pebble too. When level 1 is dropped, the library
 loses Pebble with the package `level1`.
+
+## A fault test that failed one run in ten
+
+On two busy cores `TestFaultsLoseNothingThatWasSaved` failed 5 runs in 51 at level 1: Pebble's manifest named files that did not exist. It never
+failed again for the same seed. The suspect was the test's disk, which takes its copy for a power cut while Pebble's goroutines run. It was the store.
+
+A trace of every call to the disk took four processes and some minutes to catch one:
+
+1. `Open` flushes, and the flush starts a compaction. That outruns the rest of `Open`, so no new write-ahead log exists yet.
+2. The compaction writes its edit to the manifest, and the sync fails. A crash there does the same.
+3. The next `Open` reads the edit from the page cache. With no write-ahead log it has nothing to flush, so it starts no new manifest. It deletes the compaction's inputs.
+4. The power fails. The manifest on the disk still names them.
+
+The first attempt at a fixed test had steps 2 to 4, and passed with the bug in place: the empty write-ahead log made Pebble start a new manifest. With
+that file removed it fails 50 runs in 50. The manifest is now written anew before Pebble opens it. A sync alone would not do after a failed one.
+
+## Pages of 4 KiB
+
+Batches shared pages, and both marks share one. A disk that spoils the whole page that it is writing thus damaged a log whose synced part it had never been asked to touch.
+
+| Option | Why not |
+|---|---|
+| Keep the partial page in two alternating header pages | It wastes no space, but is a new format, so a cluster at level 2 could not have it. Not built. |
+| Fill each batch's last page with empty batches | Chosen. The second release reads them as they are. |
+
+Appends of 200 bytes, taking turns on a busy machine, in three runs of 6,000: the median went from 171-247 to 172-253 µs, p99 from 444-706 to 474-746 µs, and
+p99.9 from 1.1-2.3 to 2.2-2.4 ms. Zeros are now written 1 MiB ahead, or one sync in 64 would wait for the file system's journal. The price is space: 300,000 lone
+entries would take 1.2 GB. So the disk keeps ten segments behind the snapshot at most, and a writer that has just restarted may hold a shorter tail.
+
+If the marks' page is lost and the first batch is whole, the batches speak for themselves. Past the mark anything is a torn write, unless its first bad sector is one
+bit from whole. A stale page of another segment fooled that at first: the place is the checksum's seed, so a place that differs in one bit looks like a
+flip in the first four bytes. It does so in every sector of the page, and a real flip in one.
+
+Two faults together can still do harm. Damage of several bits to the last batch, after a power cut that lost its mark, reads as a torn write. And `Open` writes that
+batch again in place, so a second power cut just then could spoil it.

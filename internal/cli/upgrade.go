@@ -103,7 +103,11 @@ func (c *upgradeFinish) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return unchanged(err)
 	}
-	if newest := newestSupported(upgrade); newest > upgrade.Level {
+	newest := newestSupported(upgrade)
+	if newest <= upgrade.Level {
+		newest = uint32(level.Newest) // Perhaps this program has been installed, and no node restarted on it.
+	}
+	if newest > upgrade.Level {
 		// The node checks again. This names the members before the question, and when the node is itself too old.
 		if old := olderThan(newest, upgrade); len(old) > 0 {
 			return unchanged(fmt.Errorf("the cluster cannot rise to level %d: on an older build: %s", newest, strings.Join(old, ", ")))
