@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,9 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/model"
 )
+
+// tooOld is how a release says that it has met a newer format, or the entry that raises the level.
+var tooOld = regexp.MustCompile(`this build (reads|supports levels)`)
 
 // switchTo restarts nodes on a build, one by one.
 func (c cluster) switchTo(binary string, nodes ...*local.Node) {
@@ -125,7 +129,7 @@ func testAfterTheFinishTheReleaseIsRefusedAndLosesNothing(t *testing.T, b builds
 	c.eventually("the upgrade is finished", func(context.Context) error { return c.try("upgrade", "finish", "--yes").is(0) })
 	forgotten.Thaw()
 	c.eventually("the forgotten reader has stopped", func(context.Context) error {
-		if said := forgotten.LogTail(); forgotten.Running() || !strings.Contains(said, "this build reads") {
+		if said := forgotten.LogTail(); forgotten.Running() || !tooOld.MatchString(said) {
 			return fmt.Errorf("its log ends:\n%s", said)
 		}
 		return nil

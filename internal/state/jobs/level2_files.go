@@ -9,7 +9,7 @@ import (
 )
 
 // admit refuses a file that has already expired.
-func (s level2) admit(add, remove []model.File, env Env) error {
+func (s level2) admit(add, _ []model.File, env Env) error {
 	for name, files := range byTable(add) {
 		cutoff := s.Table(name).cutoff(env.Clock)
 		for i := range files {
