@@ -85,14 +85,7 @@ func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 // objectsLeft says what keeps objects that may hold the rows of a finished delete, if anything does. Those
 // include orphans, such as the first upload of a write that was sent again.
 func objectsLeft(view *state.View, erasure *logpb.Erasure) string {
-	work := view.Jobs()
-	var backups []string
-	for hold := range work.Holds(jobs.Clock(view.Clock())) {
-		// The index of a history that a restore ended says nothing of this one's.
-		if hold.Index < erasure.Finished || hold.Lost && hold.At <= erasure.FinishedAt {
-			backups = append(backups, fmt.Sprintf("%q (%s, until %s)", hold.Name, model.ID(hold.Id), jobs.FormatTime(hold.Until)))
-		}
-	}
+	work, backups := view.Jobs(), backupsBefore(view, erasure.Finished)
 	switch swept := work.SweptBefore() > erasure.FinishedAt+int64(idLead); {
 	case len(backups) > 0:
 		return "the end of the backups that keep its old objects: " + strings.Join(backups, ", ")

@@ -52,7 +52,7 @@ func (v *View) Holds(clock Clock) iter.Seq2[*logpb.Hold, uint64] {
 // HoldsBefore returns the holds that may keep an object which had left the catalog by an index.
 func (v *View) HoldsBefore(index uint64, clock Clock) (holds []*logpb.Hold) {
 	for h := range v.Holds(clock) {
-		if h.Index < index {
+		if h.Index < index || h.Lost { // the index of a history that a restore ended says nothing of this one
 			holds = append(holds, h)
 		}
 	}
