@@ -28,6 +28,8 @@ type calls struct {
 	mu        sync.Mutex
 	abandoned map[string]int
 	all       int
+	// awaited counts the others.
+	awaited atomic.Int64
 }
 
 func newCalls() *calls { return &calls{abandoned: make(map[string]int)} }
@@ -70,6 +72,8 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 	}
 	ctx, cancel := w.Runtime.WithTimeout(ctx, c.limit)
 	defer cancel()
+	w.calls.awaited.Add(1)
+	defer w.calls.awaited.Add(-1)
 	step := w.progress.beginCall(c.job)
 	defer step.end()
 	sink := w.newSink(ctx, c.job, step, c.shard, c.keys)

@@ -23,6 +23,8 @@ var trialLimit = callLimit{table: workLimit.table / 2, all: workLimit.all / 2}
 type rehearsal struct {
 	worker
 	runner *Runner
+	// gated is set once the gate has been passed.
+	gated bool
 }
 
 func (w *Runner) newRehearsal() *rehearsal {
@@ -51,7 +53,12 @@ func (r *rehearsal) perform(ctx context.Context, job *logpb.Job) error {
 }
 
 // passGate tries what a takeover needs: the probe, the head, and the seals that the leader has not made.
-func (r *rehearsal) passGate(ctx context.Context, _ *logpb.Job) error {
+// For a job, once is enough: the head is the key that the leader needs most.
+func (r *rehearsal) passGate(ctx context.Context, job *logpb.Job) (err error) {
+	if job != nil && r.gated {
+		return nil
+	}
+	defer func() { r.gated = err == nil }()
 	if err := r.runner.probe(ctx); err != nil {
 		return err
 	}

@@ -34,6 +34,9 @@ func NewRunner(deps Deps) *Runner {
 	return w
 }
 
+// Executing reports whether a call to the executor is under way.
+func (w *Runner) Executing() bool { return w.calls.awaited.Load() > 0 }
+
 // Lead runs the maintenance of one term. It returns when ctx ends or the cluster is halted, and waits
 // for no call to the executor.
 func (w *Runner) Lead(ctx context.Context, term Term) error {

@@ -17,8 +17,8 @@ import (
 )
 
 // A trial asks whether another writer would get done what the leader does not. A follower rehearses the
-// work several times. If that goes well, the leader rehearses the same work in the same way, twice as often
-// and for twice as long, and must succeed nearly as often. So nothing moves for a fault that all share, that
+// work several times. If that goes well, the leader rehearses the same work in the same way, twice as often,
+// and must succeed nearly as often. So nothing moves for a fault that all share, that
 // has ended, or that no rehearsal shows, and no limit has to guess how fast the bucket should be.
 const (
 	// passingRuns is the successes that pass a trial. Two do, if they take trialTime and none has failed.
@@ -155,18 +155,16 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 		return true, nil // It has got on with it.
 	}
 	r, patience := w.newRehearsal(), max(trialTime, 2*pass.Took)
-	ctx, cancel := r.Runtime.WithTimeout(ctx, patience)
-	defer cancel()
-	owed, runs := max(1, pass.Succeeded-pass.Failed-allowance), max(1, pass.Succeeded+pass.Failed)
-	for tries := 2 * max(passingRuns, runs); owed > 0 && tries >= owed && ctx.Err() == nil; tries-- {
-		attempt, cancel := r.Runtime.WithTimeout(ctx, 2*patience/time.Duration(runs)) // One call that hangs must not decide it.
+	owed, deadline := max(1, pass.Succeeded-pass.Failed-allowance), r.Runtime.Now().Add(patience)
+	for tries := 2 * max(passingRuns, pass.Succeeded+pass.Failed); owed > 0 && tries >= owed && r.Runtime.Now().Before(deadline); tries-- {
+		attempt, cancel := r.Runtime.WithTimeout(ctx, patience/2) // One call that hangs must not decide it.
 		err := r.run(attempt, work[i].job)
 		if cancel(); err == nil {
-			owed--
+			owed, deadline = owed-1, deadline.Add(patience)
 		} else if errors.Is(err, bucket.ErrUnfit) {
 			return false, err
 		} else {
-			_ = r.Runtime.Sleep(ctx, failedRunPause) // The loop sees ctx end.
+			_ = r.Runtime.Sleep(ctx, failedRunPause) // The next run sees ctx end.
 		}
 	}
 	return owed == 0, nil

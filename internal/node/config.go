@@ -35,8 +35,10 @@ type Config struct {
 	Replica       *replica.Replica
 	// Load, if set, reports the embedding database's load, where 1 is all that it can take. It is
 	// called from the Raft loop and must not block.
-	Load   func() float64
-	Logger *slog.Logger
+	Load func() float64
+	// CPUTime, if set, reports how much of that the process has had.
+	CPUTime func() time.Duration
+	Logger  *slog.Logger
 	// Probed is what Probe returned, if it was called.
 	Probed bool
 
@@ -90,6 +92,9 @@ func (unobserved) Ended(error)            {}
 
 func (c Config) withDefaults() Config {
 	c.SnapshotInterval = cmp.Or(c.SnapshotInterval, defaultSnapshotInterval)
+	if c.CPUTime == nil {
+		c.CPUTime = func() time.Duration { return 0 }
+	}
 	if c.Load == nil {
 		c.Load = func() float64 { return 0 }
 	}

@@ -34,20 +34,16 @@ func (w *writer) readRecords(ctx context.Context) error {
 
 // keepWitness calls the bucket at the pace that the lead.Policy sets, and tells it how that goes. Once a
 // second the call is a write of this writer's witness, and otherwise a read of the ledger. A write that
-// fails is repeated, and one comes sooner while the leader is in doubt: the lead must not move to a writer
-// that can merely read.
+// fails is repeated, and while the leader is in doubt all calls are writes, as the leader's are.
 func (w *writer) keepWitness(ctx context.Context) error {
 	store := w.node.records.Steady(timers.Witness / 4) // A few lost requests must not look like a long outage.
 	keeper := discovery.NewKeeper(store, w.cfg.witness(w.cluster, w.self.ID, w.self.Boot))
 	for wrote := (time.Time{}); ctx.Err() == nil; {
-		began, spacing := w.cfg.Runtime.Now(), timers.Witness
-		if w.chores.Load().Doubted {
-			spacing /= 2
-		}
+		began := w.cfg.Runtime.Now()
 		w.tell(func(c *voter.Core) { c.Lead.Calling() })
 		var ledger trust.Stored
 		var err error
-		if began.Sub(wrote) < spacing {
+		if began.Sub(wrote) < timers.Witness && !w.chores.Load().Doubted {
 			ledger, err = discovery.ReadLedger(ctx, store, w.cluster)
 		} else if err = keeper.Raise(ctx, w.witnessable()); err == nil {
 			wrote = w.cfg.Runtime.Now()

@@ -81,7 +81,10 @@ func (e *Election) Synced(now time.Duration) { e.opens = max(e.opens, now+e.ball
 // peers that have no leader either. A peer that still had one ignored the last request, so each new ally
 // is asked at once.
 func (e *Election) stand(now, trip time.Duration, rest func(time.Duration) time.Duration, rank, allies int) bool {
-	e.opens = cmp.Or(e.opens, now)
+	// A rest begins only when the others could stand. They may follow its last, slow words for long.
+	if e.opens = cmp.Or(e.opens, now); allies < -1 && rest(now) > 0 {
+		e.opens = max(e.opens, now)
+	}
 	turn := e.opens + time.Duration(rank)*max(timers.Turn, trip, e.ballot/2) + rest(e.opens)
 	if now < turn || now < e.again && allies <= e.allies {
 		return false

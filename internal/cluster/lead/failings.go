@@ -12,6 +12,8 @@ import (
 // results is how a leader fares.
 type results struct {
 	roster.Health
+	// stalled is set while a write to its disk takes far longer than the last one did.
+	stalled bool
 	// usualCall is how long its calls to the bucket take, and noBucket is set while they do not get through.
 	usualCall time.Duration
 	noBucket  bool
@@ -45,22 +47,27 @@ type failing struct {
 	mild bool
 
 	fails func(results) bool
-	// A candidate must be seen to do better for confirm, while the leader fails without a break.
+	// A candidate must be seen to do better for confirm, while the leader fails without a break. Two of
+	// its round trips are added, or with ownTrip two of the leader's.
 	better  func(results, candidate) bool
 	confirm time.Duration
+	ownTrip bool
 }
 
 // failings has the gravest first.
 var failings = [...]failing{
 	{
 		name: "links", harm: noSaves, leaderOnly: true, confirm: timers.ConfirmLinks,
-		fails:  func(r results) bool { return r.stuck || r.batchWait >= timers.SlowLinks },
-		better: func(r results, c candidate) bool { return r.stuck && (c.ID != 0 || r.unheard) || quicker(r, c) },
+		fails:  func(r results) bool { return r.stuck },
+		better: func(r results, c candidate) bool { return c.ID != 0 || r.unheard },
+		// Its own links may be full and the others' merely idle, which only their padding can tell.
+		ownTrip: true,
 	},
 	{
-		name: "disk", confirm: timers.Confirm, fails: disk.sickens,
-		better: func(r results, c candidate) bool { return !c.GetDiskInDoubt() && disk.relieved(r, c) },
+		name: "links", harm: noSaves, leaderOnly: true, confirm: timers.ConfirmLinks,
+		fails: func(r results) bool { return r.batchWait >= timers.SlowLinks }, better: quicker,
 	},
+	{name: "disk", harm: noSaves, confirm: timers.Confirm, fails: func(r results) bool { return r.stalled }, better: quickerDisk},
 	// While the leader is in doubt, all call the bucket at one pace. If it throttles them alike, it is most
 	// unlikely that one gets through a dozen times while another does not get through once. Calls that hang are
 	// fewer, so a candidate that has lately had trouble of its own starts to gain later.
@@ -80,11 +87,19 @@ var failings = [...]failing{
 		name: "bucket", mild: true, confirm: timers.ConfirmBucket,
 		fails: func(r results) bool { return r.usualCall >= timers.SlowCalls },
 		better: func(r results, c candidate) bool {
-			return bucket.margin*c.health.Bucket <= ratio(r.usualCall, timers.SlowBucket) && !c.GetBucketInDoubt() && !c.worse(r, 1)
+			return bucket.margin*c.health.Bucket <= ratio(r.usualCall, timers.SlowBucket) && !c.worse(r, 1)
 		},
 	},
+	{name: "disk", mild: true, confirm: timers.Confirm, fails: disk.sickens, better: quickerDisk},
 	{name: "cpu", mild: true, confirm: timers.Confirm, fails: cpu.sickens, better: cpu.relieved},
 	{name: "load", mild: true, confirm: timers.Confirm, fails: load.sickens, better: load.relieved},
+}
+
+func (f *failing) wait(o *Observation, c candidate) time.Duration {
+	if f.ownTrip {
+		c.Writer = o.Self
+	}
+	return f.confirm + 2*c.trip()
 }
 
 // hidden returns the harm of a failing that the writer's measures will not show once it follows.
@@ -108,6 +123,8 @@ var (
 	cpu    = strain{func(h roster.Health) float64 { return h.CPU }, 2}
 	load   = strain{func(h roster.Health) float64 { return h.Load }, 2}
 )
+
+func quickerDisk(r results, c candidate) bool { return !c.GetDiskInDoubt() && disk.relieved(r, c) }
 
 func (s strain) sickens(r results) bool { return s.of(r.Health) >= 1 }
 
@@ -159,18 +176,16 @@ func (t *office) judge(o *Observation, elapsed time.Duration, ranked []candidate
 			}
 			continue
 		}
-		harm := f.harm
-		if t.failed = o.Now; r.Disk >= ratio(timers.DeadDisk, timers.SlowDisk) {
-			harm = noSaves
-		}
-		if f.harm == noSaves {
+		if t.failed = o.Now; f.harm == noSaves && f.leaderOnly {
 			candidates = append(slices.Clip(ranked), anElection(o))
 		}
 		for _, c := range candidates {
 			ahead := &t.rival(c.ID).ahead[i]
-			if c.outdid = o.Now < t.rival(c.ID).outdidUntil; c.barred > harm || !f.better(r, c) {
+			// No successor may deliver less than the leader does.
+			unfit := c.barred > f.harm || f.mild && c.GetBucketInDoubt() && !r.noBucket
+			if c.outdid = o.Now < t.rival(c.ID).outdidUntil; unfit || !f.better(r, c) {
 				*ahead = max(0, *ahead-elapsed/leak)
-			} else if *ahead += elapsed; *ahead > f.confirm+2*c.trip() && why == nil && (!f.mild || !coolingDown) {
+			} else if *ahead += elapsed; *ahead > f.wait(o, c) && why == nil && (!f.mild || !coolingDown) {
 				to, why = c, f
 			}
 		}
@@ -181,7 +196,7 @@ func (t *office) judge(o *Observation, elapsed time.Duration, ranked []candidate
 // anElection is the last candidate of a leader that saves nothing. Its followers may be too far behind to
 // lead, and still bar the election of a writer that it cannot hear. It is as quick as the best of them.
 func anElection(o *Observation) candidate {
-	best := &peerpb.Pulse{RoundTrip: o.Self.GetRoundTrip()}
+	var best *peerpb.Pulse
 	for _, w := range o.Peers {
 		if w.Live && w.GetLeader() == o.Self.ID && w.GetCrossing() > 0 && (best.GetCrossing() == 0 || w.GetCrossing() < best.GetCrossing()) {
 			best = w.Pulse

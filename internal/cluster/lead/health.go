@@ -31,8 +31,10 @@ type Meter struct {
 	peak    roster.Health
 
 	lostTime, diskWait float64
-	// lastWrite is the strain of the disk's last write.
-	lastWrite float64
+	// lastWrite is the strain of the disk's last write, and slowWrite that of the slower of its recent ones.
+	// stalled is set while the present one is far slower than that.
+	lastWrite, slowWrite float64
+	stalled              bool
 	// wrote and reached are set once a write to the disk, and a call to the bucket, have succeeded.
 	wrote, reached bool
 	// calling is set from the start of a call to the bucket until one succeeds, and bucketWait is for how long.
@@ -48,6 +50,9 @@ type Sample struct {
 	Elapsed, Awake time.Duration
 	// DiskWait is how long the disk has been at its present write.
 	DiskWait time.Duration
+	// Computing is set if maintenance has kept a core busy. Short pauses then say nothing: they would
+	// follow the lead to any writer.
+	Computing bool
 	// Load is the embedding database's, where 1 is all that it can take.
 	Load float64
 }
@@ -57,13 +62,16 @@ func (m *Meter) Tick(s Sample) {
 	if s.Elapsed <= 0 {
 		return
 	}
-	weight, disk := 1-math.Exp(-ratio(s.Elapsed, recent)), ratio(s.DiskWait, timers.SlowDisk)
-	m.lostTime += weight * (ratio(max(0, s.Elapsed-2*timers.Tick), s.Elapsed) - m.lostTime)
-	m.diskWait += weight * (min(disk/sickWait, maxPeak) - m.diskWait)
+	weight, wait := 1-math.Exp(-ratio(s.Elapsed, recent)), ratio(s.DiskWait, timers.SlowDisk)
+	if !s.Computing || s.Elapsed > timers.MinSilence {
+		m.lostTime += weight * (ratio(max(0, s.Elapsed-2*timers.Tick), s.Elapsed) - m.lostTime)
+	}
+	m.diskWait += weight * (min(wait/sickWait, maxPeak) - m.diskWait)
+	m.stalled = wait >= max(1, disk.margin*m.slowWrite) || s.DiskWait >= timers.DeadDisk
 	if m.calling {
 		m.bucketWait, m.call = m.bucketWait+s.Awake, m.call+s.Awake
 	}
-	m.Present = roster.Health{CPU: m.lostTime / sickLostTime, Disk: max(disk, m.diskWait), Bucket: ratio(max(m.bucketWait, m.usualCall), timers.SlowBucket)}
+	m.Present = roster.Health{CPU: m.lostTime / sickLostTime, Disk: max(wait, m.diskWait), Bucket: ratio(max(m.bucketWait, m.usualCall), timers.SlowBucket)}
 	if s.Load > 0 { // false for NaN
 		m.Present.Load = min(s.Load, maxPeak)
 	}
@@ -81,6 +89,7 @@ func (m *Meter) Peak() roster.Health {
 // Wrote reports how long a write to the disk took.
 func (m *Meter) Wrote(took time.Duration) {
 	m.wrote, m.lastWrite = true, min(ratio(took, timers.SlowDisk), maxPeak)
+	m.slowWrite = max(m.lastWrite, m.slowWrite*3/4)
 }
 
 // Calling reports the start of a call to the bucket.
@@ -102,7 +111,7 @@ func (m *Meter) BucketFails() bool { return m.failed }
 // BucketInDoubt reports whether the writer cannot show that the bucket works for it. A low strain alone
 // does not: a writer that has just started has one, because it has not been failing for long.
 func (m *Meter) BucketInDoubt() bool {
-	return !m.reached || m.failed || m.bucketWait >= timers.SlowBucket/4
+	return !m.reached || m.failed || m.bucketWait >= max(timers.SlowCalls, 2*m.usualCall)
 }
 
 func combine(a, b roster.Health, f func(a, b float64) float64) roster.Health {

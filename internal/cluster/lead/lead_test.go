@@ -76,7 +76,9 @@ func verdict(look func(since time.Duration) (results, Writer), outdone, coolingD
 }
 
 func TestTheLeadMovesOnlyToAWriterThatDoesBetter(t *testing.T) {
-	sick := func(h health) results { return results{Health: h, noBucket: h.Bucket >= 1} }
+	sick := func(h health) results {
+		return results{Health: h, noBucket: h.Bucket >= 1, stalled: h.Disk == 1 || h.Disk >= 9}
+	}
 	other := func(h health, change ...func(*pulse)) Writer { return follower(2, h, change...) }
 	sound, batch := other(health{}), results{batchWait: 4 * time.Second, batchBytes: 5 << 20}
 	for name, tc := range map[string]struct {
@@ -95,7 +97,7 @@ func TestTheLeadMovesOnlyToAWriterThatDoesBetter(t *testing.T) {
 		"its bucket is slow":               {own: results{usualCall: 600 * ms}, successor: other(health{Bucket: 0.1}), want: "bucket", after: timers.ConfirmBucket},
 		"all buckets are slow":             {own: results{usualCall: 600 * ms}, successor: other(health{Bucket: 0.3})},
 		"its entries are stuck":            {own: results{stuck: true}, successor: other(health{Load: 4}), want: "links", after: timers.ConfirmLinks},
-		"they are stuck on long links":     {own: results{stuck: true}, successor: other(health{}, crossing(0, 800*ms)), want: "links", after: timers.ConfirmLinks + 1600*ms},
+		"they are slow on long links":      {own: batch, successor: other(health{}, crossing(10*ms, 400*ms)), want: "links", after: timers.ConfirmLinks + 800*ms},
 		"its links are narrow":             {own: batch, successor: other(health{}, crossing(10*ms, 0)), want: "links", after: timers.ConfirmLinks},
 		"all links are narrow":             {own: batch, successor: other(health{}, crossing(200*ms, 0))},
 		"all links are long":               {own: results{batchWait: 2 * time.Second, batchBytes: 100}, successor: other(health{}, crossing(10*ms, 800*ms))},
@@ -108,6 +110,8 @@ func TestTheLeadMovesOnlyToAWriterThatDoesBetter(t *testing.T) {
 		"and a lost bucket":                {own: sick(health{Bucket: 2}), successor: other(health{}, barredFrom(noMaintenance)), want: "bucket", after: timers.ConfirmBucket},
 		"the other saved nothing":          {own: sick(health{Bucket: 2}), successor: other(health{}, barredFrom(noSaves))},
 		"nor does the leader":              {own: results{stuck: true}, successor: other(health{}, barredFrom(noSaves)), want: "links", after: timers.ConfirmLinks},
+		"its disk is merely slow":          {own: sick(health{Disk: 4}), successor: sound, want: "disk", after: timers.Confirm},
+		"and the other has no bucket":      {own: sick(health{Disk: 4}), successor: other(health{}, func(p *pulse) { p.BucketInDoubt = true })},
 		"it is loaded":                     {own: sick(health{Load: 1}), successor: other(health{Load: 0.5}), want: "load", after: timers.Confirm},
 		"the load followed the lead":       {own: sick(health{Load: 2}), successor: sound, coolingDown: true},
 		"the other's disk is worse":        {own: sick(health{Load: 2}), successor: other(health{Disk: 2})},

@@ -99,6 +99,8 @@ func (p *Policy) steer(o *Observation) []Action {
 		return []Action{{Verb: CallOff, To: h.To}}
 	case h.Verb == Announce && o.writer(h.To).GetApplied() >= o.Reconfigured:
 		h.Verb = Transfer
+	case h.Verb == Transfer && o.writer(h.To).GetLast().Model() == o.Self.GetLast().Model():
+		h.Verb = Call
 	default:
 		return nil
 	}
@@ -107,7 +109,7 @@ func (p *Policy) steer(o *Observation) []Action {
 
 func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
 	t := p.office
-	t.results = results{Health: p.Present, usualCall: p.usualCall, noBucket: p.BucketInDoubt(), behind: t.behind}
+	t.results = results{Health: p.Present, stalled: p.stalled, usualCall: p.usualCall, noBucket: p.BucketInDoubt(), behind: t.behind}
 	t.results.stuck, t.commit = t.commit == o.Commit && !o.Working, o.Commit
 	t.results.unheard = t.results.stuck && o.Unheard
 	t.results.batchWait, t.results.batchBytes = t.backlog.review(o)

@@ -85,9 +85,11 @@ const (
 	Stand
 	// Pad sends Bytes of padding to each peer but the leader.
 	Pad
-	// Announce begins a handover, Transfer calls its successor to campaign, and CallOff ends it.
+	// Announce begins a handover, and Transfer closes the log. The successor is called to campaign once it has
+	// acknowledged all of that, or by Call once it merely has it. CallOff ends the handover.
 	Announce
 	Transfer
+	Call
 	CallOff
 	// StepDown ends the term, and leaves the next to an election.
 	StepDown

@@ -74,6 +74,8 @@ func (c *Core) act(actions []lead.Action) bool {
 			c.peers.pulseSoon()
 		case lead.Transfer:
 			c.raft.TransferLeader(a.To)
+		case lead.Call: // Raft would wait for the successor's disk, and then for the evidence of a slow majority.
+			c.sendRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &c.Self.ID, To: &a.To, Term: new(c.term())})
 		case lead.CallOff:
 			c.Logger.Warn("the handover timed out")
 			c.raft.TransferLeader(c.Self.ID)

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
@@ -13,8 +14,11 @@ func (c *Core) situation() trust.Situation {
 	return trust.Situation{Now: c.awake, Quorums: c.quorums, Term: c.term(), Last: c.last}
 }
 
-// hasBucket reports whether this node can count on the ledger.
-func (c *Core) hasBucket() bool { return !c.Lead.BucketFails() && !c.evidence.Failing() }
+// hasBucket reports whether this node can count on the ledger, which a peer may write for it.
+func (c *Core) hasBucket() bool {
+	helps := func(p *peer) bool { return p.live() && !p.pulse.GetBucketInDoubt() }
+	return !c.evidence.Failing() && (!c.Lead.BucketFails() || slices.ContainsFunc(c.peers.all, helps))
+}
 
 // enough reports whether the voters for which in holds could save a change with this node as leader.
 func (c *Core) enough(in func(id uint64) bool) bool {

@@ -169,7 +169,7 @@ func (p *process) run() (err error) {
 	c, n := p.c, p.node
 	cfg := node.Config{
 		Name: cmp.Or(n.Alias, n.Name), Role: n.Role, Address: n.address, Dir: dataDir, ExpectWriters: c.Writers,
-		Build: roster.Build{Level: uint32(level.Newest)}, Settings: c.Settings, Replica: n.replica, Load: func() float64 { return n.Load }, Logger: n.logger,
+		Build: roster.Build{Level: uint32(level.Newest)}, Settings: c.Settings, Replica: n.replica, Load: func() float64 { return n.Load }, CPUTime: n.cpuTime, Logger: n.logger,
 		Runtime: p, Disk: p.mount(), Network: p, Bucket: p.bucket(),
 		Tail: c.Tail, Batches: c.Batches, SnapshotInterval: snapshotInterval, SegmentBytes: segmentBytes, Observer: observer{p},
 	}

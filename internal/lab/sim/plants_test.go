@@ -101,13 +101,14 @@ var releasedBugs = []plant{
 		{"maintenance/takeover.go", "	sealing.Wait()\n", "l.tasks.Go(sealing.Wait)\n"},
 	}},
 	{"a leader whose disk hangs leads on among slow disks", Lead, []string{"AHungLeaderAmongSlowDisksGivesWay"}, []edit{
-		{"cluster/lead/health.go", "Disk: max(disk, m.diskWait)", "Disk: min(max(disk, m.diskWait), maxPeak)"},
+		{"cluster/lead/health.go", "Disk: max(wait, m.diskWait)", "Disk: min(max(wait, m.diskWait), maxPeak)"},
 	}},
 	{"a leader whose disk hangs leads on", Lead, []string{"AHungLeaderWithOneBadLinkGivesWay"}, []edit{
 		{"cluster/lead/office.go", "case why != nil:", `case why != nil && why.name != "disk" && t.results.Disk < 9:`},
 	}},
 	{"a leader that cannot commit leads on", Lead, []string{"ALeaderThatCannotCommitGivesWay"}, []edit{
-		{"cluster/lead/failings.go", "r.stuck || r.batchWait >= timers.SlowLinks", "false"},
+		{"cluster/lead/failings.go", "return r.stuck }", "return false }"},
+		{"cluster/lead/failings.go", "return r.batchWait >= timers.SlowLinks }", "return false }"},
 	}},
 	{"a writer that cannot win bars every election", Lead, []string{"AWriterThatHearsAMajorityAndCannotWinBarsNoElection"}, []edit{
 		{"cluster/trust/restart.go", "s.Now-r.clearedAt < timers.Caution", "true"},
@@ -141,7 +142,7 @@ var releasedBugs = []plant{
 	}},
 	{"one lucky call to the bucket moves the lead", Lead, []string{"ABucketThatThrottlesEveryoneMovesNoLead"}, []edit{
 		{"cluster/lead/failings.go", "*ahead = max(0, *ahead-elapsed/leak)", "_ = ahead"},
-		{"cluster/lead/failings.go", "*ahead > f.confirm+2*c.trip()", "*ahead > min(f.confirm, 300*time.Millisecond)"},
+		{"cluster/lead/failings.go", "*ahead > f.wait(o, c)", "*ahead > min(f.confirm, 300*time.Millisecond)"},
 		{"cluster/lead/failings.go", "r.Bucket >= 2*min(1, c.health.Bucket)", "r.Bucket >= 1"},
 	}},
 	{"slow disks shed ingest", Lead, []string{"SlowDisksOnEveryWriterShedNothing"}, []edit{

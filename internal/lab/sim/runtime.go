@@ -173,3 +173,11 @@ func (p *process) compute(ctx context.Context) {
 		p.computing--
 	}
 }
+
+// cpuTime keeps up with the clock while executor calls have the core.
+func (n *Node) cpuTime() time.Duration {
+	if n.process.computing == 0 {
+		return 0
+	}
+	return n.process.c.now
+}
