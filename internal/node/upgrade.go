@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/storage/log"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 )
 
 // upgradeDirectory raises the directory to the cluster's level, so that an older build refuses it
@@ -25,7 +25,7 @@ func (w *writer) upgradeDirectory(id *identity) error {
 		return nil
 	}
 	err := w.log.Upgrade()
-	if !errors.Is(err, log.ErrNoRoom) {
+	if !errors.Is(err, disk.ErrNoRoom) {
 		return err
 	}
 	if !w.warnedOfRoom {

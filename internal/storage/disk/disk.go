@@ -4,6 +4,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
@@ -12,6 +13,9 @@ import (
 
 // ErrLocked says that somebody else holds a lock.
 var ErrLocked = errors.New("the lock is held")
+
+// ErrNoRoom says that a large write was not begun, since it could have filled the disk.
+var ErrNoRoom = errors.New("too little free space")
 
 // FS is a file system. No change is durable before a sync: [File.Sync] for a file's content, and
 // SyncDir for the names in a directory. Errors match [fs.ErrNotExist] and [fs.ErrExist].
@@ -50,6 +54,15 @@ type File interface {
 type Info struct {
 	Size  int64
 	IsDir bool
+}
+
+// CheckRoom returns ErrNoRoom unless the volume of a path has that many bytes free.
+func CheckRoom(files FS, path string, needed int64) error {
+	free, err := files.Free(path)
+	if err == nil && free < needed {
+		err = fmt.Errorf("%w: %s needs %d MiB, and has %d", ErrNoRoom, path, needed>>20, free>>20)
+	}
+	return err
 }
 
 // Holds reports whether a path may hold anything. It does not if it is absent, or is a directory with

@@ -84,7 +84,7 @@ func (d *tightDisk) Free(string) (int64, error) { return d.free, nil }
 func TestAnUpgradeWaitsForRoom(t *testing.T) {
 	files, records := &tightDisk{disk.NewMemory(), upgradeReserve}, []Record{write(1, 1, 1, 60), write(1, 2, 2, 60)}
 	s := create(t, on(files), level.One, records[0])
-	if err := s.Upgrade(); !errors.Is(err, ErrNoRoom) {
+	if err := s.Upgrade(); !errors.Is(err, disk.ErrNoRoom) {
 		t.Fatalf("with no room: %v", err)
 	}
 	files.free *= 2

@@ -2,11 +2,10 @@ package log
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"path/filepath"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/internal/storage/log/level1"
 	"github.com/tidewell-grid/keelson/internal/storage/log/segment"
 )
@@ -14,12 +13,9 @@ import (
 // upgradeReserve is the room that an upgrade leaves for the appends and snapshots that go on meanwhile.
 const upgradeReserve = 64 << 20
 
-// ErrNoRoom says that an upgrade has not begun. The log works as before.
-var ErrNoRoom = errors.New("too little free space")
-
 // Upgrade rewrites a log of level 1 at level 2, and does nothing to one that is there already.
 // Appends go on meanwhile, and wait only while the last records are copied. After a crash at any
-// point, Open finds the whole log at one level or the other.
+// point, Open finds the whole log at one level or the other. After disk.ErrNoRoom it works as before.
 //
 // The node must keep to this order:
 //
@@ -58,21 +54,17 @@ func (s *Store) Upgrade() error {
 
 // checkRoom refuses to begin a copy that could fill the disk, which would stop the writer.
 func (d Dir) checkRoom() error {
-	free, err := d.FS.Free(d.Path)
+	names, err := d.FS.List(d.Path)
 	if err != nil {
 		return err
 	}
-	names, err := d.FS.List(d.Path)
 	needed := int64(upgradeReserve)
 	for _, name := range names {
 		if info, err := d.FS.Stat(filepath.Join(d.Path, name)); err == nil && level1.Owns(name) { // Pebble may have just removed it.
 			needed += info.Size
 		}
 	}
-	if err == nil && free < needed {
-		err = fmt.Errorf("%w: a copy of %s needs %d MiB, and %d MiB are free", ErrNoRoom, d.Path, needed>>20, free>>20)
-	}
-	return err
+	return disk.CheckRoom(d.FS, d.Path, needed)
 }
 
 // switchOver notes a failure before it lets appends go on. The draft may have been published

@@ -18,7 +18,11 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 )
 
-const manifestName = "manifest"
+const (
+	manifestName = "manifest"
+	// logReserve is the room that a snapshot leaves for the log, which goes on meanwhile.
+	logReserve = 4 << 20
+)
 
 // Dir is a directory that holds one snapshot and nothing else. It has one user at a time.
 type Dir struct {
@@ -30,6 +34,7 @@ type Dir struct {
 }
 
 // Save replaces the snapshot, durably. After a crash or an error, the old one or the new is whole.
+// After disk.ErrNoRoom nothing has been written.
 func (d Dir) Save(view *state.View) error {
 	if err := disk.MakeDir(d.FS, d.Path); err != nil {
 		return err
@@ -37,6 +42,13 @@ func (d Dir) Save(view *state.View) error {
 	manifest, packs := Plan(view, d.base())
 	data, err := manifest.Encode()
 	if err != nil {
+		return err
+	}
+	needed := int64(logReserve + len(data))
+	for _, pack := range packs {
+		needed += int64(pack.entry.Bytes)
+	}
+	if err := disk.CheckRoom(d.FS, d.Path, needed); err != nil {
 		return err
 	}
 	// One pack at a time, each synced, so that the log's own syncs never queue behind much.

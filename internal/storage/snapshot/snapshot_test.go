@@ -206,3 +206,15 @@ func TestTheHeaderGivesTheLevel(t *testing.T) {
 		t.Errorf("a later level gave %v", err)
 	}
 }
+
+type fullDisk struct{ disk.FS }
+
+func (fullDisk) Free(string) (int64, error) { return logReserve, nil }
+
+func TestASnapshotThatWouldFillTheDiskIsNotBegun(t *testing.T) {
+	files := disk.NewMemory()
+	err := Dir{FS: fullDisk{files}, Path: "snapshot"}.Save(statetest.Genesis().View())
+	if !errors.Is(err, disk.ErrNoRoom) || disk.Holds(files, "snapshot") {
+		t.Errorf("got %v, or something was written", err)
+	}
+}
