@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -24,9 +25,9 @@ func fleet(d time.Duration, turbines int) (rows []row) {
 	return rows
 }
 
-func (c *cluster) awaitTotal(table string, want int) {
+func (c *cluster) awaitSum(want int) {
 	c.t.Helper()
-	c.until(fmt.Sprint(table, " sums to ", want), time.Minute, func() bool { return total(c.values(table)) == want })
+	c.until(fmt.Sprint("a sum of ", want), time.Minute, func() bool { return total(c.values("sums")) == want })
 }
 
 func TestWindowsThatShareAFileShareAJob(t *testing.T) {
@@ -39,7 +40,7 @@ func TestWindowsThatShareAFileShareAJob(t *testing.T) {
 		c.rollUp("raw", "sums", time.Second)
 		leader := c.elect()
 		c.until("the rollup", time.Second, func() bool { return c.late("raw", jobs.Rollup) == 0 && len(c.runs(jobs.Rollup)) > 0 })
-		c.awaitTotal("sums", 3600)
+		c.awaitSum(3600)
 		c.equal("reads of the file", len(leader.answers("range data/raw")), 2) // the newest window goes first
 	})
 }
@@ -59,7 +60,7 @@ func TestAFailingWindowIsPartedFromThoseThatShareItsJob(t *testing.T) {
 			}
 			return nil
 		}}))
-		c.awaitTotal("sums", 99)
+		c.awaitSum(99)
 		time.Sleep(time.Minute)
 		c.equal("what is named", jobs.SpanOf(c.setbacks()[0].Job), jobs.Window(bad.Span.Min, int64(time.Minute)))
 		c.equal("setbacks", len(c.setbacks()), 1)
@@ -90,9 +91,9 @@ func TestARollupThatIsTooLargeIsSplitAndNeverFails(t *testing.T) {
 					c.stripe("raw")
 				}
 				leader := c.elect(using(streamingToy{maxRows: 40}))
-				c.awaitTotal("sums", len(rows))
+				c.awaitSum(len(rows))
 				c.write("raw", point(-time.Minute, "t7", 100))
-				c.awaitTotal("sums", len(rows)+99)
+				c.awaitSum(len(rows)+99)
 				time.Sleep(time.Minute)
 				c.equal("rows", len(c.rows("sums")), len(rows))
 				c.equal("lateness", c.late("raw", jobs.Rollup), time.Duration(0))
@@ -258,5 +259,35 @@ func TestALostReadIsSentAgain(t *testing.T) {
 			t.Errorf("the rollup took %s", took)
 		}
 		leader.set(func(n *node) { c.equal("reports of being behind", n.behind, []string{}) })
+	})
+}
+
+func TestAHundredThousandTablesAreMaintained(t *testing.T) {
+	need.Long(t)
+	const tables = 100_000
+	scenario(t, func(c *cluster) {
+		for i := range tables {
+			table := fmt.Sprint("turbine-", i)
+			c.rollUp(table, table+"-1m", time.Minute)
+			c.rollUp(table+"-1m", table+"-1h", time.Hour)
+			c.write(table, point(-2*time.Hour, "a", i+1))
+			c.retain(table, time.Hour)
+		}
+		leader := c.elect(latency(40*time.Millisecond), on("propose", slowly(5*time.Millisecond)))
+		start := time.Now()
+		for ; c.view().Jobs().ForgottenRuns() < 2*tables; time.Sleep(time.Second) { // 100,000 are remembered
+			if time.Since(start) > 5*time.Minute {
+				t.Fatal("the work is not done")
+			}
+		}
+		t.Logf("%d jobs took %s and %d entries", 3*tables, time.Since(start), len(leader.answers("propose")))
+		for i := range tables {
+			table := fmt.Sprint("turbine-", i)
+			c.equal(table, [][]int{c.values(table), c.values(table + "-1h")}, [][]int{{}, {i + 1}})
+		}
+		c.write("turbine-7", point(-10*time.Minute, "a", 1))
+		if took := c.await("turbine-7-1m", 8, 1); took > 250*time.Millisecond {
+			t.Errorf("a late point took %s", took)
+		}
 	})
 }
