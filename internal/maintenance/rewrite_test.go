@@ -160,3 +160,25 @@ func TestAFileThatSoonExpiresWholeIsNotCopied(t *testing.T) {
 		c.equal("uploads", leader.answers("create data"), []string{})
 	})
 }
+
+// The merge read before the delete, and lands after the leader has listed the delete's files.
+func TestADeleteStaysPendingOnAMergeThatItsPassMissed(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		leader := c.elect()
+		c.write("raw", point(0, "a", 1), point(0, "b", 2))
+		c.write("raw", point(1, "a", 4), point(1, "b", 8))
+		merge, intent := c.newFreezer(), c.newFreezer()
+		c.compactor("compactor", merge.before("create"))
+		merge.await()
+		time.Sleep(time.Second)
+		leader.set(intent.before("propose"))
+		c.delete("raw", model.AllTime(), "a")
+		time.Sleep(10 * time.Millisecond)
+		intent.await()
+		merge.thaw()
+		c.equal("files", len(c.files("raw")), 1)
+		intent.thaw()
+		c.awaitDeletes()
+		c.equal("values", c.values("raw"), []int{2, 8})
+	})
+}

@@ -23,8 +23,10 @@ import (
 )
 
 const (
-	// roundCost bounds the lanes and files that one call of Next reads for each kind.
+	// roundCost bounds the lanes and files that one call of Next reads for each kind, and roundJobs the
+	// jobs at which it takes no further turn. They are opened by one entry, behind which clients wait.
 	roundCost = 8192
+	roundJobs = 128
 	// retryRest is the rest of a lane whose job did not land.
 	retryRest = 100 * time.Millisecond
 	// filePause is the rest for each file that was read in vain, so that searching cannot hold a core.
@@ -97,17 +99,17 @@ func (p *Planner) Next(view *state.View, now time.Duration) (next []*Job, again 
 	for _, k := range p.kinds {
 		k.noteObstacles(view)
 		k.queue.advance(now, k.clock(view.Clock()))
-		for cost := 0; !k.pool.exhausted; {
+		for cost, count := 0, 0; !k.pool.exhausted; {
 			table, found := k.queue.first()
 			if !found {
 				break
 			}
-			if cost >= roundCost {
+			if cost >= roundCost || count >= roundJobs {
 				again = true
 				break
 			}
 			t := p.takeTurn(k, table, now)
-			next, cost = append(next, t.offered...), cost+1+t.read
+			next, cost, count = append(next, t.offered...), cost+1+t.read, count+len(t.offered)
 		}
 	}
 	return next, again
