@@ -93,7 +93,7 @@ func TestARollupThatIsTooLargeIsSplitAndNeverFails(t *testing.T) {
 				leader := c.elect(using(streamingToy{maxRows: 40}))
 				c.awaitSum(len(rows))
 				c.write("raw", point(-time.Minute, "t7", 100))
-				c.awaitSum(len(rows)+99)
+				c.awaitSum(len(rows) + 99)
 				time.Sleep(time.Minute)
 				c.equal("rows", len(c.rows("sums")), len(rows))
 				c.equal("lateness", c.late("raw", jobs.Rollup), time.Duration(0))

@@ -12,7 +12,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -55,9 +54,8 @@ type kind struct {
 	queue *queue
 	pool  pool
 	// lanes holds only those that have something to remember.
-	lanes map[string]*lane
-	// obstacles holds, by table, the jobs that are open or backing off.
-	obstacles map[string][]*logpb.Job
+	lanes     map[string]*lane
+	obstacles obstacles
 	// blocked holds the deletes whose last pass met files that this node cannot read.
 	blocked []*logpb.Job
 }
@@ -87,7 +85,7 @@ func New(executor model.Streamer) *Planner {
 		p.rewrites, // last, since retention may wake it
 	}
 	for _, k := range p.kinds {
-		k.queue, k.lanes = newQueue(), map[string]*lane{}
+		k.queue, k.lanes, k.obstacles = newQueue(), map[string]*lane{}, newObstacles()
 	}
 	return p
 }
@@ -97,7 +95,9 @@ func New(executor model.Streamer) *Planner {
 func (p *Planner) Next(view *state.View, now time.Duration) (next []*Job, again bool) {
 	p.follow(view)
 	for _, k := range p.kinds {
-		k.noteObstacles(view)
+		for _, table := range k.obstacles.update(view, k.Kind) {
+			k.queue.wake(table)
+		}
 		k.queue.advance(now, k.clock(view.Clock()))
 		for cost, count := 0, 0; !k.pool.exhausted; {
 			table, found := k.queue.first()
@@ -148,52 +148,10 @@ func (p *Planner) wake(table string) {
 	}
 }
 
-// laneOf returns the table of a job's lane, which for a rollup is its target.
-func laneOf(view *state.View, job *logpb.Job) string {
-	if job.Kind != jobs.Rollup || job.Into != "" {
-		return cmp.Or(job.Into, job.Table)
-	}
-	for r := range view.Jobs().RollupsOf(job.Table) { // below level 3 there is only one
-		return r.Into
-	}
-	return ""
-}
-
-// noteObstacles wakes each lane that has lost one: a job was closed, a back-off has passed, or an
-// operator asked for a retry.
-func (k *kind) noteObstacles(view *state.View) {
-	obstacles, clock := map[string][]*logpb.Job{}, jobs.Clock(view.Clock())
-	add := func(job *logpb.Job) {
-		table := laneOf(view, job)
-		obstacles[table] = append(obstacles[table], job)
-	}
-	for _, job := range view.Jobs().Open() {
-		if job.Kind == k.Kind {
-			add(job)
-		}
-	}
-	for setback := range view.Jobs().Setbacks(clock) {
-		if job := setback.Job; job.Kind == k.Kind && jobs.BacksOff(setback, view.Position().Term, clock) {
-			add(job)
-		}
-	}
-	var freed []string
-	for table, before := range k.obstacles {
-		if slices.ContainsFunc(before, func(job *logpb.Job) bool { return !slices.Contains(obstacles[table], job) }) {
-			freed = append(freed, table)
-		}
-	}
-	slices.Sort(freed) // the same seed must give the same history
-	for _, table := range freed {
-		k.queue.wake(table)
-	}
-	k.obstacles = obstacles
-}
-
 // takeTurn plans the first lane of the queue. If the pool has no room for its first job, it stays first.
 func (p *Planner) takeTurn(k *kind, table string, now time.Duration) *turn {
 	t := &turn{Planner: p, kind: k, lane: k.lane(table), name: table, table: p.view.Jobs().Table(table), now: now}
-	t.taken = slices.Clip(k.obstacles[table])
+	t.taken = slices.Clip(k.obstacles.byLane[table])
 	for _, job := range t.lane.running {
 		t.taken = append(t.taken, job.Record)
 	}

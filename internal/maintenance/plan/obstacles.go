@@ -1,0 +1,77 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+)
+
+// obstacles holds the jobs of one kind that are open or backing off, by lane.
+type obstacles struct {
+	byLane map[string][]*logpb.Job
+	known  map[*logpb.Job]*obstacle
+	// updates counts the calls of update.
+	updates uint64
+}
+
+type obstacle struct {
+	lane string
+	// seen is the last update that found it.
+	seen uint64
+}
+
+func newObstacles() obstacles {
+	return obstacles{byLane: map[string][]*logpb.Job{}, known: map[*logpb.Job]*obstacle{}}
+}
+
+// update returns the lanes that have lost one: a job was closed, a back-off has passed, or an operator asked
+// for a retry.
+func (o *obstacles) update(view *state.View, kind jobs.Kind) (freed []string) {
+	o.updates++
+	clock := jobs.Clock(view.Clock())
+	for _, job := range view.Jobs().Open() {
+		if job.Kind == kind {
+			o.see(view, job)
+		}
+	}
+	for setback := range view.Jobs().Setbacks(clock) {
+		if setback.Job.Kind == kind && jobs.BacksOff(setback, view.Position().Term, clock) {
+			o.see(view, setback.Job)
+		}
+	}
+	for job, known := range o.known {
+		if known.seen == o.updates {
+			continue
+		}
+		delete(o.known, job)
+		o.byLane[known.lane] = slices.DeleteFunc(o.byLane[known.lane], func(other *logpb.Job) bool { return other == job })
+		if freed = append(freed, known.lane); len(o.byLane[known.lane]) == 0 {
+			delete(o.byLane, known.lane)
+		}
+	}
+	slices.Sort(freed) // the same seed must give the same history
+	return freed
+}
+
+func (o *obstacles) see(view *state.View, job *logpb.Job) {
+	known := o.known[job]
+	if known == nil {
+		known = &obstacle{lane: laneOf(view, job)}
+		o.known[job], o.byLane[known.lane] = known, append(o.byLane[known.lane], job)
+	}
+	known.seen = o.updates
+}
+
+// laneOf returns the table of a job's lane, which for a rollup is its target.
+func laneOf(view *state.View, job *logpb.Job) string {
+	if job.Kind != jobs.Rollup || job.Into != "" {
+		return cmp.Or(job.Into, job.Table)
+	}
+	for r := range view.Jobs().RollupsOf(job.Table) { // below level 3 there is only one
+		return r.Into
+	}
+	return ""
+}
