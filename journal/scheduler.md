@@ -48,8 +48,6 @@ erasures list a table once and not 1,000 times. The second release made fewer co
 300,000 jobs for 100,000 tables, each with two rollups and a retention, took 25 s and 2,108 entries in the same fake time. That was before an intent was
 limited to about 128 jobs of a kind: a job costs 30 µs to open and 50 µs to land in a state of that size, and clients wait behind the entry.
 
-REAL
-
 ## What failed
 
 - **Taking every stripe of a small window** (efc3519, removed by f701b59). It saves cutting a part out of the earlier rollup's file. But after a change of

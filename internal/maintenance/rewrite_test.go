@@ -182,3 +182,16 @@ func TestADeleteStaysPendingOnAMergeThatItsPassMissed(t *testing.T) {
 		c.equal("values", c.values("raw"), []int{2, 8})
 	})
 }
+
+func TestAFailedRewriteIsForgottenOnceAMergeHasDoneItsWork(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.write("raw", fleet(0, 2)...)
+		c.write("raw", fleet(1, 2)...)
+		c.delete("raw", model.AllTime(), "t0")
+		c.elect(on("range data", failWith(errDenied)))
+		c.until("it is parked", time.Minute, func() bool { return slices.ContainsFunc(c.setbacks(), jobs.Parked) })
+		c.compactor("compactor")
+		c.awaitDeletes()
+		c.equal("setbacks", c.setbacks(), []string{})
+	})
+}

@@ -2,8 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"iter"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,35 +14,14 @@ import (
 // StillDue reports whether the work of a table's job that has failed is still to be done. A setback outlives
 // the policy or the delete that caused it.
 func StillDue(view *state.View, failed *logpb.Job) bool {
-	switch t := view.Jobs().Table(failed.Table); {
-	case failed.Kind == jobs.Retention:
+	switch t := view.Jobs().Table(failed.Table); failed.Kind {
+	case jobs.Retention:
 		return expires(t) && t.Retention.Index == failed.Cause
-	case failed.Kind == jobs.Rollup:
+	case jobs.Rollup:
 		r := view.Jobs().RollupOf(failed)
 		return r.Active() && r.InputIndex(jobs.SpanOf(failed)) != 0
-	case len(failed.Inputs) == 0:
-		return pending(t, failed.Cause) != nil
-	}
-	for range leftOf(view, failed) {
-		return true
-	}
-	return false
-}
-
-// leftOf yields the files that a rewrite was for and that still have hidden rows. If it names none, they are
-// all those of its delete.
-func leftOf(view *state.View, job *logpb.Job) iter.Seq[model.File] {
-	return func(yield func(model.File) bool) {
-		for file := range view.Files(model.Selection{Table: job.Table, Span: jobs.SpanOf(job)}) {
-			left := slices.ContainsFunc(file.PendingDeletes, func(d model.Delete) bool { return d.Index == job.Cause })
-			if len(job.Inputs) > 0 {
-				left = len(file.PendingDeletes)+len(file.Expired) > 0 &&
-					slices.ContainsFunc(job.Inputs, func(id []byte) bool { return model.ID(id) == file.ID })
-			}
-			if left && !yield(file) {
-				return
-			}
-		}
+	default:
+		return t.NeedsRewrite(failed, view)
 	}
 }
 
@@ -62,7 +39,7 @@ func Again(view *state.View, failed *logpb.Job, executor model.Streamer) (*Job, 
 	}
 	// A pass goes in this order and lands what it can, so the first files are those that it has failed at.
 	var unreadable error
-	for file := range leftOf(view, failed) {
+	for file := range view.Jobs().Table(failed.Table).LeftOf(failed, view) {
 		switch {
 		case view.Jobs().Table(failed.Table).HidesAll(&file):
 		case !executor.Owns(file):

@@ -128,15 +128,12 @@ func (t *rewriteTurn) offerRewrite(job *Job) bool {
 	if len(job.Drop) == jobs.MaxFiles {
 		job.rest = batchRest
 	}
-	if t.modern() {
-		named := slices.Concat(job.Rewrite, t.failedAmong(job.Drop))
-		for _, file := range named {
+	if t.modern() && len(job.Rewrite) > 0 {
+		for _, file := range job.Rewrite {
 			job.Record.Inputs = append(job.Record.Inputs, file.ID.Bytes())
 		}
-		if len(named) > 0 {
-			hull := jobs.HullOf(named)
-			job.Record.MinTime, job.Record.MaxTime = hull.Min, hull.Max
-		}
+		hull := jobs.HullOf(job.Rewrite)
+		job.Record.MinTime, job.Record.MaxTime = hull.Min, hull.Max
 	}
 	lane := t.lane
 	job.ended = func(Outcome, time.Duration) {
@@ -149,19 +146,6 @@ func (t *rewriteTurn) offerRewrite(job *Job) bool {
 	}
 	t.hold(job)
 	return true
-}
-
-// failedAmong returns the files that a setback names. Dropping one ends that setback.
-func (t *rewriteTurn) failedAmong(files []model.File) (failed []model.File) {
-	named := map[model.ID]bool{}
-	for setback := range t.view.Jobs().Setbacks(jobs.Clock(t.view.Clock())) {
-		if len(files) > 0 && setback.Job.Table == t.name {
-			for _, id := range setback.Job.Inputs {
-				named[model.ID(id)] = true
-			}
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(files), func(file model.File) bool { return !named[file.ID] })
 }
 
 func (j *Job) hasRoomFor(file model.File) bool {

@@ -148,6 +148,7 @@ func (s *State) landRetention(job *logpb.Job, result *logpb.JobResult, env Env) 
 		r.short.cut(expired)
 	}
 	s.recordRun(job, env, &logpb.Run{MinTime: span.Min, MaxTime: span.Max, InputIndex: job.Index, Files: uint64(len(remove)), Bytes: totalBytes(remove)})
+	s.forgetRewrites(job.Table, env)
 	s.tidy(job.Table, env)
 	return nil
 }

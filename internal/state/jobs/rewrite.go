@@ -106,6 +106,7 @@ func (s *State) landDelete(job *logpb.Job, result *logpb.JobResult, env Env) err
 	for _, pass := range passes {
 		s.endPass(job, pass, result.ReadIndex, env)
 	}
+	s.forgetRewrites(job.Table, env)
 	s.tidy(job.Table, env)
 	return nil
 }

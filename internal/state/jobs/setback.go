@@ -108,3 +108,43 @@ func (s *State) retry(id []byte) error {
 func Brief(text string) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxFailureBytes)], "")
 }
+
+// NeedsRewrite reports whether anything is left of the work of a rewrite in this table.
+func (t *Table) NeedsRewrite(job *logpb.Job, files Lister) bool {
+	if len(job.Inputs) == 0 {
+		return slices.ContainsFunc(t.Deletes, func(d PendingDelete) bool { return d.Index == job.Cause })
+	}
+	for range t.LeftOf(job, files) {
+		return true
+	}
+	return false
+}
+
+// LeftOf yields the files that a rewrite was for and that still have hidden rows. If it names none, they are
+// all those of its delete.
+func (t *Table) LeftOf(job *logpb.Job, files Lister) iter.Seq[model.File] {
+	return func(yield func(model.File) bool) {
+		for file := range files.Files(model.Selection{Table: job.Table, Span: SpanOf(job)}) {
+			named := slices.ContainsFunc(job.Inputs, func(id []byte) bool { return bytes.Equal(id, file.ID[:]) })
+			if !named && len(job.Inputs) > 0 {
+				continue
+			}
+			t.Annotate(&file)
+			left := named && len(file.PendingDeletes)+len(file.Expired) > 0 ||
+				slices.ContainsFunc(file.PendingDeletes, func(d model.Delete) bool { return d.Index == job.Cause })
+			if left && !yield(file) {
+				return
+			}
+		}
+	}
+}
+
+// forgetRewrites forgets the failed rewrites of a table whose files have since been merged or dropped. No job
+// would ever collide with them.
+func (s *State) forgetRewrites(table string, env Env) {
+	if len(s.setbacks) > 0 {
+		s.setbacks = without(s.setbacks, func(b *logpb.Setback) bool {
+			return b.Job.Kind == Delete && b.Job.Table == table && s.Job(b.Job.Id) == nil && !s.Table(table).NeedsRewrite(b.Job, env.Catalog)
+		})
+	}
+}
