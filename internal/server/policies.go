@@ -179,13 +179,14 @@ func retentionOf(view *state.View, t *jobs.Table, now time.Time) *api.Policy {
 
 func rollupOf(view *state.View, r *jobs.Tier, now time.Time) *api.Policy {
 	work, counted := view.Jobs(), model.AllTime()
+	counted.Min = work.WholeFrom(r, view)
 	late := work.RollupLate(r, now)
 	policy := &api.Policy{
 		Kind: jobs.KindName(jobs.Rollup), Table: r.Source, Into: r.Into, Paused: r.Paused, Index: r.Index,
 		Window: durationpb.New(time.Duration(r.Window)), Delay: durationpb.New(time.Duration(r.Delay)), Late: durationpb.New(late),
 	}
 	if r.From != nil {
-		policy.From, counted.Min = api.TimeOf(*r.From), jobs.Window(*r.From, r.Window).Min
+		policy.From = api.TimeOf(*r.From)
 	}
 	until, _ := work.WholeUntil(r.Into, counted, view.Clock().Wall)
 	policy.WholeUntil = api.TimeOf(until)

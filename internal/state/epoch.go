@@ -32,6 +32,9 @@ func (s *State) BeginEpoch(e Epoch, lost []model.File) {
 	s.jobs.BeginEpoch(&logpb.LastIntent{Term: e.Term, Nonce: e.Nonce, Index: e.Index}, lost, s.env())
 }
 
+// Repeat runs a function that applies the lost history's later orders to the first state of an epoch.
+func (s *State) Repeat(apply func()) { s.jobs.Repeat(apply) }
+
 // Refound gives the first state of an epoch to the writer that founds it. The level stays,
 // since the state was made under it.
 func (s *State) Refound(r roster.Roster) {

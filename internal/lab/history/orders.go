@@ -114,11 +114,10 @@ func (p *player) switchPolicy(method string, to meaning.Status) func(words) erro
 }
 
 func (p *player) reopen(w words) error {
-	err := p.order("Reopen", p.over(w[0], w.span(1)))
-	if err == nil {
-		p.model.Reopen(w[0], w.span(1))
+	if err := p.order("Reopen", p.over(w[0], w.span(1))); err != nil {
+		return err
 	}
-	return err
+	return p.model.Reopen(w[0], w.span(1))
 }
 
 func (p *player) stripe(w words) error {

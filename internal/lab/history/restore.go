@@ -94,8 +94,13 @@ func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
 	case i < 0:
 	case report.Deletes[i].NotApplied != "":
 		p.note("%s", report.Deletes[i].NotApplied)
-		p.model.Doubt(e.table, e.span, e.picks)
+		if !e.drops { // A drop is repeated in full or not at all.
+			p.model.Doubt(e.table, e.span, e.picks)
+		}
 	default:
+		if e.drops {
+			p.model.ClearRollupsOf(e.table)
+		}
 		p.Reached["a restore repeats a delete"] = true
 		return e.tell(p.model)
 	}

@@ -166,6 +166,9 @@ func (p *deletePlan) refuseCut(r *Tier, stuck model.Span, direct bool) error {
 }
 
 func (v *View) checkRoomToErase(reaches []Reach) error {
+	if v.restoring {
+		return nil
+	}
 	if len(v.erasures) >= MaxErasures {
 		return model.Refuse(model.Overloaded, "%d deletes have not finished, which is the limit", MaxErasures)
 	}

@@ -50,26 +50,33 @@ func (s *State) admit(add, _ []model.File, env Env) error {
 	return nil
 }
 
-// closed is model.Door. A frozen window in which no table of the chain has a row is open, since there is
-// nothing to lose by making it again.
+// closed is model.Door.
 func (v *View) closed(table string, span model.Span, files Lister) (model.Span, error) {
 	if r := v.Table(table).Rollup; r != nil {
 		return span, model.Refuse(model.Precondition, "table %q holds the rollups of %q, and takes no other rows", table, r.Source)
 	}
 	for r := range v.fed(table) {
-		for frozen := range r.frozenWithin(span) {
-			held, found := frozen, v.early // the old rules never thaw a window
-			if !found {
-				held, found = v.heldInChain(r, frozen, files)
-			}
-			if found {
-				return Clip(held, span), model.Refuse(model.Precondition,
-					"rollup %q could not count it: its windows %s are frozen, since rows of %q have expired or were lost there; `keelson policy reopen` lets them be loaded again",
-					r.Into, formatSpan(held), r.Source)
-			}
+		if held, found := v.closedIn(r, span, files); found {
+			return Clip(held, span), model.Refuse(model.Precondition,
+				"rollup %q could not count it: its windows %s are frozen, since rows of %q have expired or were lost there; `keelson policy reopen` lets them be loaded again",
+				r.Into, formatSpan(held), r.Source)
 		}
 	}
 	return model.Span{}, nil
+}
+
+// closedIn returns windows of a span in which a rollup could count no more points. A frozen window in which no
+// table of the chain has a row is open, since there is nothing to lose by making it again.
+func (v *View) closedIn(r *Tier, span model.Span, files Lister) (model.Span, bool) {
+	for frozen := range r.frozenWithin(span) {
+		if v.early { // the old rules never thaw a window
+			return frozen, true
+		}
+		if held, found := v.heldInChain(r, frozen, files); found {
+			return held, true
+		}
+	}
+	return model.Span{}, false
 }
 
 type door struct {
@@ -94,8 +101,13 @@ func (v *View) Policy(table string, files Lister, clock Clock) model.Policy {
 			policy.Window = window
 		}
 		// A database that knows only the cutoff must not write the rest of a window that it cuts.
-		if policy.Cutoff != math.MinInt64 && r.frozen.overlaps(Window(policy.Cutoff-1, r.Window)) {
-			policy.Cutoff = plus(Window(policy.Cutoff-1, r.Window).Max, 1)
+		if policy.Cutoff == math.MinInt64 {
+			continue
+		}
+		if cut := Window(policy.Cutoff-1, r.Window); cut.Max >= policy.Cutoff {
+			if _, closed := v.closedIn(r, cut, files); closed {
+				policy.Cutoff = plus(cut.Max, 1)
+			}
 		}
 	}
 	return policy

@@ -20,6 +20,14 @@ func (s *State) BeginEpoch(restore *logpb.LastIntent, lost []model.File, env Env
 	s.mirror()
 }
 
+// Repeat runs a function that applies the orders of a history which a restore has ended. No limit on pending
+// deletes holds meanwhile: they had finished one after another, and refusing one would bring its rows back.
+func (s *State) Repeat(apply func()) {
+	s.restoring = true
+	defer func() { s.restoring = false }()
+	apply()
+}
+
 // lose keeps the rollups from shrinking when files have left the catalog with no delete or expiry.
 func (s *State) lose(lost []model.File, env Env) {
 	if len(lost) == 0 {

@@ -141,7 +141,7 @@ func (t *level2Table) frozenUnder(policy *logpb.Policy, catalog Catalog) *timeli
 
 // addDelete hides the rows at once. Their windows change now, and not when the files are rewritten.
 func (s level2) addDelete(table string, d *logpb.RowDelete, env Env) error {
-	if len(s.Table(table).Deletes) >= MaxDeletes {
+	if len(s.Table(table).Deletes) >= MaxDeletes && !s.restoring {
 		return model.Refuse(model.Overloaded, "table %q has %d pending deletes, which is the limit", table, MaxDeletes)
 	}
 	if err := s.checkRoom(table); err != nil {

@@ -166,6 +166,23 @@ func (s *State) startRollup(table string, policy *logpb.Policy, env Env) {
 	r := s.link(table, policy)
 	s.markData(r, model.AllTime(), env)
 	s.inheritShort(r, model.AllTime())
+	for expired := range s.Table(table).expired.within(model.AllTime()) {
+		s.missExpired(r, expired.Span, env)
+	}
+}
+
+// missExpired marks the windows in which a new rollup would pass off a part as the whole, because its source
+// has expired in a span: those that the span cuts, and those whose points a table further down still holds.
+func (s *State) missExpired(r *Tier, span model.Span, env Env) {
+	_, cuts := split(span, r.Window)
+	for _, cut := range cuts {
+		s.markShort(r, cut)
+	}
+	for below := range s.chain(r.Source) {
+		if held, found := s.shows(env.Catalog, below.Source, span); found {
+			s.markShort(r, model.Span{Min: held.Min, Max: span.Max})
+		}
+	}
 }
 
 // inheritShort marks the windows of a span that lack points because the source does.

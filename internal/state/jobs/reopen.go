@@ -10,8 +10,12 @@ import (
 // The orders by which an operator gives up a rollup's rows on purpose.
 
 // planReopen thaws a span of every rollup that a table feeds, and has it made again from what the table
-// holds. The rows that the rollups have there are replaced, even by none.
+// holds. The rows that the rollups have there are replaced, even by none. A window that the span only cuts
+// goes on lacking what it lacked.
 func (v *View) planReopen(table string, span model.Span, files Lister, clock Clock) (plan, error) {
+	if r := v.Table(table).Rollup; r != nil {
+		return plan{}, model.Refuse(model.Precondition, "table %q holds the rollups of %q, so nothing could be loaded into it; reopen %q, which reaches every rollup above it", table, r.Source, v.Root(table))
+	}
 	if cutoff := v.Table(table).cutoff(clock.Now); span.Min < cutoff {
 		return plan{}, model.Refuse(model.Precondition, "table %q keeps nothing before %s, so nothing could be loaded there; lengthen or clear its retention first", table, FormatTime(cutoff))
 	}
@@ -33,7 +37,9 @@ func (v *View) planReopen(table string, span model.Span, files Lister, clock Clo
 		for _, reach := range reaches {
 			r, windows := s.edit(reach.Table).Rollup, reach.Remade[0]
 			r.frozen.cut(windows)
-			r.short.cut(windows)
+			if whole, _ := split(span, r.Window); whole.Min <= whole.Max {
+				r.short.cut(whole)
+			}
 			s.markData(r, windows, env)
 			s.inheritShort(r, windows)
 		}

@@ -117,6 +117,10 @@ func (p *planner) clear(table, into string) error {
 	return p.order(&logpb.Order{Table: table, Into: into, Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
 }
 
+func (p *planner) reopen(table string, span model.Span) error {
+	return p.order(&logpb.Order{Table: table, Action: &logpb.Order_Reopen{Reopen: &logpb.Span{MinTime: span.Min, MaxTime: span.Max}}})
+}
+
 func (p *planner) drop(table string) error {
 	return p.order(&logpb.Order{Table: table, Action: &logpb.Order_Drop{Drop: p.ID().Bytes()}})
 }
@@ -190,13 +194,10 @@ func TestReopeningReplacesFrozenWindows(t *testing.T) {
 	p.land("minutes", "hours")
 	p.expire("raw", day)
 	p.expire("minutes", day)
-	reopen := func(span model.Span) error {
-		return p.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Reopen{Reopen: &logpb.Span{MinTime: span.Min, MaxTime: span.Max}}})
-	}
-	p.refused(reopen(hour), model.Precondition, "lengthen")
+	p.refused(p.reopen("raw", hour), model.Precondition, "lengthen")
 	p.must(p.retain("raw", 30*day))
-	p.refused(reopen(minute(hour, 0)), model.Precondition, "whole windows of 1h")
-	p.must(reopen(hour))
+	p.refused(p.reopen("raw", minute(hour, 0)), model.Precondition, "whole windows of 1h")
+	p.must(p.reopen("raw", hour))
 	p.must(p.write("raw", minute(hour, 7)))
 	p.land("minutes", "hours")
 	p.equal("files", len(p.files("hours", hour)), 1)
@@ -436,4 +437,60 @@ func TestChangedYieldsTheTablesThatDiffer(t *testing.T) {
 		p.equal("changed", slices.Sorted(p.jobs().Changed(before)), "[table7 table9]")
 		p.equal("tables", []int{before.TableCount(), len(slices.Collect(p.jobs().Changed(nil)))}, []int{500, 499})
 	})
+}
+
+func TestOnlyARawTableIsReopened(t *testing.T) {
+	p, hour := chained(t)
+	p.add("raw", minute(hour, 0))
+	p.land("minutes", "hours")
+	p.expire("minutes", day)
+	p.must(p.retain("minutes", 30*day))
+	p.refused(p.reopen("minutes", hour), model.Precondition, `reopen "raw"`)
+}
+
+func TestANewRollupIsNotWholeWhereItsSourceHasExpiredInPart(t *testing.T) {
+	p := newPlanner(t)
+	hour := jobs.Window(p.Now.Add(-3*day).UnixNano(), int64(time.Hour))
+	next := jobs.Window(hour.Max+1, int64(time.Hour))
+	p.add("raw", minute(hour, 0))
+	p.add("raw", minute(hour, 50))
+	p.add("raw", minute(next, 0))
+	p.equal("expired", p.expire("raw", p.Now.Sub(time.Unix(0, minute(hour, 30).Min))), 1)
+	p.must(p.rollUp("raw", "hours", time.Hour))
+	p.land("hours")
+	p.wholeUntil("hours", hour, hour.Min)
+	p.wholeUntil("hours", next, next.Max+1)
+	p.equal("whole from", p.jobs().WholeFrom(p.jobs().Table("hours").Rollup, p.State.View()), next.Min)
+
+	p.must(p.retain("raw", 30*day))
+	p.must(p.reopen("raw", minute(hour, 20)))
+	p.land("hours")
+	p.wholeUntil("hours", hour, hour.Min)
+	p.must(p.reopen("raw", hour))
+	p.land("hours")
+	p.wholeUntil("hours", hour, hour.Max+1)
+}
+
+func TestANewRollupIsNotWholeWhereOnlyATableFurtherDownHasRows(t *testing.T) {
+	p := newPlanner(t)
+	hour := jobs.Window(p.Now.Add(-3*day).UnixNano(), int64(time.Hour))
+	p.must(p.rollUp("raw", "minutes", time.Minute))
+	p.add("raw", minute(hour, 59))
+	p.land("minutes")
+	p.equal("expired", p.expire("minutes", day), 1)
+	p.must(p.rollUp("minutes", "hours", time.Hour))
+	p.land("hours")
+	p.wholeUntil("hours", hour, hour.Min)
+}
+
+func TestATableThatWasDroppedTakesPointsWithinItsRetention(t *testing.T) {
+	p, hour := chained(t)
+	p.add("raw", minute(hour, 0))
+	p.land("minutes", "hours")
+	p.must(p.clear("raw", ""))
+	p.must(p.drop("raw"))
+	p.must(p.rollUp("raw", "minutes", time.Minute))
+	p.must(p.retain("raw", 7*time.Second))
+	view := p.State.View()
+	p.equal("cutoff", p.jobs().Policy("raw", view, jobs.Clock(view.Clock())).Cutoff, view.Clock().Now-int64(7*time.Second))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/model"
@@ -113,21 +114,58 @@ func (r *Restore) applyLater() {
 		return
 	}
 	r.source.InheritHolds(r.Source.Index, r.later)
-	for i := range r.Deletes {
-		if d := &r.Deletes[i]; d.NotApplied == "" {
-			d.NotApplied = r.repeat(d.order)
+	r.source.Repeat(func() {
+		for i := range r.Deletes {
+			switch d := &r.Deletes[i]; {
+			case d.NotApplied != "":
+			case d.order.GetDrop() == nil:
+				d.NotApplied = r.repeatDelete(d.order)
+			default:
+				if err := r.repeatDrop(d.order); err != nil {
+					d.NotApplied = err.Error()
+				}
+			}
 		}
-	}
+	})
 }
 
-// repeat obeys an order again, and says what it could not do. The restored policies may refuse what the later
+// repeatDrop first clears the table's rollups, as the later history had to. They outlive a drop, so no delete
+// that reaches them may stand in for it. After a refusal nothing has changed.
+func (r *Restore) repeatDrop(drop *logpb.Order) error {
+	view, early := r.source.View(), r.source.Level() < level.Three
+	var orders []*logpb.Order
+	for rollup := range view.Jobs().RollupsOf(drop.Table) {
+		if rollup.Cleared || !early && view.Jobs().Table(drop.Table).Rollup != nil { // the drop of a middle tier is refused
+			continue
+		}
+		order := &logpb.Order{By: drop.By, Table: drop.Table, Action: &logpb.Order_Clear{Clear: jobs.Rollup}}
+		if !early {
+			order.Into = rollup.Into
+			if _, err := view.Jobs().Check(order, view, jobs.Clock(view.Clock())); err != nil {
+				return err
+			}
+		}
+		orders = append(orders, order)
+	}
+	if early { // which has no drop, and where no delete reaches a cleared rollup
+		drop = &logpb.Order{By: drop.By, Table: drop.Table, Action: &logpb.Order_Delete{Delete: deleteIn(drop)}}
+	}
+	for _, order := range append(orders, drop) {
+		if err := r.obey(order); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repeatDelete obeys a delete again, and says what it could not do. The restored policies may refuse what the later
 // ones allowed. The rows must go all the same, so it then deletes them in the way that the least can refuse.
-func (r *Restore) repeat(order *logpb.Order) (shortfall string) {
+func (r *Restore) repeatDelete(order *logpb.Order) (shortfall string) {
 	refusal := r.obey(order)
 	if refusal == nil {
 		return ""
 	}
-	d := deleteIn(order)
+	d := order.GetDelete()
 	plain := &logpb.RowDelete{Id: d.Id, MinTime: d.MinTime, MaxTime: d.MaxTime, Shard: d.Shard, Tags: d.Tags}
 	if r.source.Level() >= level.Three {
 		plain.Cut, plain.Opaque = logpb.RowDelete_CUT_KEEP, d.Opaque

@@ -103,7 +103,8 @@ type table struct {
 	// The zero Rollup is a raw table's.
 	Rollup
 	filling Status
-	// interrupted is set once the rollup has been cleared, or has run under an old level's rules.
+	// interrupted is set once the rollup has been cleared, has run under an old level's rules, or has begun
+	// after rows had expired.
 	interrupted bool
 
 	keep     time.Duration

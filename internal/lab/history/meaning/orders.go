@@ -50,12 +50,18 @@ func (m *Model) redefine(t *table, r Rollup) {
 	t.Rollup, t.filling = r, Cleared
 	for _, member := range m.upward(t) {
 		clear(member.points)
+		member.interrupted = member.interrupted || m.everExpired(member)
 		if source := m.source(member); source != nil {
 			for p, below := range source.points {
 				member.inherit(p, below)
 			}
 		}
 	}
+}
+
+// everExpired reports whether retention has ever run on a table of a family.
+func (m *Model) everExpired(t *table) bool {
+	return slices.ContainsFunc(m.family(t), func(member *table) bool { return member.reached > Always })
 }
 
 // restart makes a vacant rollup, and those above, owe what the source has where no row has ever gone.
@@ -181,8 +187,20 @@ func (m *Model) Drop(name string) error {
 	return nil
 }
 
+// ClearRollupsOf clears the rollups of a raw table, as a restore does before it repeats the table's drop.
+func (m *Model) ClearRollupsOf(name string) {
+	for _, above := range m.upward(m.table(name))[1:] {
+		if above.Source == name && m.table(name).raw() {
+			m.SwitchRollup(above.name, Cleared)
+		}
+	}
+}
+
 // Reopen gives up what the rollups above a table count in a span and could not count again.
-func (m *Model) Reopen(name string, span Span) {
+func (m *Model) Reopen(name string, span Span) error {
+	if t := m.table(name); !t.raw() && (t.filling != Cleared || !m.vacant(t)) {
+		return fmt.Errorf("%s was reopened, though it is a rollup and nothing can be loaded into it", name)
+	}
 	for _, t := range m.upward(m.table(name))[1:] {
 		t.change(func(p Point, s *standing) {
 			if below := m.source(t).points[p]; s.duty != barred && t.row(p.Time).overlaps(span) && (below.duty == free || below.duty == barred || !below.shown && below.duty != owed) {
@@ -190,6 +208,7 @@ func (m *Model) Reopen(name string, span Span) {
 			}
 		})
 	}
+	return nil
 }
 
 // The product may refuse what it cannot honour, and nothing else. The next two say where it can.
