@@ -22,6 +22,8 @@ type leading struct {
 	opened     bool
 	clockedAt  time.Duration
 	clockIndex uint64
+	// unappliedAt is the last time at which that reading had yet to be applied.
+	unappliedAt time.Duration
 
 	// rosterIndex is the last entry that may change the writers; no other is proposed until it applies.
 	rosterIndex   uint64
@@ -76,6 +78,9 @@ func (c *Core) propose(entries ...*raftpb.Entry) bool {
 // so at once after a change of voters, which lasts only when a command follows it.
 func (c *Core) keepTime() {
 	t := c.leading
+	if c.applied.Index < t.clockIndex {
+		t.unappliedAt = c.awake
+	}
 	due := c.awake >= t.clockedAt+timers.Clock || t.clockIndex < c.roster.Reconfigured
 	if t.opened && (!due || c.applied.Index < t.clockIndex) {
 		return
@@ -86,6 +91,10 @@ func (c *Core) keepTime() {
 	}
 	if c.propose(entries...) {
 		t.opened, t.clockedAt, t.clockIndex = true, c.awake, c.last.Index
+		// A grace counts from when the previous reading was applied, which may be later than the last Tick.
+		if t.unappliedAt == c.awake {
+			t.clockedAt += maxStride
+		}
 	}
 }
 
