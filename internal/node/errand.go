@@ -53,14 +53,13 @@ func (w *writer) runErrand(ctx context.Context, e errand) (errandResult, error) 
 		ownTurn, hedging = 1, machine.Hedging{Delay: timers.Presence, Tries: 2}
 	}
 	var own atomic.Pointer[error]
+	var calling atomic.Bool
 	var asked sync.Map
 	result, err := machine.Hedge(ctx, w.cfg.Runtime, hedging, func(ctx context.Context, turn int) (r errandResult, err error) {
-		if turn == ownTurn {
-			r, err = w.doErrand(ctx, e)
-			own.Store(&err)
-			return r, err
-		}
 		for _, m := range w.helpers.heard(w.node.Status().Near) {
+			if turn == ownTurn {
+				break
+			}
 			if _, before := asked.Swap(m.ID, true); !before {
 				if r, err = w.sendErrand(ctx, m, e); err != nil {
 					w.helpers.failed(m.ID)
@@ -68,7 +67,14 @@ func (w *writer) runErrand(ctx context.Context, e errand) (errandResult, error) 
 				return r, err
 			}
 		}
-		return r, errNoHelper
+		// With no peer left it tries again itself, or one that stays silent would hold the call up.
+		if turn < ownTurn || calling.Swap(true) {
+			return r, errNoHelper
+		}
+		defer calling.Store(false)
+		r, err = w.doErrand(ctx, e)
+		own.Store(&err)
+		return r, err
 	})
 	if reason := own.Load(); err != nil && reason != nil { // A peer does not say why.
 		err = cmp.Or(*reason, err)

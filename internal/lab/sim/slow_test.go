@@ -124,3 +124,15 @@ func TestARollupLandsOnAnAwkwardStore(t *testing.T) {
 		})
 	}
 }
+
+func TestASilentHelperHoldsUpNoRestart(t *testing.T) {
+	s, leader, follower := bareMajority(t, Manners{})
+	follower.Crash()
+	follower.BucketDown = true
+	follower.Start()
+	leader.BucketLatency = time.Hour
+	s.Await("it asks its peer", 5*time.Second, func() bool { return follower.Served > 0 })
+	s.Run(time.Second)
+	follower.BucketDown = false
+	s.Await("it is cleared", 3*time.Second, func() bool { return follower.writer.cleared })
+}
