@@ -45,6 +45,7 @@ func (c *Core) expireRequests() {
 		c.requests.Shed()
 	}
 	c.requests.Expire(c.awake-timers.NoLeader, requests.ErrNoMajority)
+	c.requests.ExpireUnanswered(timers.LongAnswer) // Each new feed's writer starts its own count.
 }
 
 func (c *Core) receiveAnswers(m *peerpb.Answers) {

@@ -4,6 +4,7 @@
 package requests
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,6 +17,9 @@ import (
 
 // ErrNoMajority refuses a request that reached no leader.
 var ErrNoMajority = model.Refuse(model.NoMajority, "no leader with a majority of the writers can be reached")
+
+// ErrNoAnswer leaves the outcome of a request open.
+var ErrNoAnswer = errors.New("the leader did not answer in time")
 
 // Done receives the answer to a request. A *model.Refusal means that it was certainly not applied;
 // any other error leaves that open.
@@ -178,10 +182,14 @@ func (q *Queue) ExpireSent(by time.Duration, cause error) {
 	}
 }
 
-// ExpireShort is ExpireSent for those with a command of less than the size.
-func (q *Queue) ExpireShort(by time.Duration, size int, cause error) {
-	for _, r := range q.takeSent(func(r *Request) bool { return r.Since <= by && len(r.Op.GetCommand()) < size }) {
-		r.Fail(cause)
+// ExpireUnanswered fails the sent requests that have outlasted the patience. Only a long change may take
+// more than twice timers.Answer.
+func (q *Queue) ExpireUnanswered(patience time.Duration) {
+	for _, r := range q.takeSent(func(r *Request) bool {
+		waited := q.window.now - r.Since
+		return waited >= patience || waited >= 2*timers.Answer && len(r.Op.GetCommand()) < leastWindow
+	}) {
+		r.Fail(ErrNoAnswer)
 	}
 }
 
