@@ -5,7 +5,7 @@ release, and takes out each rule of trust. Random seeds must then break the righ
 
     go test ./internal/lab/sim -run TestPlantedBugsAreCaught -plants -timeout 0 -v
 
-The aim was that seeds alone find them all. Each fault of the first release has now been caught, **and three rules of trust have not.**
+The aim was that seeds alone find them all. Each has now been caught, the last three rules of trust by [aimed faults](lasting.md#the-three-plants).
 A number below is the first seed that caught the bug, and "not in" is how many were tried. Any change to the code gives other runs.
 Those in bold are from 6b2db58, the dropped tail's from just after it. The others are from 9316227 or 304ec1e, before the faults under
 "What closed the gaps", and were not measured again.
@@ -50,11 +50,11 @@ itself; only the scripts do.
 |---|---|---|---|
 | Evidence for acknowledgements | P1 | 1 | `ABareMajorityWithNoBucketRefusesAndRecovers` |
 | Evidence for votes | P1 | 2 | `ALostVoteElectsNoSecondLeader` |
-| The ledger gives a term to one candidate | P1 | **not in 1,000** | the same |
+| The ledger gives a term to one candidate | P1 | 18, at e5e6e18 | the same |
 | The ledger records nothing for a term that has passed | P1 | 106 \*, then not in 400 | `NO_TERM_CHECK` in `spec/evidence.pml` |
-| The ledger elects no log that lacks its entry | P1 | **not in 1,000** | `TheLedgerGivesATermToOneCandidateWithAFullLog` |
+| The ledger elects no log that lacks its entry | P1 | 84, at e5e6e18 | `TheLedgerGivesATermToOneCandidateWithAFullLog` |
 | A sole voter beside a second writer uses the ledger | P1 | 1 | |
-| A vote counts only for the process that asked | P1 | **not in 1,000** | `AVoteCountsOnlyForTheProcessThatAsked` |
+| A vote counts only for the process that asked | P1 | 24, at e5e6e18 | `AVoteCountsOnlyForTheProcessThatAsked` |
 | A heartbeat commits only what this process acknowledged | P1 | **6** † | `ARolledBackTailThatDivergesIsNeverCommitted` |
 | A restart enters the highest term | P6 | 10 | |
 | A restart waits for the bucket | P6 | 5 | `ABareMajorityThatRestartsWaitsForTheWitnessesAndSaysSo` |
@@ -102,7 +102,7 @@ None of these had been caught in 300 to 600 seeds.
 `swamp` is the most aimed of these, and took six versions. As one kind of fault among many, it missed the bug in 500, 600, 900 and 600
 seeds. It needed a moment to itself, and a change of voters that does harm when it is applied twice. The dropped tail was caught at 168,
 then not in 1,000, and then at 143 once `strand` could open a storm. The three rules that are left each need a rollback inside one
-election, and nothing was added for them. A seed costs 0.24 CPU-seconds (1,500 seeds).
+election, and were caught only later. A seed costs 0.24 CPU-seconds (1,500 seeds).
 
 The new runs found one fault in the product. Of two voters, one reported an unsaved tail and was rolled back, and the other kept that tail
 as its floor for good (`ATailThatNoVoterHoldsAnyMoreBarsNoElection`).
