@@ -48,6 +48,19 @@ erasures list a table once and not 1,000 times. The second release made fewer co
 300,000 jobs for 100,000 tables, each with two rollups and a retention, took 25 s and 2,108 entries in the same fake time. That was before an intent was
 limited to about 128 jobs of a kind: a job costs 30 µs to open and 50 µs to land in a state of that size, and clients wait behind the entry.
 
+## On real processes
+
+One writer, the local bucket and the client shared three cores of a busy machine. Each table had two rollups and a retention, and some then got one point.
+
+| Tables | Idle | Memory | With a point | Until all were in the top tier | Processor time for a job, with its share of ingest | One late point, to the top tier |
+|---|---|---|---|---|---|---|
+| 5,000 | 0.04 cores | 150 MB | 5,000 | 25 s | 4.6 ms | 47 ms |
+| 100,000 | 0.08 cores | 630 MB | 20,000 | 140 s | 8.1 ms | 28 ms |
+
+That is 290 to 400 jobs a second, at half an entry each, and the processor was the limit. With a point in all 100,000 tables, they were not done in the
+330 s that the run had left. Half of the time then went to collecting garbage, over a heap full of the tables' pointers; the S3 client took 15%, the planner 12%,
+the engine 9% and checkpoints 8%. So the scheduler is no longer what keeps small windows from 2,000 a second, but they are far from it.
+
 ## What failed
 
 - **Taking every stripe of a small window** (efc3519, removed by f701b59). It saves cutting a part out of the earlier rollup's file. But after a change of
@@ -55,6 +68,8 @@ limited to about 128 jobs of a kind: a job costs 30 µs to open and 50 µs to la
   an effect lands once was not kept. The test under churn found it in 5 seeds of 20, once it had an executor that asks to be split.
 - **Reporting a pass at the index where its walk began.** That was dropped on paper. A result has one index, which is also what its outputs have seen, and
   an input that was added later would then have come under a delete that it had escaped. So the job lists the files that were added since the walk began.
+- **Ending a rewrite's setback only by a job that shares a file with it.** When a compactor merged those files, no such job ever came, and the delete was
+  shown as failing for twenty minutes after it had finished. The state now forgets a setback whose files are gone.
 - **Rebuilding the obstacles in each round** took 7% of a busy leader, with 1,024 jobs open. They are now kept, and compared.
 
 ## What is left
