@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -12,8 +13,13 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
-// aftermath is how long a fault stays in force once service is back, to show a relapse.
-const aftermath = 200 * time.Millisecond
+const (
+	// aftermath is how long, on average, a fault stays in force once service is back, to show a relapse.
+	aftermath = 200 * time.Millisecond
+	// A brief pause lasts between these, and is as likely to fall in any doubling.
+	minBrief = 10 * time.Millisecond
+	maxBrief = 320 * time.Millisecond
+)
 
 // leadIn passes between the start of a tally and a fault, so that the tally holds the changes that
 // the fault catches in flight. It varies, so that faults do not keep step with heartbeats.
@@ -61,10 +67,26 @@ func (r *run) gaps(ctx context.Context, fault Fault) error {
 			}
 			errs[1] = r.maintenanceGap(ctx, g, since)
 			measuring.Wait()
-			machine.Sleep(ctx, aftermath)
+			machine.Sleep(ctx, rand.N(2*aftermath))
 			return errors.Join(errs[:]...)
 		})
 		return t, errors.Join(err, heal())
+	})
+}
+
+// pauses freezes the leader for a random moment in each trial, which may or may not end its term. The
+// freeze scenario, if it comes next, shows what the cluster has learned from that.
+func (r *run) pauses(ctx context.Context) error {
+	return r.trials(ctx, "pauses", func(l *load, _ *gapTrials, _ int, leader Node, _ uint64) (*tally, error) {
+		return l.during(func() error {
+			leadIn(ctx)
+			thaw, err := r.cluster.Inject(ctx, Freeze, leader)
+			if err != nil {
+				return err
+			}
+			machine.Sleep(ctx, time.Duration(float64(minBrief)*math.Pow(float64(maxBrief/minBrief), rand.Float64())))
+			return thaw()
+		})
 	})
 }
 

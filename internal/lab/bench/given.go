@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -48,7 +49,10 @@ func (g Given) Start(ctx context.Context, setup Setup, _ Fault) (Cluster, error)
 	if len(c.readers) == 0 {
 		return nil, errors.New("the cluster has no reader that is ready")
 	}
-	return c, nil
+	if setup.GoClient {
+		err = c.useGoClients(g.Access)
+	}
+	return c, err
 }
 
 func (g Given) members(ctx context.Context) (members []*api.Member, scheme string, err error) {
@@ -88,6 +92,21 @@ func (c *givenCluster) enrol(role model.Role, node *keelsonNode) {
 	default:
 		node.close()
 	}
+}
+
+// useGoClients sends the changes that are meant for each writer through a client that starts there, and
+// knows the others.
+func (c *givenCluster) useGoClients(a Access) (err error) {
+	for i, writer := range c.writers {
+		var urls []string
+		for _, next := range slices.Concat(c.writers[i:], c.writers[:i]) {
+			urls = append(urls, next.(*keelsonNode).url)
+		}
+		if writer.(*keelsonNode).batching, err = client.New(client.Config{URLs: urls, TLS: a.TLS, Token: a.Token}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *givenCluster) Writers() []Node { return c.writers }

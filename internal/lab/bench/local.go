@@ -81,7 +81,10 @@ func (l Local) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error)
 		c.rig.Network.SetDelay(RealisticRoundTrip / 2)
 		c.rig.Bucket.SetLatency(realisticBucket)
 	}
-	if err := c.start(ctx, config); err != nil {
+	if err = c.start(ctx, config); err == nil && setup.GoClient {
+		err = c.useGoClients(c.access)
+	}
+	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
@@ -148,7 +151,9 @@ func (c *localCluster) Inject(ctx context.Context, f Fault, writer Node) (func()
 	var heal func()
 	switch f {
 	case Crash:
-		process.Signal(syscall.SIGKILL)
+		if syscall.Kill(-process.PID(), syscall.SIGKILL) != nil { // It has a group of its own only on Linux.
+			process.Signal(syscall.SIGKILL)
+		}
 		return restart, nil
 	case Terminate:
 		process.Signal(syscall.SIGTERM)

@@ -32,6 +32,7 @@ var allScenarios = []scenario{
 	{name: "swap", group: "scale", run: (*run).swap},
 	{name: "expiry", group: "scale", run: (*run).expiry},
 
+	{name: "pauses", run: (*run).pauses},
 	{name: "degraded", run: (*run).degraded, alone: true},
 	{name: "ladder", run: (*run).ladder},
 	{name: "fleet", run: (*run).fleet, alone: true},

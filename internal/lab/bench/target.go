@@ -27,6 +27,7 @@ type Setup struct {
 	Compactors int  `default:"1" help:"Compactors to start." json:"compactors"`
 	Realistic  bool `help:"Add TLS, 2 ms between nodes, a 5 ms fsync, and a bucket that takes 40 ms (300 ms at p99)." json:"realistic"`
 	Batch      bool `help:"Let concurrent changes share a request, as the Go client does." json:"batch"`
+	GoClient   bool `help:"Send each change through a Go client that knows every writer." json:"go_client"`
 }
 
 // Cluster is a running system.
@@ -74,7 +75,7 @@ type Fault string
 
 // The faults. Each is also the name of the scenario that applies it to the leader.
 const (
-	Crash          Fault = "crash"           // SIGKILL
+	Crash          Fault = "crash"           // SIGKILL, to its whole process group
 	Freeze         Fault = "freeze"          // SIGSTOP
 	Partition      Fault = "partition"       // no packet to or from another node gets through
 	Transfer       Fault = "transfer"        // an operator moves the lead
