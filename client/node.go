@@ -24,9 +24,9 @@ const (
 
 	// A node gets patienceFactor times its usual latency, within these bounds, before a change is
 	// also sent elsewhere. It scales so that a cluster that is slow everywhere is not sent
-	// everything twice.
-	patienceFactor = 4
-	minPatience    = 50 * time.Millisecond
+	// everything twice. An election takes about two saves, so the copy is there when it ends.
+	patienceFactor = 2
+	minPatience    = 25 * time.Millisecond
 	maxPatience    = time.Second
 	// A large change takes long anywhere, and a second copy of it is costly.
 	patiencePerByte = time.Second / (1 << 20)
