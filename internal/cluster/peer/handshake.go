@@ -41,19 +41,38 @@ type TCP struct {
 
 // Dial implements Network.
 func (t TCP) Dial(ctx context.Context, from Identity, to roster.Member, purpose Purpose) (Conn, error) {
-	raw, err := t.connect(ctx, to)
+	path := string(purpose.Kind)
+	if purpose.Kind == Snapshot {
+		path += "?min=" + strconv.FormatUint(purpose.MinIndex, 10)
+	}
+	conn, answer, err := t.open(ctx, to, path, from.header(to))
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", to.Name, err)
 	}
+	if name := answer.Get(routeHeader); name != "" && canHold {
+		for range lifelinesPerRoute {
+			go func() { _ = t.openLifeline(conn, name, from, to) }() // Without it, a crash is noticed later.
+		}
+	}
+	return conn, nil
+}
+
+// open makes a connection, and returns it with the header of the other end's answer.
+func (t TCP) open(ctx context.Context, to roster.Member, path string, header http.Header) (*socket, http.Header, error) {
+	raw, err := t.connect(ctx, to)
+	if err != nil {
+		return nil, nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, timers.Handshake)
 	defer cancel()
-	stop := context.AfterFunc(ctx, func() { raw.Close() })
-	reader, err := upgrade(raw, from, to, purpose)
+	conn := newSocket(raw, bufio.NewReaderSize(raw, bufferSize))
+	stop := context.AfterFunc(ctx, conn.Close)
+	answer, err := conn.upgrade("http://"+to.Address+PathPrefix+path, header)
 	if !stop() || err != nil {
-		raw.Close()
-		return nil, fmt.Errorf("dial %s: %w", to.Name, errors.Join(err, ctx.Err()))
+		conn.Close()
+		return nil, nil, errors.Join(err, ctx.Err())
 	}
-	return newSocket(raw, reader), nil
+	return conn, answer, nil
 }
 
 func (t TCP) connect(ctx context.Context, to roster.Member) (net.Conn, error) {
@@ -84,26 +103,25 @@ func (t TCP) checkRole(state *tls.ConnectionState, claimed model.Role) error {
 	return err
 }
 
-func upgrade(raw net.Conn, from Identity, to roster.Member, purpose Purpose) (*bufio.Reader, error) {
-	url := "http://" + to.Address + PathPrefix + string(purpose.Kind)
-	if purpose.Kind == Snapshot {
-		url += "?min=" + strconv.FormatUint(purpose.MinIndex, 10)
+func (id Identity) header(to roster.Member) http.Header {
+	return http.Header{
+		"Connection": {"Upgrade"}, "Upgrade": {protocol},
+		"Keelson-Cluster": {id.Cluster}, "Keelson-Bucket": {id.Bucket}, "Keelson-To": {hex(to.ID)},
+		"Keelson-From": {id.Name}, "Keelson-Id": {hex(id.ID)}, "Keelson-Boot": {hex(id.Boot)},
+		"Keelson-Role": {string(id.Role)}, "Keelson-Address": {id.Address},
 	}
+}
+
+func (c *socket) upgrade(url string, header http.Header) (http.Header, error) {
 	request, err := http.NewRequest(http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	request.Header = http.Header{
-		"Connection": {"Upgrade"}, "Upgrade": {protocol},
-		"Keelson-Cluster": {from.Cluster}, "Keelson-Bucket": {from.Bucket}, "Keelson-To": {hex(to.ID)},
-		"Keelson-From": {from.Name}, "Keelson-Id": {hex(from.ID)}, "Keelson-Boot": {hex(from.Boot)},
-		"Keelson-Role": {string(from.Role)}, "Keelson-Address": {from.Address},
-	}
-	if err := request.Write(raw); err != nil {
+	request.Header = header
+	if err := request.Write(c.raw); err != nil {
 		return nil, err
 	}
-	reader := bufio.NewReaderSize(raw, bufferSize)
-	response, err := http.ReadResponse(reader, request)
+	response, err := http.ReadResponse(c.reader, request)
 	if err != nil {
 		return nil, err
 	}
@@ -116,16 +134,24 @@ func upgrade(raw net.Conn, from Identity, to roster.Member, purpose Purpose) (*b
 		}
 		return nil, errors.New(why)
 	}
-	return reader, nil
+	return response.Header, nil
 }
 
 // Handler passes each call to serve, which returns when it is done with it. Mount it at PathPrefix.
 func (t TCP) Handler(serve func(Call)) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(httpCall{t, w, r}) })
+	accepted := new(routes)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if call := (httpCall{t, accepted, w, r}); call.Purpose().Kind == lifeline {
+			accepted.serveLifeline(w, r)
+		} else {
+			serve(call)
+		}
+	})
 }
 
 type httpCall struct {
 	network  TCP
+	routes   *routes
 	response http.ResponseWriter
 	request  *http.Request
 }
@@ -143,19 +169,35 @@ func (c httpCall) Accept(self Identity, roles ...model.Role) (Conn, Identity, er
 		http.Error(c.response, err.Error(), http.StatusForbidden)
 		return nil, from, err
 	}
-	raw, buffered, err := http.NewResponseController(c.response).Hijack()
+	conn, err := hijack(c.response)
 	if err != nil {
-		http.Error(c.response, "peers speak HTTP/1.1", http.StatusHTTPVersionNotSupported)
 		return nil, from, err
 	}
-	// The dialer sends nothing until it is answered, so the server's small buffer is empty.
-	conn := newSocket(raw, bufio.NewReaderSize(buffered, bufferSize))
-	_, _ = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
-	if err := errors.Join(raw.SetDeadline(time.Time{}), conn.Flush()); err != nil {
+	var offer string
+	if kind := c.Purpose().Kind; kind == Control || kind == Data {
+		offer = routeHeader + ": " + c.routes.add(conn) + "\r\n"
+	}
+	if err := conn.switchProtocols(offer); err != nil {
 		conn.Close()
 		return nil, from, err
 	}
 	return conn, from, nil
+}
+
+func hijack(w http.ResponseWriter) (*socket, error) {
+	raw, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		http.Error(w, "peers speak HTTP/1.1", http.StatusHTTPVersionNotSupported)
+		return nil, err
+	}
+	// The dialer sends nothing until it is answered, so the server's small buffer is empty.
+	return newSocket(raw, bufio.NewReaderSize(buffered, bufferSize)), nil
+}
+
+// switchProtocols ends a handshake, with any further lines of header.
+func (c *socket) switchProtocols(lines string) error {
+	_, _ = io.WriteString(c, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n"+lines+"\r\n")
+	return errors.Join(c.raw.SetDeadline(time.Time{}), c.Flush())
 }
 
 func (c httpCall) identify(self Identity, roles []model.Role) (Identity, error) {

@@ -133,7 +133,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	request := httptest.NewRequest(http.MethodGet, PathPrefix+"control", nil)
 	request.Header.Set("Upgrade", "keelson-peer/99")
 	response := httptest.NewRecorder()
-	if _, _, err := (httpCall{TCP{}, response, request}).Accept(Identity{}, model.Writer); err == nil || !strings.Contains(response.Body.String(), "speaks "+protocol) {
+	if _, _, err := (httpCall{TCP{}, nil, response, request}).Accept(Identity{}, model.Writer); err == nil || !strings.Contains(response.Body.String(), "speaks "+protocol) {
 		t.Fatalf("got %v and %q", err, response.Body)
 	}
 }

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"context"
 	"net"
 	"slices"
 	"time"
@@ -23,13 +24,18 @@ type socket struct {
 	reader        *bufio.Reader
 	writer        *bufio.Writer
 	input, output []byte
+	// open ends when the socket is closed.
+	open   context.Context
+	closed context.CancelFunc
 
 	report   func()
 	reported time.Time
 }
 
 func newSocket(raw net.Conn, reader *bufio.Reader) *socket {
-	return &socket{raw: raw, reader: reader, writer: bufio.NewWriterSize(impatient{raw}, bufferSize)}
+	c := &socket{raw: raw, reader: reader, writer: bufio.NewWriterSize(impatient{raw}, bufferSize)}
+	c.open, c.closed = context.WithCancel(context.Background())
+	return c
 }
 
 // impatient gives each chunk of a write its own deadline.
@@ -64,7 +70,10 @@ func (c *socket) Write(p []byte) (int, error) { return c.writer.Write(p) }
 
 func (c *socket) Flush() error { return c.writer.Flush() }
 
-func (c *socket) Close() { _ = c.raw.Close() }
+func (c *socket) Close() {
+	_ = c.raw.Close()
+	c.closed()
+}
 
 func (c *socket) Send(m proto.Message) error {
 	frame, err := AppendFrame(reuse(c.output), m)
