@@ -52,10 +52,14 @@ func (n *node) call(method string, request fields, reply any) error {
 	return fmt.Errorf("%s answered %d: %s", method, status, body)
 }
 
-// change makes an RPC under a new id.
-func (n *node) change(method string, request fields) error {
+// change makes an RPC under a new id, and returns where it was saved.
+func (n *node) change(method string, request fields) (index uint64, err error) {
+	var saved struct {
+		Index uint64 `json:",string"`
+	}
 	request["id"] = model.NewID().String()
-	return n.call(method, request, &struct{}{})
+	err = n.call(method, request, &saved)
+	return saved.Index, err
 }
 
 func seconds(d time.Duration) string { return fmt.Sprintf("%.3fs", d.Seconds()) }
@@ -68,7 +72,10 @@ type file struct {
 	Expired          []json.RawMessage
 }
 
-type pendingDelete struct{ Tags map[string]string }
+type pendingDelete struct {
+	Index uint64 `json:",string"`
+	Tags  map[string]string
+}
 
 func (n *node) files(table string) ([]file, error) {
 	var listing struct{ Files []file }

@@ -14,6 +14,10 @@ func Draw(seed uint64) History {
 	steps := 30 + d.IntN(60)
 	if d.chance(5) {
 		d.atOldLevel(pick(d, 1, 2, 2, 2), steps/2)
+		if d.chance(2) {
+			d.withTier(func(t *tier) { d.say("clear %s %s", t.source, t.into) })
+			d.draw(d.IntN(4))
+		}
 		d.say("raise")
 		d.old, steps = false, steps/2
 	} else {
@@ -67,7 +71,7 @@ func newDrawer(seed uint64) *drawer {
 	d.moves = slices.Concat(slices.Repeat([]func(){d.write}, 12), slices.Repeat([]func(){d.sleep}, 12), []func(){d.retain, d.addTier})
 	for _, move := range []func(){
 		d.delete, d.delete, d.retain, d.switchRollup, d.switchRollup, d.switchRetention, d.setAgain, d.misuse, d.reopen, d.drop,
-		d.foreign, d.abandon, d.stripe, d.delay, d.delay, d.skewClock, d.changeLeader, d.restore, func() { d.say("settle"); d.now += time.Second },
+		d.overtake, d.neglect, d.backfill, d.foreign, d.abandon, d.linger, d.stripe, d.delay, d.delay, d.skewClock, d.changeLeader, d.restore, func() { d.say("settle"); d.now += time.Second },
 	} {
 		d.moves = append(d.moves, slices.Repeat([]func(){move}, pick(d, 0, 0, 1, 1, 3))...)
 	}
@@ -120,6 +124,9 @@ func (d *drawer) windUp() {
 	}
 	d.say("sleep %v", block+2*time.Second)
 	d.say("settle")
+	if d.chance(4) {
+		d.say("sleep 3m") // for the sweep, before which no delete is called erased
+	}
 }
 
 func (d *drawer) table() string {
@@ -138,12 +145,17 @@ func (d *drawer) moment() time.Duration {
 		return d.now - d.upTo(time.Minute)
 	case 3:
 		return d.now - d.upTo(block) + 2*time.Second
-	case 4:
-		if len(d.written) > 0 {
-			return words(strings.Split(pick(d, d.written...), "@")).time(1)
-		}
+	case 4, 5:
+		return d.nearPoint()
 	}
 	return d.now - d.upTo(2*time.Second)
+}
+
+func (d *drawer) nearPoint() time.Duration {
+	if len(d.written) == 0 {
+		return d.now
+	}
+	return words(strings.Split(pick(d, d.written...), "@")).time(1) - pick(d, 0, d.upTo(time.Second))
 }
 
 func (d *drawer) point(series string) string {
@@ -164,6 +176,12 @@ func (d *drawer) write() {
 	d.say("write %s %s", raw, strings.Join(points, " "))
 }
 
+func (d *drawer) linger() {
+	pause := d.upTo(6 * time.Second)
+	d.say("linger %s %v %s %s", raw, pause, d.point(pick(d, series...)), d.point(pick(d, series...)))
+	d.now += pause
+}
+
 func (d *drawer) abandon() {
 	d.say("abandon %s %s %s %s", raw, d.point("a"), d.point("b"), d.point("c"))
 	d.now += 100 * time.Millisecond
@@ -180,7 +198,7 @@ func (d *drawer) sleep() {
 
 // span is of whole windows more often than not.
 func (d *drawer) span() string {
-	from, length := d.moment(), 100*time.Millisecond+d.upTo(pick(d, time.Second, block))
+	from, length := pick(d, d.moment(), d.nearPoint()), 100*time.Millisecond+d.upTo(pick(d, time.Second, block))
 	switch d.IntN(6) {
 	case 0:
 		return "-1h 1h"
@@ -197,6 +215,10 @@ func (d *drawer) delete() {
 		table, choice = pick(d, raw, d.table()), pick(d, "", "", "", "", "", " widen", " keep")
 	}
 	d.say("delete %s %s%s%s", table, d.span(), pick(d, "", " site=north", " turbine=a", " turbine="+pick(d, series...)), choice)
+	if !d.old && d.chance(40) {
+		d.say("barrage %s", raw)
+		d.now += 30 * time.Second
+	}
 }
 
 // addTier puts a rollup on any table. An old level has only one on each.
@@ -252,6 +274,47 @@ func (d *drawer) switchRollup() {
 			d.set(*t)
 		}
 	})
+}
+
+// overtake lets changes pass the jobs that have read their inputs.
+func (d *drawer) overtake() {
+	d.say("hold")
+	for range 2 + d.IntN(5) {
+		pick(d, d.write, d.sleep, d.delete, d.delete, pick(d, d.moves...))()
+	}
+	d.say("heal")
+}
+
+// neglect leaves a rollup with work to do, and has retention move on without it.
+func (d *drawer) neglect() {
+	d.withTier(func(t *tier) {
+		d.say("pause %s %s", t.source, t.into)
+		pick(d, d.write, d.delete, d.delete)()
+		d.say("clear %s %s", t.source, t.into)
+		d.expire(t.source)
+		d.set(*t)
+		d.say("resume %s %s", t.source, t.into)
+	})
+}
+
+// expire has some tables drop all that they hold, and then keep what comes.
+func (d *drawer) expire(tables ...string) {
+	for _, table := range tables {
+		d.say("retain %s 2s", table)
+	}
+	d.say("sleep %v", block+3*time.Second)
+	d.now += block + 3*time.Second
+	for _, table := range tables {
+		d.keeps[table] = 2 * time.Minute
+		d.say("retain %s %v", table, d.keeps[table])
+	}
+}
+
+func (d *drawer) backfill() {
+	d.expire(d.table(), d.table(), d.table())
+	for range 3 {
+		d.say("write %s %s@%v", raw, pick(d, series...), d.nearPoint())
+	}
 }
 
 func (d *drawer) setAgain() {
@@ -331,7 +394,7 @@ func (d *drawer) foreign() {
 }
 
 func (d *drawer) delay() {
-	d.say("%s", pick(d, "hold", "hold", "heal", "heal", "slow 50ms", "slow 400ms", "slow 1s"))
+	d.say("%s", pick(d, "hold", "hold", "heal", "heal", "slow 50ms", "slow 400ms", "slow 1s", "lossy 3", "lossy 7"))
 }
 
 func (d *drawer) changeLeader() { d.say("%s", pick(d, "elect", "crash")) }
@@ -352,7 +415,11 @@ func (d *drawer) restore() {
 		}
 		d.say("restore old")
 	default:
-		d.say("restore %s%s", pick(d, "new", "new", "old"), pick(d, "", fmt.Sprint(" ", d.table(), " ", d.IntN(9)), fmt.Sprint(" raw ", d.IntN(9))))
+		step := []any{"restore", pick(d, "new", "new", "old")}
+		for range pick(d, 0, 1, 1, 2, 4) {
+			step = append(step, d.table(), d.IntN(9))
+		}
+		d.say("%s", strings.TrimSpace(fmt.Sprintln(step...)))
 		d.now += time.Second
 	}
 }

@@ -27,6 +27,7 @@ var (
 	first    = flag.Uint64("from", 1, "the first seed")
 	seeds    = flag.Uint64("seeds", longSeeds, "how many seeds TestManyHistories draws")
 	failures = flag.Int("failures", 5, "stop after this many seeds have failed")
+	wanted   = flag.String("fault", "", "count only the faults that match this pattern")
 	shrink   = flag.Bool("shrink", true, "shrink a history that fails")
 	oldLevel = flag.Int("level", 0, "draw histories that stay at this old level, and excuse none of its faults")
 	replay   = flag.String("replay", "", "the file of the history that TestReplay plays")
@@ -34,9 +35,9 @@ var (
 
 // rare must each be reached by some seed, or the seeds have stopped testing it.
 var rare = []string{
-	"write refused", "a write is saved in part", "abandon", "foreign", "foreign refused", "delete", "delete refused", "a rollup's own rows are deleted",
+	"write refused", "a write is saved in part", "abandon", "linger refused", "lossy", "foreign", "foreign refused", "delete", "delete refused", "a rollup's own rows are deleted",
 	"rollup refused", "pause", "clear", "reopen", "drop", "stripe", "clock", "elect", "crash", "restore", "a restore loses a file",
-	"a restore repeats a delete", "raise",
+	"a restore repeats a delete", "a delete is erased", "barrage", "raise",
 }
 
 func TestAFewHistories(t *testing.T) { search(t, 1, quickSeeds) }
@@ -88,7 +89,8 @@ func playSeed(t *testing.T, seed uint64) Result {
 		h = DrawOld(seed, *oldLevel)
 	}
 	result := Play(t, h, options)
-	if result.Fault == nil {
+	if result.Fault == nil || !regexp.MustCompile(*wanted).MatchString(result.Fault.Error()) {
+		result.Fault = nil
 		return result
 	}
 	shortest := result

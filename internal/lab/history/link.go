@@ -13,7 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// link is a way to the bucket and the log, which a step can slow down or hold up.
+// link is a way to the bucket and the log, which a step can slow down, hold up or make lossy.
 type link struct {
 	bucket.Store
 
@@ -21,6 +21,26 @@ type link struct {
 	delay time.Duration
 	// held is closed when uploads of data may go on. It is nil while they may.
 	held chan struct{}
+	// Of every lossEvery calls, one takes effect and loses its answer.
+	lossEvery, calls int
+}
+
+func (l *link) lose(every int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lossEvery = every
+}
+
+var errLostAnswer = errors.New("the connection broke")
+
+// answer returns what the caller hears of an outcome.
+func (l *link) answer(outcome error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.calls++; l.lossEvery > 0 && l.calls%l.lossEvery == 0 {
+		return errLostAnswer
+	}
+	return outcome
 }
 
 func (l *link) slow(delay time.Duration) {
@@ -44,7 +64,7 @@ func (l *link) heal() {
 	if l.held != nil {
 		close(l.held)
 	}
-	l.delay, l.held = 0, nil
+	l.delay, l.held, l.lossEvery = 0, nil, 0
 }
 
 func (l *link) travel(ctx context.Context) error {
@@ -70,7 +90,8 @@ func (l *link) Create(ctx context.Context, key string, body []byte) (string, err
 	if err := l.travel(ctx); err != nil {
 		return "", err
 	}
-	return l.Store.Create(ctx, key, body)
+	etag, err := l.Store.Create(ctx, key, body)
+	return etag, l.answer(err)
 }
 
 // objects is a database's view of a bucket.
@@ -103,5 +124,6 @@ func (p proposer) Propose(ctx context.Context, command []byte) (model.Position, 
 	if err := p.link.travel(ctx); err != nil {
 		return model.Position{}, err
 	}
-	return p.cluster.proposeIn(p.term, command)
+	at, err := p.cluster.proposeIn(p.term, command)
+	return at, p.link.answer(err)
 }

@@ -29,7 +29,7 @@ func (p *player) observe() error {
 			return err
 		}
 	}
-	return nil
+	return p.checkErased()
 }
 
 // look queries a table around its foreign files, over which the engine rightly refuses to answer.
@@ -91,6 +91,9 @@ func (p *player) wholeSpans(table string, first meaning.Span) ([]meaning.Span, e
 // settle waits until the work that is due now has been done.
 func (p *player) settle(w words) error {
 	_ = p.heal(w)
+	if err := p.retryParked(); err != nil {
+		return err
+	}
 	began := p.now()
 	for pause := leeway; ; pause = min(2*pause, patience/10) {
 		time.Sleep(pause)
@@ -101,6 +104,18 @@ func (p *player) settle(w words) error {
 			return err
 		}
 	}
+}
+
+// retryParked does what the status asks of a person, once the cause has gone.
+func (p *player) retryParked() error {
+	var listing struct{ Jobs []struct{ ID, State string } }
+	err := p.node.call("MaintenanceService/ListJobs", fields{}, &listing)
+	for _, job := range listing.Jobs {
+		if job.State == "parked" {
+			_ = p.order("RetryJob", fields{"job": job.ID}) // An earlier retry may have ended it.
+		}
+	}
+	return err
 }
 
 func (p *player) undone(by meaning.Time) error {

@@ -9,7 +9,8 @@ import (
 )
 
 func (p *player) order(method string, request fields) error {
-	return p.node.change("MaintenanceService/"+method, request)
+	_, err := p.node.change("MaintenanceService/"+method, request)
+	return err
 }
 
 func (p *player) over(table string, span meaning.Span) fields {
@@ -25,8 +26,7 @@ type erasure struct {
 	// choice is empty, "widen" or "keep".
 	choice string
 	drops  bool
-	// index is where it was saved, or just after.
-	index uint64
+	index  uint64
 }
 
 func (e erasure) picks(series string) bool {
@@ -43,11 +43,16 @@ func (e erasure) tell(m *meaning.Model) error {
 	return nil
 }
 
-func (p *player) erase(e erasure, method string, request fields) error {
-	if err := p.order(method, request); err != nil {
+func (p *player) erase(e erasure, method string, request fields) (err error) {
+	if e.index, err = p.node.change("MaintenanceService/"+method, request); err != nil {
 		return err
 	}
-	if e.id, e.index = request["id"].(string), p.cluster.replica.Position().Index; p.backup != nil {
+	// A rollup that is dropped or empty may be made again from the same points.
+	lasts := e.table == raw || !e.drops && len(p.sights[e.table].Points) > 0
+	if points := p.model.Saved(e.table, e.span, e.picks); lasts && len(points) > 0 {
+		p.unerased[e.index] = points
+	}
+	if e.id = request["id"].(string); p.backup != nil {
 		p.backup.later = append(p.backup.later, e)
 	}
 	return e.tell(p.model)

@@ -59,13 +59,16 @@ type player struct {
 	foreign []foreignFile
 	backup  *backup
 	skew    time.Duration
-	sights  map[string]meaning.Sight
+	// unerased holds the points of each delete that has not yet been called erased, by its index.
+	unerased map[uint64][]meaning.Point
+	sights   map[string]meaning.Sight
 }
 
 func newPlayer(h History, options Options) *player {
 	p := &player{
 		Result: Result{Reached: map[string]bool{}}, options: options, start: time.Now(), model: meaning.New(),
 		values: values{blocks: map[meaning.Time][]meaning.Point{}}, sights: map[string]meaning.Sight{},
+		unerased: map[uint64][]meaning.Point{},
 	}
 	at := level.Newest
 	if len(h) > 0 && strings.HasPrefix(h[0], "level ") {
@@ -83,6 +86,7 @@ func newPlayer(h History, options Options) *player {
 func (p *player) verbs() map[string]func(words) error {
 	return map[string]func(words) error{
 		"write":     p.write,                                        // TABLE POINT...: one request
+		"linger":    p.linger,                                       // TABLE DURATION POINT...: one request, whose upload takes so long
 		"abandon":   p.abandon,                                      // TABLE POINT POINT POINT: three requests, of which the second's client leaves
 		"foreign":   p.addForeign,                                   // TABLE TIME: a file that the engine cannot read
 		"unforeign": p.dropForeign,                                  // removes them all
@@ -96,16 +100,18 @@ func (p *player) verbs() map[string]func(words) error {
 		"drop":      p.drop,                                         // TABLE
 		"stripe":    p.stripe,                                       // TABLE TAG
 
-		"sleep":   p.sleep,  // DURATION
-		"settle":  p.settle, // heals, and demands that all due work gets done
-		"slow":    p.slow,   // DELAY: of each upload and proposal of maintenance
-		"hold":    p.hold,   // stops maintenance's uploads
-		"heal":    p.heal,   // ends slow, hold and clock
-		"clock":   p.clock,  // SKEW: of every writer's clock
-		"elect":   p.elect,  // a new leader, while the old one runs on
-		"crash":   p.crash,  // everything stops, and starts from a snapshot
+		"sleep":   p.sleep,   // DURATION
+		"settle":  p.settle,  // heals, and demands that all due work gets done
+		"slow":    p.slow,    // DELAY: of each upload and proposal of maintenance
+		"hold":    p.hold,    // stops maintenance's uploads
+		"lossy":   p.lossy,   // N: every Nth upload or proposal of maintenance loses its answer
+		"heal":    p.heal,    // ends slow, hold, lossy and clock
+		"clock":   p.clock,   // SKEW: of every writer's clock
+		"barrage": p.barrage, // TABLE: deletes that match nothing, one after another
+		"elect":   p.elect,   // a new leader, while the old one runs on
+		"crash":   p.crash,   // everything stops, and starts from a snapshot
 		"backup":  p.takeBackup,
-		"restore": p.restore,                        // old|new [TABLE N]: from the last backup or a new one, with the table's Nth file lost
+		"restore": p.restore,                        // old|new [TABLE N]...: from the last backup or a new one, with each table's Nth file lost
 		"level":   func(words) error { return nil }, // LEVEL: of the new cluster; only as the first step
 		"raise":   p.raise,                          // finishes the upgrade
 	}

@@ -3,12 +3,14 @@ package history
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
@@ -28,8 +30,10 @@ type backup struct {
 	later []erasure
 }
 
-func (p *player) takeBackup(words) error {
-	stream, err := api.NewRecoveryServiceClient(p.node.client, baseURL).Backup(p.node.ctx, connect.NewRequest(&api.BackupRequest{}))
+func (p *player) takeBackup(words) error { return p.backUp(40 * time.Minute) }
+
+func (p *player) backUp(keep time.Duration) error {
+	stream, err := api.NewRecoveryServiceClient(p.node.client, baseURL).Backup(p.node.ctx, connect.NewRequest(&api.BackupRequest{Keep: durationpb.New(keep)}))
 	if err != nil {
 		return err
 	}
@@ -46,20 +50,21 @@ func (p *player) takeBackup(words) error {
 	return err
 }
 
-// restore destroys at most one object, and the restore must name no other file as lost.
+// restore destroys some objects first, and no other file may be lost.
 func (p *player) restore(w words) error {
 	if w[0] == "new" || p.backup == nil {
-		if err := p.takeBackup(nil); err != nil {
+		if err := p.backUp(time.Second); err != nil {
 			return err
 		}
 	}
+	_ = p.heal(w)
 	from := p.backup
-	victim, err := p.pickVictim(w[1:])
+	victims, err := p.pickVictims(w[1:])
 	if err != nil {
 		return err
 	}
 	p.node.stop()
-	report, err := p.restoreCluster(from, victim)
+	report, err := p.restoreCluster(from, victims)
 	p.backup, p.model, p.node = nil, from.model, newNode(p.cluster, p.options.Logger)
 	defer p.node.maintain()
 	if err != nil {
@@ -70,8 +75,25 @@ func (p *player) restore(w words) error {
 			return err
 		}
 	}
-	for _, f := range report.Missing {
-		if !slices.Contains(victim, f.Key) {
+	if err := p.lose(report.Missing, victims); err != nil {
+		return err
+	}
+	clear(p.unerased)
+	if err := p.observe(); err != nil {
+		return err
+	}
+	// Destructive time is that of the backup, and would take as long again to catch up.
+	return p.order("ConfirmClock", fields{"time": p.instant(p.now())})
+}
+
+// lose tells the model of the lost files, from the foot of each chain up.
+func (p *player) lose(missing []recovery.MissingFile, victims []string) error {
+	tables := p.model.Tables()
+	slices.SortStableFunc(missing, func(a, b recovery.MissingFile) int {
+		return slices.Index(tables, a.Table) - slices.Index(tables, b.Table)
+	})
+	for _, f := range missing {
+		if !slices.Contains(victims, f.Key) {
 			return fmt.Errorf("the restore lost %s, which nobody touched", f.Key)
 		}
 		sight, err := p.look(f.Table)
@@ -83,7 +105,18 @@ func (p *player) restore(w words) error {
 		p.Reached["a restore loses a file"] = true
 		p.note("lost %v to %v", span.From, span.To-1)
 	}
-	return p.observe()
+	deletions, err := p.deletions()
+	for _, d := range deletions {
+		for _, r := range d.Tables {
+			if r.Kept && len(missing) > 0 {
+				p.model.Keep(r.Table)
+			}
+		}
+	}
+	if errors.As(err, new(refusal)) { // as at an old level
+		return nil
+	}
+	return err
 }
 
 // eraseAgain holds a restore to its report: it repeats every delete up to some index, and says where that fails.
@@ -107,15 +140,17 @@ func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
 	return nil
 }
 
-func (p *player) pickVictim(w words) (keys []string, err error) {
-	if len(w) == 0 {
-		return nil, nil
+func (p *player) pickVictims(w words) (keys []string, err error) {
+	for pair := range slices.Chunk(w, 2) {
+		files, err := p.node.files(pair[0])
+		if err != nil {
+			return nil, err
+		}
+		if len(files) > 0 {
+			keys = append(keys, files[must(strconv.Atoi(pair[1]))%len(files)].Key)
+		}
 	}
-	files, err := p.node.files(w[0])
-	if len(files) > 0 {
-		keys = []string{files[must(strconv.Atoi(w[1]))%len(files)].Key}
-	}
-	return keys, err
+	return keys, nil
 }
 
 func (p *player) restoreCluster(from *backup, destroy []string) (*recovery.Report, error) {

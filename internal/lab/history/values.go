@@ -48,12 +48,21 @@ func (v *values) decode(r row, span meaning.Span) (points []meaning.Point, err e
 		r.Min != float64(set&-set) || r.Max != math.Ldexp(1, bits.Len64(set)-1) {
 		return nil, fmt.Errorf("at %v has the count %d, sum %b, minimum %v and maximum %v, which no set of points gives", span.From, r.Count, set, r.Min, r.Max)
 	}
-	for ; set != 0; set &= set - 1 {
-		p := issued[bits.TrailingZeros64(set)]
+	points = v.named(set, span.From)
+	for _, p := range points {
 		if p.Time < span.From || p.Time >= span.To {
 			return nil, fmt.Errorf("counts %v in the row at %v", p, span.From)
 		}
-		points = append(points, p)
 	}
 	return points, nil
+}
+
+// named returns the points that a sum names, in the block of an instant.
+func (v *values) named(set uint64, at meaning.Time) (points []meaning.Point) {
+	for i, p := range v.blocks[meaning.WindowOf(at, block).From] {
+		if set>>i&1 == 1 {
+			points = append(points, p)
+		}
+	}
+	return points
 }

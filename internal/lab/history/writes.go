@@ -101,6 +101,21 @@ func (p *player) write(w words) error {
 	return p.account(b)
 }
 
+// linger lets the policies move on between a write's passing the door and its commit.
+func (p *player) linger(w words) error {
+	b := p.newBatch(w[0], w[2:]...)
+	var client sync.WaitGroup
+	p.node.ingest.hold()
+	client.Go(func() { b.send(p.node.ctx, p.node) })
+	time.Sleep(w.time(1))
+	err := p.observe()
+	p.node.ingest.heal()
+	if client.Wait(); err != nil {
+		return err
+	}
+	return p.account(b)
+}
+
 // abandon has a client leave while its upload is held. The first write makes the other two wait, and
 // so share a flush. The model is not told of the abandoned point, so it must never show.
 func (p *player) abandon(w words) (err error) {
@@ -144,7 +159,7 @@ func (p *player) addForeign(w words) error {
 	at := p.instant(f.point.Time)
 	f.described = fields{"id": id, "key": f.key, "table": f.table, "minTime": at, "maxTime": at, "rows": 1, "bytes": len(body)}
 	must(p.cluster.store.Create(p.node.ctx, f.key, body))
-	if err := p.node.change("CatalogService/Commit", fields{"add": []fields{f.described}}); err != nil {
+	if _, err := p.node.change("CatalogService/Commit", fields{"add": []fields{f.described}}); err != nil {
 		return err
 	}
 	p.foreign = append(p.foreign, f)
@@ -156,7 +171,7 @@ func (p *player) dropForeign(words) (refused error) {
 		if !slices.Contains(p.sights[f.table].Points, f.point) {
 			continue
 		}
-		if err := p.node.change("CatalogService/Commit", fields{"remove": []fields{f.described}}); err != nil {
+		if _, err := p.node.change("CatalogService/Commit", fields{"remove": []fields{f.described}}); err != nil {
 			refused = err
 		} else {
 			p.model.Remove(f.table, f.point)

@@ -35,15 +35,24 @@ func (m *Model) Observe(name string, sight Sight, now Time) error {
 			return fmt.Errorf("%s shows %v, which was never saved for it", name, p)
 		}
 	}
-	before := maps.Clone(t.points)
+	before, root := maps.Clone(t.points), m.family(t)[0]
 	for _, p := range t.sorted() {
 		after, fault := t.judge(p, before, sight, now)
+		if after.duty == excused && after.cause == expired && !after.shown && root.points[p].shown && t.reborn(p, sight, now) {
+			fault = fmt.Sprintf("does not count %v in a row that it has made again, and claims to be whole there", p)
+		}
 		if fault != "" && (t.raw() || !m.lenient) {
 			return fmt.Errorf("%s %s", name, fault)
 		}
 		t.points[p] = after
 	}
 	return nil
+}
+
+// reborn reports whether the row of a point that has expired is back, and is passed off as whole.
+func (t *table) reborn(p Point, sight Sight, now Time) bool {
+	row := t.row(p.Time)
+	return sight.whole(row) && row.To > t.cutoff(now) && slices.ContainsFunc(sight.Points, func(q Point) bool { return q.Series == p.Series && row.holds(q.Time) })
 }
 
 func (t *table) sorted() []Point {
@@ -77,7 +86,7 @@ func (t *table) judge(p Point, before map[Point]standing, sight Sight, now Time)
 	case due && t.raw():
 		return standing{cause: expired}, ""
 	case due:
-		after.duty = excused // It may have come and gone. If the source still has it, it may come again.
+		after.duty, after.cause = excused, expired // It may have come and gone. If the source still has it, it may come again.
 	case was.duty == owed && whole && t.raw():
 		return after, fmt.Sprintf("lacks %v, which was saved", p)
 	case was.duty != excused && whole:

@@ -25,9 +25,9 @@ func (m *Model) excuseCleared(t *table) {
 	if t.raw() || t.filling != Cleared {
 		return
 	}
-	vacant := m.vacant(t)
+	forgettable := m.forgettable(t)
 	for _, above := range m.upward(t) {
-		above.excuse(excused, func(Point) bool { return vacant }) // A cleared rollup with no rows may be forgotten.
+		above.excuse(excused, func(Point) bool { return forgettable })
 		above.excuse(forgone, func(p Point) bool {
 			here := t.points[p]
 			return (!here.shown || here.duty == outdated || here.duty == free) && m.worn(t, p.instant())
@@ -64,6 +64,17 @@ func (m *Model) Lose(name string, span Span, shows []Point) {
 		above.excuse(forgone, func(p Point) bool { return above.row(p.Time).overlaps(span) })
 		above.excuse(excused, func(p Point) bool { return t.points[p].cause == lost })
 	}
+}
+
+// Keep is for a rollup in which a loss has frozen a window before a delete could be counted there. The
+// product must say so, or the delete stays owed.
+func (m *Model) Keep(name string) {
+	t := m.table(name)
+	t.change(func(p Point, s *standing) {
+		if s.duty == outdated && m.worn(t, p.instant()) {
+			s.duty = free
+		}
+	})
 }
 
 // Doubt is for a delete that a restore says it could not repeat in full. It may or may not hold.

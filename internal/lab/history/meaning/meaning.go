@@ -187,6 +187,17 @@ func (m *Model) Window(name string) time.Duration {
 	return 0
 }
 
+// Saved returns the points of some series in a span that a table has been told of, whatever has become of
+// them. Under an old level's rules it returns none, since those promise no erasure.
+func (m *Model) Saved(name string, span Span, picks func(series string) bool) (points []Point) {
+	for p := range m.table(name).points {
+		if span.holds(p.Time) && picks(p.Series) && !m.lenient {
+			points = append(points, p)
+		}
+	}
+	return points
+}
+
 // Rows returns, in order, the windows of a table in which it has been told of a point.
 func (m *Model) Rows(name string) (rows []Span) {
 	t := m.table(name)
@@ -237,6 +248,9 @@ func (m *Model) family(t *table) []*table {
 func (m *Model) vacant(t *table) bool {
 	return !slices.ContainsFunc(m.upward(t), func(t *table) bool { return !t.empty() })
 }
+
+// forgettable reports whether a rollup is cleared and vacant. The product need keep no record of such a one.
+func (m *Model) forgettable(t *table) bool { return !t.raw() && t.filling == Cleared && m.vacant(t) }
 
 // widest returns the widest window of some tables.
 func widest(tables []*table) time.Duration {

@@ -19,10 +19,11 @@ const (
 // Write saves a point. Every rollup above owes it from then on, whatever its status.
 func (m *Model) Write(name string, p Point) error {
 	t := m.table(name)
-	if !t.raw() && (t.filling != Cleared || !m.vacant(t)) {
-		return fmt.Errorf("%s is a rollup, and took the raw point %v", name, p)
-	} else if !t.raw() {
+	if m.forgettable(t) {
 		m.redefine(t, Rollup{})
+	}
+	if !t.raw() {
+		return fmt.Errorf("%s is a rollup, and took the raw point %v", name, p)
 	}
 	m.withdraw(t, overwritten, func(old Point) bool { return old.Series == p.Series && old.Time == p.Time }, Span{})
 	t.points[p] = standing{duty: owed}
@@ -67,6 +68,7 @@ func (m *Model) everExpired(t *table) bool {
 // restart makes a vacant rollup, and those above, owe what the source has where no row has ever gone.
 func (m *Model) restart(t *table) {
 	for _, member := range m.upward(t) {
+		member.excuse(excused, func(Point) bool { return true })
 		for p, below := range m.source(member).points {
 			if !m.worn(t, p.instant()) {
 				member.inherit(p, below)
@@ -79,8 +81,8 @@ func (m *Model) restart(t *table) {
 // takes effect at once, but for the windows that it cuts, which have to be counted again.
 func (m *Model) Delete(name string, span Span, picks func(series string) bool) {
 	t := m.table(name)
-	if !t.raw() && t.filling == Cleared && m.vacant(t) {
-		return // It has nothing to delete, and may have been forgotten.
+	if slices.ContainsFunc(m.downward(t), m.forgettable) {
+		return // It has nothing to delete.
 	}
 	atOnce := span
 	if m.lenient {
@@ -128,9 +130,17 @@ func (m *Model) withdraw(from *table, cause string, picks func(Point) bool, atOn
 // SetRollup adds a rollup, or sets one again. Setting one again ends a clear, and not a pause.
 func (m *Model) SetRollup(into string, r Rollup) error {
 	source, t := m.table(r.Source), m.table(into)
+	if m.forgettable(source) && r.Window%source.Window != 0 {
+		m.redefine(source, Rollup{})
+	}
+	for _, above := range m.upward(t)[1:] {
+		if m.forgettable(above) && above.Window%r.Window != 0 {
+			m.redefine(above, Rollup{})
+		}
+	}
 	status := max(Active, t.filling)
 	same := t.Source == r.Source && t.Window == r.Window && (r.From == Always || r.From == t.From)
-	if same && t.filling == Cleared && m.vacant(t) {
+	if same && m.forgettable(t) {
 		m.restart(t)
 	} else if !same {
 		if err := m.checkRollup(source, t, r.Window); err != nil {
@@ -198,7 +208,7 @@ func (m *Model) ClearRollupsOf(name string) {
 
 // Reopen gives up what the rollups above a table count in a span and could not count again.
 func (m *Model) Reopen(name string, span Span) error {
-	if t := m.table(name); !t.raw() && (t.filling != Cleared || !m.vacant(t)) {
+	if t := m.table(name); !t.raw() && !m.forgettable(t) {
 		return fmt.Errorf("%s was reopened, though it is a rollup and nothing can be loaded into it", name)
 	}
 	for _, t := range m.upward(m.table(name))[1:] {

@@ -1,0 +1,122 @@
+package history
+
+const jobs = "internal/state/jobs/"
+
+// The faults that a plant may be expected to cause.
+const (
+	uncounted  = "does not count|never counts"
+	shrunk     = "has lost"
+	undeleted  = "which was deleted"
+	overwrites = "which was overwritten"
+)
+
+// plants holds each fault of levels 1 and 2 that a history can show, and then each rule of level 3 taken out.
+var plants = []plant{
+	{"a late point is taken under a middle tier that has expired", uncounted, []edit{
+		{jobs + "door.go", "v.closedIn(r, span, files); found {", "v.closedIn(r, span, files); found && r.Source == table {"},
+	}},
+	{"a delete does not reach a frozen window", undeleted, []edit{
+		{jobs + "delete.go", "if whole.Min <= whole.Max && (ordered ||", "if whole.Min <= whole.Max && !r.frozen.overlaps(whole) && (ordered ||"},
+	}},
+	{"a top tier is called whole before the one below", uncounted, []edit{
+		{jobs + "due.go", "lacks(&below.dirty)", "if below == r {\n\t\t\tlacks(&below.dirty)\n\t\t}"},
+	}},
+	{"a file that cannot be read counts as empty", uncounted, []edit{
+		{"internal/maintenance/rollup.go", `return nil, fmt.Errorf("%s cannot read file %s", w.Node, file.Key)`, "_ = fmt.Sprint()\n\t\t\tcontinue"},
+		{"internal/maintenance/plan/stretch.go", "size), t.owns(file)", "size), true"},
+	}},
+	{"a backfill is taken in a frozen window", uncounted, []edit{
+		{jobs + "door.go", "v.closedIn(r, span, files); found {", "v.closedIn(r, span, files); found && v.early {"},
+	}},
+	{"a rollup is widened in place", "was accepted", []edit{
+		{jobs + "policy.go", "case held && old.Window != policy.Window:", "case held && old.Window != policy.Window:\n\t\treturn nil\n\tcase false:"},
+	}},
+	{"a second rollup ends the first", uncounted, []edit{
+		{jobs + "policy.go", "r := s.link(table, policy)", "for other := range s.RollupsOf(table) {\n\t\ts.edit(other.Into).Rollup.Cleared = true\n\t}\n\tr := s.link(table, policy)"},
+	}},
+	{"a rollup goes into a raw table", "was accepted", []edit{
+		{jobs + "policy.go", "case held && old == nil:", "case held && old == nil:\n\t\treturn nil\n\tcase false:"},
+	}},
+	{"a rollup's table takes raw points", "took the raw point", []edit{
+		{jobs + "door.go", "if r := v.Table(table).Rollup; r != nil {", "if r := v.Table(table).Rollup; r != nil && v.early {"},
+	}},
+	{"a restore rewrites an intact rollup", shrunk, []edit{
+		{jobs + "epoch.go", "s.freeze(r, Clip(r.align(file.Span), span), env)", "s.mark(r, changeAt(file.Span, env))"},
+	}},
+	{"clearing forgets the frozen windows", shrunk + "|" + uncounted, []edit{
+		{jobs + "policy.go", "r.Policy, r.Cleared = policy, false", "r.Policy, r.Cleared, r.frozen = policy, false, timeline{}\n\t\t\ts.markData(r, model.AllTime(), env)"},
+	}},
+	{"a rollup ignores its start", "before its start", []edit{
+		{jobs + "tier.go", "if p.From == nil {", "if true {"},
+	}},
+	{"a delete does not reach a cleared rollup", undeleted, []edit{
+		{jobs + "delete.go", "for r := range p.RollupsOf(table) {", "for r := range p.RollupsOf(table) {\n\t\tif r.Cleared {\n\t\t\tcontinue\n\t\t}"},
+	}},
+	{"a delete may cut a frozen window", undeleted, []edit{
+		{jobs + "delete.go", "case !found:", "case !found || !ordered:"},
+	}},
+	{"rows that are deleted from a rollup return", undeleted, []edit{
+		{jobs + "delete.go", "for below := range p.chain(r.Into) {", "for below := range p.chain(\"\") {"},
+	}},
+	{"a newer delete voids a rewrite", "others keep coming", []edit{
+		{jobs + "rewrite.go", "if err := checkDistinct(", "if len(rewritten) > 0 && len(t.deletesAfter(result.ReadIndex)) > 0 {\n\t\treturn model.Refuse(model.Conflict, \"voided\")\n\t}\n\tif err := checkDistinct("},
+	}},
+	{"a delete is called erased within the grace", "said to be erased", []edit{
+		{"internal/server/erasures.go", `out.State = "removed"`, `out.State = "erased"`},
+	}},
+	{"one bad line loses its batch", "which it could count", []edit{
+		{"engine/dialect.go", `query.Get("accept_partial"), "true")`, `query.Get("accept_partial"), "false")`},
+	}},
+	{"clocks that run ahead expire live rows", shrunk, []edit{
+		{"internal/state/clock.go", "min(max(0, bucket), c.Wall) - c.Now", "c.Wall - c.Now"},
+	}},
+	{"a row expires by the start of its window", shrunk, []edit{
+		{jobs + "retention.go", "grain := max(1, int64(t.Grain))", "grain := int64(1)"},
+	}},
+	{"a write lands after its client has gone", "never saved", []edit{
+		{"engine/flush.go", "case slices.ContainsFunc(writes, write.abandoned):", "case len(writes) == 1 && writes[0].abandoned():"},
+	}},
+	{"a backup holds no object", "nobody touched", []edit{
+		{"internal/lab/history/restore.go", "p.backUp(40 * time.Minute)", "p.backUp(0)"},
+	}},
+	{"a restore brings back erased rows", undeleted, []edit{
+		{"internal/storage/recovery/later.go", "func (r *Restore) obey(order *logpb.Order) error {", "func (r *Restore) obey(order *logpb.Order) error {\n\treturn nil"},
+	}},
+
+	{"expiry does not wait for a rollup", uncounted, []edit{
+		{jobs + "retention.go", "func(r *Tier) bool { return r.Cleared })", "func(r *Tier) bool { return true })"},
+	}},
+	{"expiry does not wait for the rollup that fills the table", uncounted + "|" + overwrites, []edit{
+		{jobs + "retention.go", "return slices.AppendSeq(above, v.feeders(t.Name))", "return above"},
+	}},
+	{"expiry freezes nothing", shrunk, []edit{
+		{jobs + "retention.go", "s.freezeAbove(job.Table, expired, env)", ""},
+	}},
+	{"a thaw looks only at the rollup itself", uncounted + "|" + shrunk, []edit{
+		{jobs + "tier.go", "for below := range v.chain(r.Into) {\n\t\tif !found {", "for below := range v.chain(r.Into) {\n\t\tif false {"},
+	}},
+	{"a landing makes current what changed after it read", uncounted + "|" + overwrites, []edit{
+		{jobs + "rollup.go", "case left.Index <= read && !partly:", "case !partly:"},
+	}},
+	{"a rollup's output has seen every delete", undeleted, []edit{
+		{jobs + "rollup.go", "if f.AsOf = result.ReadIndex; f.Striping.All() {", "if f.Striping.All() {"},
+	}},
+	{"a rewrite's output has seen every delete", undeleted, []edit{
+		{jobs + "rewrite.go", "if f.AsOf = result.ReadIndex; len(remove) == 0 {", "if len(remove) == 0 {"},
+	}},
+	{"a delete retires while an older rollup is open", undeleted, []edit{
+		{jobs + "rewrite.go", "return job.Into == table && job.Index < d.Index &&", "return false && job.Index < d.Index &&"},
+	}},
+	{"a revision hides its own outputs", shrunk + "|" + uncounted, []edit{
+		{jobs + "rollup.go", "revision.Spared = append(revision.Spared, slices.Clone(add[i].ID[:]))", "_ = slices.Clone(add[i].ID[:])"},
+	}},
+	{"clearing does not wait for a delete's cut windows", undeleted, []edit{
+		{jobs + "policy.go", "change(old) == nil && r.owes(model.AllTime())", "false"},
+	}},
+	{"a window that lacks points for good is called whole", uncounted, []edit{
+		{jobs + "due.go", "lacks(&r.short)", ""},
+	}},
+	{"the raise forgets what a cleared rollup must keep", shrunk, []edit{
+		{jobs + "raise.go", "s.edit(r.Into).Rollup.frozen.add(r.align(expired.Span))", ""},
+	}},
+}
