@@ -34,11 +34,20 @@ const (
 const (
 	// QueryServiceQueryProcedure is the fully-qualified name of the QueryService's Query RPC.
 	QueryServiceQueryProcedure = "/keelson.v1.QueryService/Query"
+	// QueryServiceListFieldsProcedure is the fully-qualified name of the QueryService's ListFields RPC.
+	QueryServiceListFieldsProcedure = "/keelson.v1.QueryService/ListFields"
+	// QueryServiceListTagValuesProcedure is the fully-qualified name of the QueryService's
+	// ListTagValues RPC.
+	QueryServiceListTagValuesProcedure = "/keelson.v1.QueryService/ListTagValues"
 )
 
 // QueryServiceClient is a client for the keelson.v1.QueryService service.
 type QueryServiceClient interface {
 	Query(context.Context, *connect.Request[QueryRequest]) (*connect.Response[QueryResponse], error)
+	// ListFields names the fields and the tags that the visible points have.
+	ListFields(context.Context, *connect.Request[ListFieldsRequest]) (*connect.Response[ListFieldsResponse], error)
+	// ListTagValues names the values that one tag has in the visible points.
+	ListTagValues(context.Context, *connect.Request[ListTagValuesRequest]) (*connect.Response[ListTagValuesResponse], error)
 }
 
 // NewQueryServiceClient constructs a client for the keelson.v1.QueryService service. By default, it
@@ -58,12 +67,26 @@ func NewQueryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(queryServiceMethods.ByName("Query")),
 			connect.WithClientOptions(opts...),
 		),
+		listFields: connect.NewClient[ListFieldsRequest, ListFieldsResponse](
+			httpClient,
+			baseURL+QueryServiceListFieldsProcedure,
+			connect.WithSchema(queryServiceMethods.ByName("ListFields")),
+			connect.WithClientOptions(opts...),
+		),
+		listTagValues: connect.NewClient[ListTagValuesRequest, ListTagValuesResponse](
+			httpClient,
+			baseURL+QueryServiceListTagValuesProcedure,
+			connect.WithSchema(queryServiceMethods.ByName("ListTagValues")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // queryServiceClient implements QueryServiceClient.
 type queryServiceClient struct {
-	query *connect.Client[QueryRequest, QueryResponse]
+	query         *connect.Client[QueryRequest, QueryResponse]
+	listFields    *connect.Client[ListFieldsRequest, ListFieldsResponse]
+	listTagValues *connect.Client[ListTagValuesRequest, ListTagValuesResponse]
 }
 
 // Query calls keelson.v1.QueryService.Query.
@@ -71,9 +94,23 @@ func (c *queryServiceClient) Query(ctx context.Context, req *connect.Request[Que
 	return c.query.CallUnary(ctx, req)
 }
 
+// ListFields calls keelson.v1.QueryService.ListFields.
+func (c *queryServiceClient) ListFields(ctx context.Context, req *connect.Request[ListFieldsRequest]) (*connect.Response[ListFieldsResponse], error) {
+	return c.listFields.CallUnary(ctx, req)
+}
+
+// ListTagValues calls keelson.v1.QueryService.ListTagValues.
+func (c *queryServiceClient) ListTagValues(ctx context.Context, req *connect.Request[ListTagValuesRequest]) (*connect.Response[ListTagValuesResponse], error) {
+	return c.listTagValues.CallUnary(ctx, req)
+}
+
 // QueryServiceHandler is an implementation of the keelson.v1.QueryService service.
 type QueryServiceHandler interface {
 	Query(context.Context, *connect.Request[QueryRequest]) (*connect.Response[QueryResponse], error)
+	// ListFields names the fields and the tags that the visible points have.
+	ListFields(context.Context, *connect.Request[ListFieldsRequest]) (*connect.Response[ListFieldsResponse], error)
+	// ListTagValues names the values that one tag has in the visible points.
+	ListTagValues(context.Context, *connect.Request[ListTagValuesRequest]) (*connect.Response[ListTagValuesResponse], error)
 }
 
 // NewQueryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -89,10 +126,26 @@ func NewQueryServiceHandler(svc QueryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(queryServiceMethods.ByName("Query")),
 		connect.WithHandlerOptions(opts...),
 	)
+	queryServiceListFieldsHandler := connect.NewUnaryHandler(
+		QueryServiceListFieldsProcedure,
+		svc.ListFields,
+		connect.WithSchema(queryServiceMethods.ByName("ListFields")),
+		connect.WithHandlerOptions(opts...),
+	)
+	queryServiceListTagValuesHandler := connect.NewUnaryHandler(
+		QueryServiceListTagValuesProcedure,
+		svc.ListTagValues,
+		connect.WithSchema(queryServiceMethods.ByName("ListTagValues")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.v1.QueryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case QueryServiceQueryProcedure:
 			queryServiceQueryHandler.ServeHTTP(w, r)
+		case QueryServiceListFieldsProcedure:
+			queryServiceListFieldsHandler.ServeHTTP(w, r)
+		case QueryServiceListTagValuesProcedure:
+			queryServiceListTagValuesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -104,4 +157,12 @@ type UnimplementedQueryServiceHandler struct{}
 
 func (UnimplementedQueryServiceHandler) Query(context.Context, *connect.Request[QueryRequest]) (*connect.Response[QueryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.QueryService.Query is not implemented"))
+}
+
+func (UnimplementedQueryServiceHandler) ListFields(context.Context, *connect.Request[ListFieldsRequest]) (*connect.Response[ListFieldsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.QueryService.ListFields is not implemented"))
+}
+
+func (UnimplementedQueryServiceHandler) ListTagValues(context.Context, *connect.Request[ListTagValuesRequest]) (*connect.Response[ListTagValuesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.QueryService.ListTagValues is not implemented"))
 }

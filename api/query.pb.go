@@ -35,7 +35,9 @@ type QueryRequest struct {
 	MinIndex     uint64                 `protobuf:"varint,8,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	MaxStaleness *durationpb.Duration   `protobuf:"bytes,9,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
 	// The caller reads a row's exact_sum, exact_min and exact_max. Without this, an answer that needs one is refused.
-	Exact         bool `protobuf:"varint,10,opt,name=exact,proto3" json:"exact,omitempty"`
+	Exact bool `protobuf:"varint,10,opt,name=exact,proto3" json:"exact,omitempty"`
+	// Series that differ in one of these tags get rows of their own.
+	GroupBy       []string `protobuf:"bytes,11,rep,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +142,13 @@ func (x *QueryRequest) GetExact() bool {
 	return false
 }
 
+func (x *QueryRequest) GetGroupBy() []string {
+	if x != nil {
+		return x.GroupBy
+	}
+	return nil
+}
+
 type Row struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -150,9 +159,11 @@ type Row struct {
 	// How many of the counted points are strings, which the sum, the minimum and the maximum leave out.
 	Strings uint64 `protobuf:"varint,6,opt,name=strings,proto3" json:"strings,omitempty"`
 	// Each is set, in decimal digits, only if the value is an integer that the double above had to round.
-	ExactSum      string `protobuf:"bytes,7,opt,name=exact_sum,json=exactSum,proto3" json:"exact_sum,omitempty"`
-	ExactMin      string `protobuf:"bytes,8,opt,name=exact_min,json=exactMin,proto3" json:"exact_min,omitempty"`
-	ExactMax      string `protobuf:"bytes,9,opt,name=exact_max,json=exactMax,proto3" json:"exact_max,omitempty"`
+	ExactSum string `protobuf:"bytes,7,opt,name=exact_sum,json=exactSum,proto3" json:"exact_sum,omitempty"`
+	ExactMin string `protobuf:"bytes,8,opt,name=exact_min,json=exactMin,proto3" json:"exact_min,omitempty"`
+	ExactMax string `protobuf:"bytes,9,opt,name=exact_max,json=exactMax,proto3" json:"exact_max,omitempty"`
+	// The value of each tag in group_by, which is empty for the series that lack it.
+	Tags          map[string]string `protobuf:"bytes,10,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +261,13 @@ func (x *Row) GetExactMax() string {
 	return ""
 }
 
+func (x *Row) GetTags() map[string]string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 type QueryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
@@ -311,12 +329,316 @@ func (x *QueryResponse) GetWholeUntil() *timestamppb.Timestamp {
 	return nil
 }
 
+type ListFieldsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	MinTime       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	Tags          map[string]string      `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Linearizable  bool                   `protobuf:"varint,7,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	MinIndex      uint64                 `protobuf:"varint,8,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	MaxStaleness  *durationpb.Duration   `protobuf:"bytes,9,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFieldsRequest) Reset() {
+	*x = ListFieldsRequest{}
+	mi := &file_keelson_v1_query_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFieldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFieldsRequest) ProtoMessage() {}
+
+func (x *ListFieldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_query_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFieldsRequest.ProtoReflect.Descriptor instead.
+func (*ListFieldsRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_query_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListFieldsRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *ListFieldsRequest) GetMinTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MinTime
+	}
+	return nil
+}
+
+func (x *ListFieldsRequest) GetMaxTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MaxTime
+	}
+	return nil
+}
+
+func (x *ListFieldsRequest) GetTags() map[string]string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *ListFieldsRequest) GetLinearizable() bool {
+	if x != nil {
+		return x.Linearizable
+	}
+	return false
+}
+
+func (x *ListFieldsRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+func (x *ListFieldsRequest) GetMaxStaleness() *durationpb.Duration {
+	if x != nil {
+		return x.MaxStaleness
+	}
+	return nil
+}
+
+type ListFieldsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fields        []string               `protobuf:"bytes,1,rep,name=fields,proto3" json:"fields,omitempty"`
+	Tags          []string               `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
+	Read          *Read                  `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFieldsResponse) Reset() {
+	*x = ListFieldsResponse{}
+	mi := &file_keelson_v1_query_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFieldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFieldsResponse) ProtoMessage() {}
+
+func (x *ListFieldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_query_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFieldsResponse.ProtoReflect.Descriptor instead.
+func (*ListFieldsResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_query_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListFieldsResponse) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *ListFieldsResponse) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *ListFieldsResponse) GetRead() *Read {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+type ListTagValuesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Tag           string                 `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	MinTime       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	Tags          map[string]string      `protobuf:"bytes,5,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Linearizable  bool                   `protobuf:"varint,7,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	MinIndex      uint64                 `protobuf:"varint,8,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	MaxStaleness  *durationpb.Duration   `protobuf:"bytes,9,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTagValuesRequest) Reset() {
+	*x = ListTagValuesRequest{}
+	mi := &file_keelson_v1_query_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTagValuesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTagValuesRequest) ProtoMessage() {}
+
+func (x *ListTagValuesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_query_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTagValuesRequest.ProtoReflect.Descriptor instead.
+func (*ListTagValuesRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_query_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListTagValuesRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *ListTagValuesRequest) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *ListTagValuesRequest) GetMinTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MinTime
+	}
+	return nil
+}
+
+func (x *ListTagValuesRequest) GetMaxTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MaxTime
+	}
+	return nil
+}
+
+func (x *ListTagValuesRequest) GetTags() map[string]string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *ListTagValuesRequest) GetLinearizable() bool {
+	if x != nil {
+		return x.Linearizable
+	}
+	return false
+}
+
+func (x *ListTagValuesRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+func (x *ListTagValuesRequest) GetMaxStaleness() *durationpb.Duration {
+	if x != nil {
+		return x.MaxStaleness
+	}
+	return nil
+}
+
+type ListTagValuesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Values        []string               `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	Read          *Read                  `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTagValuesResponse) Reset() {
+	*x = ListTagValuesResponse{}
+	mi := &file_keelson_v1_query_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTagValuesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTagValuesResponse) ProtoMessage() {}
+
+func (x *ListTagValuesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_query_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTagValuesResponse.ProtoReflect.Descriptor instead.
+func (*ListTagValuesResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_query_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListTagValuesResponse) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *ListTagValuesResponse) GetRead() *Read {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
 var File_keelson_v1_query_proto protoreflect.FileDescriptor
 
 const file_keelson_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/query.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18keelson/v1/catalog.proto\"\xe1\x03\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18keelson/v1/catalog.proto\"\xfc\x03\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x125\n" +
@@ -328,10 +650,11 @@ const file_keelson_v1_query_proto_rawDesc = "" +
 	"\tmin_index\x18\b \x01(\x04R\bminIndex\x12>\n" +
 	"\rmax_staleness\x18\t \x01(\v2\x19.google.protobuf.DurationR\fmaxStaleness\x12\x14\n" +
 	"\x05exact\x18\n" +
-	" \x01(\bR\x05exact\x1a7\n" +
+	" \x01(\bR\x05exact\x12\x19\n" +
+	"\bgroup_by\x18\v \x03(\tR\agroupBy\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xda\x02\n" +
 	"\x03Row\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x10\n" +
@@ -341,14 +664,52 @@ const file_keelson_v1_query_proto_rawDesc = "" +
 	"\astrings\x18\x06 \x01(\x04R\astrings\x12\x1b\n" +
 	"\texact_sum\x18\a \x01(\tR\bexactSum\x12\x1b\n" +
 	"\texact_min\x18\b \x01(\tR\bexactMin\x12\x1b\n" +
-	"\texact_max\x18\t \x01(\tR\bexactMax\"\x97\x01\n" +
+	"\texact_max\x18\t \x01(\tR\bexactMax\x12-\n" +
+	"\x04tags\x18\n" +
+	" \x03(\v2\x19.keelson.v1.Row.TagsEntryR\x04tags\x1a7\n" +
+	"\tTagsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x01\n" +
 	"\rQueryResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.keelson.v1.RowR\x04rows\x12$\n" +
 	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\x12;\n" +
 	"\vwhole_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"wholeUntil2L\n" +
+	"wholeUntil\"\x8e\x03\n" +
+	"\x11ListFieldsRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x125\n" +
+	"\bmin_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
+	"\bmax_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\x12;\n" +
+	"\x04tags\x18\x05 \x03(\v2'.keelson.v1.ListFieldsRequest.TagsEntryR\x04tags\x12\"\n" +
+	"\flinearizable\x18\a \x01(\bR\flinearizable\x12\x1b\n" +
+	"\tmin_index\x18\b \x01(\x04R\bminIndex\x12>\n" +
+	"\rmax_staleness\x18\t \x01(\v2\x19.google.protobuf.DurationR\fmaxStaleness\x1a7\n" +
+	"\tTagsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"f\n" +
+	"\x12ListFieldsResponse\x12\x16\n" +
+	"\x06fields\x18\x01 \x03(\tR\x06fields\x12\x12\n" +
+	"\x04tags\x18\x02 \x03(\tR\x04tags\x12$\n" +
+	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xa6\x03\n" +
+	"\x14ListTagValuesRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\tR\x03tag\x125\n" +
+	"\bmin_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
+	"\bmax_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\x12>\n" +
+	"\x04tags\x18\x05 \x03(\v2*.keelson.v1.ListTagValuesRequest.TagsEntryR\x04tags\x12\"\n" +
+	"\flinearizable\x18\a \x01(\bR\flinearizable\x12\x1b\n" +
+	"\tmin_index\x18\b \x01(\x04R\bminIndex\x12>\n" +
+	"\rmax_staleness\x18\t \x01(\v2\x19.google.protobuf.DurationR\fmaxStaleness\x1a7\n" +
+	"\tTagsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"U\n" +
+	"\x15ListTagValuesResponse\x12\x16\n" +
+	"\x06values\x18\x01 \x03(\tR\x06values\x12$\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\xef\x01\n" +
 	"\fQueryService\x12<\n" +
-	"\x05Query\x12\x18.keelson.v1.QueryRequest\x1a\x19.keelson.v1.QueryResponseB&Z$github.com/tidewell-grid/keelson/apib\x06proto3"
+	"\x05Query\x12\x18.keelson.v1.QueryRequest\x1a\x19.keelson.v1.QueryResponse\x12K\n" +
+	"\n" +
+	"ListFields\x12\x1d.keelson.v1.ListFieldsRequest\x1a\x1e.keelson.v1.ListFieldsResponse\x12T\n" +
+	"\rListTagValues\x12 .keelson.v1.ListTagValuesRequest\x1a!.keelson.v1.ListTagValuesResponseB&Z$github.com/tidewell-grid/keelson/apib\x06proto3"
 
 var (
 	file_keelson_v1_query_proto_rawDescOnce sync.Once
@@ -362,33 +723,55 @@ func file_keelson_v1_query_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_query_proto_rawDescData
 }
 
-var file_keelson_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_keelson_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_keelson_v1_query_proto_goTypes = []any{
 	(*QueryRequest)(nil),          // 0: keelson.v1.QueryRequest
 	(*Row)(nil),                   // 1: keelson.v1.Row
 	(*QueryResponse)(nil),         // 2: keelson.v1.QueryResponse
-	nil,                           // 3: keelson.v1.QueryRequest.TagsEntry
-	(*timestamppb.Timestamp)(nil), // 4: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 5: google.protobuf.Duration
-	(*Read)(nil),                  // 6: keelson.v1.Read
+	(*ListFieldsRequest)(nil),     // 3: keelson.v1.ListFieldsRequest
+	(*ListFieldsResponse)(nil),    // 4: keelson.v1.ListFieldsResponse
+	(*ListTagValuesRequest)(nil),  // 5: keelson.v1.ListTagValuesRequest
+	(*ListTagValuesResponse)(nil), // 6: keelson.v1.ListTagValuesResponse
+	nil,                           // 7: keelson.v1.QueryRequest.TagsEntry
+	nil,                           // 8: keelson.v1.Row.TagsEntry
+	nil,                           // 9: keelson.v1.ListFieldsRequest.TagsEntry
+	nil,                           // 10: keelson.v1.ListTagValuesRequest.TagsEntry
+	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
+	(*Read)(nil),                  // 13: keelson.v1.Read
 }
 var file_keelson_v1_query_proto_depIdxs = []int32{
-	4,  // 0: keelson.v1.QueryRequest.min_time:type_name -> google.protobuf.Timestamp
-	4,  // 1: keelson.v1.QueryRequest.max_time:type_name -> google.protobuf.Timestamp
-	3,  // 2: keelson.v1.QueryRequest.tags:type_name -> keelson.v1.QueryRequest.TagsEntry
-	5,  // 3: keelson.v1.QueryRequest.every:type_name -> google.protobuf.Duration
-	5,  // 4: keelson.v1.QueryRequest.max_staleness:type_name -> google.protobuf.Duration
-	4,  // 5: keelson.v1.Row.time:type_name -> google.protobuf.Timestamp
-	1,  // 6: keelson.v1.QueryResponse.rows:type_name -> keelson.v1.Row
-	6,  // 7: keelson.v1.QueryResponse.read:type_name -> keelson.v1.Read
-	4,  // 8: keelson.v1.QueryResponse.whole_until:type_name -> google.protobuf.Timestamp
-	0,  // 9: keelson.v1.QueryService.Query:input_type -> keelson.v1.QueryRequest
-	2,  // 10: keelson.v1.QueryService.Query:output_type -> keelson.v1.QueryResponse
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 0: keelson.v1.QueryRequest.min_time:type_name -> google.protobuf.Timestamp
+	11, // 1: keelson.v1.QueryRequest.max_time:type_name -> google.protobuf.Timestamp
+	7,  // 2: keelson.v1.QueryRequest.tags:type_name -> keelson.v1.QueryRequest.TagsEntry
+	12, // 3: keelson.v1.QueryRequest.every:type_name -> google.protobuf.Duration
+	12, // 4: keelson.v1.QueryRequest.max_staleness:type_name -> google.protobuf.Duration
+	11, // 5: keelson.v1.Row.time:type_name -> google.protobuf.Timestamp
+	8,  // 6: keelson.v1.Row.tags:type_name -> keelson.v1.Row.TagsEntry
+	1,  // 7: keelson.v1.QueryResponse.rows:type_name -> keelson.v1.Row
+	13, // 8: keelson.v1.QueryResponse.read:type_name -> keelson.v1.Read
+	11, // 9: keelson.v1.QueryResponse.whole_until:type_name -> google.protobuf.Timestamp
+	11, // 10: keelson.v1.ListFieldsRequest.min_time:type_name -> google.protobuf.Timestamp
+	11, // 11: keelson.v1.ListFieldsRequest.max_time:type_name -> google.protobuf.Timestamp
+	9,  // 12: keelson.v1.ListFieldsRequest.tags:type_name -> keelson.v1.ListFieldsRequest.TagsEntry
+	12, // 13: keelson.v1.ListFieldsRequest.max_staleness:type_name -> google.protobuf.Duration
+	13, // 14: keelson.v1.ListFieldsResponse.read:type_name -> keelson.v1.Read
+	11, // 15: keelson.v1.ListTagValuesRequest.min_time:type_name -> google.protobuf.Timestamp
+	11, // 16: keelson.v1.ListTagValuesRequest.max_time:type_name -> google.protobuf.Timestamp
+	10, // 17: keelson.v1.ListTagValuesRequest.tags:type_name -> keelson.v1.ListTagValuesRequest.TagsEntry
+	12, // 18: keelson.v1.ListTagValuesRequest.max_staleness:type_name -> google.protobuf.Duration
+	13, // 19: keelson.v1.ListTagValuesResponse.read:type_name -> keelson.v1.Read
+	0,  // 20: keelson.v1.QueryService.Query:input_type -> keelson.v1.QueryRequest
+	3,  // 21: keelson.v1.QueryService.ListFields:input_type -> keelson.v1.ListFieldsRequest
+	5,  // 22: keelson.v1.QueryService.ListTagValues:input_type -> keelson.v1.ListTagValuesRequest
+	2,  // 23: keelson.v1.QueryService.Query:output_type -> keelson.v1.QueryResponse
+	4,  // 24: keelson.v1.QueryService.ListFields:output_type -> keelson.v1.ListFieldsResponse
+	6,  // 25: keelson.v1.QueryService.ListTagValues:output_type -> keelson.v1.ListTagValuesResponse
+	23, // [23:26] is the sub-list for method output_type
+	20, // [20:23] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_query_proto_init() }
@@ -403,7 +786,7 @@ func file_keelson_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_query_proto_rawDesc), len(file_keelson_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

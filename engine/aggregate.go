@@ -1,101 +1,211 @@
 package engine
 
 import (
+	"cmp"
 	"maps"
-	"math"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/tally"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// aggregate builds the rows of an answer.
-type aggregate struct {
+// shape is how points are gathered into the rows of an answer.
+type shape struct {
 	span model.Span
-	// every is zero for one row in all.
+	// every is zero for one step in all.
 	every time.Duration
 	// grain is the window that a summary stands for. It is 1 ns in a table that is no rollup's.
-	grain    time.Duration
-	earliest int64
-	steps    map[int64]*points.Summary
+	grain time.Duration
+	// groupBy is in order, with no name twice.
+	groupBy []string
 }
 
-func newAggregate(span model.Span, every, grain time.Duration) *aggregate {
-	return &aggregate{span, every, max(grain, 1), math.MaxInt64, map[int64]*points.Summary{}}
-}
-
-// reach returns the times of the rows that bear on the answer. A summary is timed at its window's start.
-func (a *aggregate) reach() model.Span {
-	return model.Span{Min: points.WindowStart(a.span.Min, a.grain), Max: a.span.Max}
-}
-
-func (a *aggregate) add(frame *points.Frame) error {
-	for _, field := range frame.Fields {
-		for _, cell := range field.Cells {
-			at := frame.Rows[cell.Row].Time
-			if cell.Kind == points.Count {
-				if err := a.checkUncut(at); err != nil {
-					return err
-				}
-			}
-			if at < a.span.Min {
-				continue
-			}
-			step := a.stepOf(at)
-			summary := a.steps[step]
-			if summary == nil {
-				if len(a.steps) == maxQueryRows {
-					return model.Refuse(model.Invalid, "the answer has over %d rows: narrow the time range or raise every", maxQueryRows)
-				}
-				summary = new(points.Summary)
-				a.steps[step] = summary
-			}
-			a.earliest = min(a.earliest, at)
-			summary.Add(cell)
-		}
+func (s *shape) stepOf(at int64) model.Span {
+	if s.every == 0 {
+		return model.AllTime()
 	}
-	return nil
-}
-
-func (a *aggregate) stepOf(at int64) int64 {
-	if a.every == 0 {
-		return 0
-	}
-	return points.WindowStart(at, a.every)
+	return model.Span{Min: points.WindowStart(at, s.every), Max: points.WindowEnd(at, s.every)}
 }
 
 // checkUncut refuses a query that would take part of a summary, whose points cannot be told apart.
-func (a *aggregate) checkUncut(at int64) error {
-	window := model.Span{Min: at, Max: points.WindowEnd(at, a.grain)}
+func (s *shape) checkUncut(at int64, step model.Span) error {
+	window := model.Span{Min: at, Max: points.WindowEnd(at, s.grain)}
 	switch {
-	case a.stepOf(window.Min) != a.stepOf(window.Max):
-		return model.Refuse(model.Invalid, "every is %v, which cuts this rollup's windows of %v: use a multiple of them, or query the table below", a.every, a.grain)
-	case !a.span.Covers(window):
+	case !step.Covers(window):
+		return model.Refuse(model.Invalid, "every is %v, which cuts this rollup's windows of %v: use a multiple of them, or query the table below", s.every, s.grain)
+	case !s.span.Covers(window):
 		return model.Refuse(model.Invalid, "the time range cuts this rollup's window from %s to %s: take all of it or none (minTime and maxTime are both included), or query the table below",
 			formatTime(window.Min), formatTime(window.Max))
 	}
 	return nil
 }
 
-func (a *aggregate) rows(exact bool) (rows []*api.Row, err error) {
-	for _, start := range slices.Sorted(maps.Keys(a.steps)) {
-		s := a.steps[start]
-		if a.every == 0 {
-			start = a.earliest
+// aggregate is the tally.Totals of a query: the rows of its answer.
+type aggregate struct {
+	shape
+	seriesOf func(slot uint32) points.Series
+	groups   map[points.Series]*answerGroup
+	// bySlot holds nil for the slots that have yet to be seen.
+	bySlot []*answerGroup
+	rows   int
+}
+
+// answerGroup holds the rows of the series that agree in the tags to group by.
+type answerGroup struct {
+	steps map[int64]*answerRow
+	last  *answerRow
+}
+
+type answerRow struct {
+	step     model.Span
+	earliest int64
+	points.Summary
+	// next followed it last time, and is tried before the map.
+	next *answerRow
+}
+
+func newAggregate(s shape) *aggregate {
+	return &aggregate{shape: s, groups: map[points.Series]*answerGroup{}}
+}
+
+// Add implements tally.Totals.
+func (a *aggregate) Add(c *tally.Cells) error {
+	for _, p := range c.Pieces {
+		group := a.groupOf(p.Slot)
+		for from, to := p.From, p.From; from < p.To; from = to {
+			at := c.Times[from]
+			if to = from + 1; at < a.span.Min && c.Kind != points.Count {
+				continue
+			}
+			row, err := a.rowOf(group, at)
+			if err != nil {
+				return err
+			}
+			if c.Times[p.To-1] <= row.step.Max {
+				to = p.To
+			}
+			for to < p.To && c.Times[to] <= row.step.Max {
+				to++
+			}
+			if c.Kind == points.Count { // Those between them are as sound as the two ends.
+				if err := cmp.Or(a.checkUncut(at, row.step), a.checkUncut(c.Times[to-1], row.step)); err != nil {
+					return err
+				}
+			}
+			row.earliest = min(row.earliest, at)
+			row.AddAll(c.Kind, c.Bits[from:to])
 		}
-		sum, least, most := s.Exact()
-		if !exact && (sum != nil || least != nil || most != nil) {
-			return nil, model.Refuse(Inexact, "the row at %s has an integer that a double cannot hold: set exact, and read exactSum, exactMin and exactMax", formatTime(start))
+	}
+	return nil
+}
+
+// Size implements tally.Totals.
+func (a *aggregate) Size() int64 {
+	const rowBytes, groupBytes = 128, 256
+	return int64(a.rows*rowBytes + len(a.groups)*groupBytes + len(a.bySlot)*8)
+}
+
+func (a *aggregate) groupOf(slot uint32) *answerGroup {
+	if len(a.groupBy) == 0 {
+		slot = 0
+	}
+	if int(slot) >= len(a.bySlot) {
+		a.bySlot = points.Resize(a.bySlot, int(slot)+1)
+	}
+	if a.bySlot[slot] == nil {
+		var tags []byte
+		for _, name := range a.groupBy {
+			tags = (&points.Tag{Name: name}).AppendSpelling(tags, a.seriesOf(slot).Tag(name))
 		}
-		rows = append(rows, &api.Row{
-			Time: api.TimeOf(start), Count: s.Count, Strings: s.Texts, Sum: s.Sum, Min: s.Min, Max: s.Max,
-			ExactSum: digits(sum), ExactMin: digits(least), ExactMax: digits(most),
-		})
+		a.bySlot[slot] = a.group(points.Series(tags))
+	}
+	return a.bySlot[slot]
+}
+
+func (a *aggregate) group(tags points.Series) *answerGroup {
+	if a.groups[tags] == nil {
+		a.groups[tags] = &answerGroup{steps: map[int64]*answerRow{}}
+	}
+	return a.groups[tags]
+}
+
+func (a *aggregate) rowOf(g *answerGroup, at int64) (*answerRow, error) {
+	last := g.last
+	switch {
+	case last != nil && last.step.Holds(at):
+	case last != nil && last.next != nil && last.next.step.Holds(at):
+		g.last = last.next
+	default:
+		step := a.stepOf(at)
+		if g.steps[step.Min] == nil {
+			if a.rows++; a.rows > maxQueryRows {
+				return nil, model.Refuse(model.Invalid, "the answer has over %d rows: narrow the time range, raise every, or group by less", maxQueryRows)
+			}
+			g.steps[step.Min] = &answerRow{step: step, earliest: at}
+		}
+		if g.last = g.steps[step.Min]; last != nil {
+			last.next = g.last
+		}
+	}
+	return g.last, nil
+}
+
+// include adds the rows of other series.
+func (a *aggregate) include(other *aggregate) error {
+	for tags, group := range other.groups {
+		for _, from := range group.steps {
+			row, err := a.rowOf(a.group(tags), from.earliest)
+			if err != nil {
+				return err
+			}
+			row.earliest = min(row.earliest, from.earliest)
+			from.Parts(true, row.Add)
+		}
+	}
+	return nil
+}
+
+// answer returns the rows in order of their tags, and then of time.
+func (a *aggregate) answer(exact bool) (rows []*api.Row, err error) {
+	for _, series := range slices.SortedFunc(maps.Keys(a.groups), a.compareGroups) {
+		var tags map[string]string
+		if len(a.groupBy) > 0 {
+			tags = map[string]string{}
+		}
+		for _, name := range a.groupBy {
+			tags[name] = series.Tag(name)
+		}
+		steps := a.groups[series].steps
+		for _, start := range slices.Sorted(maps.Keys(steps)) {
+			s := steps[start]
+			if a.every == 0 {
+				start = s.earliest
+			}
+			sum, least, most := s.Exact()
+			if !exact && (sum != nil || least != nil || most != nil) {
+				return nil, model.Refuse(Inexact, "the row at %s has an integer that a double cannot hold: set exact, and read exactSum, exactMin and exactMax", formatTime(start))
+			}
+			rows = append(rows, &api.Row{
+				Time: api.TimeOf(start), Tags: tags, Count: s.Count, Strings: s.Texts, Sum: s.Sum, Min: s.Min, Max: s.Max,
+				ExactSum: digits(sum), ExactMin: digits(least), ExactMax: digits(most),
+			})
+		}
 	}
 	return rows, nil
+}
+
+func (a *aggregate) compareGroups(x, y points.Series) int {
+	for _, name := range a.groupBy {
+		if order := strings.Compare(x.Tag(name), y.Tag(name)); order != 0 {
+			return order
+		}
+	}
+	return 0
 }
 
 func digits(number *big.Int) string {

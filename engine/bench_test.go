@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // The benchmarks use one writer's flush of one table, at a tenth of 2 million points/s.
@@ -53,14 +52,6 @@ func BenchmarkIngest(b *testing.B) {
 		defer w.tables[turbines.Table(0)].Reset()
 		objects, err := encode([]write{w}, n.Policy)
 		return len(objects[0].Body), err
-	})
-}
-
-func BenchmarkRollup(b *testing.B) {
-	n := loadedNode(b)
-	perPoint(b, flushes*linesPerFlush, func() (int, error) {
-		output, err := n.executor.Rollup(context.Background(), n, model.RollupTask{Window: time.Minute, Span: model.AllTime(), Inputs: n.files})
-		return len(output.Body), err
 	})
 }
 

@@ -13,6 +13,9 @@ type cores chan struct{}
 
 func quarterOfCores() cores { return make(cores, max(2, runtime.GOMAXPROCS(0)/4)) }
 
+// halfOfCores is for work that gives up its core every few milliseconds.
+func halfOfCores() cores { return make(cores, max(2, runtime.GOMAXPROCS(0)/2)) }
+
 // patience bounds a request's wait for a core. Refusing it then is better than doing the work after
 // its client has given up and sent it again.
 func patience(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {

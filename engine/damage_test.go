@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -44,21 +45,25 @@ func TestReleasedFilesOpenWhole(t *testing.T) {
 	}
 }
 
-// contents spells out what a scan sees of one field, or of all.
+// contents spells out what a reading sees of one field, or of all.
 func contents(n *fakeNode, span model.Span, only string) (cells []string, err error) {
-	s := scan{open: openerOf(n), files: n.files, span: span, field: only, memory: readMemory, visit: func(frame *points.Frame) error {
-		for name, field := range frame.Fields {
-			for _, cell := range field.Cells {
-				var value any = cell.Bits
-				if cell.Kind == points.Text {
-					value = field.Texts[cell.Bits]
+	request := reading.Request{Selection: reading.Selection{Span: span}, Files: []*model.File{&n.files[0]}}
+	request.Field = only
+	err = reading.Reader{Objects: n, Cores: make(cores, 1)}.Each(context.Background(), request, func(g *reading.Group) error {
+		for _, c := range g.Columns {
+			for i := range c.Bits {
+				var value any = c.Bits[i]
+				if c.Kind == points.Text {
+					value = c.Texts[i]
 				}
-				cells = append(cells, fmt.Sprint(name, frame.Rows[cell.Row], cell.Kind, value))
+				if row := c.Row(i); slices.ContainsFunc(g.Runs, func(r reading.Run) bool { return r.From <= row && row < r.To }) {
+					version := g.Versions[min(int(row), len(g.Versions)):min(int(row)+1, len(g.Versions))]
+					cells = append(cells, fmt.Sprint(c.Field, string(g.AppendSeries(nil, row)), g.Times[row], version, c.Kind, value))
+				}
 			}
 		}
 		return nil
-	}}
-	err = s.run(context.Background())
+	})
 	slices.Sort(cells)
 	return cells, err
 }

@@ -9,6 +9,7 @@ import (
 
 var _ interface {
 	model.Streamer
+	model.Folder
 	model.Inspector
 	model.Matcher
 	model.Describer
@@ -16,13 +17,14 @@ var _ interface {
 
 // executor does the engine's part of maintenance.
 type executor struct {
-	catalog         catalog
-	cores           cores
-	rollup, rewrite scanMemory
+	catalog catalog
+	// cores are for rewrites, and summing for rollups.
+	cores, summing cores
+	rewrite        scanMemory
 }
 
 func newExecutor(c catalog) *executor {
-	return &executor{c, quarterOfCores(), readMemory, rewriteMemory}
+	return &executor{c, quarterOfCores(), halfOfCores(), rewriteMemory}
 }
 
 func (*executor) Owns(file model.File) bool { return owns(file) }

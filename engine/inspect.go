@@ -5,9 +5,10 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
-	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -19,22 +20,26 @@ func (*executor) Inspect(_ context.Context, _ model.Objects, file model.File) er
 
 // Match counts stored rows, as a rewrite does: one that was written twice may count twice.
 func (e *executor) Match(ctx context.Context, objects model.Objects, files []model.File, d model.Delete) (model.Match, error) {
-	return onCore(ctx, e.cores, func() (match model.Match, err error) {
-		tags, fields := map[string]bool{}, map[string]bool{}
-		err = eachFile(ctx, openerOf(objects), files, func(file *model.File, reader *parquetfile.Reader) error {
-			for name := range d.Tags {
-				tag, field := reader.Has(name)
-				tags[name], fields[name] = tags[name] || tag, fields[name] || field
-			}
-			return eachRow(ctx, file, reader, d.Span, func(row points.Row) {
-				if d.Hides(row.Time, row.Series.Tag) && !file.Hides(row.Time, row.Series.Tag) {
-					match.Rows++
-				}
-			})
-		})
-		match.Fields = slices.DeleteFunc(slices.Sorted(maps.Keys(fields)), func(name string) bool { return tags[name] || !fields[name] })
-		return match, err
+	tags, fields := map[string]bool{}, map[string]bool{}
+	request := reading.Request{Selection: reading.Selection{Span: d.Span, Tags: d.Tags, Striping: d.Striping}}
+	request.NoCells, request.Opened = true, func(file *parquetfile.Reader) {
+		for name := range d.Tags {
+			tag, field := file.Has(name)
+			tags[name], fields[name] = tags[name] || tag, fields[name] || field
+		}
+	}
+	for i := range files {
+		request.Files = append(request.Files, &files[i])
+	}
+	var rows atomic.Uint64
+	err := reading.Reader{Objects: objects, Cores: e.summing, Ahead: queryAheadBytes}.Each(ctx, request, func(g *reading.Group) error {
+		for _, run := range g.Runs {
+			rows.Add(uint64(run.To - run.From))
+		}
+		return nil
 	})
+	onlyFields := slices.DeleteFunc(slices.Sorted(maps.Keys(fields)), func(name string) bool { return tags[name] || !fields[name] })
+	return model.Match{Rows: rows.Load(), Fields: onlyFields}, err
 }
 
 // Describe goes by the footer alone.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"pgregory.net/rapid"
 
@@ -20,7 +22,9 @@ import (
 var (
 	anyTime  = rapid.Int64Range(-8, 15)
 	anyTag   = rapid.SampledFrom([]string{"", "x", "y"})
-	anyField = rapid.SampledFrom([]string{"f", "a", "f_sum"}) // "a" is also a tag
+	anyField = rapid.SampledFrom(fieldNames)
+
+	fieldNames = []string{"f", "a", "f_sum"} // "a" is also a tag
 )
 
 type point struct {
@@ -46,8 +50,11 @@ func TestEngineAgreesWithAMapOfPoints(t *testing.T) {
 		w := twin{newFakeNode(), map[point]float64{}}
 		w.policy.Window = rapid.SampledFrom([]time.Duration{0, 4}).Draw(t, "window")
 		// Small frames make every scan settle and split.
-		memory := rapid.SampledFrom([]scanMemory{{50, 150}, {300, 600}, readMemory}).Draw(t, "memory")
-		w.queries.memory, w.executor.rollup, w.executor.rewrite = memory, memory, memory
+		memory := rapid.SampledFrom([]scanMemory{{50, 150}, {300, 600}, rewriteMemory}).Draw(t, "memory")
+		w.executor.rewrite = memory
+		// So little leaves a query no room for doubts, and makes it read in shares and repair in passes.
+		w.queries.small = rapid.SampledFrom([]int64{smallQueryBytes, smallQueryBytes, 300}).Draw(t, "small")
+		w.queries.large = rapid.SampledFrom([]int64{largeQueryBytes, 3000, 300}).Draw(t, "large")
 		t.Repeat(map[string]func(*rapid.T){
 			"write": w.write, "write more": w.write, "delete": w.delete, "expire": w.expire,
 			"rewrite": w.rewrite, "roll up": w.rollUp, "": w.check,
@@ -99,8 +106,11 @@ func drawTags(t *rapid.T) map[string]string {
 	return rapid.MapOf(rapid.SampledFrom([]string{"a", "b"}), anyTag).Draw(t, "tags")
 }
 
-func (w twin) delete(t *rapid.T) {
-	d := model.Delete{Span: drawSpan(t), Tags: drawTags(t)}
+func (w twin) delete(t *rapid.T) { w.order(model.Delete{Span: drawSpan(t), Tags: drawTags(t)}) }
+
+func (w twin) order(d model.Delete) {
+	w.index++
+	d.Index = w.index
 	for i := range w.files {
 		w.files[i].PendingDeletes = append(w.files[i].PendingDeletes, d)
 	}
@@ -134,7 +144,7 @@ func (w twin) rewrite(t *rapid.T) { w.mustRewrite(t, w.someFiles(t)) }
 
 func (w twin) rollUp(t *rapid.T) {
 	span := model.Span{Min: -8, Max: 7}
-	budget := model.Budget{Memory: rapid.SampledFrom([]int64{0, 0, 6000}).Draw(t, "memory")} // the latter takes several passes
+	budget := model.Budget{Memory: rapid.SampledFrom([]int64{0, 0, 20_000}).Draw(t, "memory")} // the latter takes several passes
 	w.mustRollUp(t, model.RollupTask{Table: "raw", Into: "fine", Window: 2, Span: span, Budget: budget})
 	if files := w.filesOf("fine", span); len(files) > 0 && rapid.Bool().Draw(t, "compact") {
 		w.mustRewrite(t, files)
@@ -147,35 +157,71 @@ func (w twin) rollUp(t *rapid.T) {
 func (w twin) check(t *rapid.T) {
 	w.compare(t, "raw", model.Span{Min: -8, Max: 15}, 1)
 	w.compare(t, "raw", drawSpan(t), rapid.Int64Range(1, 9).Draw(t, "every"))
+	w.compareNames(t)
 }
 
 func (w twin) compare(t *rapid.T, table string, span model.Span, every int64) {
-	field, tags := anyField.Draw(t, "field"), drawTags(t)
+	groupBy := rapid.SliceOfN(rapid.SampledFrom([]string{"a", "b", "absent"}), 0, 3).Draw(t, "groupBy")
+	w.compareField(t, table, anyField.Draw(t, "field"), drawTags(t), groupBy, span, every)
+}
+
+// compareField names a row by a point that has only its time, and the tags that it is grouped by.
+func (w twin) compareField(t *rapid.T, table, field string, tags map[string]string, groupBy []string, span model.Span, every int64) {
 	rows, err := w.query(&api.QueryRequest{
-		Table: table, Field: field, Tags: tags,
+		Table: table, Field: field, Tags: tags, GroupBy: groupBy,
 		MinTime: api.TimeOf(span.Min), MaxTime: api.TimeOf(span.Max), Every: durationpb.New(time.Duration(every)),
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	got := map[int64][5]float64{}
+	got := map[point][5]float64{}
 	for _, row := range rows {
-		got[row.Time.AsTime().UnixNano()] = [5]float64{float64(row.Count), row.Sum, row.Min, row.Max, float64(row.Strings)}
+		got[point{a: row.Tags["a"], b: row.Tags["b"], time: row.Time.AsTime().UnixNano()}] = [5]float64{float64(row.Count), row.Sum, row.Min, row.Max, float64(row.Strings)}
 	}
-	if want := w.expect(field, tags, span, every); !maps.Equal(got, want) || len(rows) != len(want) {
+	if want := w.expect(field, tags, groupBy, span, every); !maps.Equal(got, want) || len(rows) != len(want) {
 		t.Fatalf("%s of %s:\n got %v\nwant %v", field, table, got, want)
 	}
 }
 
-func (w twin) expect(field string, tags map[string]string, span model.Span, every int64) map[int64][5]float64 {
-	windows := map[int64][]float64{}
-	for p, value := range w.values {
-		if p.field == field && p.carries(tags) && span.Min <= p.time && p.time <= span.Max {
-			start := int64(math.Floor(float64(p.time)/float64(every))) * every
-			windows[start] = append(windows[start], value)
+func (w twin) compareNames(t *rapid.T) {
+	span, tags := drawSpan(t), drawTags(t)
+	fields, tagNames, values := nameSet{}, nameSet{}, nameSet{}
+	for p := range w.values {
+		if span.Holds(p.time) && p.carries(tags) {
+			if fields.add(p.field); p.a != "" {
+				tagNames["a"], values[p.a] = true, true
+			}
+			if p.b != "" {
+				tagNames.add("b")
+			}
 		}
 	}
-	rows := map[int64][5]float64{}
+	from, to := api.TimeOf(span.Min), api.TimeOf(span.Max)
+	named, err := w.queries.ListFields(context.Background(), connect.NewRequest(&api.ListFieldsRequest{Table: "raw", MinTime: from, MaxTime: to, Tags: tags}))
+	if err != nil || !slices.Equal(named.Msg.Fields, fields.sorted()) || !slices.Equal(named.Msg.Tags, tagNames.sorted()) {
+		t.Fatalf("%v, %v; want %v and %v", named, err, fields, tagNames)
+	}
+	valued, err := w.queries.ListTagValues(context.Background(), connect.NewRequest(&api.ListTagValuesRequest{Table: "raw", Tag: "a", MinTime: from, MaxTime: to, Tags: tags}))
+	if err != nil || !slices.Equal(valued.Msg.Values, values.sorted()) {
+		t.Fatalf("%v, %v; want %v", valued, err, values)
+	}
+}
+
+func (w twin) expect(field string, tags map[string]string, groupBy []string, span model.Span, every int64) map[point][5]float64 {
+	windows := map[point][]float64{}
+	for p, value := range w.values {
+		if p.field == field && p.carries(tags) && span.Min <= p.time && p.time <= span.Max {
+			row := point{time: int64(math.Floor(float64(p.time)/float64(every))) * every}
+			if slices.Contains(groupBy, "a") {
+				row.a = p.a
+			}
+			if slices.Contains(groupBy, "b") {
+				row.b = p.b
+			}
+			windows[row] = append(windows[row], value)
+		}
+	}
+	rows := map[point][5]float64{}
 	for start, values := range windows {
 		row := [5]float64{float64(len(values))}
 		numbers := slices.DeleteFunc(values, math.IsNaN)

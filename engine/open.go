@@ -2,10 +2,10 @@ package engine
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -17,13 +17,7 @@ type opener func(context.Context, model.File) (*parquetfile.Reader, error)
 
 func openerOf(objects model.Objects) opener {
 	return func(ctx context.Context, file model.File) (*parquetfile.Reader, error) {
-		reader, err := parquetfile.Open(ctx, func(ctx context.Context, offset, length int64) ([]byte, error) {
-			return objects.GetRange(ctx, file.Key, offset, length)
-		}, int64(file.Bytes))
-		if err != nil {
-			return nil, fmt.Errorf("reading %s: %w", file.Key, err)
-		}
-		return reader, nil
+		return reading.Open(ctx, objects, &file)
 	}
 }
 
@@ -68,18 +62,18 @@ func eachFile(ctx context.Context, open opener, files []model.File, visit func(*
 
 // eachRow visits the stored rows that may lie within a span, hidden or not. It reads no field.
 func eachRow(ctx context.Context, file *model.File, reader *parquetfile.Reader, within model.Span, visit func(points.Row)) error {
-	var decoder parquetfile.Decoder
-	filter := parquetfile.Filter{NoCells: true, Keep: func(row points.Row) bool {
-		visit(row)
-		return false
-	}}
+	var vectors points.Vectors
 	for group, span := range reader.Spans() {
 		if !span.Overlaps(within) {
 			continue
 		}
-		if err := decoder.Decode(ctx, reader, group, filter, nil); err != nil {
-			return fmt.Errorf("reading %s: %w", file.Key, err)
+		if err := reader.Group(group, parquetfile.Projection{NoCells: true}).Read(ctx, &vectors); err != nil {
+			return reading.Blame(file, err)
 		}
+		new(points.Frame).AddVectors(&vectors, 0, func(row points.Row) bool {
+			visit(row)
+			return false
+		})
 	}
 	return nil
 }

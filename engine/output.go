@@ -21,17 +21,24 @@ type output struct {
 }
 
 func (o *output) write(ctx context.Context, frame *points.Frame) error {
-	if err := o.file.Write(frame); err != nil || o.file.Held() < spillBytes {
+	if err := o.file.Write(frame.Vectors()); err != nil {
 		return err
 	}
-	data := o.file.Take()
-	if err := o.leaveCore(); err != nil {
-		return err
-	}
-	if _, err := o.begun.Write(data); err != nil {
+	if err := o.spill(); err != nil || o.turn.held {
 		return err
 	}
 	return o.turn.begin(ctx)
+}
+
+func (o *output) spill() error {
+	if o.file.Held() < spillBytes {
+		return nil
+	}
+	if err := o.leaveCore(); err != nil {
+		return err
+	}
+	_, err := o.begun.Write(o.file.Take())
+	return err
 }
 
 // finish returns the number of rows written.

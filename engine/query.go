@@ -3,168 +3,98 @@ package engine
 import (
 	"context"
 	"errors"
-	"iter"
-	"time"
+	"slices"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/tally"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// The limits of queries.
-const (
-	maxQueries    = 256 // running or waiting on one node
-	queryPatience = 5 * time.Second
-	maxQueryFiles = 200_000
-	maxQueryRows  = 200_000
-)
+// Inexact says that the answer has an integer that no double holds, and the query did not ask for exact ones.
+const Inexact model.Reason = "inexact"
 
-// The reasons for which a query fails whole rather than give part of an answer.
-const (
-	// ObjectGone says that a listed file is not in the bucket, as on a reader that is staler than
-	// the delete grace.
-	ObjectGone model.Reason = "object_gone"
-	// ForeignFile says that the range holds a file that the engine did not write and cannot read.
-	ForeignFile model.Reason = "foreign_file"
-	// Inexact says that the answer has an integer that no double holds, and the query did not ask for exact ones.
-	Inexact model.Reason = "inexact"
-)
-
-// queries is the QueryService.
-type queries struct {
-	catalog  catalog
-	open     opener
-	admitted *semaphore.Weighted
-	cores    cores
-	memory   scanMemory
-}
-
-func newQueries(c catalog, objects model.Objects) *queries {
-	return &queries{c, openerOf(objects), semaphore.NewWeighted(maxQueries), quarterOfCores(), readMemory}
-}
-
-type query struct {
-	selection model.Selection
-	freshness model.Freshness
-	field     string
-	tags      map[string]string
-	// every is zero for one row in all.
-	every time.Duration
-	exact bool
-}
+// maxGroupBy is the most tags that a query may group by.
+const maxGroupBy = 16
 
 // Query implements api.QueryServiceHandler.
 func (s *queries) Query(ctx context.Context, request *connect.Request[api.QueryRequest]) (*connect.Response[api.QueryResponse], error) {
-	response, err := s.serve(ctx, request.Msg)
-	if errors.Is(err, model.ErrNoObject) {
-		err = model.Refuse(ObjectGone, "an object is gone from the bucket, so the query has no whole answer: %v", err)
+	m := request.Msg
+	q, err := parseQuestion(m)
+	if err == nil {
+		err = checkQuery(m)
 	}
 	if err != nil {
 		return nil, api.ErrorOf(err)
 	}
-	return connect.NewResponse(response), nil
-}
-
-func (s *queries) serve(ctx context.Context, request *api.QueryRequest) (*api.QueryResponse, error) {
-	q, err := parseQuery(request)
+	q.Field = m.Field
+	var rows []*api.Row
+	label, err := s.serve(ctx, q, func(ctx context.Context, l listed) error {
+		result, err := aggregateOf(ctx, l, shape{q.Span, m.Every.AsDuration(), l.grain, slices.Compact(slices.Sorted(slices.Values(m.GroupBy)))})
+		if err == nil {
+			rows, err = result.answer(m.Exact)
+		}
+		return err
+	})
 	if err != nil {
-		return nil, err
+		return nil, api.ErrorOf(err)
 	}
-	if !s.admitted.TryAcquire(1) {
-		return nil, model.Refuse(model.Overloaded, "this node already has %d queries", maxQueries)
-	}
-	defer s.admitted.Release(1)
-	response, err := s.answer(ctx, q)
-	if errors.Is(err, model.ErrNoObject) {
-		return s.answer(ctx, q) // a newer listing may name the file's successor
-	}
-	return response, err
+	return connect.NewResponse(&api.QueryResponse{Rows: rows, Read: api.ReadOf(label), WholeUntil: api.OptionalTimeOf(label.WholeUntil)}), nil
 }
 
-func parseQuery(request *api.QueryRequest) (q query, err error) {
-	q = query{field: request.Field, tags: request.Tags, every: request.Every.AsDuration(), exact: request.Exact}
-	q.selection.Table = request.Table
-	if err := model.ValidateTable(request.Table); err != nil {
-		return q, err
+func checkQuery(m *api.QueryRequest) error {
+	switch {
+	case m.Field == "":
+		return model.Refuse(model.Invalid, "field is empty")
+	case m.Every.AsDuration() < 0:
+		return model.Refuse(model.Invalid, "every is negative")
+	case len(m.GroupBy) > maxGroupBy:
+		return model.Refuse(model.Invalid, "groupBy names %d tags; the limit is %d", len(m.GroupBy), maxGroupBy)
+	case slices.ContainsFunc(m.GroupBy, func(name string) bool { return !points.MayNameTag(name) }):
+		return model.Refuse(model.Invalid, "groupBy has a name that is empty or holds a zero byte")
 	}
-	if q.field == "" {
-		return q, model.Refuse(model.Invalid, "field is empty")
-	}
-	if q.every < 0 {
-		return q, model.Refuse(model.Invalid, "every is negative")
-	}
-	if q.selection.Span, err = api.ParseSpan(request.MinTime, request.MaxTime); err != nil {
-		return q, err
-	}
-	q.freshness, err = api.ParseFreshness(request)
-	return q, err
+	return nil
 }
 
-func (s *queries) answer(ctx context.Context, q query) (*api.QueryResponse, error) {
-	// The wait for minIndex must not hold a core.
-	if q.freshness.MinIndex > 0 {
-		if _, _, err := s.catalog.Scan(ctx, q.selection, model.Freshness{MinIndex: q.freshness.MinIndex}); err != nil {
+// aggregateOf returns model.ErrTooLarge only if the query can be given more memory.
+func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
+	var result *aggregate
+	for shares := []tally.Share{{}}; len(shares) > 0; shares = shares[1:] {
+		part, err := aggregateShare(ctx, l, s, shares[0])
+		switch {
+		case errors.Is(err, model.ErrTooLarge) && l.large:
+			first, second := shares[0].Halves()
+			shares, err = append(shares, first, second), nil
+		case err != nil:
+		case result == nil:
+			result = part
+		default:
+			err = result.include(part)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	waiting, cancel := patience(ctx, queryPatience)
-	defer cancel()
-	return onCore(waiting, s.cores, func() (*api.QueryResponse, error) { return s.read(ctx, q) })
+	return result, nil
 }
 
-func (s *queries) read(ctx context.Context, q query) (*api.QueryResponse, error) {
-	grain := s.catalog.Policy(q.selection.Table).Grain
-	result := newAggregate(q.selection.Span, q.every, grain)
-	selection := model.Selection{Table: q.selection.Table, Span: result.reach()}
-	listing, label, err := s.catalog.Scan(ctx, selection, q.freshness)
-	if err != nil {
-		return nil, err
-	}
-	if s.catalog.Policy(q.selection.Table).Grain != grain { // the node has caught up with a new rollup
-		return s.read(ctx, q)
-	}
-	listed := time.Now()
-	files, err := collectReadable(listing)
-	if err != nil {
-		return nil, err
-	}
-	reading := scan{open: s.open, files: files, span: selection.Span, field: q.field, memory: s.memory, visit: result.add}
-	reading.want = func(row points.Row) bool { return model.Carries(q.tags, row.Series.Tag) }
-	if err := reading.run(ctx); err != nil {
-		return nil, err
-	}
-	rows, err := result.rows(q.exact)
-	if err != nil {
-		return nil, err
-	}
-	label, err = aged(label, time.Since(listed), q.freshness)
-	return &api.QueryResponse{Rows: rows, Read: api.ReadOf(label), WholeUntil: api.OptionalTimeOf(label.WholeUntil)}, err
-}
-
-func collectReadable(listed iter.Seq[model.File]) (files []model.File, err error) {
-	for file := range listed {
-		if !owns(file) {
-			return nil, model.Refuse(ForeignFile, "the query's range holds %s, which the built-in engine did not write and cannot read", file.Key)
+// aggregateShare reads the files again if a series was overwritten, since its points cannot be taken out of the rows.
+func aggregateShare(ctx context.Context, l listed, s shape, share tally.Share) (*aggregate, error) {
+	t := tally.New(tally.Config{Selection: l.selection, Share: share, Memory: l.memory}, nil)
+	for spoiled := 0; ; spoiled = len(t.Spoiled()) {
+		result, sources := newAggregate(s), make([]*tally.Source, len(l.files))
+		result.seriesOf = t.Series
+		for i, file := range l.files {
+			sources[i] = &tally.Source{File: *file}
 		}
-		if len(files) == maxQueryFiles {
-			return nil, model.Refuse(model.Invalid, "the query reads over %d files: narrow its time range or query a rollup", maxQueryFiles)
+		t.Restart(result)
+		if err := t.Add(ctx, l.reader, sources); err != nil {
+			return nil, err
 		}
-		files = append(files, file)
+		if len(t.Spoiled()) == spoiled {
+			return result, t.Repair(ctx, l.reader, sources)
+		}
 	}
-	return files, nil
-}
-
-// aged adds the time spent reading to a listing's staleness, so that the label is true of the answer.
-func aged(label model.Read, reading time.Duration, demand model.Freshness) (model.Read, error) {
-	if label.Linearizable || label.Staleness == model.UnknownStaleness {
-		return label, nil
-	}
-	label.Staleness += reading
-	if demand.MaxStaleness != nil && label.Staleness > *demand.MaxStaleness {
-		return label, model.Refuse(model.Stale, "after %v of reading the answer is up to %v stale, and maxStaleness is %v", reading, label.Staleness, *demand.MaxStaleness)
-	}
-	return label, nil
 }

@@ -185,7 +185,7 @@ func TestScanHoldsLittleEvenWhenEveryFileOverlaps(t *testing.T) {
 func TestNarrowQueryFetchesLittleOfALargeFile(t *testing.T) {
 	t.Parallel()
 	n := newFakeNode()
-	n.policy.Window, n.executor.rewrite = 5000, readMemory
+	n.policy.Window, n.executor.rewrite = 5000, scanMemory{1 << 20, 32 << 20}
 	writeSeries(t, n, 2, 100_000)
 	n.mustRewrite(t, n.filesOf("m", model.AllTime()))
 	n.fetched = 0

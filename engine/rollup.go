@@ -4,104 +4,63 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"hash/maphash"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
-	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/engine/internal/tally"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// rollupBytes is the memory for summaries of a task that names none.
-const rollupBytes = 256 << 20
+const (
+	// rollupBytes is the memory for the sums of a task that names none. Two million series take half of it.
+	rollupBytes = 512 << 20
+	// A rollup reads ahead by half as much as its sums may take, within these bounds.
+	leastAhead, mostAhead = 8 << 20, 128 << 20
+)
 
 // Rollup is StreamRollup into memory.
 func (e *executor) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
 	var sink model.Outputs
+	task.Budget.Files = 1
 	err := e.StreamRollup(ctx, objects, task, &sink)
 	return append(sink.All(), model.Output{})[0], err
 }
 
 // StreamRollup summarises each series apart, so that a query by tags finds the same in either table.
-// If the summaries outgrow the budget, it reads the inputs again for each share of them that fits.
 func (e *executor) StreamRollup(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
-	job := rollupJob{
-		executor: e, task: task, open: openerOf(objects), exact: e.catalog.Level() >= exactLevel, seed: maphash.MakeSeed(),
-		out: output{stripes: task.Stripes, turn: &turn{cores: e.cores}, sink: sink},
-	}
-	if err := job.out.turn.begin(ctx); err != nil {
-		return err
-	}
-	defer job.out.turn.end()
-	if err := job.write(ctx, share{}); err != nil || job.out.file == nil {
-		return err
-	}
-	_, err := job.out.finish()
-	return err
+	return e.BeginFold(task).Finish(ctx, objects, task, sink)
 }
 
-type rollupJob struct {
-	*executor
-	task  model.RollupTask
-	open  opener
-	exact bool
-	seed  maphash.Seed
-	out   output
-}
-
-// write adds a share of the summaries to the output.
-func (j *rollupJob) write(ctx context.Context, part share) error {
-	rollup, possible, err := j.summarise(ctx, part)
-	if errors.Is(err, model.ErrTooLarge) && !j.task.Budget.Splittable {
-		first, second := part.halves()
-		if err := j.write(ctx, first); err != nil {
-			return err
+// rollUpInShares is for sums that outgrow the budget. It reads the inputs again for each share that fits.
+func (e *executor) rollUpInShares(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
+	out := e.newRollupOutput(task, sink)
+	first, second := tally.Share{}.Halves()
+	for shares := []tally.Share{first, second}; len(shares) > 0; shares = shares[1:] {
+		// The first share to be written fixes the columns, so they must be all that any share may need.
+		config, possible := tallyConfig(task), parquetfile.NewSchema()
+		config.Share, config.Opened = shares[0], func(file *parquetfile.Reader) { possible.IncludeRollup(file, out.exact) }
+		s := newSumming(config)
+		err := s.complete(ctx, e.readerFor(objects, task), task.Inputs)
+		if err == nil {
+			err = out.write(ctx, s.tally.Result(s.sums, out.exact), possible, shares[0].Splits)
+		} else if errors.Is(err, model.ErrTooLarge) {
+			first, second := shares[0].Halves()
+			shares, err = append(shares, first, second), nil
 		}
-		return j.write(ctx, second)
-	}
-	if err != nil || rollup.Rows() == 0 {
-		return err
-	}
-	if j.out.file == nil {
-		if err := j.begin(rollup, part, possible); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	for frame := range rollup.Frames(j.rewrite.frame, j.exact) {
-		if err := j.out.write(ctx, frame); err != nil {
-			return err
-		}
-	}
-	return nil
+	return out.finish()
 }
 
-// summarise also returns the columns that any share may need, unless this one is the whole.
-func (j *rollupJob) summarise(ctx context.Context, part share) (*points.Rollup, parquetfile.Schema, error) {
-	rollup, possible := points.NewRollup(j.task.Window), parquetfile.NewSchema()
-	s := scan{open: j.open, files: j.task.Inputs, span: j.task.Span, memory: j.rollup}
-	if part.splits > 0 {
-		s.opened = func(file *parquetfile.Reader) { possible.IncludeRollup(file, j.exact) }
+func tallyConfig(task model.RollupTask) tally.Config {
+	return tally.Config{
+		Selection: reading.Selection{Span: task.Span, Striping: model.Striping{Tag: task.StripeTag, Stripes: task.Stripes}},
+		Window:    task.Window, Memory: cmp.Or(task.Budget.Memory, rollupBytes),
 	}
-	s.want = func(row points.Row) bool {
-		return part.holds(j.seed, row.Series, points.WindowStart(row.Time, j.task.Window)) &&
-			(j.task.Stripes.All() || j.task.Stripes.Covers(model.StripeOf(row.Series.Tag(j.task.StripeTag))))
-	}
-	s.visit = func(frame *points.Frame) error {
-		rollup.Add(frame)
-		if int64(rollup.Size()) > cmp.Or(j.task.Budget.Memory, rollupBytes) && rollup.Rows() > 1 && part.splits < maxSplits {
-			return model.ErrTooLarge
-		}
-		return nil
-	}
-	return rollup, possible, s.run(ctx)
 }
 
-// begin fixes the output's columns, by its first share.
-func (j *rollupJob) begin(first *points.Rollup, part share, schema parquetfile.Schema) (err error) {
-	var cells uint64
-	for frame := range first.Frames(j.rewrite.frame, j.exact) {
-		schema.Add(frame)
-		cells += uint64(frame.Cells())
-	}
-	j.out.file, err = parquetfile.NewWriter(j.task.Into, j.fit(schema, uint64(first.Rows())<<part.splits, cells<<part.splits))
-	return err
+func (e *executor) readerFor(objects model.Objects, task model.RollupTask) reading.Reader {
+	return reading.Reader{Objects: objects, Cores: e.summing, Ahead: min(max(tallyConfig(task).Memory/2, leastAhead), mostAhead)}
 }

@@ -3,12 +3,12 @@ package engine
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"hash/maphash"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -37,38 +37,27 @@ type scanMemory struct {
 	overlap int
 }
 
-var (
-	// Small frames stay in the processor's cache.
-	readMemory = scanMemory{frame: 1 << 20, overlap: 32 << 20}
-	// Each frame of a rewrite becomes a row group, which takes a request for each column to read.
-	rewriteMemory = scanMemory{frame: 16 << 20, overlap: 32 << 20}
-)
+// Each frame of a rewrite becomes a row group, which takes a request for each column to read.
+var rewriteMemory = scanMemory{frame: 16 << 20, overlap: 32 << 20}
 
-// scan yields each visible point of some files once, in bounded memory and on one core. Queries,
-// rollups and rewrites all read through it, so they cannot disagree.
+// scan yields each visible point of some files once, in bounded memory and on one core.
 //
 // Only rows of the same time can overwrite each other. The scan therefore sweeps through time: it
 // decodes row groups in order of their first time, and the rows before the next group's are final.
 // If too many rows overlap to hold, it drops half of them by hash and sweeps again for that half.
 type scan struct {
-	open  opener
-	files []model.File
-	span  model.Span
-	// field is empty for every field.
-	field string
-	// want picks rows by their series and time. It is nil for every row.
-	want   func(points.Row) bool
+	open   opener
+	files  []model.File
+	span   model.Span
 	memory scanMemory
 	// emptyRows also hands on the rows that have no cell left, for a caller that counts rows.
 	emptyRows bool
-	// opened, if set, is shown each file.
-	opened func(*parquetfile.Reader)
 	// visit must not keep the frame.
 	visit func(*points.Frame) error
 
 	seed    maphash.Seed
 	passes  []pass
-	decoder parquetfile.Decoder
+	vectors points.Vectors
 	// held has the rows that are not yet final.
 	held points.Frame
 }
@@ -112,9 +101,6 @@ func (s *scan) sweep(ctx context.Context, p *pass) error {
 			if err != nil {
 				return err
 			}
-			if s.opened != nil {
-				s.opened(reader)
-			}
 			groups, files = withGroupsOf(groups, &files[0], reader, p.span), files[1:]
 			continue
 		}
@@ -145,12 +131,12 @@ func withGroupsOf(groups []rowGroup, file *model.File, reader *parquetfile.Reade
 }
 
 func (s *scan) decode(ctx context.Context, p *pass, g rowGroup) error {
-	filter := parquetfile.Filter{Field: s.field, Version: g.file.Index, Keep: func(row points.Row) bool {
-		return s.inPass(p, row) && (s.want == nil || s.want(row)) && !g.file.Hides(row.Time, row.Series.Tag)
-	}}
-	if err := s.decoder.Decode(ctx, g.reader, g.number, filter, &s.held); err != nil {
-		return fmt.Errorf("reading %s: %w", g.file.Key, err)
+	if err := cmp.Or(ctx.Err(), g.reader.Group(g.number, parquetfile.Projection{}).Read(ctx, &s.vectors)); err != nil {
+		return reading.Blame(g.file, err)
 	}
+	s.held.AddVectors(&s.vectors, g.file.Index, func(row points.Row) bool {
+		return s.inPass(p, row) && !g.file.Hides(row.Time, row.Series.Tag)
+	})
 	return nil
 }
 

@@ -1,81 +1,41 @@
 package parquetfile
 
 import (
-	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"io"
-	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
-// Filter picks the points to decode.
-type Filter struct {
-	// Field is empty to pick every field.
-	Field string
-	// NoCells fetches no field, for a caller that only looks at the rows in Keep.
-	NoCells bool
-	// Version is given to rows that do not store their own.
-	Version uint64
-	Keep    func(points.Row) bool
+// DecodeRows gives the vectors the group's times, versions and tags, and no cells.
+func (g *Group) DecodeRows(vectors *points.Vectors) error {
+	vectors.Reset()
+	return g.decode(vectors, false)
 }
 
-func (f Filter) wants(c column) bool {
-	return !c.holdsCells() || !f.NoCells && (c == cellsColumn || f.Field == "" || c.Name == f.Field)
-}
-
-// Decoder holds the memory that decoding reuses. The zero value is ready.
-type Decoder struct {
-	values [256]parquet.Value
-	rows   []points.Row
-	tags   []tagColumn
-	// places gives, for each row of the group, its number in the frame, or dropped.
-	places []uint32
-}
-
-const dropped = math.MaxUint32
-
-// tagColumn holds a tag's value for each row, end to end.
-type tagColumn struct {
-	name, text []byte
-	bounds     [][2]int
-}
-
-// Decode appends the chosen points of a row group to the frame. After an error the frame is useless.
-func (d *Decoder) Decode(ctx context.Context, r *Reader, group int, filter Filter, frame *points.Frame) (err error) {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	wanted := filter.wants
-	if !filter.NoCells && !slices.ContainsFunc(r.columns, func(c column) bool { return c.holdsCells() && wanted(c) }) {
-		return nil
-	}
-	g := r.groups[group]
-	extents, err := r.fetchChunks(ctx, g, wanted)
-	if err != nil {
-		return err
-	}
-	defer recoverDamage(&err)
-	d.rows, d.tags = resize(d.rows, g.rows), d.tags[:0]
-	for i := range d.rows {
-		d.rows[i] = points.Row{Version: filter.Version}
-	}
-	for i, c := range r.columns {
-		if !c.holdsCells() {
-			if err := d.read(g.chunks[i], extents[i], d.intoRows(c)); err != nil {
-				return fmt.Errorf("column %q: %w", c.Name, err)
-			}
+// DecodeCells adds the columns that have a cell.
+func (g *Group) DecodeCells(vectors *points.Vectors) error {
+	err := g.decode(vectors, true)
+	kept := 0
+	for i := range vectors.Columns {
+		if len(vectors.Columns[i].Bits) > 0 { // A swap, so that no two share their memory.
+			vectors.Columns[kept], vectors.Columns[i] = vectors.Columns[i], vectors.Columns[kept]
+			kept++
 		}
 	}
-	d.placeRows(filter.Keep, frame)
-	for i, c := range r.columns {
-		if c.holdsCells() && wanted(c) {
-			if err := d.read(g.chunks[i], extents[i], d.intoCells(c, filter.Field, frame)); err != nil {
+	vectors.Columns = vectors.Columns[:kept]
+	return err
+}
+
+func (g *Group) decode(vectors *points.Vectors, cells bool) (err error) {
+	defer recoverDamage(&err)
+	for i, position := range g.wanted {
+		if c := g.file.columns[position]; c.holdsCells() == cells {
+			if err := g.eachPage(g.chunks[position], g.extents[i], g.into(vectors, c)); err != nil {
 				return fmt.Errorf("column %q: %w", c.Name, err)
 			}
 		}
@@ -83,117 +43,143 @@ func (d *Decoder) Decode(ctx context.Context, r *Reader, group int, filter Filte
 	return nil
 }
 
-// sink takes the values of consecutive rows, which are valid until it returns.
-type sink func(firstRow int, values []parquet.Value)
+// pageSink takes a page, which is valid until it returns. It panics on damage.
+type pageSink func(firstRow uint32, page parquet.Page)
 
-func (d *Decoder) read(c chunk, data extent, take sink) error {
+func (g *Group) eachPage(c chunk, data extent, take pageSink) error {
 	pages := c.PagesFrom(data)
 	defer pages.Close()
-	for row := 0; row < len(d.rows); {
+	row := 0
+	for row < g.rows {
 		page, err := pages.ReadPage()
 		if err != nil {
 			return err
 		}
-		for values := page.Values(); err == nil; {
-			var n int
-			n, err = values.ReadValues(d.values[:])
-			take(row, d.values[:n])
-			row += n
-		}
+		take(uint32(row), page)
+		row += int(page.NumValues())
 		parquet.Release(page)
-		if !errors.Is(err, io.EOF) {
-			return err
-		}
+	}
+	if row != g.rows {
+		return errors.New("the file is damaged: the pages have too many rows")
 	}
 	return nil
 }
 
-func (d *Decoder) intoRows(c column) sink {
-	if c.Role == tagRole {
-		return d.intoTag(c.Name)
+func (g *Group) into(vectors *points.Vectors, c column) pageSink {
+	switch c.Role {
+	case timeRole:
+		return func(_ uint32, page parquet.Page) {
+			vectors.Times = append(vectors.Times, cast[int64](numbersOf(page))...)
+		}
+	case versionRole:
+		return func(_ uint32, page parquet.Page) { vectors.Versions = append(vectors.Versions, numbersOf(page)...) }
+	case tagRole:
+		return intoTag(vectors.AddTag(c.Name))
+	case seriesRole:
+		tag := vectors.AddTag("")
+		return func(_ uint32, page parquet.Page) {
+			for _, series := range appendTexts(nil, page) {
+				tag.Add(series)
+			}
+		}
+	case cellsRole:
+		u := unpacker{vectors, g.only, map[string]int{}}
+		return func(firstRow uint32, page parquet.Page) {
+			values := page.Data()
+			data, offsets := values.ByteArray()
+			for i := range uint32(page.NumValues()) {
+				u.unpack(firstRow+i, data[offsets[i]:offsets[i+1]:offsets[i+1]])
+			}
+		}
 	}
-	return func(firstRow int, values []parquet.Value) {
-		for i, value := range values {
-			switch row := &d.rows[firstRow+i]; c.Role {
-			case timeRole:
-				row.Time = value.Int64()
-			case seriesRole:
-				row.Series = points.Series(value.ByteArray())
-			default:
-				row.Version = value.Uint64()
+	return intoColumn(vectors.AddColumn(c.Name, c.kind()), g.only.NoTexts)
+}
+
+// intoTag puts the empty value after the dictionary's, so that the pages' indexes stay as they are.
+func intoTag(tag *points.Tag) pageSink {
+	return func(firstRow uint32, page parquet.Page) {
+		if firstRow == 0 {
+			if dictionary := page.Dictionary(); dictionary != nil {
+				tag.Values = appendTexts(tag.Values, dictionary.Page())
+			}
+			tag.Values = append(tag.Values, "")
+		}
+		var indexes []int32
+		if present := presentIn(page); present > 0 {
+			values := page.Data()
+			if indexes = values.Int32()[:present]; uint32(slices.Max(cast[uint32](indexes))) >= uint32(len(tag.Values)-1) {
+				panic("a tag's value is not in its dictionary")
+			}
+		}
+		if page.NumNulls() == 0 {
+			tag.Of = append(tag.Of, indexes...)
+			return
+		}
+		for _, level := range page.DefinitionLevels()[:page.NumValues()] {
+			if level == 0 {
+				tag.Of = append(tag.Of, int32(len(tag.Values)-1))
+			} else {
+				tag.Of, indexes = append(tag.Of, indexes[0]), indexes[1:]
 			}
 		}
 	}
 }
 
-func (d *Decoder) intoTag(name string) sink {
-	d.tags = resize(d.tags, len(d.tags)+1)
-	tag := &d.tags[len(d.tags)-1]
-	*tag = tagColumn{append(tag.name[:0], name...), tag.text[:0], tag.bounds[:0]}
-	start := 0
-	return func(_ int, values []parquet.Value) {
-		for _, value := range values {
-			if text := value.ByteArray(); !bytes.Equal(text, tag.text[start:]) {
-				start, tag.text = len(tag.text), append(tag.text, text...)
+func intoColumn(c *points.Column, noTexts bool) pageSink {
+	return func(firstRow uint32, page parquet.Page) {
+		before, present := len(c.Bits), presentIn(page)
+		switch values := page.Data(); {
+		case present == 0:
+		case c.Kind == points.Text:
+			if c.Bits = append(c.Bits, make([]uint64, present)...); !noTexts {
+				c.Texts = appendTexts(c.Texts, page)
 			}
-			tag.bounds = append(tag.bounds, [2]int{start, len(tag.text)})
+		case c.Kind == points.Boolean:
+			for i, bits := 0, values.Boolean(); i < present; i++ {
+				c.Bits = append(c.Bits, uint64(bits[i/8]>>(i%8)&1))
+			}
+		default:
+			c.Bits = append(c.Bits, numbersOf(page)...)
+		}
+		if len(c.Bits) == int(firstRow)+int(page.NumValues()) {
+			return // Every row so far has a cell.
+		}
+		for row := len(c.Rows); row < before; row++ {
+			c.Rows = append(c.Rows, uint32(row))
+		}
+		for i, level := range page.DefinitionLevels()[:page.NumValues()] {
+			if level != 0 {
+				c.Rows = append(c.Rows, firstRow+uint32(i))
+			}
+		}
+		if len(c.Rows) != len(c.Bits) {
+			panic("a page's values and nulls do not add up")
 		}
 	}
 }
 
-// placeRows gives each row its series, and adds those that are kept to the frame.
-func (d *Decoder) placeRows(keep func(points.Row) bool, frame *points.Frame) {
-	d.places = resize(d.places, len(d.rows))
-	var key []byte
-	var series points.Series
-	for i, row := range d.rows {
-		if i == 0 || slices.ContainsFunc(d.tags, func(t tagColumn) bool { return t.bounds[i] != t.bounds[i-1] }) {
-			key = key[:0]
-			for _, tag := range d.tags {
-				if bounds := tag.bounds[i]; bounds[0] < bounds[1] {
-					key = points.AppendTag(key, tag.name, tag.text[bounds[0]:bounds[1]])
-				}
-			}
-			series = points.Series(key)
-		}
-		if len(d.tags) > 0 {
-			row.Series = series
-		}
-		d.places[i] = dropped
-		if keep(row) {
-			d.places[i] = frame.AddRow(row)
-		}
-	}
+func presentIn(page parquet.Page) int { return int(page.NumValues() - page.NumNulls()) }
+
+// numbersOf returns the bits of a page's values, which are of eight bytes.
+func numbersOf(page parquet.Page) []uint64 {
+	values := page.Data()
+	data, _ := values.Data()
+	return cast[uint64](data)[:presentIn(page)]
 }
 
-func (d *Decoder) intoCells(c column, only string, frame *points.Frame) sink {
-	if c != cellsColumn {
-		return d.intoField(frame.Field(c.Name), c.kind())
+// appendTexts makes one copy, which all of the page's texts share.
+func appendTexts(texts []string, page parquet.Page) []string {
+	values := page.Data()
+	data, offsets := values.ByteArray()
+	all := string(data)
+	for i := range presentIn(page) {
+		texts = append(texts, all[offsets[i]:offsets[i+1]])
 	}
-	return func(firstRow int, values []parquet.Value) {
-		for i, row := range d.places[firstRow:][:len(values)] {
-			if row != dropped {
-				unpackCells(values[i].ByteArray(), only, frame, row)
-			}
-		}
-	}
+	return texts
 }
 
-func (d *Decoder) intoField(field *points.Field, kind points.Kind) sink {
-	return func(firstRow int, values []parquet.Value) {
-		for i, row := range d.places[firstRow:][:len(values)] {
-			switch value := &values[i]; {
-			case row == dropped || value.IsNull():
-			case kind == points.Text:
-				field.AddText(row, string(value.ByteArray()))
-			default:
-				field.Add(row, kind, value.Uint64()) // the bits of any kind of number
-			}
-		}
-	}
-}
-
-// resize sets a slice's length, and keeps what its memory held.
-func resize[T any](s []T, length int) []T {
-	return slices.Grow(s[:cap(s)], max(0, length-cap(s)))[:length]
+// cast views numbers as others. Like the library, it takes the machine to be little-endian.
+func cast[To, From byte | int32 | uint32 | int64 | uint64](s []From) []To {
+	size := len(s) * int(unsafe.Sizeof(From(0)))
+	return unsafe.Slice((*To)(unsafe.Pointer(unsafe.SliceData(s))), size/int(unsafe.Sizeof(To(0))))
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// tailBytes are fetched on opening. They hold the footer, and the whole of a small file.
-	tailBytes = 512 << 10
+	// TailBytes are fetched on opening. They hold the footer, and the whole of a small file.
+	TailBytes = 512 << 10
 	// Neighbouring ranges share a request of up to joinedBytes.
 	joinedBytes     = 8 << 20
 	parallelFetches = 8
@@ -58,7 +58,7 @@ func (o *object) from(ctx context.Context, offset int64) ([]byte, error) {
 		return nil, errors.New("the file is damaged: its footer points outside it")
 	}
 	if offset < o.tail.offset {
-		more, err := o.get(ctx, byteRange{max(0, offset-tailBytes) / blockBytes * blockBytes, o.tail.offset})
+		more, err := o.get(ctx, byteRange{max(0, offset-TailBytes) / blockBytes * blockBytes, o.tail.offset})
 		if err != nil {
 			return nil, err
 		}

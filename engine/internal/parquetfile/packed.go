@@ -2,10 +2,6 @@ package parquetfile
 
 import (
 	"encoding/binary"
-	"maps"
-	"slices"
-
-	"github.com/parquet-go/parquet-go"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
@@ -42,39 +38,59 @@ func (s Schema) Fit(rows, cells uint64) Schema {
 	return packed
 }
 
-func packCells(values []parquet.Value, frame *points.Frame, positions []uint32) {
-	rows := make([][]byte, len(values))
-	for _, name := range slices.Sorted(maps.Keys(frame.Fields)) {
-		field := frame.Fields[name]
-		for _, cell := range field.Cells {
-			row := &rows[positions[cell.Row]]
-			if *row = append(appendCounted(*row, name), byte(cell.Kind)); cell.Kind == points.Text {
-				*row = appendCounted(*row, field.Texts[cell.Bits])
+// packCells returns each row's value of cellsRole.
+func packCells(vectors *points.Vectors) []string {
+	rows := make([][]byte, len(vectors.Times))
+	for _, c := range vectors.Columns {
+		for i, bits := range c.Bits {
+			row := &rows[c.Row(i)]
+			if *row = append(appendCounted(*row, c.Field), byte(c.Kind)); c.Kind == points.Text {
+				*row = appendCounted(*row, c.Texts[i])
 			} else {
-				*row = binary.AppendUvarint(*row, cell.Bits)
+				*row = binary.AppendUvarint(*row, bits)
 			}
 		}
 	}
+	texts := make([]string, len(rows))
 	for i, row := range rows {
-		values[i] = parquet.ByteArrayValue(row)
+		texts[i] = string(row)
 	}
+	return texts
 }
 
-// unpackCells adds a row's cells of one field, or with no name of all. It panics on damage.
-func unpackCells(data []byte, only string, frame *points.Frame, row uint32) {
+// unpacker adds packed cells to vectors.
+type unpacker struct {
+	vectors *points.Vectors
+	only    Projection
+	// columns holds, by a cell's name and kind as they are packed, its column's position in the vectors.
+	columns map[string]int
+}
+
+// unpack panics on damage.
+func (u *unpacker) unpack(row uint32, data []byte) {
 	for len(data) > 0 {
 		name, rest := cutCounted(data)
-		kind, wanted := points.Kind(rest[0]), only == "" || only == string(name)
+		label, kind := data[:len(data)-len(rest)+1], points.Kind(rest[0])
+		var text []byte
+		var bits uint64
 		if kind == points.Text {
-			var text []byte
-			if text, data = cutCounted(rest[1:]); wanted {
-				frame.Field(string(name)).AddText(row, string(text))
-			}
+			text, data = cutCounted(rest[1:])
+		} else {
+			bits, data = cutNumber(rest[1:])
+		}
+		if u.only.Field != "" && u.only.Field != string(name) {
 			continue
 		}
-		var bits uint64
-		if bits, data = cutNumber(rest[1:]); wanted {
-			frame.Field(string(name)).Add(row, kind, bits)
+		i, known := u.columns[string(label)]
+		if !known {
+			_ = fieldRoles[kind]
+			i, u.columns[string(label)] = len(u.vectors.Columns), len(u.vectors.Columns)
+			u.vectors.AddColumn(string(name), kind)
+		}
+		if c := &u.vectors.Columns[i]; kind == points.Text && !u.only.NoTexts {
+			c.AddText(row, string(text))
+		} else {
+			c.Add(row, bits)
 		}
 	}
 }

@@ -140,22 +140,19 @@ func (r *Reader) Has(name string) (tag, field bool) {
 	return tag, field
 }
 
-// fetchChunks returns, by column, the bytes of the wanted columns of a row group.
-func (r *Reader) fetchChunks(ctx context.Context, group rowGroup, wanted func(column) bool) ([]extent, error) {
-	var ranges []byteRange
+// MayCarry reports whether a row of a group may have all of the tags.
+func (r *Reader) MayCarry(group int, tags map[string]string) bool {
+	if r.object.seal.length == 0 { // Nothing vouches for the bounds.
+		return true
+	}
 	for i, c := range r.columns {
-		if wanted(c) {
-			ranges = append(ranges, group.chunks[i].bytes)
+		if value := tags[c.Name]; c.Role == tagRole && value != "" {
+			if least, most, ok := r.groups[group].chunks[i].Bounds(); ok && (value < string(least.ByteArray()) || value > string(most.ByteArray())) {
+				return false
+			}
 		}
 	}
-	fetched, err := r.object.getAll(ctx, ranges)
-	extents := make([]extent, len(r.columns))
-	for i, c := range r.columns {
-		if wanted(c) {
-			extents[i], fetched = fetched[0], fetched[1:]
-		}
-	}
-	return extents, err
+	return true
 }
 
 // recoverDamage keeps damage to a file that has no seal from ending the process.

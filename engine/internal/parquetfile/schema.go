@@ -1,7 +1,7 @@
 // Package parquetfile stores points as Parquet that other tools read as an ordinary table: a
 // "time" column, a column for each tag and a column for each field.
 //
-// A row group is sorted by series and time, and holds each point once. The footer's "keelson" key
+// A file holds each point once, and a row group keeps the rows of a series together. The footer's "keelson" key
 // gives the format version and says which columns are tags. A seal before the footer holds checksums
 // of every byte.
 package parquetfile
@@ -9,7 +9,6 @@ package parquetfile
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
@@ -57,36 +56,36 @@ type fieldRole struct {
 	name   string
 	suffix string
 	node   parquet.Node
-	value  func(bits uint64) parquet.Value
 }
 
 var fieldRoles = [...]fieldRole{
-	points.Float:    {"float", "", parquet.Leaf(parquet.DoubleType), doubleValue},
-	points.Integer:  {"integer", "", parquet.Int(64), integerValue},
-	points.Unsigned: {"unsigned", "", parquet.Uint(64), integerValue},
-	points.Boolean:  {"boolean", "", parquet.Leaf(parquet.BooleanType), booleanValue},
-	points.Text:     {"string", "", parquet.String(), nil},
-	points.Count:    {"count", "_count", parquet.Int(64), integerValue},
-	points.Sum:      {"sum", "_sum", parquet.Leaf(parquet.DoubleType), doubleValue},
-	points.Min:      {"min", "_min", parquet.Leaf(parquet.DoubleType), doubleValue},
-	points.Max:      {"max", "_max", parquet.Leaf(parquet.DoubleType), doubleValue},
+	points.Float:    {"float", "", parquet.Leaf(parquet.DoubleType)},
+	points.Integer:  {"integer", "", parquet.Int(64)},
+	points.Unsigned: {"unsigned", "", parquet.Uint(64)},
+	points.Boolean:  {"boolean", "", parquet.Leaf(parquet.BooleanType)},
+	points.Text:     {"string", "", parquet.String()},
+	points.Count:    {"count", "_count", parquet.Int(64)},
+	points.Sum:      {"sum", "_sum", parquet.Leaf(parquet.DoubleType)},
+	points.Min:      {"min", "_min", parquet.Leaf(parquet.DoubleType)},
+	points.Max:      {"max", "_max", parquet.Leaf(parquet.DoubleType)},
 
-	points.TextCount:    {"strings", "_strings", parquet.Int(64), integerValue},
-	points.IntegerCount: {"integers", "_integers", parquet.Int(64), integerValue},
-	points.SumRest:      {"sum_rest", "_sum_rest", parquet.Leaf(parquet.DoubleType), doubleValue},
-	points.MinInteger:   {"min_integer", "_min_integer", parquet.Int(64), integerValue},
-	points.MinUnsigned:  {"min_unsigned", "_min_unsigned", parquet.Uint(64), integerValue},
-	points.MaxInteger:   {"max_integer", "_max_integer", parquet.Int(64), integerValue},
-	points.MaxUnsigned:  {"max_unsigned", "_max_unsigned", parquet.Uint(64), integerValue},
+	points.TextCount:    {"strings", "_strings", parquet.Int(64)},
+	points.IntegerCount: {"integers", "_integers", parquet.Int(64)},
+	points.SumRest:      {"sum_rest", "_sum_rest", parquet.Leaf(parquet.DoubleType)},
+	points.MinInteger:   {"min_integer", "_min_integer", parquet.Int(64)},
+	points.MinUnsigned:  {"min_unsigned", "_min_unsigned", parquet.Uint(64)},
+	points.MaxInteger:   {"max_integer", "_max_integer", parquet.Int(64)},
+	points.MaxUnsigned:  {"max_unsigned", "_max_unsigned", parquet.Uint(64)},
 }
-
-func doubleValue(bits uint64) parquet.Value  { return parquet.DoubleValue(math.Float64frombits(bits)) }
-func integerValue(bits uint64) parquet.Value { return parquet.Int64Value(int64(bits)) }
-func booleanValue(bits uint64) parquet.Value { return parquet.BooleanValue(bits != 0) }
 
 // kind returns the kind of a field's column, and zero for any other column.
 func (c column) kind() points.Kind {
-	return points.Kind(max(0, slices.IndexFunc(fieldRoles[:], func(r fieldRole) bool { return r.name == c.Role })))
+	for kind := range fieldRoles {
+		if fieldRoles[kind].name == c.Role {
+			return points.Kind(kind)
+		}
+	}
+	return 0
 }
 
 // holdsCells tells the columns of fields from those that make up a points.Row.
@@ -112,13 +111,13 @@ func (c column) rank() int {
 func (c column) node() parquet.Node {
 	switch c.Role {
 	case timeRole:
-		return parquet.Encoded(parquet.Timestamp(parquet.Nanosecond), &parquet.DeltaBinaryPacked)
+		return parquet.Timestamp(parquet.Nanosecond)
 	case versionRole:
-		return parquet.Encoded(parquet.Int(64), &parquet.DeltaBinaryPacked)
+		return parquet.Int(64)
 	case seriesRole, cellsRole:
 		return parquet.Leaf(parquet.ByteArrayType)
 	case tagRole:
-		return parquet.Optional(parquet.Encoded(parquet.String(), &parquet.RLEDictionary))
+		return parquet.Optional(parquet.String())
 	}
 	return parquet.Optional(fieldRoles[c.kind()].node)
 }
@@ -147,6 +146,14 @@ func (s Schema) Add(frame *points.Frame) {
 			}
 		}
 	}
+}
+
+// AddTag adds the column of a tag.
+func (s Schema) AddTag(name string) { s[column{name, tagRole}] = true }
+
+// AddField adds the column of one kind of a field.
+func (s Schema) AddField(name string, kind points.Kind) {
+	s[column{name, fieldRoles[kind].name}] = true
 }
 
 // RewriteSchema returns the columns that every rewritten file has, which keep its rows' versions.
@@ -192,25 +199,16 @@ func (s Schema) sorted() []column {
 	})
 }
 
-// parquetSchema names each column after its tag or field. If that name is taken, as when a field
+// parquetNames names each column after its tag or field. If that name is taken, as when a field
 // holds two kinds, the role is appended: "power::integer".
-func parquetSchema(columns []column) *parquet.Schema {
-	root := orderedGroup{Group: parquet.Group{}}
-	for _, c := range columns {
-		name := c.Name + fieldRoles[c.kind()].suffix
-		for root.Group[name] != nil {
-			name += "::" + c.Role
+func parquetNames(columns []column) []string {
+	names, taken := make([]string, len(columns)), make(map[string]bool, len(columns))
+	for i, c := range columns {
+		names[i] = c.Name + fieldRoles[c.kind()].suffix
+		for taken[names[i]] {
+			names[i] += "::" + c.Role
 		}
-		root.Group[name] = c.node()
-		root.fields = append(root.fields, parquet.Group{name: root.Group[name]}.Fields()...)
+		taken[names[i]] = true
 	}
-	return parquet.NewSchema("points", root)
+	return names
 }
-
-// orderedGroup keeps its fields in the order given, where parquet.Group sorts them by name.
-type orderedGroup struct {
-	parquet.Group
-	fields []parquet.Field
-}
-
-func (g orderedGroup) Fields() []parquet.Field { return g.fields }

@@ -14,8 +14,8 @@ import (
 // crossCheck stands in for a seal in the files of the first two releases. They say twice whatever
 // a reader relies on, so one flipped bit makes the two copies disagree. The page index must be in the tail.
 func (r *Reader) crossCheck(file *parquet.File) error {
-	for i, want := range parquetSchema(r.columns).Fields() {
-		if got := file.Schema().Fields()[i]; got.Name() != want.Name() || got.Optional() != want.Optional() ||
+	for i, name := range parquetNames(r.columns) {
+		if got, want := file.Schema().Fields()[i], r.columns[i].node(); got.Name() != name || got.Optional() != want.Optional() ||
 			got.Repeated() || got.Type().Kind() != want.Type().Kind() {
 			return fmt.Errorf("its column %q is not as the footer's %q key says", got.Name(), footerKey)
 		}
@@ -23,7 +23,7 @@ func (r *Reader) crossCheck(file *parquet.File) error {
 	if r.Rows() != uint64(file.NumRows()) || r.Rows() == 0 {
 		return errors.New("its row groups do not add up")
 	}
-	next := int64(len("PAR1"))
+	next := int64(len(magic))
 	for i, group := range r.groups {
 		chunks := file.Metadata().RowGroups[i].Columns
 		if span, err := spanOfPages(group.chunks[0]); err != nil || span != group.span {

@@ -1,35 +1,31 @@
 package parquetfile
 
 import (
-	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math"
-	"slices"
-	"unsafe"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// maxColumns leaves room to roll up, and to merge, tables of points.MaxColumns.
-	maxColumns = 16 * points.MaxColumns
-	// valuesPerWrite lets the library end a page near its intended size.
-	valuesPerWrite = 1024
-	pageBytes      = 64 << 10
-)
+// maxColumns leaves room to roll up, and to merge, tables of points.MaxColumns.
+const maxColumns = 16 * points.MaxColumns
 
-// Writer encodes one file. It holds the bytes that have not been taken.
+const magic = "PAR1"
+
+// Writer makes one file. It holds the bytes that have not been taken.
 type Writer struct {
 	columns []column
-	body    bytes.Buffer
+	footer  format.FileMetaData
+	held    []byte
 	sealer  sealer
-	parquet *parquet.GenericWriter[any]
-	output  model.Output
-	values  []parquet.Value
+	span    model.Span
 }
 
 // NewWriter starts a file of a table.
@@ -37,18 +33,31 @@ func NewWriter(table string, schema Schema) (*Writer, error) {
 	if len(schema) > maxColumns {
 		return nil, fmt.Errorf("a file of %d columns must be packed, which needs `keelson upgrade finish`", len(schema))
 	}
-	w := &Writer{columns: schema.sorted(), output: model.Output{Meta: []byte(Meta), Span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}}
-	footer, err := json.Marshal(layout{Version: schema.version(), Columns: w.columns, Table: table, Sealed: true})
-	if err != nil {
-		return nil, err
+	w := &Writer{columns: schema.sorted(), held: []byte(magic), span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}
+	text, err := json.Marshal(layout{Version: schema.version(), Columns: w.columns, Table: table, Sealed: true})
+	w.footer = format.FileMetaData{
+		Version: 2, CreatedBy: "keelson", KeyValueMetadata: []format.KeyValue{{Key: footerKey, Value: string(text)}},
+		Schema: []format.SchemaElement{{Name: "points", NumChildren: thrift.New(int32(len(w.columns)))}},
 	}
-	w.parquet = parquet.NewGenericWriter[any](&w.body, parquetSchema(w.columns),
-		parquet.KeyValueMetadata(footerKey, string(footer)),
-		parquet.Compression(&parquet.Snappy),
-		parquet.DataPageStatistics(false),
-		parquet.PageBufferSize(pageBytes),
-		parquet.WriteBufferSize(-1))
-	return w, nil
+	for i, name := range parquetNames(w.columns) {
+		w.footer.Schema = append(w.footer.Schema, elementOf(name, w.columns[i].node()))
+		w.footer.ColumnOrders = append(w.footer.ColumnOrders, format.ColumnOrder{Value: new(format.TypeDefinedOrder)})
+	}
+	return w, err
+}
+
+func elementOf(name string, node parquet.Node) format.SchemaElement {
+	element := format.SchemaElement{Name: name, Type: thrift.New(*node.Type().PhysicalType()), RepetitionType: thrift.New(format.Required)}
+	if node.Optional() {
+		element.RepetitionType = thrift.New(format.Optional)
+	}
+	if logical := node.Type().LogicalType(); logical != nil {
+		element.LogicalType = *logical
+	}
+	if converted := node.Type().ConvertedType(); converted != nil {
+		element.ConvertedType = thrift.New(*converted)
+	}
+	return element
 }
 
 // Encode returns a file of one row group.
@@ -57,99 +66,58 @@ func Encode(table string, schema Schema, frame *points.Frame) (model.Output, err
 	if err != nil {
 		return model.Output{}, err
 	}
-	if err := w.Write(frame); err != nil {
+	if err := w.Write(frame.Vectors()); err != nil {
 		return model.Output{}, err
 	}
 	return w.Finish()
 }
 
-// Write adds a row group. The frame must hold each point once, and fit the schema.
-func (w *Writer) Write(frame *points.Frame) error {
-	rows, positions := frame.Sorted()
-	if len(rows) == 0 {
-		return nil
+// Write encodes a row group and appends it.
+func (w *Writer) Write(vectors *points.Vectors) error {
+	group, err := w.Encode(vectors)
+	if err == nil {
+		w.Append(group)
 	}
-	w.output.Rows += uint64(len(rows))
-	for _, row := range rows {
-		w.output.Span = model.Span{Min: min(w.output.Span.Min, row.Time), Max: max(w.output.Span.Max, row.Time)}
+	return err
+}
+
+// Append adds a row group that this writer has encoded.
+func (w *Writer) Append(group Encoded) {
+	if group.meta.NumRows == 0 {
+		return
 	}
-	w.values = slices.Grow(w.values[:0], len(rows))[:len(rows)]
-	for i, c := range w.columns {
-		clear(w.values) // to nulls
-		switch kind := c.kind(); {
-		case kind != 0:
-			fillFromCells(w.values, frame.Fields[c.Name], kind, positions)
-		case c == cellsColumn:
-			packCells(w.values, frame, positions)
-		default:
-			fillFromRows(w.values, rows, c)
-		}
-		for values := range slices.Chunk(w.values, valuesPerWrite) {
-			if _, err := w.parquet.ColumnWriters()[i].WriteRowValues(values); err != nil {
-				return err
-			}
+	offset := w.sealer.length + int64(len(w.held))
+	for i := range group.meta.Columns {
+		chunk := &group.meta.Columns[i].MetaData
+		if chunk.DataPageOffset += offset; chunk.DictionaryPageOffset != 0 { // which only the time's could be
+			chunk.DictionaryPageOffset += offset
 		}
 	}
-	return w.parquet.Flush()
+	group.meta.FileOffset = offset
+	w.footer.RowGroups, w.footer.NumRows = append(w.footer.RowGroups, group.meta), w.footer.NumRows+group.meta.NumRows
+	w.held, w.span = append(w.held, group.data...), model.Span{Min: min(w.span.Min, group.span.Min), Max: max(w.span.Max, group.span.Max)}
 }
 
 // Held returns the number of bytes that Take would.
-func (w *Writer) Held() int { return w.body.Len() }
+func (w *Writer) Held() int { return len(w.held) }
 
-// Take returns the next bytes of the file, which are valid until the writer is used again.
+// Take returns the next bytes of the file, which are valid until the next Append.
 func (w *Writer) Take() []byte {
-	data := w.body.Next(w.body.Len())
+	data := w.held
+	w.held = data[:0]
 	w.sealer.add(data)
 	return data
 }
 
 // Finish ends the file, and returns the bytes that were not taken. A file with no rows has none.
 func (w *Writer) Finish() (model.Output, error) {
-	if err := w.parquet.Close(); err != nil || w.output.Rows == 0 {
+	if w.footer.NumRows == 0 {
+		return model.Output{}, nil
+	}
+	footer, err := thrift.Marshal(new(thrift.CompactProtocol), &w.footer)
+	if err != nil {
 		return model.Output{}, err
 	}
-	w.output.Body = w.sealer.seal(w.body.Bytes())
-	return w.output, nil
+	footer = append(binary.LittleEndian.AppendUint32(footer, uint32(len(footer))), magic...)
+	return model.Output{Body: w.sealer.seal(append(w.held, footer...)), Span: w.span, Rows: uint64(w.footer.NumRows), Meta: []byte(Meta)}, nil
 }
-
-func fillFromRows(values []parquet.Value, rows []points.Row, c column) {
-	for i, row := range rows {
-		switch {
-		case c.Role == timeRole:
-			values[i] = parquet.Int64Value(row.Time)
-		case c.Role == versionRole:
-			values[i] = integerValue(row.Version)
-		case c.Role == seriesRole:
-			values[i] = textValue(string(row.Series))
-		case i > 0 && row.Series == rows[i-1].Series:
-			values[i] = values[i-1]
-		default:
-			if tag := row.Series.Tag(c.Name); tag != "" {
-				values[i] = present(textValue(tag))
-			}
-		}
-	}
-}
-
-func fillFromCells(values []parquet.Value, field *points.Field, kind points.Kind, positions []uint32) {
-	if field == nil {
-		return
-	}
-	for _, cell := range field.Cells {
-		switch {
-		case cell.Kind != kind:
-		case kind == points.Text:
-			values[positions[cell.Row]] = present(textValue(field.Texts[cell.Bits]))
-		default:
-			values[positions[cell.Row]] = present(fieldRoles[kind].value(cell.Bits))
-		}
-	}
-}
-
-// textValue does not copy the text, which the library only reads.
-func textValue(text string) parquet.Value {
-	return parquet.ByteArrayValue(unsafe.Slice(unsafe.StringData(text), len(text)))
-}
-
-// present marks a value of an optional column as not null.
-func present(value parquet.Value) parquet.Value { return value.Level(0, 1, 0) }

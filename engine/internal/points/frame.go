@@ -30,6 +30,9 @@ const (
 	MinUnsigned
 	MaxInteger
 	MaxUnsigned
+
+	// Kinds is above every kind.
+	Kinds
 )
 
 // Summarises reports whether the kind stands for other points. Such cells add up, never replace.

@@ -19,6 +19,9 @@ func AppendTag(series, name, value []byte) []byte {
 	return append(append(series, value...), separator...)
 }
 
+// MayNameTag reports whether a name can be spelled in a series.
+func MayNameTag(name string) bool { return name != "" && !strings.Contains(name, separator) }
+
 // Tags yields each tag's name and value, in order of name.
 func (s Series) Tags() iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {

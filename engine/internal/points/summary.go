@@ -5,8 +5,8 @@ import (
 	"math/big"
 )
 
-// exactBelow is the magnitude under which a double holds every integer.
-const exactBelow = 1 << 53
+// ExactBelow is the magnitude under which a double holds every integer.
+const ExactBelow = 1 << 53
 
 // Summary aggregates points. A Boolean is the integer 0 or 1, and a Text is only counted.
 //
@@ -22,26 +22,74 @@ type Summary struct {
 	hasMin, hasMax   bool
 }
 
+// AddAll takes in cells of one kind.
+func (s *Summary) AddAll(kind Kind, cells []uint64) {
+	switch {
+	case len(cells) == 1:
+		s.Add(kind, cells[0])
+	case kind == Float:
+		sum, least, most := AddFloats(cells, math.Inf(1), math.Inf(-1))
+		s.Count, s.Sum = s.Count+uint64(len(cells)), s.Sum+sum
+		s.addMin(least, 0)
+		s.addMax(most, 0)
+	case kind >= Text || !s.addSmallIntegers(cells, kind == Integer):
+		for _, bits := range cells {
+			s.Add(kind, bits)
+		}
+	}
+}
+
+// AddFloats returns the sum of some Floats, and two bounds widened to hold them.
+func AddFloats(cells []uint64, least, most float64) (sum, newLeast, newMost float64) {
+	for _, bits := range cells {
+		number := math.Float64frombits(bits)
+		sum += number
+		if number < least {
+			least = number
+		}
+		if number > most {
+			most = number
+		}
+	}
+	return sum, least, most
+}
+
+// addSmallIntegers does nothing unless a double holds every sum of some of them.
+func (s *Summary) addSmallIntegers(cells []uint64, signed bool) bool {
+	var sum, least, most int64 = 0, math.MaxInt64, math.MinInt64
+	for _, bits := range cells {
+		sum, least, most = sum+int64(bits), min(least, int64(bits)), max(most, int64(bits))
+	}
+	if limit := ExactBelow / int64(len(cells)); most >= limit || least <= -limit || least < 0 && !signed {
+		return false
+	}
+	s.Count, s.Integers = s.Count+uint64(len(cells)), s.Integers+uint64(len(cells))
+	s.addSum(float64(sum))
+	s.addMin(float64(least), 0)
+	s.addMax(float64(most), 0)
+	return true
+}
+
 // Add takes in a point, or a part of another summary.
-func (s *Summary) Add(cell Cell) {
-	number := math.Float64frombits(cell.Bits)
-	switch cell.Kind {
+func (s *Summary) Add(kind Kind, bits uint64) {
+	number := math.Float64frombits(bits)
+	switch kind {
 	case Float:
 		s.Count++
 		s.Sum += number
 		s.addMin(number, 0)
 		s.addMax(number, 0)
 	case Integer, Unsigned, Boolean:
-		s.addInteger(nearest(cell.Bits, cell.Kind == Integer))
+		s.addInteger(nearest(bits, kind == Integer))
 	case Text:
 		s.Count++
 		s.Texts++
 	case Count:
-		s.Count += cell.Bits
+		s.Count += bits
 	case TextCount:
-		s.Texts += cell.Bits
+		s.Texts += bits
 	case IntegerCount:
-		s.Integers += cell.Bits
+		s.Integers += bits
 	case Sum, SumRest:
 		s.addSum(number)
 	case Min:
@@ -49,9 +97,9 @@ func (s *Summary) Add(cell Cell) {
 	case Max:
 		s.addMax(number, 0)
 	case MinInteger, MinUnsigned:
-		s.addMin(nearest(cell.Bits, cell.Kind == MinInteger))
+		s.addMin(nearest(bits, kind == MinInteger))
 	case MaxInteger, MaxUnsigned:
-		s.addMax(nearest(cell.Bits, cell.Kind == MaxInteger))
+		s.addMax(nearest(bits, kind == MaxInteger))
 	}
 }
 
@@ -68,7 +116,7 @@ func (s *Summary) addInteger(near float64, rest int16) {
 
 // addSum loses nothing of a sum of integers that is under 2^105.
 func (s *Summary) addSum(number float64) {
-	if sum := s.Sum + number; s.sumRest == 0 && math.Abs(sum) < exactBelow || math.IsInf(sum, 0) {
+	if sum := s.Sum + number; s.sumRest == 0 && math.Abs(sum) < ExactBelow || math.IsInf(sum, 0) {
 		s.Sum = sum
 		return
 	}
@@ -127,15 +175,15 @@ func exact(near, rest float64) *big.Int {
 	return a.Add(a, b)
 }
 
-// store appends the cells from which Add rebuilds the summary. Unless it is to be exact, they are
+// Parts yields the cells from which Add rebuilds the summary. Unless it is to be exact, they are
 // only of the kinds that every release reads.
-func (s Summary) store(field *Field, row uint32, exact bool) {
+func (s Summary) Parts(exact bool, yield func(Kind, uint64)) {
 	if !exact {
 		s.Texts, s.Integers, s.sumRest, s.minRest, s.maxRest = 0, 0, 0, 0, 0
 	}
 	optional := func(kind Kind, bits uint64) {
 		if bits != 0 {
-			field.Add(row, kind, bits)
+			yield(kind, bits)
 		}
 	}
 	optional(Count, s.Count)
@@ -144,20 +192,20 @@ func (s Summary) store(field *Field, row uint32, exact bool) {
 	if !s.hasMin {
 		return
 	}
-	field.Add(row, Sum, math.Float64bits(s.Sum))
+	yield(Sum, math.Float64bits(s.Sum))
 	optional(SumRest, math.Float64bits(s.restOfSum()))
-	storeBound(field, row, s.Min, s.minRest, Min, MinInteger, MinUnsigned)
-	storeBound(field, row, s.Max, s.maxRest, Max, MaxInteger, MaxUnsigned)
+	yield(bound(s.Min, s.minRest, Min, MinInteger, MinUnsigned))
+	yield(bound(s.Max, s.maxRest, Max, MaxInteger, MaxUnsigned))
 }
 
-// storeBound stores a minimum or maximum as the first of the kinds that holds it.
-func storeBound(field *Field, row uint32, near float64, rest int16, double, signed, unsigned Kind) {
+// bound returns a minimum or maximum as the first of the kinds that holds it.
+func bound(near float64, rest int16, double, signed, unsigned Kind) (Kind, uint64) {
 	switch whole := exact(near, float64(rest)); {
 	case whole == nil:
-		field.Add(row, double, math.Float64bits(near))
+		return double, math.Float64bits(near)
 	case whole.IsInt64():
-		field.Add(row, signed, uint64(whole.Int64()))
+		return signed, uint64(whole.Int64())
 	default:
-		field.Add(row, unsigned, whole.Uint64())
+		return unsigned, whole.Uint64()
 	}
 }

@@ -1,0 +1,159 @@
+package parquetfile
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// maxBoundBytes is the longest value of a tag that the footer gives as a bound.
+const maxBoundBytes = 128
+
+// Encoded is a row group that is not yet in its file.
+type Encoded struct {
+	data []byte
+	// meta has offsets into data.
+	meta format.RowGroup
+	span model.Span
+}
+
+// Encode makes a row group. It may run beside any other use of the writer. No point may be in the
+// file twice, and the rows of a series should be together and in order of time.
+func (w *Writer) Encode(vectors *points.Vectors) (Encoded, error) {
+	if len(vectors.Times) == 0 {
+		return Encoded{}, nil
+	}
+	e := newEncoder(len(vectors.Times))
+	defer e.release()
+	group := Encoded{span: model.Span{Min: slices.Min(vectors.Times), Max: slices.Max(vectors.Times)}}
+	var tags map[string]*points.Tag
+	var fields map[column]*points.Column
+	if !slices.Contains(w.columns, cellsColumn) {
+		tags, fields = vectorsOf(vectors)
+	}
+	for i, c := range w.columns {
+		e.begin(&w.footer.Schema[i+1])
+		switch c.Role {
+		case timeRole:
+			e.deltas(vectors.Times)
+			e.bound(cast[byte]([]int64{group.span.Min}), cast[byte]([]int64{group.span.Max}))
+		case versionRole:
+			e.deltas(cast[int64](vectors.Versions))
+		case seriesRole:
+			e.texts(nil, spelledSeries(vectors))
+		case cellsRole:
+			e.texts(nil, packCells(vectors))
+		case tagRole:
+			e.tag(tags[c.Name])
+			delete(tags, c.Name)
+		default:
+			e.field(fields[c])
+			delete(fields, c)
+		}
+		group.meta.Columns = append(group.meta.Columns, format.ColumnChunk{MetaData: e.chunk})
+		group.meta.TotalByteSize += e.chunk.TotalUncompressedSize
+	}
+	if len(tags)+len(fields) > 0 {
+		return Encoded{}, errors.New("a row group has a column that its file lacks")
+	}
+	group.data, group.meta.NumRows, group.meta.TotalCompressedSize = slices.Clone(e.out), int64(e.rows), int64(len(e.out))
+	return group, e.err
+}
+
+func vectorsOf(vectors *points.Vectors) (map[string]*points.Tag, map[column]*points.Column) {
+	tags, fields := map[string]*points.Tag{}, map[column]*points.Column{}
+	for _, tag := range vectors.SplitTags() {
+		tags[tag.Name] = &tag
+	}
+	for i := range vectors.Columns {
+		c := &vectors.Columns[i]
+		fields[column{c.Field, fieldRoles[c.Kind].name}] = c
+	}
+	return tags, fields
+}
+
+func spelledSeries(vectors *points.Vectors) []string {
+	series := make([]string, len(vectors.Times))
+	for row := range series {
+		series[row] = string(vectors.AppendSeries(nil, uint32(row)))
+	}
+	return series
+}
+
+func (e *encoder) deltas(numbers []int64) {
+	e.pages(format.DeltaBinaryPacked, nil, len(numbers), func(into []byte, from, to int) ([]byte, error) {
+		return parquet.DeltaBinaryPacked.EncodeInt64(into, numbers[from:to])
+	})
+}
+
+func (e *encoder) texts(rows []uint32, texts []string) {
+	e.pages(format.Plain, rows, len(texts), func(into []byte, from, to int) ([]byte, error) {
+		return appendPlain(into, texts[from:to]), nil
+	})
+}
+
+func appendPlain(data []byte, texts []string) []byte {
+	for _, text := range texts {
+		data = append(binary.LittleEndian.AppendUint32(data, uint32(len(text))), text...)
+	}
+	return data
+}
+
+func (e *encoder) field(c *points.Column) {
+	switch {
+	case c == nil:
+		e.texts(nil, nil)
+	case c.Kind == points.Text:
+		e.texts(c.Rows, c.Texts)
+	case c.Kind == points.Boolean:
+		e.pages(format.Plain, c.Rows, len(c.Bits), func(into []byte, from, to int) ([]byte, error) {
+			into = append(into, make([]byte, (to-from+7)/8)...)
+			for i, bit := range c.Bits[from:to] {
+				into[i/8] |= byte(bit&1) << (i % 8)
+			}
+			return into, nil
+		})
+	default:
+		e.pages(format.Plain, c.Rows, len(c.Bits), func(into []byte, from, to int) ([]byte, error) {
+			return append(into, cast[byte](c.Bits[from:to])...), nil
+		})
+	}
+}
+
+// tag writes only the values that a row has, so that none outlives its erasure in a dictionary.
+func (e *encoder) tag(tag *points.Tag) {
+	if tag == nil {
+		e.texts(nil, nil)
+		return
+	}
+	var dictionary []string
+	numbers := make([]int32, len(tag.Values)) // a value's position in the dictionary plus one
+	rows, indexes := e.tagRows[:0], e.indexes[:0]
+	for row, value := range tag.Of {
+		if numbers[value] == 0 {
+			if tag.Values[value] == "" {
+				continue
+			}
+			dictionary = append(dictionary, tag.Values[value])
+			numbers[value] = int32(len(dictionary))
+		}
+		rows, indexes = append(rows, uint32(row)), append(indexes, numbers[value]-1)
+	}
+	if e.tagRows, e.indexes = rows, indexes; len(dictionary) == 0 {
+		e.texts(nil, nil)
+		return
+	}
+	e.dictionary(dictionary)
+	e.pages(format.RLEDictionary, rows, len(indexes), func(into []byte, from, to int) ([]byte, error) {
+		return parquet.RLEDictionary.EncodeInt32(into, indexes[from:to])
+	})
+	if least, most := slices.Min(dictionary), slices.Max(dictionary); max(len(least), len(most)) <= maxBoundBytes {
+		e.bound([]byte(least), []byte(most))
+	}
+}

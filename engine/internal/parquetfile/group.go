@@ -1,0 +1,77 @@
+package parquetfile
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+)
+
+// Projection picks the cells to read. The zero value is all.
+type Projection struct {
+	// Field is empty to pick every field.
+	Field string
+	// NoCells picks none, and NoTexts leaves out what the Texts say.
+	NoCells, NoTexts bool
+}
+
+func (p Projection) wants(c column) bool {
+	return !c.holdsCells() || !p.NoCells && (c == cellsColumn || p.Field == "" || c.Name == p.Field)
+}
+
+// MayHave reports whether the file may have something that the projection asks for.
+func (r *Reader) MayHave(p Projection) bool {
+	return p.NoCells || slices.ContainsFunc(r.columns, func(c column) bool { return c.holdsCells() && p.wants(c) })
+}
+
+// Group is a row group that is to be fetched, and then decoded.
+type Group struct {
+	file *Reader
+	rowGroup
+	only Projection
+	// wanted holds positions among the file's columns, and extents the bytes of each.
+	wanted  []int
+	extents []extent
+}
+
+// Group does no I/O.
+func (r *Reader) Group(number int, only Projection) *Group {
+	g := &Group{file: r, rowGroup: r.groups[number], only: only}
+	for i, c := range r.columns {
+		if only.wants(c) {
+			g.wanted = append(g.wanted, i)
+		}
+	}
+	return g
+}
+
+// Missing returns about how many bytes Fetch will ask for. With none, it does not wait.
+func (g *Group) Missing() (bytes int64) {
+	for _, i := range g.wanted {
+		if r := g.chunks[i].bytes; r.start < g.file.object.tail.offset {
+			bytes += max(r.end-r.start, 1)
+		}
+	}
+	return bytes
+}
+
+// Fetch gets the bytes that opening the file did not.
+func (g *Group) Fetch(ctx context.Context) (err error) {
+	ranges := make([]byteRange, len(g.wanted))
+	for i, column := range g.wanted {
+		ranges[i] = g.chunks[column].bytes
+	}
+	g.extents, err = g.file.object.getAll(ctx, ranges)
+	return err
+}
+
+// Read fetches the group and decodes all of it.
+func (g *Group) Read(ctx context.Context, vectors *points.Vectors) error {
+	if err := g.Fetch(ctx); err != nil {
+		return err
+	}
+	if err := g.DecodeRows(vectors); err != nil {
+		return err
+	}
+	return g.DecodeCells(vectors)
+}

@@ -1,0 +1,201 @@
+package points
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Vectors holds rows as vectors, as a row group of a file does. The zero value is empty.
+type Vectors struct {
+	Times []int64
+	// Versions is empty if the rows do not carry their own.
+	Versions []uint64
+	// Tags are in order of name. Instead there may be a single one with no name, whose values are
+	// whole Series: that is cheaper to make, and the only way to hold thousands of sparse tags.
+	Tags    []Tag
+	Columns []Column
+}
+
+// Tag gives each row a value out of a dictionary. The empty value says that a row lacks the tag.
+type Tag struct {
+	Name   string
+	Values []string
+	// Of holds each row's position in Values.
+	Of []int32
+}
+
+// Column holds the cells of one kind of one field. It has at least one.
+type Column struct {
+	Field string
+	Kind  Kind
+	// Rows holds each cell's row, in order. It may be empty if every row has a cell.
+	Rows []uint32
+	// Bits has an element for each cell, which is zero for a Text.
+	Bits  []uint64
+	Texts []string
+}
+
+// Row returns the row of a cell.
+func (c *Column) Row(cell int) uint32 {
+	if len(c.Rows) == 0 {
+		return uint32(cell)
+	}
+	return c.Rows[cell]
+}
+
+// Add appends a cell that is not a Text.
+func (c *Column) Add(row uint32, bits uint64) {
+	c.Rows, c.Bits = append(c.Rows, row), append(c.Bits, bits)
+}
+
+// AddText appends a Text.
+func (c *Column) AddText(row uint32, text string) {
+	c.Add(row, 0)
+	c.Texts = append(c.Texts, text)
+}
+
+// Reset empties the vectors, and keeps their memory.
+func (v *Vectors) Reset() { *v = Vectors{v.Times[:0], v.Versions[:0], v.Tags[:0], v.Columns[:0]} }
+
+// AddTag appends a tag with no rows. The pointer is valid until the next call.
+func (v *Vectors) AddTag(name string) *Tag {
+	v.Tags = Resize(v.Tags, len(v.Tags)+1)
+	tag := &v.Tags[len(v.Tags)-1]
+	*tag = Tag{name, tag.Values[:0], tag.Of[:0]}
+	return tag
+}
+
+// AddColumn appends a column with no cells. The pointer is valid until the next call.
+func (v *Vectors) AddColumn(field string, kind Kind) *Column {
+	v.Columns = Resize(v.Columns, len(v.Columns)+1)
+	c := &v.Columns[len(v.Columns)-1]
+	*c = Column{field, kind, c.Rows[:0], c.Bits[:0], c.Texts[:0]}
+	return c
+}
+
+// AddRow appends a row to vectors of whole Series.
+func (v *Vectors) AddRow(series Series, time int64) {
+	if len(v.Tags) == 0 {
+		v.AddTag("")
+	}
+	v.Tags[0].Add(string(series))
+	v.Times = append(v.Times, time)
+}
+
+// Add appends a row's value. Only a run of equal values shares an entry of the dictionary.
+func (t *Tag) Add(value string) {
+	if len(t.Values) == 0 || t.Values[len(t.Values)-1] != value {
+		t.Values = append(t.Values, value)
+	}
+	t.Of = append(t.Of, int32(len(t.Values)-1))
+}
+
+// Whole reports whether the vectors hold whole Series.
+func (v *Vectors) Whole() bool { return len(v.Tags) == 1 && v.Tags[0].Name == "" }
+
+// Tag returns a tag, unless no row can have it.
+func (v *Vectors) Tag(name string) (Tag, bool) {
+	if v.Whole() {
+		tag := Tag{name, make([]string, len(v.Tags[0].Values)), v.Tags[0].Of}
+		for i, series := range v.Tags[0].Values {
+			tag.Values[i] = Series(series).Tag(name)
+		}
+		return tag, true
+	}
+	if i, found := v.findTag(name); found {
+		return v.Tags[i], true
+	}
+	return Tag{}, false
+}
+
+// TagOf returns the value of one row's tag, which is empty if it lacks it.
+func (v *Vectors) TagOf(row uint32, name string) string {
+	if v.Whole() {
+		return Series(v.Tags[0].value(row)).Tag(name)
+	}
+	if i, found := v.findTag(name); found {
+		return v.Tags[i].value(row)
+	}
+	return ""
+}
+
+func (v *Vectors) findTag(name string) (int, bool) {
+	return slices.BinarySearchFunc(v.Tags, name, func(t Tag, name string) int { return strings.Compare(t.Name, name) })
+}
+
+func (t *Tag) value(row uint32) string { return t.Values[t.Of[row]] }
+
+// AppendSeries appends the spelling of a row's Series.
+func (v *Vectors) AppendSeries(series []byte, row uint32) []byte {
+	for i := range v.Tags {
+		series = v.Tags[i].AppendSpelling(series, v.Tags[i].value(row))
+	}
+	return series
+}
+
+// AppendSpelling appends what one of the tag's values adds to the spelling of a Series.
+func (t *Tag) AppendSpelling(series []byte, value string) []byte {
+	if t.Name == "" || value == "" {
+		return append(series, value...)
+	}
+	return append(append(append(append(series, t.Name...), separator...), value...), separator...)
+}
+
+// SplitTags returns the tags, each by itself.
+func (v *Vectors) SplitTags() []Tag {
+	if !v.Whole() {
+		return v.Tags
+	}
+	whole, splits := &v.Tags[0], map[string]*split{}
+	var recent []*split // by position in the last series
+	for i, series := range whole.Values {
+		position := 0
+		for name, value := range Series(series).Tags() {
+			if position == len(recent) || recent[position].Name != name {
+				if splits[name] == nil {
+					splits[name] = &split{Tag: Tag{name, []string{""}, make([]int32, len(whole.Values))}, numbers: map[string]int32{}}
+				}
+				recent = append(recent[:position], splits[name])
+			}
+			recent[position].set(i, value)
+			position++
+		}
+	}
+	tags := make([]Tag, 0, len(splits))
+	for _, name := range slices.Sorted(maps.Keys(splits)) {
+		tag := Tag{name, splits[name].Values, make([]int32, len(whole.Of))}
+		for bySeries, row := splits[name].Of, 0; row < len(tag.Of); row++ {
+			tag.Of[row] = bySeries[whole.Of[row]]
+		}
+		tags = append(tags, tag)
+	}
+	return tags
+}
+
+// split is a tag with a row for each of some Series.
+type split struct {
+	Tag
+	numbers map[string]int32
+	last    int32
+}
+
+// set tries the last value and the one after it before it hashes, since series mostly come in order.
+func (s *split) set(row int, value string) {
+	switch {
+	case s.Values[s.last] == value:
+	case int(s.last)+1 < len(s.Values) && s.Values[s.last+1] == value:
+		s.last++
+	default:
+		if s.last = s.numbers[value]; s.last == 0 {
+			s.last, s.Values = int32(len(s.Values)), append(s.Values, value)
+			s.numbers[value] = s.last
+		}
+	}
+	s.Of[row] = s.last
+}
+
+// Resize sets a slice's length, and keeps what its memory held.
+func Resize[T any](s []T, length int) []T {
+	return slices.Grow(s[:cap(s)], max(0, length-cap(s)))[:length]
+}

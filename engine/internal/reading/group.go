@@ -1,0 +1,158 @@
+package reading
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Group is a row group of one of a request's files.
+type Group struct {
+	// File is a position in the request, and Number one in the file.
+	File, Number int
+	Span         model.Span
+	// Horizon is a time before which no later group has a row.
+	Horizon int64
+	// Decoded is valid until the visit returns.
+	*Decoded
+
+	stored *parquetfile.Group
+	hider  *Hider
+	// held and tail are given back to the pipeline's allowances when it is done.
+	held, tail    int64
+	fetched, done chan struct{}
+	awaitTurn     func() error
+}
+
+// Decoded is all of a group's rows, and those that are selected and visible.
+type Decoded struct {
+	points.Vectors
+	Runs []Run
+
+	starts []bool
+	hidden []model.Span
+}
+
+// Run is rows of one series, in rising order of time. It excludes To.
+type Run struct{ From, To uint32 }
+
+var scratch = sync.Pool{New: func() any { return new(Decoded) }}
+
+// AwaitTurn returns once the visits of all earlier groups have.
+func (g *Group) AwaitTurn() error { return g.awaitTurn() }
+
+func (g *Group) visit(selection *Selection, file *model.File, visit func(*Group) error) error {
+	g.Decoded = scratch.Get().(*Decoded)
+	defer scratch.Put(g.Decoded)
+	if err := g.stored.DecodeRows(&g.Vectors); err != nil {
+		return Blame(file, err)
+	}
+	if g.findRuns(selection); len(g.Runs) > 0 {
+		if err := g.stored.DecodeCells(&g.Vectors); err != nil {
+			return Blame(file, err)
+		}
+		if err := visit(g); err != nil {
+			return err
+		}
+	}
+	return g.AwaitTurn()
+}
+
+func (g *Group) findRuns(selection *Selection) {
+	g.Runs = g.Runs[:0]
+	tests, possible := testsFor(selection, &g.Vectors)
+	if !possible {
+		return
+	}
+	g.cut()
+	for _, t := range tests {
+		g.Runs = slices.DeleteFunc(g.Runs, func(r Run) bool { return !t.passes[t.of[r.From]] })
+	}
+	hider := g.hider.in(&g.Vectors, g.Span)
+	if hider == nil && selection.Span.Covers(g.Span) {
+		return
+	}
+	whole := len(g.Runs)
+	for _, r := range g.Runs {
+		g.hidden = hider.appendSpans(g.hidden[:0], r.From, model.Span{Min: g.Times[r.From], Max: g.Times[r.To-1]})
+		g.appendVisible(r, selection.Span)
+	}
+	g.Runs = slices.Delete(g.Runs, 0, whole)
+}
+
+// cut makes runs of all of the rows.
+func (d *Decoded) cut() {
+	if len(d.Times) == 0 {
+		return
+	}
+	d.starts = points.Resize(d.starts, len(d.Times)-1) // of the row after each
+	clear(d.starts)
+	markChanges(d.starts, d.Tags)
+	from := uint32(0)
+	for i, starts := range d.starts {
+		if starts || d.Times[i+1] <= d.Times[i] {
+			d.Runs, from = append(d.Runs, Run{from, uint32(i + 1)}), uint32(i+1)
+		}
+	}
+	d.Runs = append(d.Runs, Run{from, uint32(len(d.Times))})
+}
+
+func markChanges(changes []bool, tags []points.Tag) {
+	for _, tag := range tags {
+		before, after := tag.Of[:len(changes)], tag.Of[1:][:len(changes)]
+		for i := range changes {
+			if before[i] != after[i] {
+				changes[i] = true
+			}
+		}
+	}
+}
+
+// appendVisible adds the parts of a run that are within the span and not hidden.
+func (d *Decoded) appendVisible(r Run, within model.Span) {
+	if len(d.hidden) == 0 && within.Holds(d.Times[r.From]) && within.Holds(d.Times[r.To-1]) {
+		d.Runs = append(d.Runs, r)
+		return
+	}
+	from := r.From
+	for row := r.From; row <= r.To; row++ {
+		if row < r.To && within.Holds(d.Times[row]) && !slices.ContainsFunc(d.hidden, func(s model.Span) bool { return s.Holds(d.Times[row]) }) {
+			continue
+		}
+		if from < row {
+			d.Runs = append(d.Runs, Run{from, row})
+		}
+		from = row + 1
+	}
+}
+
+// test judges rows by one tag, having judged each entry of its dictionary once.
+type test struct {
+	of     []int32
+	passes []bool
+}
+
+func testsFor(s *Selection, v *points.Vectors) (tests []test, possible bool) {
+	add := func(name string, passes func(value string) bool) bool {
+		tag, present := v.Tag(name)
+		if !present {
+			return passes("")
+		}
+		t := test{tag.Of, make([]bool, len(tag.Values))}
+		for i, value := range tag.Values {
+			t.passes[i] = passes(value)
+		}
+		tests = append(tests, t)
+		return slices.Contains(t.passes, true)
+	}
+	for name, wanted := range s.Tags {
+		if !add(name, func(value string) bool { return value == wanted }) {
+			return nil, false
+		}
+	}
+	possible = s.Striping.All() || add(s.Striping.Tag, func(value string) bool { return s.Striping.Stripes.Covers(model.StripeOf(value)) })
+	return tests, possible
+}

@@ -1,0 +1,162 @@
+package reading
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Hider finds the deletes and expiries that bear on a series, without trying each. It is nil if there are none.
+type Hider struct {
+	deletes []model.Delete
+	expired []model.Span
+
+	// everywhere holds the spans that are hidden in all series, apart and in order.
+	everywhere []model.Span
+	// byTag holds each delete that names a value under one such tag and value, and others the rest.
+	byTag  map[string]map[string][]*model.Delete
+	others []*model.Delete
+}
+
+// For returns the hider of a file. That is h itself if the file shares its lists, as most in a listing do.
+func (h *Hider) For(file *model.File) *Hider {
+	switch {
+	case len(file.PendingDeletes)+len(file.Expired) == 0:
+		return nil
+	case h != nil && SameList(h.deletes, file.PendingDeletes) && slices.Equal(h.expired, file.Expired):
+		return h
+	}
+	return NewHider(file.PendingDeletes, file.Expired)
+}
+
+// SameList reports whether the two are one in memory.
+func SameList(a, b []model.Delete) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
+
+// NewHider keeps the lists.
+func NewHider(deletes []model.Delete, expired []model.Span) *Hider {
+	h := &Hider{deletes: deletes, expired: expired, byTag: map[string]map[string][]*model.Delete{}}
+	spans := slices.Clone(expired)
+	for i := range deletes {
+		switch d := &deletes[i]; {
+		case len(d.Tags) == 0 && d.Striping.All():
+			spans = append(spans, d.Span)
+		case !h.index(d):
+			h.others = append(h.others, d)
+		}
+	}
+	slices.SortFunc(spans, func(a, b model.Span) int { return cmp.Compare(a.Min, b.Min) })
+	for _, span := range spans {
+		if last := len(h.everywhere) - 1; last >= 0 && h.everywhere[last].Overlaps(span) {
+			h.everywhere[last].Max = max(h.everywhere[last].Max, span.Max)
+		} else {
+			h.everywhere = append(h.everywhere, span)
+		}
+	}
+	return h
+}
+
+// index files a delete under whichever of its values has the fewest so far.
+func (h *Hider) index(d *model.Delete) (indexed bool) {
+	var name, value string
+	for n, v := range d.Tags {
+		if v != "" && (!indexed || len(h.byTag[n][v]) < len(h.byTag[name][value])) {
+			name, value, indexed = n, v, true
+		}
+	}
+	if indexed {
+		if h.byTag[name] == nil {
+			h.byTag[name] = map[string][]*model.Delete{}
+		}
+		h.byTag[name][value] = append(h.byTag[name][value], d)
+	}
+	return indexed
+}
+
+// Touches reports whether something hides a series at some time within a span.
+func (h *Hider) Touches(series points.Series, within model.Span) bool {
+	touches := func(d *model.Delete) bool { return applies(d, within, series.Tag) }
+	for name, byValue := range h.byTag {
+		if slices.ContainsFunc(byValue[series.Tag(name)], touches) {
+			return true
+		}
+	}
+	return len(overlapping(h.everywhere, within)) > 0 || slices.ContainsFunc(h.others, touches)
+}
+
+func applies(d *model.Delete, within model.Span, tag func(name string) string) bool {
+	return d.Span.Overlaps(within) && d.Hides(d.Span.Min, tag)
+}
+
+func overlapping(spans []model.Span, within model.Span) []model.Span {
+	spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].Max >= within.Min }):]
+	return spans[:sort.Search(len(spans), func(i int) bool { return spans[i].Min > within.Max })]
+}
+
+// groupHider is the part of a hider that bears on one row group.
+type groupHider struct {
+	vectors    *points.Vectors
+	everywhere []model.Span
+	others     []*model.Delete
+	tags       []tagDeletes
+}
+
+// tagDeletes holds the deletes that name each entry of a tag's dictionary.
+type tagDeletes struct {
+	of      []int32
+	deletes [][]*model.Delete
+}
+
+// in returns nil if no part does.
+func (h *Hider) in(v *points.Vectors, span model.Span) *groupHider {
+	if h == nil {
+		return nil
+	}
+	g := &groupHider{vectors: v, everywhere: overlapping(h.everywhere, span)}
+	for _, d := range h.others {
+		if d.Span.Overlaps(span) {
+			g.others = append(g.others, d)
+		}
+	}
+	for name, byValue := range h.byTag {
+		tag, _ := v.Tag(name)
+		var deletes [][]*model.Delete
+		for i, value := range tag.Values {
+			if named := byValue[value]; named != nil {
+				deletes = points.Resize(deletes, len(tag.Values))
+				deletes[i] = named
+			}
+		}
+		if deletes != nil {
+			g.tags = append(g.tags, tagDeletes{tag.Of, deletes})
+		}
+	}
+	if len(g.everywhere)+len(g.others)+len(g.tags) == 0 {
+		return nil
+	}
+	return g
+}
+
+// appendSpans adds those that are hidden in a row's series and overlap the given one.
+func (g *groupHider) appendSpans(spans []model.Span, row uint32, within model.Span) []model.Span {
+	if g == nil {
+		return spans
+	}
+	add := func(deletes []*model.Delete) {
+		for _, d := range deletes {
+			if applies(d, within, func(name string) string { return g.vectors.TagOf(row, name) }) {
+				spans = append(spans, d.Span)
+			}
+		}
+	}
+	add(g.others)
+	for _, tag := range g.tags {
+		add(tag.deletes[tag.of[row]])
+	}
+	if len(g.everywhere) == 0 {
+		return spans
+	}
+	return append(spans, overlapping(g.everywhere, within)...)
+}

@@ -1,0 +1,291 @@
+// Package reading turns listed files into vectors and the runs of visible rows in them. It fetches
+// far ahead and in any order, decodes on several cores, and hands row groups on in the order given.
+package reading
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// The slowest of a thousand requests takes 15 times as long as the usual one, and the work behind
+	// it has to wait. So the reading runs four times as far ahead as there are requests.
+	parallelRequests = 256
+	filesAhead       = 4 * parallelRequests
+	// footerBytes is about what an open file holds besides its tail.
+	footerBytes = 16 << 10
+)
+
+// Reader is the means to read with.
+type Reader struct {
+	Objects model.Objects
+	// Cores has room for as many row groups as may be decoded at once. Waiting for the bucket takes none.
+	Cores chan struct{}
+	// Ahead bounds the bytes that are fetched before they are needed.
+	Ahead int64
+}
+
+// Selection picks points.
+type Selection struct {
+	Span     model.Span
+	Tags     map[string]string
+	Striping model.Striping
+	parquetfile.Projection
+}
+
+// MayPick reports whether the catalog leaves it open that a file has such a point.
+func (s *Selection) MayPick(file *model.File) bool {
+	return file.Span.Overlaps(s.Span) && file.Striping.Overlaps(s.Striping) && file.Striping.Admits(s.Tags)
+}
+
+// Request is what to read.
+type Request struct {
+	Selection
+	Files []*model.File
+	// Opened, if set, is shown each file in turn.
+	Opened func(*parquetfile.Reader)
+	// Wants, if set, is asked in turn about each row group that the selection leaves in question.
+	Wants func(file, group int) bool
+}
+
+// Open reads a file's footer.
+func Open(ctx context.Context, objects model.Objects, file *model.File) (*parquetfile.Reader, error) {
+	reader, err := parquetfile.Open(ctx, func(ctx context.Context, offset, length int64) ([]byte, error) {
+		return objects.GetRange(ctx, file.Key, offset, length)
+	}, int64(file.Bytes))
+	return reader, Blame(file, err)
+}
+
+// FileError says which file could not be read.
+type FileError struct {
+	Key string
+	Err error
+}
+
+func (e *FileError) Error() string { return fmt.Sprintf("reading %s: %v", e.Key, e.Err) }
+
+func (e *FileError) Unwrap() error { return e.Err }
+
+// Blame makes a FileError of an error that is not nil.
+func Blame(file *model.File, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &FileError{file.Key, err}
+}
+
+// Each visits the row groups that have a visible row. Visits run side by side, each on a core, up to
+// their call of Group.AwaitTurn, and from there one at a time and in order. None is running when it returns.
+func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) error) error {
+	ahead := max(r.Ahead/2, 1)
+	p := pipeline{
+		Request: request, cores: r.Cores, objects: fewAtOnce{r.Objects, make(chan struct{}, parallelRequests)},
+		tails: allowance{semaphore.NewWeighted(ahead), ahead}, chunks: allowance{semaphore.NewWeighted(ahead), ahead},
+		files: make(chan *openFile, min(filesAhead, len(request.Files))), groups: make(chan *Group, parallelRequests),
+	}
+	p.tasks, ctx = errgroup.WithContext(ctx)
+	p.run(func() error { return p.open(ctx) })
+	p.run(func() error { return p.fetch(ctx) })
+	p.run(func() error { return p.decode(ctx, visit) })
+	return p.tasks.Wait()
+}
+
+// pipeline has three stages, each of which starts its work in order and waits for none of it. Each takes
+// what it needs in that order too, so the oldest row group never waits for something that a later one holds.
+type pipeline struct {
+	Request
+	objects       model.Objects
+	cores         chan struct{}
+	tails, chunks allowance
+	tasks         *errgroup.Group
+
+	files  chan *openFile
+	groups chan *Group
+}
+
+type openFile struct {
+	position int
+	// opened is closed once reader is set.
+	opened chan struct{}
+	reader *parquetfile.Reader
+	held   int64
+}
+
+// run keeps a panic on one file from ending the process.
+func (p *pipeline) run(task func() error) {
+	p.tasks.Go(func() (err error) {
+		defer func() {
+			if problem := recover(); problem != nil {
+				err = fmt.Errorf("the engine panicked: %v", problem)
+			}
+		}()
+		return task()
+	})
+}
+
+func (p *pipeline) open(ctx context.Context) (err error) {
+	defer close(p.files)
+	for position, file := range p.Files {
+		if !p.MayPick(file) {
+			continue
+		}
+		f := &openFile{position: position, opened: make(chan struct{})}
+		if f.held, err = p.tails.take(ctx, int64(min(file.Bytes, parquetfile.TailBytes))+footerBytes); err != nil {
+			return err
+		}
+		if err := send(ctx, p.files, f); err != nil {
+			return err
+		}
+		p.run(func() (err error) {
+			if f.reader, err = Open(ctx, p.objects, file); err == nil {
+				close(f.opened)
+			}
+			return err
+		})
+	}
+	return nil
+}
+
+func (p *pipeline) fetch(ctx context.Context) error {
+	defer close(p.groups)
+	horizons := make([]int64, len(p.Files)) // the first time in the files behind each
+	for i, first := len(p.Files)-1, int64(math.MaxInt64); i >= 0; i-- {
+		horizons[i], first = first, min(first, p.Files[i].Span.Min)
+	}
+	var hider *Hider
+	for f := range p.files {
+		if err := await(ctx, f.opened); err != nil {
+			return err
+		}
+		hider = hider.For(p.Files[f.position])
+		groups := p.groupsOf(f, hider, horizons[f.position])
+		if len(groups) == 0 {
+			p.tails.Release(f.held)
+		}
+		for _, g := range groups {
+			if err := p.start(ctx, g); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *pipeline) groupsOf(f *openFile, hider *Hider, horizon int64) (groups []*Group) {
+	if p.Opened != nil {
+		p.Opened(f.reader)
+	}
+	if !f.reader.MayHave(p.Projection) {
+		return nil
+	}
+	for number, span := range f.reader.Spans() {
+		if span.Overlaps(p.Span) && f.reader.MayCarry(number, p.Tags) && (p.Wants == nil || p.Wants(f.position, number)) {
+			groups = append(groups, &Group{
+				File: f.position, Number: number, Span: span,
+				stored: f.reader.Group(number, p.Projection), hider: hider, fetched: make(chan struct{}), done: make(chan struct{}),
+			})
+		}
+	}
+	for i, g := range slices.Backward(groups) {
+		if g.Horizon, horizon = horizon, min(horizon, g.Span.Min); i == len(groups)-1 {
+			g.tail = f.held
+		}
+	}
+	return groups
+}
+
+func (p *pipeline) start(ctx context.Context, g *Group) (err error) {
+	if g.held, err = p.chunks.take(ctx, g.stored.Missing()); err != nil {
+		return err
+	}
+	fetch := func() error {
+		if err := g.stored.Fetch(ctx); err != nil {
+			return Blame(p.Files[g.File], err)
+		}
+		close(g.fetched)
+		return nil
+	}
+	if g.held > 0 {
+		p.run(fetch)
+	} else if err := fetch(); err != nil {
+		return err
+	}
+	return send(ctx, p.groups, g)
+}
+
+func (p *pipeline) decode(ctx context.Context, visit func(*Group) error) error {
+	previous := make(chan struct{})
+	close(previous)
+	for g := range p.groups {
+		if err := await(ctx, g.fetched); err != nil {
+			return err
+		}
+		if err := send(ctx, p.cores, struct{}{}); err != nil {
+			return err
+		}
+		turn := previous
+		g.awaitTurn, previous = func() error { return await(ctx, turn) }, g.done
+		p.run(func() error {
+			defer func() { <-p.cores }()
+			if err := g.visit(&p.Selection, p.Files[g.File], visit); err != nil {
+				return err // and no later group has its turn
+			}
+			p.chunks.Release(g.held)
+			p.tails.Release(g.tail)
+			close(g.done)
+			return nil
+		})
+	}
+	return nil
+}
+
+// allowance lets through, by itself, what is larger than all of it.
+type allowance struct {
+	*semaphore.Weighted
+	all int64
+}
+
+func (a allowance) take(ctx context.Context, bytes int64) (int64, error) {
+	bytes = min(bytes, a.all)
+	return bytes, a.Acquire(ctx, bytes)
+}
+
+// fewAtOnce bounds the requests under way.
+type fewAtOnce struct {
+	objects  model.Objects
+	underWay chan struct{}
+}
+
+func (f fewAtOnce) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	if err := send(ctx, f.underWay, struct{}{}); err != nil {
+		return nil, err
+	}
+	defer func() { <-f.underWay }()
+	return f.objects.GetRange(ctx, key, offset, length)
+}
+
+func send[T any](ctx context.Context, to chan<- T, value T) error {
+	select {
+	case to <- value:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func await(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

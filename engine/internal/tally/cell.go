@@ -1,0 +1,64 @@
+package tally
+
+import (
+	"cmp"
+	"slices"
+	"unsafe"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+)
+
+// cell is one that is compared with other copies of its point.
+type cell struct {
+	time int64
+	bits uint64
+	// rank is its version in a repair. In a doubt it counts copies.
+	rank uint64
+	slot uint32
+	kind points.Kind
+}
+
+const cellBytes = int64(unsafe.Sizeof(cell{}))
+
+func byPoint(a, b cell) int {
+	if a.slot != b.slot {
+		return cmp.Compare(a.slot, b.slot)
+	}
+	return cmp.Compare(a.time, b.time)
+}
+
+// distinct sorts cells, and leaves one for each point. Each further copy is merged into that one.
+func distinct(cells []cell, merge func(into *cell, other cell)) []cell {
+	slices.SortFunc(cells, byPoint)
+	kept := cells[:0]
+	for _, c := range cells {
+		if last := len(kept) - 1; last >= 0 && byPoint(kept[last], c) == 0 {
+			merge(&kept[last], c)
+		} else {
+			kept = append(kept, c)
+		}
+	}
+	return kept
+}
+
+// total adds cells of a field, which are sorted, to the totals.
+func (t *Tally) total(field string, cells []cell) error {
+	var byKind [points.Kinds]Cells
+	for _, c := range cells {
+		k := &byKind[c.kind]
+		if last := len(k.Pieces) - 1; last < 0 || k.Pieces[last].Slot != c.slot {
+			k.Pieces = append(k.Pieces, Piece{c.slot, uint32(len(k.Bits)), uint32(len(k.Bits))})
+		}
+		k.Times, k.Bits = append(k.Times, c.time), append(k.Bits, c.bits)
+		k.Pieces[len(k.Pieces)-1].To++
+	}
+	for kind := range byKind {
+		if k := &byKind[kind]; len(k.Bits) > 0 {
+			k.Field, k.Kind = field, points.Kind(kind)
+			if err := t.totals.Add(k); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,163 @@
+package tally
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Repair counts the spoiled slots afresh. The totals must hold nothing of them. The sources are the files
+// as they are now listed, each with at least the cohorts that it was counted with.
+//
+// Only cells of the same time can overwrite each other. So it sweeps through time, and the cells before
+// a row group's horizon are final. If too many overlap to hold, it leaves half to another pass.
+func (t *Tally) Repair(ctx context.Context, reader reading.Reader, sources []*Source) error {
+	slots := t.Spoiled()
+	if len(slots) == 0 {
+		return nil
+	}
+	sources = slices.SortedFunc(slices.Values(sources), func(a, b *Source) int { return cmp.Compare(a.File.Span.Min, b.File.Span.Min) })
+	r := repair{Tally: t, passes: []pass{{slots, t.Span}}, limit: max(t.Memory/4/cellBytes, 2)}
+	for len(r.passes) > 0 {
+		r.pass, r.passes = r.passes[0], r.passes[1:]
+		if err := r.sweep(ctx, reader, sources); err != nil {
+			return err
+		}
+	}
+	for _, slot := range slots {
+		t.states[slot] = repaired
+	}
+	return nil
+}
+
+// pass is some of the spoiled slots, which are neighbours among those, within a span.
+type pass struct {
+	slots []uint32
+	span  model.Span
+}
+
+func (p *pass) hasSlot(slot uint32) bool {
+	return p.slots[0] <= slot && slot <= p.slots[len(p.slots)-1]
+}
+
+type repair struct {
+	*Tally
+	pass
+	passes []pass
+	// held has so many cells that are not yet final.
+	held         map[string][]cell
+	cells, limit int64
+	// Every cell before final has been counted.
+	final int64
+}
+
+func (r *repair) sweep(ctx context.Context, reader reading.Reader, sources []*Source) error {
+	var cohorts Cohorts
+	for _, slot := range r.slots {
+		cohorts.add(r.index.cohortOf(slot))
+	}
+	sources = slices.DeleteFunc(slices.Clone(sources), func(s *Source) bool { return !s.Cohorts.overlap(&cohorts) })
+	request := reading.Request{Selection: r.Selection}
+	request.Span, r.held, r.cells, r.final = r.span, map[string][]cell{}, 0, r.span.Min
+	err := r.read(ctx, reader, request, sources, func(g *group) error {
+		for i := range g.Columns {
+			r.take(g, i, sources[g.File].File.Index)
+		}
+		if r.cells < r.limit {
+			return nil
+		}
+		r.final = max(r.final, g.Horizon)
+		if err := r.flush(func(c cell) bool { return c.time < r.final }); err != nil {
+			return err
+		}
+		for r.cells > r.limit/2 && r.split() {
+			r.keep(func(c cell) bool { return r.hasSlot(c.slot) && c.time <= r.span.Max })
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.flush(func(cell) bool { return true })
+}
+
+// take holds a column's cells of this pass. A summary goes the same way, so that a split divides both
+// alike, but it is never merged with another.
+func (r *repair) take(g *group, column int, version uint64) {
+	c := g.cells(column)
+	held := r.held[c.Field]
+	r.cells -= int64(len(held))
+	for _, p := range c.Pieces {
+		if r.stateOf(p.Slot) != spoiled || !r.hasSlot(p.Slot) {
+			continue
+		}
+		for i := p.From; i < p.To && c.Times[i] <= r.span.Max; i++ {
+			if len(g.Versions) > 0 {
+				version = g.Versions[g.Columns[column].Row(int(i))]
+			}
+			held = append(held, cell{c.Times[i], c.Bits[i], version, p.Slot, c.Kind})
+		}
+	}
+	r.held[c.Field], r.cells = held, r.cells+int64(len(held))
+}
+
+// flush counts the held cells that are final, and lets go of them.
+func (r *repair) flush(final func(cell) bool) error {
+	for field, held := range r.held {
+		var values, summaries []cell
+		for _, c := range held {
+			switch {
+			case !final(c):
+			case c.kind.Summarises():
+				summaries = append(summaries, c)
+			default:
+				values = append(values, c)
+			}
+		}
+		slices.SortFunc(summaries, byPoint)
+		values = distinct(values, func(into *cell, other cell) {
+			if other.rank > into.rank {
+				*into = other
+			}
+		})
+		if err := cmp.Or(r.total(field, values), r.total(field, summaries)); err != nil {
+			return err
+		}
+	}
+	r.keep(func(c cell) bool { return !final(c) })
+	return nil
+}
+
+func (r *repair) keep(wanted func(cell) bool) {
+	r.cells = 0
+	for field, held := range r.held {
+		r.held[field] = slices.DeleteFunc(held, func(c cell) bool { return !wanted(c) })
+		r.cells += int64(len(r.held[field]))
+	}
+}
+
+// split leaves half of the slots to a later pass, or half of the last one's time. It fails at a single point.
+func (r *repair) split() bool {
+	rest := pass{r.slots, model.Span{Min: r.final, Max: r.span.Max}}
+	if half := len(r.slots) / 2; half > 0 {
+		r.slots, rest.slots = r.slots[:half], r.slots[half:]
+		r.passes = append(r.passes, rest)
+		return true
+	}
+	first, last := r.span.Max, r.final
+	for _, held := range r.held {
+		for _, c := range held {
+			first, last = min(first, c.time), max(last, c.time)
+		}
+	}
+	if first >= last {
+		return false
+	}
+	r.span.Max = first + int64(uint64(last-first)/2)
+	rest.span.Min = r.span.Max + 1
+	r.passes = append(r.passes, rest)
+	return true
+}

@@ -1,0 +1,80 @@
+package tally
+
+import (
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+)
+
+// Result is the rows of a rollup, timed at the start of their windows. It is valid until its tally
+// or its sums change, and safe for concurrent use.
+type Result struct {
+	// Slots holds those that have a summary, in order. Each is a row.
+	Slots []uint32
+	Cells uint64
+	// Schema has the columns that they need.
+	Schema parquetfile.Schema
+
+	tally *Tally
+	sums  *Sums
+	exact bool
+}
+
+// Result may have kinds that earlier releases cannot read, if it is to be exact.
+func (t *Tally) Result(sums *Sums, exact bool) *Result {
+	r := &Result{Schema: parquetfile.NewSchema(), tally: t, sums: sums, exact: exact}
+	used := make([]bool, t.Slots())
+	for name, field := range sums.fields {
+		var kinds [points.Kinds]bool
+		for number, page := range field.all {
+			for i := range uint32(pageSlots) {
+				page.parts(i, exact, func(kind points.Kind, _ uint64) {
+					kinds[kind], used[number*pageSlots+i] = true, true
+					r.Cells++
+				})
+			}
+		}
+		for kind, needed := range kinds {
+			if needed {
+				r.Schema.AddField(name, points.Kind(kind))
+			}
+		}
+	}
+	r.Slots = make([]uint32, 0, len(used))
+	for slot := range used {
+		if used[slot] {
+			r.Slots = append(r.Slots, uint32(slot))
+		}
+	}
+	for name := range t.tags {
+		r.Schema.AddTag(name)
+	}
+	return r
+}
+
+// Series returns a slot's.
+func (r *Result) Series(slot uint32) points.Series {
+	series, _ := r.tally.index.at(slot)
+	return series
+}
+
+// Fill gives the vectors the rows of some of the slots, which are in order.
+func (r *Result) Fill(v *points.Vectors, slots []uint32) {
+	v.Reset()
+	for _, slot := range slots {
+		v.AddRow(r.tally.index.at(slot))
+	}
+	for name, field := range r.sums.fields {
+		var columns [points.Kinds]int // by kind: its position plus one
+		eachPage(field, slots, func(page *sumPage, first, end int) {
+			for row := first; row < end; row++ {
+				page.parts(slots[row]%pageSlots, r.exact, func(kind points.Kind, bits uint64) {
+					if columns[kind] == 0 {
+						v.AddColumn(name, kind)
+						columns[kind] = len(v.Columns)
+					}
+					v.Columns[columns[kind]-1].Add(uint32(row), bits)
+				})
+			}
+		})
+	}
+}

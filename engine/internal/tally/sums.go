@@ -1,0 +1,138 @@
+package tally
+
+import (
+	"math"
+	"unsafe"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+)
+
+// Sums is the Totals of a rollup: a summary of each field of each slot. The zero value is empty.
+type Sums struct {
+	byField[sumPage]
+	// wide counts the pages that have summaries in full.
+	wide int64
+}
+
+// sumPage holds what floats need, until one of its slots needs more.
+type sumPage struct {
+	floats [pageSlots]floats
+	full   *[pageSlots]points.Summary
+}
+
+// floats is a summary of floats. Its bounds are crossed until it has some.
+type floats struct {
+	count         uint64
+	sum, min, max float64
+}
+
+var noSums = sumPage{floats: filled(floats{min: math.Inf(1), max: math.Inf(-1)})}
+
+// Add implements Totals.
+func (s *Sums) Add(c *Cells) error {
+	field := s.field(c.Field)
+	for _, p := range c.Pieces {
+		page, cells := s.page(field, p.Slot, &noSums), c.Bits[p.From:p.To]
+		if f := &page.floats[p.Slot%pageSlots]; page.full == nil && c.Kind == points.Float {
+			var sum float64
+			sum, f.min, f.max = points.AddFloats(cells, f.min, f.max)
+			f.count, f.sum = f.count+uint64(len(cells)), f.sum+sum
+		} else if page.full != nil || !f.addParts(c.Kind, cells) {
+			s.widen(page)[p.Slot%pageSlots].AddAll(c.Kind, cells)
+		}
+	}
+	return nil
+}
+
+// addParts does nothing if the summary would then be more than one of floats.
+func (f *floats) addParts(kind points.Kind, cells []uint64) bool {
+	sum := f.sum
+	for _, bits := range cells {
+		switch number := math.Float64frombits(bits); kind {
+		case points.Count:
+			f.count += bits
+		case points.Min:
+			f.min = min(f.min, number)
+		case points.Max:
+			f.max = max(f.max, number)
+		case points.Sum:
+			if sum += number; !(math.Abs(sum) < points.ExactBelow) {
+				return false // It may be of integers.
+			}
+		default:
+			return false
+		}
+	}
+	f.sum = sum
+	return true
+}
+
+// parts is as points.Summary's.
+func (f *floats) parts(yield func(points.Kind, uint64)) {
+	if f.count > 0 {
+		yield(points.Count, f.count)
+	}
+	if f.min <= f.max {
+		yield(points.Sum, math.Float64bits(f.sum))
+		yield(points.Min, math.Float64bits(f.min))
+		yield(points.Max, math.Float64bits(f.max))
+	}
+}
+
+// widen may come between the parts of a summary, so it carries over each by itself.
+func (s *Sums) widen(page *sumPage) *[pageSlots]points.Summary {
+	if page.full != nil {
+		return page.full
+	}
+	page.full = new([pageSlots]points.Summary)
+	s.wide++
+	for i, f := range page.floats {
+		full := &page.full[i]
+		if full.Count, full.Sum = f.count, f.sum; !math.IsInf(f.min, 1) {
+			full.Add(points.Min, math.Float64bits(f.min))
+		}
+		if !math.IsInf(f.max, -1) {
+			full.Add(points.Max, math.Float64bits(f.max))
+		}
+	}
+	return page.full
+}
+
+// Size implements Totals.
+func (s *Sums) Size() int64 {
+	return s.size() + s.wide*pageSlots*int64(unsafe.Sizeof(points.Summary{}))
+}
+
+// Forget empties the slots, which are in order.
+func (s *Sums) Forget(slots []uint32) {
+	for _, field := range s.fields {
+		eachPage(field, slots, func(page *sumPage, first, end int) {
+			for _, slot := range slots[first:end] {
+				if page.floats[slot%pageSlots] = noSums.floats[0]; page.full != nil {
+					page.full[slot%pageSlots] = points.Summary{}
+				}
+			}
+		})
+	}
+}
+
+// eachPage visits those that hold any of the slots, which are in order, with the range of them.
+func eachPage(field *pages[sumPage], slots []uint32, visit func(page *sumPage, first, end int)) {
+	for first, end := 0, 0; first < len(slots); first = end {
+		number := slots[first] / pageSlots
+		for end < len(slots) && slots[end]/pageSlots == number {
+			end++
+		}
+		if page := field.all[number]; page != nil {
+			visit(page, first, end)
+		}
+	}
+}
+
+func (p *sumPage) parts(i uint32, exact bool, yield func(points.Kind, uint64)) {
+	if p.full != nil {
+		p.full[i].Parts(exact, yield)
+	} else {
+		p.floats[i].parts(yield)
+	}
+}

@@ -1,0 +1,194 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The limits of queries.
+const (
+	maxQueries    = 256 // running or waiting on one node
+	queryPatience = 5 * time.Second
+	maxQueryFiles = 200_000
+	maxQueryRows  = 200_000
+)
+
+// The memory of queries. Each is first tried as a small one, so that hundreds can wait for the bucket at once.
+const (
+	allQueriesBytes = 1 << 30
+	smallQueryBytes = 3 << 20 // which holds 25,000 series
+	largeQueryBytes = 192 << 20
+	queryAheadBytes = 32 << 20
+	cacheBytes      = 256 << 20
+)
+
+// The reasons for which a query fails whole rather than give part of an answer.
+const (
+	// ObjectGone says that a listed file is not in the bucket, as on a reader that is staler than
+	// the delete grace.
+	ObjectGone model.Reason = "object_gone"
+	// ForeignFile says that the range holds a file that the engine did not write and cannot read.
+	ForeignFile model.Reason = "foreign_file"
+)
+
+// queries is the QueryService. This file has what its calls share: admission, the listing and its label.
+type queries struct {
+	catalog  catalog
+	objects  model.Objects
+	cache    *reading.Cache
+	cores    cores
+	admitted *semaphore.Weighted
+	memory   *semaphore.Weighted
+	// small and large are the memory of one query.
+	small, large int64
+}
+
+func newQueries(c catalog, objects model.Objects) *queries {
+	return &queries{
+		catalog: c, objects: objects, cache: reading.NewCache(objects, cacheBytes), cores: halfOfCores(),
+		admitted: semaphore.NewWeighted(maxQueries), memory: semaphore.NewWeighted(allQueriesBytes), small: smallQueryBytes, large: largeQueryBytes,
+	}
+}
+
+// question says which points a call is about.
+type question struct {
+	table string
+	reading.Selection
+	freshness model.Freshness
+}
+
+type questionRequest interface {
+	api.ReadOptions
+	GetTable() string
+	GetTags() map[string]string
+	GetMinTime() *timestamppb.Timestamp
+	GetMaxTime() *timestamppb.Timestamp
+}
+
+func parseQuestion(request questionRequest) (q question, err error) {
+	q.table, q.Tags = request.GetTable(), request.GetTags()
+	if err := model.ValidateTable(q.table); err != nil {
+		return q, err
+	}
+	if q.Span, err = api.ParseSpan(request.GetMinTime(), request.GetMaxTime()); err != nil {
+		return q, err
+	}
+	q.freshness, err = api.ParseFreshness(request)
+	return q, err
+}
+
+// listed is the files that bear on a question, and the means to read them.
+type listed struct {
+	files []*model.File
+	// grain is as in a shape, and the selection begins with the window that holds the question's start.
+	grain     time.Duration
+	selection reading.Selection
+	reader    reading.Reader
+	memory    int64
+	large     bool
+}
+
+// answerer may be called again. Unless it is large, it asks for more memory with model.ErrTooLarge.
+type answerer func(context.Context, listed) error
+
+func (s *queries) serve(ctx context.Context, q question, answer answerer) (model.Read, error) {
+	if !s.admitted.TryAcquire(1) {
+		return model.Read{}, model.Refuse(model.Overloaded, "this node already has %d queries", maxQueries)
+	}
+	defer s.admitted.Release(1)
+	label, err := s.attempt(ctx, q, answer)
+	if errors.Is(err, model.ErrNoObject) {
+		label, err = s.attempt(ctx, q, answer) // a newer listing may name the file's successor
+	}
+	if errors.Is(err, model.ErrNoObject) {
+		err = model.Refuse(ObjectGone, "an object is gone from the bucket, so the query has no whole answer: %v", err)
+	}
+	return label, err
+}
+
+func (s *queries) attempt(ctx context.Context, q question, answer answerer) (model.Read, error) {
+	grain := s.catalog.Policy(q.table).Grain
+	l := listed{grain: max(grain, 1), selection: q.Selection, memory: s.small}
+	l.selection.Span.Min = points.WindowStart(q.Span.Min, l.grain)
+	listing, label, err := s.catalog.Scan(ctx, model.Selection{Table: q.table, Span: l.selection.Span}, q.freshness)
+	if err != nil {
+		return label, err
+	}
+	if s.catalog.Policy(q.table).Grain != grain { // the node has caught up with a new rollup
+		return s.attempt(ctx, q, answer)
+	}
+	began := time.Now()
+	waiting, cancel := patience(ctx, queryPatience)
+	defer cancel()
+	if l.files, err = onCore(waiting, s.cores, func() ([]*model.File, error) { return collectReadable(listing, &l.selection) }); err != nil {
+		return label, err
+	}
+	if err = s.read(ctx, l, answer); errors.Is(err, model.ErrTooLarge) {
+		l.memory, l.large = s.large, true
+		err = s.read(ctx, l, answer)
+	}
+	if err != nil {
+		return label, err
+	}
+	return aged(label, time.Since(began), q.freshness)
+}
+
+func (s *queries) read(ctx context.Context, l listed, answer answerer) error {
+	var stored int64
+	for _, file := range l.files {
+		stored += int64(file.Bytes)
+	}
+	l.reader = reading.Reader{Objects: s.objects, Cores: s.cores, Ahead: queryAheadBytes}
+	if stored <= cacheBytes/2 { // A larger one would push out all else, and its own start too.
+		l.reader.Objects = s.cache
+	}
+	waiting, cancel := patience(ctx, queryPatience)
+	defer cancel()
+	memory := l.memory + l.memory/4 + min(stored, queryAheadBytes)
+	if s.memory.Acquire(waiting, memory) != nil {
+		return context.Cause(waiting)
+	}
+	defer s.memory.Release(memory)
+	err := answer(ctx, l)
+	if unread := new(reading.FileError); errors.As(err, &unread) && ctx.Err() == nil {
+		s.cache.Forget(unread.Key) // It may have been damaged on the way.
+	}
+	return err
+}
+
+func collectReadable(listing iter.Seq[model.File], selection *reading.Selection) (files []*model.File, err error) {
+	for file := range listing {
+		switch {
+		case !owns(file):
+			return nil, model.Refuse(ForeignFile, "the query's range holds %s, which the built-in engine did not write and cannot read", file.Key)
+		case !selection.MayPick(&file):
+		case len(files) == maxQueryFiles:
+			return nil, model.Refuse(model.Invalid, "the query reads over %d files: narrow its time range or query a rollup", maxQueryFiles)
+		default:
+			files = append(files, new(file))
+		}
+	}
+	return files, nil
+}
+
+// aged adds the time spent reading to a listing's staleness, so that the label is true of the answer.
+func aged(label model.Read, spent time.Duration, demand model.Freshness) (model.Read, error) {
+	if label.Linearizable || label.Staleness == model.UnknownStaleness {
+		return label, nil
+	}
+	label.Staleness += spent
+	if demand.MaxStaleness != nil && label.Staleness > *demand.MaxStaleness {
+		return label, model.Refuse(model.Stale, "after %v of reading the answer is up to %v stale, and maxStaleness is %v", spent, label.Staleness, *demand.MaxStaleness)
+	}
+	return label, nil
+}

@@ -1,0 +1,157 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/internal/lab/turbines"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+var (
+	feedSeconds = flag.Int("feed-seconds", 10, "how much of the full feed BenchmarkRollup sums, up to 59")
+	feedFolder  = flag.String("feed-folder", "", "where BenchmarkRollup keeps its files from run to run")
+)
+
+// BenchmarkRollup sums a window of the customer's feeds from memory, on all cores, and so does DuckDB
+// if it is installed. Its ns/point are of the clock, and cpu-ns/point of all cores.
+func BenchmarkRollup(b *testing.B) {
+	for _, shape := range turbines.Shapes() {
+		feed := turbines.Feed{Shape: shape, Table: "m", Gateways: turbines.FullGateways, Start: 1.8e18}
+		points := float64(*feedSeconds * feed.Gateways * turbines.PointsPerPost)
+		for _, layout := range []string{"flushed", "compacted"} {
+			b.Run(shape.Name+"/"+layout+"/keelson", func(b *testing.B) {
+				n, _ := storedFeed(b, feed, layout)
+				task := model.RollupTask{Table: "m", Window: time.Minute, Span: model.AllTime(), Inputs: n.files, Budget: model.Budget{Files: 8}}
+				defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2 * runtime.GOMAXPROCS(0))) // An executor takes half.
+				e := newExecutor(n)
+				runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) / 2)
+				var sink *model.Outputs
+				timePerPoint(b, points, syscall.RUSAGE_SELF, func() error {
+					sink = new(model.Outputs)
+					return e.StreamRollup(b.Context(), n, task, sink)
+				})
+				for _, output := range sink.All() {
+					n.land("r", output, nil)
+				}
+				if count := n.total(b, "r", shape.Fields[0]).Count; float64(count) != points/float64(len(shape.Fields)) {
+					b.Errorf("%d points", count)
+				}
+			})
+			b.Run(shape.Name+"/"+layout+"/duckdb", func(b *testing.B) {
+				if _, err := exec.LookPath("duckdb"); err != nil {
+					b.Skip(err)
+				}
+				_, folder := storedFeed(b, feed, layout)
+				query := "select columns('^(sensor|site|turbine)$'), epoch_ns(time) // 60000000000 as minute"
+				for _, field := range shape.Fields {
+					query += fmt.Sprintf(`, count(%[1]q), sum(%[1]q), min(%[1]q), max(%[1]q)`, field)
+				}
+				query = fmt.Sprintf("set threads = %d; copy (%s from '%s/*.parquet' group by all) to '%s/out.parquet'", runtime.GOMAXPROCS(0), query, folder, b.TempDir())
+				timePerPoint(b, points, syscall.RUSAGE_CHILDREN, func() error { return exec.Command("duckdb", "-c", query).Run() })
+			})
+		}
+	}
+}
+
+func timePerPoint(b *testing.B, points float64, who int, work func() error) {
+	spent := func() float64 {
+		var usage syscall.Rusage
+		if err := syscall.Getrusage(who, &usage); err != nil {
+			b.Fatal(err)
+		}
+		return float64(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	runtime.GC()
+	before := spent()
+	for b.Loop() {
+		if err := work(); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/points, "ns/point")
+	b.ReportMetric((spent()-before)/float64(b.N)/points, "cpu-ns/point")
+}
+
+// storedFeed returns a node that has the feed's files, which are also in the folder.
+func storedFeed(b *testing.B, feed turbines.Feed, layout string) (n *fakeNode, folder string) {
+	if *feedFolder == "" {
+		*feedFolder = b.TempDir()
+		defer func() { *feedFolder = "" }()
+	}
+	n, folder = newFakeNode(), filepath.Join(*feedFolder, fmt.Sprint(feed.Name, *feedSeconds, layout))
+	must := func(err error) {
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	path := func(file model.File) string { return filepath.Join(folder, filepath.Base(file.Key)) }
+	if listing, err := os.ReadFile(filepath.Join(folder, "files.json")); err == nil {
+		must(json.Unmarshal(listing, &n.files))
+		for _, file := range n.files {
+			n.objects[file.Key], err = os.ReadFile(path(file))
+			must(err)
+		}
+		return n, folder
+	}
+	if layout == "flushed" {
+		flushFeed(b, n, feed)
+	} else {
+		n, _ = storedFeed(b, feed, "flushed")
+		must(compactFeed(b, n))
+	}
+	must(os.MkdirAll(folder, 0o700))
+	for _, file := range n.files {
+		must(os.WriteFile(path(file), n.objects[file.Key], 0o600))
+	}
+	var listing bytes.Buffer
+	must(json.NewEncoder(&listing).Encode(n.files))
+	must(os.WriteFile(filepath.Join(folder, "files.json"), listing.Bytes(), 0o600))
+	return n, folder
+}
+
+// flushFeed makes a file of each post.
+func flushFeed(b *testing.B, n *fakeNode, feed turbines.Feed) {
+	var flushes errgroup.Group
+	flushes.SetLimit(runtime.GOMAXPROCS(0))
+	for second := range *feedSeconds {
+		for _, post := range feed.Posts(second) {
+			flushes.Go(func() error {
+				w := parsed(b, string(feed.AppendPost(nil, post)))
+				(&flusher{n, n, make(cores, 1)}).flush([]write{w})
+				return <-w.done
+			})
+		}
+	}
+	if err := flushes.Wait(); err != nil {
+		b.Fatal(err)
+	}
+}
+
+// compactFeed merges the files of each ten seconds into eight, by turbine.
+func compactFeed(b *testing.B, n *fakeNode) error {
+	var merges errgroup.Group
+	for inputs := range slices.Chunk(n.filesOf("m", model.AllTime()), 10*turbines.FullGateways) {
+		merges.Go(func() error {
+			var sink model.Outputs
+			_, err := newExecutor(n).StreamRewrite(b.Context(), n, model.RewriteTask{Inputs: inputs, StripeTag: turbines.TurbineTag, Budget: model.Budget{Files: 8}}, &sink)
+			for _, output := range sink.All() {
+				n.land("m", output, inputs)
+			}
+			return err
+		})
+	}
+	return merges.Wait()
+}

@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"context"
+	"maps"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/tally"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// A part of so many cells takes about 4 MB, and is uploaded in about as long as one round trip.
+	cellsPerPart  = 1 << 20
+	cellsPerGroup = 1 << 18
+)
+
+// rollupOutput writes a rollup's rows in as many parts as is quickest, and the task allows.
+type rollupOutput struct {
+	executor *executor
+	task     model.RollupTask
+	sink     model.Sink
+	exact    bool
+
+	parts []*output
+	// partOf is by stripe. It is used if there are several parts and a stripe tag.
+	partOf [model.StripeCount]int
+}
+
+func (e *executor) newRollupOutput(task model.RollupTask, sink model.Sink) *rollupOutput {
+	return &rollupOutput{executor: e, task: task, sink: sink, exact: e.catalog.Level() >= exactLevel}
+}
+
+// write adds a share of the rows, which is the result of so many splits. The other shares may need further columns.
+func (o *rollupOutput) write(ctx context.Context, result *tally.Result, further parquetfile.Schema, splits uint) error {
+	if len(result.Slots) == 0 {
+		return nil
+	}
+	if o.parts == nil {
+		maps.Copy(result.Schema, further)
+		if err := o.begin(result.Schema, uint64(len(result.Slots))<<splits, result.Cells<<splits); err != nil {
+			return err
+		}
+	}
+	writes, ctx := errgroup.WithContext(ctx)
+	for i, slots := range o.shareOut(result) {
+		writes.Go(func() error { return o.writePart(ctx, o.parts[i], result, slots) })
+	}
+	return writes.Wait()
+}
+
+func (o *rollupOutput) begin(schema parquetfile.Schema, rows, cells uint64) error {
+	stripes := o.task.Stripes.Bits()
+	count := min(max(o.task.Budget.Files, 1), bits.OnesCount64(stripes), int(1+cells/cellsPerPart))
+	for range count {
+		file, err := parquetfile.NewWriter(o.task.Into, o.executor.fit(schema, rows, cells))
+		if err != nil {
+			return err
+		}
+		o.parts = append(o.parts, &output{file: file, stripes: o.task.Stripes, turn: new(turn), sink: o.sink})
+	}
+	if count == 1 || o.task.StripeTag == "" {
+		return nil
+	}
+	for _, part := range o.parts {
+		part.stripes = 0
+	}
+	for rank, rest := 0, stripes; rest != 0; rank, rest = rank+1, rest&(rest-1) {
+		stripe, part := bits.TrailingZeros64(rest), rank*count/bits.OnesCount64(stripes)
+		o.partOf[stripe] = part
+		o.parts[part].stripes |= 1 << stripe
+	}
+	return nil
+}
+
+// shareOut returns the slots of each part.
+func (o *rollupOutput) shareOut(result *tally.Result) [][]uint32 {
+	if len(o.parts) == 1 || o.task.StripeTag == "" {
+		return slices.Collect(slices.Chunk(result.Slots, 1+len(result.Slots)/len(o.parts)))
+	}
+	parts := make([][]uint32, len(o.parts))
+	for _, slot := range result.Slots {
+		i := o.partOf[bits.TrailingZeros64(model.StripeOf(result.Series(slot).Tag(o.task.StripeTag)).Bits())]
+		parts[i] = append(parts[i], slot)
+	}
+	return parts
+}
+
+// writePart encodes a row group on each core at a time.
+func (o *rollupOutput) writePart(ctx context.Context, part *output, result *tally.Result, slots []uint32) error {
+	rows := max(1, int(cellsPerGroup*uint64(len(result.Slots))/result.Cells))
+	for wave := range slices.Chunk(slices.Collect(slices.Chunk(slots, rows)), cap(o.executor.summing)) {
+		var encodings errgroup.Group
+		groups := make([]parquetfile.Encoded, len(wave))
+		for i, slots := range wave {
+			encodings.Go(func() (err error) {
+				groups[i], err = onCore(ctx, o.executor.summing, func() (parquetfile.Encoded, error) {
+					vectors := spareVectors.Get().(*points.Vectors)
+					defer spareVectors.Put(vectors)
+					result.Fill(vectors, slots)
+					return part.file.Encode(vectors)
+				})
+				return err
+			})
+		}
+		if err := encodings.Wait(); err != nil {
+			return err
+		}
+		for _, group := range groups {
+			part.file.Append(group)
+		}
+		if err := part.spill(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var spareVectors = sync.Pool{New: func() any { return new(points.Vectors) }}
+
+func (o *rollupOutput) finish() error {
+	var finishes errgroup.Group
+	for _, part := range o.parts {
+		finishes.Go(func() error {
+			_, err := part.finish()
+			return err
+		})
+	}
+	return finishes.Wait()
+}
