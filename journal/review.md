@@ -38,3 +38,25 @@ aged their label from just after the read, so a pause between the two would have
 `TestAnotherCompactorTakesOverAfterTheLease` accepted any error for the late call. Its late landing was in fact answered "outcome no longer
 known", because the lease outlasts the test's horizon, so the refusal of a closed claim was never reached. It now has a case that reaches it,
 demands the exact answer in each case, and checks that the inputs and the abandoned output leave the bucket. The system passed unchanged.
+
+# A review of level 3's rules and of the restore
+
+Again by reading, by someone who wrote none of it. Each fault but the last had a test that failed before its fix. The random histories had passed
+all of them, mostly because the model had been given the same excuse as the product.
+
+| Fault | Fix | Why the histories missed it |
+|---|---|---|
+| **A restore erased a rollup.** A table was dropped after the backup, in which its rollup still stood and so refused the drop. The restore fell back on a delete of all time, which reaches every rollup, and said that one "may still count" the rows. | It clears the rollups and drops, or changes nothing and says so. | Whatever a restore reported as not applied in full, the model let go either way. It no longer does for a drop. |
+| **A restore repeated only 1,024 deletes of a table**, the limit on those that are pending. A week of erasures can pass that. | The limit is lifted while it repeats them. | No history has more than 90 steps. |
+| **A reopen of a middle tier** emptied the tiers above and called them whole, while the raw table held every point. | Only a raw table is reopened. | The model freed those points. It now rejects the order. |
+| **A new rollup called 29 of an hour's 60 points whole**, where its source had expired in mid-window. So did a reopen of part of such a window. | The window is short, as are those whose points only a table further down holds. | The model forgets a point once it has expired. It still does: only `rules_test.go` holds this. |
+| **A table that was dropped and rolled up again refused today's points** as past the retention, if that was shorter than a window. The drop freezes all time, and the cutoff skipped any frozen window. | The cutoff asks what the door asks. | The model allows any refusal near a drop. |
+| **A delete was called erased while an orphan held its rows.** `hold-sweep` spares the orphans of a pass, and the pass still counted once their tombstones had gone. | Holding forgets such passes, and a new prefix forgets all. | No history holds the sweep. |
+| The same, when an orphan's 32-bit hash met a live file's: one in 430 at 10 million files. | 64 bits, for 40 MB more on the leader during a pass. | Too few files. |
+
+For the half-expired window there were three choices. Starting at the next window drops points that the source still holds. Leaving it is the fault.
+Marking it short stops `wholeUntil` there for a query of all time, as `--from` already does above a middle tier. That would pin the figure in
+`keelson policy` for most rollups that are added to an old table, so that figure now counts from the first whole window.
+
+Suspected, and neither shown nor fixed: taking back gives a fresh file a version above all that a merged file carries. If an old large file was never merged,
+and the correction of one of its points was, and that correction's own object has gone, the old value would win.

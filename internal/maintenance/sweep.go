@@ -119,19 +119,19 @@ func (l watchedLister) List(ctx context.Context, prefix, after string) ([]bucket
 	return l.Bucket.List(ctx, prefix, after)
 }
 
-// knownFiles is the files that were live, in grace or held in one view, as four bytes of a hash each. A
-// collision spares an orphan until the next pass, which has another seed.
+// knownFiles is the files that were live, in grace or held in one view, as a hash each. A collision would
+// spare an orphan until the next pass, and let a delete be called erased meanwhile, so fewer than 64 bits will not do.
 type knownFiles struct {
 	jobs   *jobs.View
 	clock  jobs.Clock
 	seed   uint64
-	hashes []uint32
+	hashes []uint64
 }
 
 func newKnownFiles(view *state.View, seed uint64) *knownFiles {
 	k := &knownFiles{jobs: view.Jobs(), clock: clockOf(view), seed: seed}
 	dead, deadCount := k.jobs.DeadKeys()
-	k.hashes = make([]uint32, 0, uint64(view.Catalog().Len())+deadCount)
+	k.hashes = make([]uint64, 0, uint64(view.Catalog().Len())+deadCount)
 	for id := range view.Catalog().IDs() {
 		k.hashes = append(k.hashes, k.hash(id))
 	}
@@ -144,11 +144,11 @@ func newKnownFiles(view *state.View, seed uint64) *knownFiles {
 	return k
 }
 
-func (k *knownFiles) hash(id model.ID) uint32 {
+func (k *knownFiles) hash(id model.ID) uint64 {
 	var input [24]byte
 	copy(input[:], id[:])
 	binary.LittleEndian.PutUint64(input[len(id):], k.seed)
-	return uint32(xxhash.Sum64(input[:]))
+	return xxhash.Sum64(input[:])
 }
 
 // rulesOut reports whether a key was both unknown and barred in the same view. Then it can never be

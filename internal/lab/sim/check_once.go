@@ -266,7 +266,8 @@ func (c *Cluster) checkDelete(from *Node, keys []string) {
 		view := c.View()
 		delete(c.history.records, key)
 		switch buried, file := c.data.buried[key]; {
-		case view == nil: // the probe's own keys, before the founding
+		case view == nil:
+			c.violate(Once, "%s deleted %s before there was a cluster", from.Name, key)
 		case file && buried == 0, key == maintenance.HeadKey, slices.Contains(view.Jobs().Checkpoint().GetKeys(), key):
 			c.violate(Once, "%s deleted %s, which is live", from.Name, key)
 		case file && time.Duration(buried)+c.Settings.WithDefaults().Grace > c.now:

@@ -113,8 +113,8 @@ func (p *planner) purge(table string) {
 	p.must(p.end(job, result))
 }
 
-func (p *planner) clear(table, into string) error {
-	return p.order(&logpb.Order{Table: table, Into: into, Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
+func (p *planner) clear() error {
+	return p.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
 }
 
 func (p *planner) reopen(table string, span model.Span) error {
@@ -225,7 +225,7 @@ func TestATableHasSeveralRollupsWhichNeverChangeTheirRows(t *testing.T) {
 	p.land("minutes")
 	p.equal("expired before every rollup has read them", p.expire("raw", day), 0)
 	p.land("fives")
-	p.refused(p.clear("raw", ""), model.Invalid, "fives, minutes")
+	p.refused(p.clear(), model.Invalid, "fives, minutes")
 	p.refused(p.rollUp("raw", "fives", 10*time.Minute), model.Precondition, "cannot become")
 	p.refused(p.rollUp("other", "raw", time.Minute), model.Precondition, "rows of its own")
 
@@ -240,7 +240,7 @@ func TestAClearedRollupKeepsItsRowsAndNamesWhatItMissed(t *testing.T) {
 	p.add("raw", minute(hour, 0))
 	p.add("raw", minute(hour, 1))
 	p.land("minutes", "hours")
-	p.must(p.clear("raw", ""))
+	p.must(p.clear())
 	p.add("raw", minute(hour, 1))
 	p.equal("expired", p.expire("raw", day), 3)
 	p.must(p.rollUp("raw", "minutes", time.Minute))
@@ -292,7 +292,7 @@ func TestADeleteFinishesOnceTheWindowsThatItCutHaveLanded(t *testing.T) {
 	p.land("minutes", "hours")
 	p.must(p.erase("raw", model.Span{Min: hour.Min, Max: hour.Min + 5}, 0))
 	p.purge("raw")
-	p.refused(p.clear("raw", ""), model.Precondition, "has yet to")
+	p.refused(p.clear(), model.Precondition, "has yet to")
 	for _, table := range []string{"minutes", "hours"} {
 		p.equal("waits for", p.jobs().WaitsFor(p.jobs().OpenErasures()[0]), table)
 		p.land(table)
@@ -379,7 +379,7 @@ func TestADroppedTableIsForgottenAndItsRollupsStay(t *testing.T) {
 	p.land("minutes", "hours")
 	p.refused(p.drop("raw"), model.Precondition, "clear that rollup")
 	p.refused(p.drop("minutes"), model.Precondition, "drop that first")
-	p.must(p.clear("raw", ""))
+	p.must(p.clear())
 	p.must(p.drop("raw"))
 	p.purge("raw")
 	p.must(p.rollUp("raw", "minutes", time.Minute))
@@ -487,10 +487,34 @@ func TestATableThatWasDroppedTakesPointsWithinItsRetention(t *testing.T) {
 	p, hour := chained(t)
 	p.add("raw", minute(hour, 0))
 	p.land("minutes", "hours")
-	p.must(p.clear("raw", ""))
+	p.must(p.clear())
 	p.must(p.drop("raw"))
 	p.must(p.rollUp("raw", "minutes", time.Minute))
 	p.must(p.retain("raw", 7*time.Second))
 	view := p.State.View()
 	p.equal("cutoff", p.jobs().Policy("raw", view, jobs.Clock(view.Clock())).Cutoff, view.Clock().Now-int64(7*time.Second))
+}
+
+// A delete is called erased by SweptBefore, so that must not count a pass which has left an orphan.
+func TestAPassCountsOnlyIfItsOrphansWent(t *testing.T) {
+	declare := &logpb.Order_SweptPrefix{SweptPrefix: &logpb.SweptPrefix{Prefix: "old/", Swept: true}}
+	for name, order := range map[string]*logpb.Order{
+		"nothing intervenes":   nil,
+		"the sweep is held":    {Action: &logpb.Order_HoldSweep{HoldSweep: true}},
+		"a prefix is declared": {Action: declare},
+	} {
+		p := newPlanner(t)
+		orphan := p.File("raw", "0", model.Span{}).Key
+		p.Pass(time.Hour)
+		horizon := p.State.View().Clock().Horizon
+		p.must(p.end(p.open(p.job(jobs.Sweep, "", model.Span{})), &logpb.JobResult{Horizon: horizon, Orphans: []string{orphan}}))
+		if order != nil {
+			p.must(p.order(order))
+		}
+		p.Pass(time.Hour)
+		collection := p.job(jobs.Collection, "", model.Span{})
+		collection.Collection = &logpb.Collection{Below: p.jobs().NextTombstone()}
+		p.must(p.end(p.open(collection), &logpb.JobResult{}))
+		p.equal(name, p.jobs().SweptBefore() == horizon, order == nil)
+	}
 }

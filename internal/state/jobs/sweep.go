@@ -26,9 +26,12 @@ func Folder(cluster string) string { return cluster + "/" }
 // Sweep returns the progress of the search for orphans. The caller must not change it.
 func (v *View) Sweep() *logpb.Sweep { return v.sweep }
 
-// restartSweep begins a new pass.
+// restartSweep begins a new pass. It forgets the earlier ones whose orphans may now be spared, and all of
+// them if there is a new prefix, under which none has looked.
 func (s *State) restartSweep(held bool, prefixes []string) {
-	s.sweep = &logpb.Sweep{Held: held, Prefixes: prefixes, Founded: s.sweep.Founded, Condemned: s.sweep.Condemned, Passes: s.sweep.Passes}
+	widened := len(prefixes) > len(s.sweep.Prefixes)
+	passes := without(s.sweep.Passes, func(pass *logpb.Sweep_Pass) bool { return widened || held && pass.Condemned > s.Collected() })
+	s.sweep = &logpb.Sweep{Held: held, Prefixes: prefixes, Founded: s.sweep.Founded, Condemned: s.sweep.Condemned, Passes: passes}
 }
 
 func (s *State) holdSweep(held bool) { s.restartSweep(held, s.sweep.Prefixes) }

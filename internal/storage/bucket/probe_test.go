@@ -1,6 +1,7 @@
 package bucket_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,11 +131,16 @@ func TestProbeNamesWhatAStoreGetsWrong(t *testing.T) {
 		"does not implement": {delete: func() error { return errors.ErrUnsupported }},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			if err := store.probe(); !errors.Is(err, bucket.ErrUnfit) || !strings.Contains(err.Error(), reason) {
-				t.Errorf("got %v, want ErrUnfit with %q", err, reason)
+			store.Memory = cmp.Or(store.Memory, bucket.NewMemory(time.Now))
+			for range 2 { // a restart finds what the first probe left
+				if err := store.probe(); !errors.Is(err, bucket.ErrUnfit) || !strings.Contains(err.Error(), reason) {
+					t.Errorf("got %v, want ErrUnfit with %q", err, reason)
+				}
 			}
 		})
 	}
+	lacksConditions, _ := scripted(t, refuse(http.StatusNotImplemented, "NotImplemented"))
+	wantError(t, bucket.Probe(t.Context(), machine.System(), lacksConditions, "n"), bucket.ErrUnfit)
 }
 
 func TestProbePassesStoresThatAreOnlyLimited(t *testing.T) {
@@ -190,6 +196,21 @@ func TestProbeGivesNoVerdictWithoutEvidence(t *testing.T) {
 			}
 		}
 	})
+	for name, store := range map[string]quirky{
+		"always throttled": {put: func(*bucket.Memory, string, []byte, string) (string, error) { return "", bucket.ErrThrottled }},
+		"each swap overtaken by a late copy": {put: func(m *bucket.Memory, key string, body []byte, etag string) (string, error) {
+			if etag != "" {
+				_, _ = bucket.Replace(background, m, key, body, etag)
+			}
+			return bucket.Replace(background, m, key, body, etag)
+		}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if err := store.probe(); err == nil || errors.Is(err, bucket.ErrUnfit) {
+				t.Errorf("%s: got %v, want an error that is no verdict", name, err)
+			}
+		})
+	}
 	for _, reply := range []http.HandlerFunc{
 		refuse(409, "ConditionalRequestConflict"), refuse(403, "AccessDenied"), refuse(404, "NoSuchBucket"),
 		func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
