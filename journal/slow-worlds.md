@@ -49,7 +49,7 @@ records all that waits, so that costs latency and no throughput.
 
 | Tried | Result |
 |---|---|
-| A gap that opens to 200 ms over the first 2 s | Over twenty scripts failed. The clock's four entries a second keep a run of writes going, so even a lone change waited up to 200 ms where it had waited 20 |
+| A gap that opens to 200 ms over the first 2 s | At least nine scripts failed. The clock's four entries a second keep a run of writes going, so even a lone change waited up to 200 ms where it had waited 20 |
 | That, after a credit of 32 writes that refills at five a second | All pass. Only a steady load pays |
 
 `keelson bench degraded --realistic --writers 3`, with two writers up and 300 changes a second:
