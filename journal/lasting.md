@@ -52,6 +52,8 @@ and say little about a fourth rule of that kind.
 
 - Seed 7,013,021 of 9824077 compared a snapshot's term with the term on a stalled disk. The check now uses the term of the leader that
   asked for the snapshot, which is what the writer goes by. With that alone changed, the seed passes.
+- Each message waited for the bottleneck's queue by itself, so heartbeats fell ever further behind, where TCP would pack them together.
+  A third of the seeds with a full link failed for that, and then one in fifteen.
 - A sender went on waiting for a bottleneck after the fault had ended.
 - A request had to be answered in 15 s, and the product allows a long change 30. Through a shared link its copies cross one after another,
   so in a run that has had one, a change of 64 KiB or more gets 31 s.

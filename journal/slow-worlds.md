@@ -75,7 +75,10 @@ A change that has been sent cannot be refused, so the bound has to be on what is
 | A window of the bytes saved in the last 2.5 s, and at least 64 KiB | A burst on an idle node takes a few round trips more |
 
 Latency alone cannot tell a queue from a long link, so nothing is refused until the window is also full. The longest time with no success
-went from 26 s to 1.3. In the queue's own test, a hundred times the capacity still gets 95% of the capacity saved, each within 5 s.
+went from 26 s to 1.3, with 324 changes saved. Once followers no longer sent padding it was 0.3 s, with 1,109. In the queue's own test, a hundred times the capacity still gets 95% of the capacity saved, each within 5 s.
+
+A follower still passes on changes that the leader then refuses. Keeping their room for a while was tried, and did not help: 7 of 75 seeds
+with a full link failed with it, and 5 without. It was not kept.
 
 **Slow changes after an overload.** Changes through a writer took 2 to 7 s after its pauses had ended. Two floods on real processes did not
 show it. Reading did: a pause of 2 s is just what closes a silent connection, the writer woke and sent its changes into those, and within a

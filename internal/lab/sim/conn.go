@@ -34,6 +34,8 @@ type conn struct {
 	// last is when the last packet from here arrives.
 	last    time.Duration
 	written []byte
+	// packed is the bytes of the packet that it is filling. Small messages share one, and wait for room together.
+	packed int
 
 	inbox   []packet
 	readers waiters
@@ -165,7 +167,10 @@ func (e *conn) transmit(p packet, size int) error {
 func (e *conn) queue(size int) error {
 	for c, l := e.p.c, e.link(); size > 0 && l.bottleneck != nil; size -= packetBytes {
 		crossed := l.bottleneck.enter(c.now, min(size, packetBytes))
-		e.p.busy(crossed - bottleneckQueue - c.now)
+		if e.packed += min(size, packetBytes); e.packed >= packetBytes {
+			e.packed = 0
+			e.p.busy(crossed - bottleneckQueue - c.now)
+		}
 		if err := e.failure(); err != nil {
 			return err
 		}
