@@ -41,7 +41,7 @@ demands the exact answer in each case, and checks that the inputs and the abando
 
 # A review of level 3's rules and of the restore
 
-Again by reading, by someone who wrote none of it. Each fault but the last had a test that failed before its fix. The random histories had passed
+Again by reading, by someone who wrote none of it. Each fault but the hash's had a test that failed before its fix. The random histories had passed
 all of them, mostly because the model had been given the same excuse as the product.
 
 | Fault | Fix | Why the histories missed it |
@@ -58,5 +58,5 @@ For the half-expired window there were three choices. Starting at the next windo
 Marking it short stops `wholeUntil` there for a query of all time, as `--from` already does above a middle tier. That would pin the figure in
 `keelson policy` for most rollups that are added to an old table, so that figure now counts from the first whole window.
 
-Suspected, and neither shown nor fixed: taking back gives a fresh file a version above all that a merged file carries. If an old large file was never merged,
-and the correction of one of its points was, and that correction's own object has gone, the old value would win.
+**Taking back undid a correction.** It gave a fresh file a version above all that a merged file carries. A large file is not merged with small ones, so once
+the correction's own object had gone, the old value won. The report now has each object's index from the newest checkpoint. No history takes back.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"path"
 	"slices"
 	"time"
 
@@ -96,6 +97,34 @@ func tagsOf(d *logpb.RowDelete) map[string]string {
 		tags[tag.Name] = tag.Value
 	}
 	return tags
+}
+
+// rankUnlisted gives an index to each object whose fate the later state knows. A merged object has the indexes
+// at which its rows were saved, and may be all that is left of a correction. So an older object that was
+// never merged needs its own index, or its values would win. One that is not live was merged, deleted or never
+// saved, and ranks as low as it can. Those of the last minute have no index: all of their peers are still there.
+func (r *Restore) rankUnlisted() {
+	if r.later == nil || r.Newer.Epoch != r.Source.Epoch {
+		return
+	}
+	live := map[model.ID]uint64{}
+	for table := range r.later.Tables() {
+		for file := range r.later.FilesAddedAfter(table, r.Source.Index) {
+			live[file.ID] = file.Index
+		}
+	}
+	slices.SortFunc(r.Unlisted, byID)
+	dead := map[string]uint64{} // by folder, since tables need no order between them
+	for i := range r.Unlisted {
+		o := &r.Unlisted[i]
+		if !o.id().Timestamp().Before(r.Newer.Time.Add(-commitWithin)) {
+			break
+		}
+		if o.Index = live[o.id()]; o.Index == 0 {
+			dead[path.Dir(o.Key)]++
+			o.Index = r.Source.Index + dead[path.Dir(o.Key)]
+		}
+	}
 }
 
 // Undo leaves out the later delete that was saved at an index, so that its rows return.

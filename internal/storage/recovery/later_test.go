@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -44,4 +45,30 @@ func (r ruin) copyOfState(t *testing.T, key string) *state.State {
 	}
 	must(r.store.Create(t.Context(), key, must(draft.Manifest.Encode())))
 	return must(checkpoint.LoadKey(t.Context(), machine.System(), r.store, key))
+}
+
+// A merged object ranks a correction by its index, so no older object may be taken back above that.
+func TestUnlistedObjectsKeepTheirRankInTheLostHistory(t *testing.T) {
+	r := newRuin(t)
+	backup := r.copyOfState(t, checkpoint.SeedKey(model.NewID()))
+	save := func(remove ...model.File) (model.File, uint64) {
+		r.Pass(time.Second)
+		file := r.File("wind", "0", model.Span{})
+		must(r.store.Create(t.Context(), file.Key, []byte("rows")))
+		return file, r.Commit([]model.File{file}, remove).Index
+	}
+	large, largeIndex := save()
+	merged, mergedIndex := save()
+	_, correctionIndex := save(merged)
+	r.Pass(2 * time.Minute)
+	recent, _ := save()
+	r.copyOfState(t, checkpoint.ManifestKey(r.State.View(), model.NewID()))
+
+	restore, ranks := must(recovery.Survey(t.Context(), r.store, backup, recovery.Watch{})), map[string]uint64{}
+	for _, o := range restore.Unlisted {
+		ranks[o.Key] = o.Index
+	}
+	if ranks[large.Key] != largeIndex || ranks[merged.Key] <= restore.Source.Index || ranks[merged.Key] > mergedIndex || ranks[recent.Key] != 0 {
+		t.Errorf("got %v for files that were saved at %d, %d and %d", ranks, largeIndex, mergedIndex, correctionIndex)
+	}
 }

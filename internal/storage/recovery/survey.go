@@ -71,6 +71,8 @@ type Object struct {
 	Key      string    `json:"key"`
 	Bytes    int64     `json:"bytes"`
 	Modified time.Time `json:"modified"`
+	// Index, unless it is zero, ranks its rows among those of the lost history.
+	Index uint64 `json:"index,omitempty"`
 }
 
 // Restore is a restore that has been worked out, and has changed nothing yet.
@@ -131,7 +133,7 @@ func (r *Restore) chooseSource(ctx context.Context) (err error) {
 func (r *Restore) compare(ctx context.Context, view *state.View) error {
 	r.Missing, r.Unlisted, r.Deletes = []MissingFile{}, []Object{}, append([]Delete{}, r.Deletes...)
 	inventory, err := TakeInventory(ctx, r.store, view, func(o bucket.Object) error {
-		r.Unlisted = append(r.Unlisted, Object{o.Key, o.Size, o.Modified.UTC()})
+		r.Unlisted = append(r.Unlisted, Object{Key: o.Key, Bytes: o.Size, Modified: o.Modified.UTC()})
 		return nil
 	})
 	if err != nil {
@@ -143,6 +145,7 @@ func (r *Restore) compare(ctx context.Context, view *state.View) error {
 			r.Missing = append(r.Missing, MissingFile{file.Key, file.Table, instant(file.Span.Min), instant(file.Span.Max), file.Rows})
 		}
 	}
+	r.rankUnlisted()
 	slices.SortStableFunc(r.Unlisted, func(a, b Object) int { return a.Modified.Compare(b.Modified) })
 	r.Files = view.Catalog().Len() - len(r.lost)
 	return nil

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -56,8 +57,8 @@ type Left struct{ Key, Reason string }
 // TakeBack adds the rows of the objects that this epoch's restore left unlisted, from a place in their order.
 //
 // No old key is registered, since the lost history may have condemned it. Each object is rewritten as if it
-// had been saved between the two epochs, in the order of the ids. So its rows override the restored ones,
-// yield to all that was written since, and heed every later delete. A second copy changes no answer.
+// had been saved at its index, or with none between the two epochs, in the order of the ids. So its rows override
+// the restored ones, yield to all that was written since, and heed every later delete. A second copy changes no answer.
 func TakeBack(ctx context.Context, host Host, store bucket.Store, from uint64, dryRun bool) (taken Taken, err error) {
 	t, err := newTaker(ctx, host, store)
 	if err != nil {
@@ -119,16 +120,18 @@ func newTaker(ctx context.Context, host Host, store bucket.Store) (*taker, error
 // Recent returns the unlisted objects that may have been saved after the source, in the order of their ids.
 func (r *Report) Recent() []Object {
 	recent := slices.DeleteFunc(slices.Clone(r.Unlisted), func(o Object) bool { return o.id().Timestamp().Before(r.Source.Time.Add(-commitWithin)) })
-	slices.SortFunc(recent, func(a, b Object) int { return a.id().Compare(b.id()) })
+	slices.SortFunc(recent, byID)
 	return recent
 }
+
+func byID(a, b Object) int { return a.id().Compare(b.id()) }
 
 func (o Object) id() model.ID {
 	id, _ := model.KeyID(o.Key) // only a key that has one is reported
 	return id
 }
 
-// takeAll takes objects at once, and gives them indexes from the first on.
+// takeAll takes objects at once, and gives those that have none indexes from the first on.
 func (t *taker) takeAll(ctx context.Context, lot []Object, first uint64, taken *Taken) error {
 	view, _, err := t.host.Read(ctx, model.Freshness{Linearizable: true})
 	if err != nil {
@@ -148,7 +151,7 @@ func (t *taker) takeAll(ctx context.Context, lot []Object, first uint64, taken *
 	}
 	_ = machine.Each(machine.System(), lot, func(i int, o Object) error {
 		if errs[i] == nil {
-			rows[i], errs[i] = t.take(ctx, view, deletes, o, first+uint64(i))
+			rows[i], errs[i] = t.take(ctx, view, deletes, o, cmp.Or(o.Index, first+uint64(i)))
 		}
 		return nil
 	})
