@@ -106,6 +106,9 @@ func (m *Model) Raise() {
 			if s.duty == outdated && worn(p) {
 				s.duty = free
 			}
+			if s.duty == excused {
+				s.cause = "" // The old rules may have made its row from a part.
+			}
 		})
 	}
 }
