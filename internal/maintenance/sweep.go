@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -85,12 +86,23 @@ func (s *sweeper) prepare(ctx context.Context, view *state.View, job *logpb.Job)
 func (s *sweeper) judge(ctx context.Context, view *state.View, claims *Claims, page []bucket.Object, result *logpb.JobResult) error {
 	s.read += len(page)
 	for _, o := range page {
-		if result.Cursor = o.Key; !view.Jobs().Barred(o.Key, clockOf(view)) {
+		result.Cursor = o.Key
+		postdated := isPostdated(o, view)
+		if !postdated && !view.Jobs().Barred(o.Key, clockOf(view)) {
 			continue
 		}
 		if s.known == nil {
 			s.known = newKnownFiles(view, random(s.Runtime))
 			s.read += len(s.known.hashes)
+		}
+		if postdated && !s.known.has(o.Key) {
+			ours, err := claims.Owns(ctx, o.Key)
+			if err != nil {
+				return err
+			}
+			if uploaded := o.Modified.UnixNano(); ours { // The pass vouches only for what came before it.
+				result.Horizon = min(cmp.Or(result.Horizon, uploaded), uploaded)
+			}
 		}
 		if !s.known.rulesOut(o.Key) {
 			continue
@@ -104,6 +116,13 @@ func (s *sweeper) judge(ctx context.Context, view *state.View, claims *Claims, p
 		}
 	}
 	return nil
+}
+
+// isPostdated reports whether an upload is older than the horizon and its id is not, as after the clocks
+// were ahead. It could still be committed, so it has to stay.
+func isPostdated(o bucket.Object, view *state.View) bool {
+	_, err := model.KeyID(o.Key)
+	return view.Level() >= level.Three && err == nil && o.Size > 0 && o.Modified.UnixNano() < view.Clock().Horizon && !view.Jobs().Barred(o.Key, clockOf(view))
 }
 
 // watchedLister makes each listing a step of a job.
@@ -153,8 +172,10 @@ func (k *knownFiles) hash(id model.ID) uint64 {
 
 // rulesOut reports whether a key was both unknown and barred in the same view. Then it can never be
 // live. Age alone would prove nothing: a writer may be paused between its upload and its commit.
-func (k *knownFiles) rulesOut(key string) bool {
-	id, _ := model.KeyID(key) // a barred key has one
+func (k *knownFiles) rulesOut(key string) bool { return !k.has(key) && k.jobs.Barred(key, k.clock) }
+
+func (k *knownFiles) has(key string) bool {
+	id, _ := model.KeyID(key) // the caller has seen that there is one
 	_, known := slices.BinarySearch(k.hashes, k.hash(id))
-	return !known && k.jobs.Barred(key, k.clock)
+	return known
 }

@@ -61,7 +61,7 @@ func (s *State) finishErasures(table string, env Env) {
 			return false
 		}
 		erasure = proto.CloneOf(erasure)
-		erasure.Finished, erasure.FinishedAt, erasure.Tombstones = env.At.Index, env.Clock.Wall, s.tombstones.end
+		erasure.Finished, erasure.FinishedAt, erasure.Tombstones = env.At.Index, max(env.Clock.Wall, env.Clock.Now), s.tombstones.end
 		s.erased.pushMessage(erasure, maxErased)
 		return true
 	})

@@ -117,7 +117,7 @@ func (s *State) landSweep(result *logpb.JobResult, env Env) error {
 // notePass keeps what SweptBefore needs to know of a landing.
 func (s *State) notePass(result *logpb.JobResult) {
 	sweep := s.sweep
-	if sweep.Cursor == "" {
+	if sweep.Cursor == "" || result.Horizon != 0 && result.Horizon < sweep.Horizon {
 		sweep.Horizon = result.Horizon
 	}
 	if len(result.Orphans) > 0 {
