@@ -53,7 +53,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: config, lines: lines, replica: replica.New()}
-	if n.store, err = bucket.Open(ctx, bucket.Config{URL: config.Bucket, Endpoint: config.S3Endpoint}); err != nil {
+	if n.store, err = bucket.Open(ctx, bucket.Config{URL: config.Bucket, Endpoint: config.S3Endpoint, Logger: config.Logger}); err != nil {
 		return nil, err
 	}
 	member := config.member(n.store, n.replica)
@@ -90,7 +90,7 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	}
 	n.toWriter = relay.Forward(n.service, credentials)
 	n.server = server.New(server.Config{
-		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.store, Credentials: credentials, Logger: c.Logger,
+		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.store, Traffic: n.store, Credentials: credentials, Logger: c.Logger,
 	})
 	n.server.HandlePeers(peer.PathPrefix, network.Handler(n.consensus.Serve))
 	return nil

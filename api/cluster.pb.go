@@ -30,7 +30,7 @@ type Member struct {
 	Role    string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Voter   bool   `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	// The latest news of the member, if there is any. A learner passes on the leader's.
+	// The latest news of the member, if there is any. A learner passes on a writer's.
 	Report *Report `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	// Whether the other voters could save changes without it. A bare majority needs the bucket too.
 	// Always true of a non-voter.
@@ -584,7 +584,7 @@ type GetStatusResponse struct {
 	// Why the node fails /readyz; empty when it is ready.
 	Waiting string `protobuf:"bytes,12,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// How many more voters can fail with a majority left; negative with no majority.
-	// Absent on a learner that cannot reach the leader.
+	// Absent on a learner that can reach no writer.
 	FailureTolerance *int32 `protobuf:"varint,13,opt,name=failure_tolerance,json=failureTolerance,proto3,oneof" json:"failure_tolerance,omitempty"`
 	// Empty when nothing needs a person.
 	Problems []*Problem `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
@@ -605,9 +605,15 @@ type GetStatusResponse struct {
 	// The cluster's: of each, the longest that a voter was started with. Absent below level 3.
 	Settings *Settings `protobuf:"bytes,22,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The time that most voters' clocks had reached at applied_index.
-	ClusterTime   *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterTime *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	// The store's last error, while it fails every read or every write of the answering node.
+	BucketError string `protobuf:"bytes,24,opt,name=bucket_error,json=bucketError,proto3" json:"bucket_error,omitempty"`
+	// The readers and compactors that fell silent in the last day, and that none has replaced.
+	Lost []*LostMember `protobuf:"bytes,25,rep,name=lost,proto3" json:"lost,omitempty"`
+	// The time of the state in the newest checkpoint; absent if there is none.
+	CheckpointTime *timestamppb.Timestamp `protobuf:"bytes,26,opt,name=checkpoint_time,json=checkpointTime,proto3" json:"checkpoint_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -808,6 +814,87 @@ func (x *GetStatusResponse) GetClusterTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *GetStatusResponse) GetBucketError() string {
+	if x != nil {
+		return x.BucketError
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetLost() []*LostMember {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetCheckpointTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CheckpointTime
+	}
+	return nil
+}
+
+type LostMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Since         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostMember) Reset() {
+	*x = LostMember{}
+	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostMember) ProtoMessage() {}
+
+func (x *LostMember) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostMember.ProtoReflect.Descriptor instead.
+func (*LostMember) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LostMember) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LostMember) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *LostMember) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
 type TransferLeadershipRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -817,7 +904,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +916,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +929,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TransferLeadershipRequest) GetTo() string {
@@ -862,7 +949,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +961,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +974,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -913,7 +1000,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1012,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1025,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -957,7 +1044,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1056,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1069,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveMemberResponse) GetIndex() uint64 {
@@ -1000,7 +1087,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1099,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1112,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type FinishUpgradeResponse struct {
@@ -1039,7 +1126,7 @@ type FinishUpgradeResponse struct {
 
 func (x *FinishUpgradeResponse) Reset() {
 	*x = FinishUpgradeResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1138,7 @@ func (x *FinishUpgradeResponse) String() string {
 func (*FinishUpgradeResponse) ProtoMessage() {}
 
 func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1151,7 @@ func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FinishUpgradeResponse) GetLevel() uint32 {
@@ -1092,7 +1179,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1191,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1204,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -1178,7 +1265,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x120\n" +
 	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x12\n" +
-	"\x10GetStatusRequest\"\x92\a\n" +
+	"\x10GetStatusRequest\"\xa6\b\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1204,8 +1291,16 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x14 \x01(\rR\x05level\x12!\n" +
 	"\fnewest_level\x18\x15 \x01(\rR\vnewestLevel\x120\n" +
 	"\bsettings\x18\x16 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12=\n" +
-	"\fcluster_time\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\vclusterTimeB\x14\n" +
-	"\x12_failure_tolerance\"+\n" +
+	"\fcluster_time\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\vclusterTime\x12!\n" +
+	"\fbucket_error\x18\x18 \x01(\tR\vbucketError\x12*\n" +
+	"\x04lost\x18\x19 \x03(\v2\x16.keelson.v1.LostMemberR\x04lost\x12C\n" +
+	"\x0fcheckpoint_time\x18\x1a \x01(\v2\x1a.google.protobuf.TimestampR\x0echeckpointTimeB\x14\n" +
+	"\x12_failure_tolerance\"f\n" +
+	"\n" +
+	"LostMember\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x120\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"+\n" +
 	"\x19TransferLeadershipRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\"H\n" +
 	"\x1aTransferLeadershipResponse\x12\x16\n" +
@@ -1240,7 +1335,7 @@ func file_keelson_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_cluster_proto_rawDescData
 }
 
-var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_keelson_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                     // 0: keelson.v1.Member
 	(*Report)(nil),                     // 1: keelson.v1.Report
@@ -1251,53 +1346,57 @@ var file_keelson_v1_cluster_proto_goTypes = []any{
 	(*Term)(nil),                       // 6: keelson.v1.Term
 	(*GetStatusRequest)(nil),           // 7: keelson.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),          // 8: keelson.v1.GetStatusResponse
-	(*TransferLeadershipRequest)(nil),  // 9: keelson.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 10: keelson.v1.TransferLeadershipResponse
-	(*RemoveMemberRequest)(nil),        // 11: keelson.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),       // 12: keelson.v1.RemoveMemberResponse
-	(*FinishUpgradeRequest)(nil),       // 13: keelson.v1.FinishUpgradeRequest
-	(*FinishUpgradeResponse)(nil),      // 14: keelson.v1.FinishUpgradeResponse
-	(*Upgrade)(nil),                    // 15: keelson.v1.Upgrade
-	(*durationpb.Duration)(nil),        // 16: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 17: google.protobuf.Timestamp
-	(*Policy)(nil),                     // 18: keelson.v1.Policy
-	(*ListJobsResponse)(nil),           // 19: keelson.v1.ListJobsResponse
-	(*Run)(nil),                        // 20: keelson.v1.Run
+	(*LostMember)(nil),                 // 9: keelson.v1.LostMember
+	(*TransferLeadershipRequest)(nil),  // 10: keelson.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 11: keelson.v1.TransferLeadershipResponse
+	(*RemoveMemberRequest)(nil),        // 12: keelson.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),       // 13: keelson.v1.RemoveMemberResponse
+	(*FinishUpgradeRequest)(nil),       // 14: keelson.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),      // 15: keelson.v1.FinishUpgradeResponse
+	(*Upgrade)(nil),                    // 16: keelson.v1.Upgrade
+	(*durationpb.Duration)(nil),        // 17: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 18: google.protobuf.Timestamp
+	(*Policy)(nil),                     // 19: keelson.v1.Policy
+	(*ListJobsResponse)(nil),           // 20: keelson.v1.ListJobsResponse
+	(*Run)(nil),                        // 21: keelson.v1.Run
 }
 var file_keelson_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: keelson.v1.Member.report:type_name -> keelson.v1.Report
-	16, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
-	16, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
+	17, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
+	17, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
 	4,  // 3: keelson.v1.Report.health:type_name -> keelson.v1.Health
 	3,  // 4: keelson.v1.Report.build:type_name -> keelson.v1.Build
 	2,  // 5: keelson.v1.Report.settings:type_name -> keelson.v1.Settings
-	16, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
-	16, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
-	17, // 8: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
+	17, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
+	17, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
+	18, // 8: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
 	0,  // 9: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
 	6,  // 10: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
-	16, // 11: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
+	17, // 11: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
 	5,  // 12: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	18, // 13: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
-	19, // 14: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
-	20, // 15: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
-	17, // 16: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
+	19, // 13: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
+	20, // 14: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
+	21, // 15: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
+	18, // 16: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
 	2,  // 17: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
-	17, // 18: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
-	0,  // 19: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
-	7,  // 20: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	9,  // 21: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
-	11, // 22: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
-	13, // 23: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
-	8,  // 24: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	10, // 25: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
-	12, // 26: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
-	14, // 27: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
-	24, // [24:28] is the sub-list for method output_type
-	20, // [20:24] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 18: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
+	9,  // 19: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
+	18, // 20: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	18, // 21: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
+	0,  // 22: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
+	7,  // 23: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	10, // 24: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
+	12, // 25: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
+	14, // 26: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
+	8,  // 27: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	11, // 28: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
+	13, // 29: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
+	15, // 30: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
+	27, // [27:31] is the sub-list for method output_type
+	23, // [23:27] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_cluster_proto_init() }
@@ -1313,7 +1412,7 @@ func file_keelson_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_cluster_proto_rawDesc), len(file_keelson_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

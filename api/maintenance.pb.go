@@ -1667,7 +1667,9 @@ type Policy struct {
 	// Of a rollup: its target counts every point before this time that was saved below it.
 	WholeUntil *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=whole_until,json=wholeUntil,proto3" json:"whole_until,omitempty"`
 	// The target of the rollup that its due work waits for, if it waits for one.
-	HeldBackBy    string `protobuf:"bytes,13,opt,name=held_back_by,json=heldBackBy,proto3" json:"held_back_by,omitempty"`
+	HeldBackBy string `protobuf:"bytes,13,opt,name=held_back_by,json=heldBackBy,proto3" json:"held_back_by,omitempty"`
+	// How much of that wait has passed with nothing landing and no job running.
+	Idle          *durationpb.Duration `protobuf:"bytes,20,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1791,6 +1793,13 @@ func (x *Policy) GetHeldBackBy() string {
 		return x.HeldBackBy
 	}
 	return ""
+}
+
+func (x *Policy) GetIdle() *durationpb.Duration {
+	if x != nil {
+		return x.Idle
+	}
+	return nil
 }
 
 // Stripe names the tag by which compaction spreads a table's series over files.
@@ -2100,7 +2109,9 @@ type Job struct {
 	Since       *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=since,proto3" json:"since,omitempty"`
 	NextAttempt *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=next_attempt,json=nextAttempt,proto3" json:"next_attempt,omitempty"`
 	// Of a rollup: its target.
-	Into          string `protobuf:"bytes,13,opt,name=into,proto3" json:"into,omitempty"`
+	Into string `protobuf:"bytes,13,opt,name=into,proto3" json:"into,omitempty"`
+	// Of a pending delete: how long its table has gone with nothing rewritten and no job running.
+	Idle          *durationpb.Duration `protobuf:"bytes,20,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2224,6 +2235,13 @@ func (x *Job) GetInto() string {
 		return x.Into
 	}
 	return ""
+}
+
+func (x *Job) GetIdle() *durationpb.Duration {
+	if x != nil {
+		return x.Idle
+	}
+	return nil
 }
 
 type ListJobsRequest struct {
@@ -2828,7 +2846,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x10ListRunsResponse\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.keelson.v1.RunR\x04runs\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12$\n" +
-	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xee\x03\n" +
+	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\x9d\x04\n" +
 	"\x06Policy\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12-\n" +
@@ -2845,7 +2863,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\vwhole_until\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"wholeUntil\x12 \n" +
 	"\fheld_back_by\x18\r \x01(\tR\n" +
-	"heldBackBy\"0\n" +
+	"heldBackBy\x12-\n" +
+	"\x04idle\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x04idle\"0\n" +
 	"\x06Stripe\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\"+\n" +
@@ -2867,7 +2886,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x04into\x18\x05 \x01(\tR\x04intoB\v\n" +
 	"\t_if_index\"%\n" +
 	"\rOrderResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\xa7\x03\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xd6\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
@@ -2882,7 +2901,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	" \x01(\x04R\x04term\x120\n" +
 	"\x05since\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12=\n" +
 	"\fnext_attempt\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\vnextAttempt\x12\x12\n" +
-	"\x04into\x18\r \x01(\tR\x04into\"'\n" +
+	"\x04into\x18\r \x01(\tR\x04into\x12-\n" +
+	"\x04idle\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x04idle\"'\n" +
 	"\x0fListJobsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"\xb6\x02\n" +
 	"\x10ListJobsResponse\x12#\n" +
@@ -3031,65 +3051,67 @@ var file_keelson_v1_maintenance_proto_depIdxs = []int32{
 	39, // 31: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
 	40, // 32: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
 	40, // 33: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
-	22, // 34: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
-	41, // 35: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
-	23, // 36: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
-	38, // 37: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
-	40, // 38: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
-	40, // 39: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
-	40, // 40: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
-	40, // 41: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
-	28, // 42: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
-	39, // 43: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
-	39, // 44: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
-	41, // 45: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
-	40, // 46: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	40, // 47: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
-	34, // 48: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
-	41, // 49: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
-	0,  // 50: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
-	4,  // 51: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
-	8,  // 52: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
-	9,  // 53: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	11, // 54: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
-	15, // 55: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
-	17, // 56: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
-	6,  // 57: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
-	20, // 58: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	24, // 59: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	26, // 60: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	26, // 61: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	26, // 62: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	29, // 63: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	31, // 64: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	32, // 65: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	32, // 66: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	33, // 67: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	35, // 68: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 69: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	5,  // 70: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	27, // 71: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
-	10, // 72: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	12, // 73: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
-	16, // 74: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
-	18, // 75: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
-	7,  // 76: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
-	21, // 77: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	25, // 78: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	27, // 79: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	27, // 80: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	27, // 81: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	30, // 82: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	27, // 83: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	27, // 84: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	27, // 85: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	27, // 86: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	36, // 87: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	69, // [69:88] is the sub-list for method output_type
-	50, // [50:69] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	39, // 34: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
+	22, // 35: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
+	41, // 36: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	23, // 37: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
+	38, // 38: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
+	40, // 39: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	40, // 40: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	40, // 41: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	40, // 42: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	39, // 43: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
+	28, // 44: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	39, // 45: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	39, // 46: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	41, // 47: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	40, // 48: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	40, // 49: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	34, // 50: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	41, // 51: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	0,  // 52: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
+	4,  // 53: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
+	8,  // 54: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
+	9,  // 55: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	11, // 56: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
+	15, // 57: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
+	17, // 58: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
+	6,  // 59: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
+	20, // 60: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	24, // 61: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	26, // 62: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	26, // 63: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	26, // 64: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	29, // 65: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	31, // 66: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	32, // 67: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	32, // 68: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	33, // 69: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	35, // 70: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 71: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	5,  // 72: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	27, // 73: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
+	10, // 74: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	12, // 75: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
+	16, // 76: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
+	18, // 77: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
+	7,  // 78: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
+	21, // 79: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	25, // 80: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	27, // 81: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	27, // 82: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	27, // 83: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	30, // 84: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	27, // 85: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	27, // 86: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	27, // 87: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	27, // 88: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	36, // 89: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	71, // [71:90] is the sub-list for method output_type
+	52, // [52:71] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_maintenance_proto_init() }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -58,6 +59,43 @@ func TestTokensCarryRightsAndNames(t *testing.T) {
 	c.try(append(retention, telegraf)...).expect(t, 1, "telegraf", "does not have")
 	c.keelson(append(retention, c.issue("token", "alice@example.com", "--right", "admin"))...)
 	c.try("history").expect(t, 0, "alice@example.com")
+}
+
+func TestATokenInUseIsNamedBeforeItExpires(t *testing.T) {
+	c := start(t, local.Config{Writers: 1, TLS: true})
+	c.try("status", "--token", c.issue("token", "grafana", "--right", "read", "--valid-for", "3d")).expect(t, 3, `The token of "grafana" is in use`)
+	c.try("status", "--token", c.issue("token", "grafana", "--right", "read")).expect(t, 0)
+}
+
+func TestRunbookReplaceTheAuthority(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 3, Readers: 1, TLS: true})
+	next, oldToken := filepath.Join(t.TempDir(), "next"), c.issue("token", "grafana", "--right", "read")
+	run(t, c.Environ(), os.Args[0], "init", next).expect(t, 0)
+	read := func(dir, name string) []byte {
+		data, err := os.ReadFile(filepath.Join(dir, name))
+		c.check(err)
+		return data
+	}
+	// step changes a file of every credential, and gives the nodes time to notice.
+	step := func(content func(role, name string) []byte, names ...string) {
+		for _, role := range []string{"writer", "reader", identity.AdminDir} {
+			for _, name := range names {
+				c.check(os.WriteFile(filepath.Join(c.Credentials(role), name), content(role, name), 0o600))
+			}
+		}
+		time.Sleep(2 * time.Second)
+		c.eventually("the lead moves, and a change is saved", func(context.Context) error {
+			return errors.Join(c.try("transfer").is(0), c.try("job", "release-sweep").is(0), c.try("status", "--url", c.Nodes(model.Reader)[0].URL()).is(0))
+		})
+	}
+	renewed := func(role, name string) []byte { return read(filepath.Join(next, role), name) }
+	step(func(role, name string) []byte { return append(read(c.Credentials(role), name), renewed(role, name)...) }, identity.CAFile)
+	step(renewed, identity.CertFile, identity.KeyFile)
+	c.try("status", "--token", oldToken).expect(t, 0)
+	step(renewed, identity.CAFile)
+	c.try("status", "--token", oldToken).expect(t, 1, "not signed by this cluster's authority")
 }
 
 func TestRevokingANodeCutsItsOpenLinks(t *testing.T) {

@@ -138,7 +138,15 @@ func (o outcome) expect(t *testing.T, code int, phrases ...string) outcome {
 
 // post sends a body with no retry, and returns the status and the answer.
 func (c cluster) post(ctx context.Context, url, contentType string, body io.Reader) (int, string, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
+	return c.send(ctx, http.MethodPost, url, contentType, body)
+}
+
+func (c cluster) get(ctx context.Context, url string) (int, string, error) {
+	return c.send(ctx, http.MethodGet, url, "", nil)
+}
+
+func (c cluster) send(ctx context.Context, method, url, contentType string, body io.Reader) (int, string, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
 		return 0, "", err
 	}

@@ -48,6 +48,10 @@ func TestOutsideToolsWork(t *testing.T) {
 		rpc("CatalogService/Commit", body).expect(t, 0, "index")
 		rpc("CatalogService/ListFiles", `{"table": "other"}`).expect(t, 0, fileID)
 		rpc("ClusterService/GetStatus", `{}`).expect(t, 0, `"leader": "writer-1"`)
+		if _, answer, _ := c.post(c.ctx(), n.URL()+"/grpc.health.v1.Health/Check", "application/json", strings.NewReader("{}")); !strings.Contains(answer, `STATUS_SERVING`) {
+			t.Errorf("the health check says %s", answer)
+		}
+		c.awaitPage(n.URL()+"/debug/pprof/goroutine?debug=1", 200, "goroutine profile")
 	})
 
 	t.Run("rclone", func(t *testing.T) {

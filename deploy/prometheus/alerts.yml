@@ -32,9 +32,27 @@ groups:
         annotations:
           summary: Only a bare majority of the writers is up, and the bucket fails them. Changes are refused.
 
+      - alert: KeelsonBucketDown
+        expr: max by (job) (keelson_problems{kind="bucket_down"} and on (job, instance) instance:keelson_witness) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: The bucket is down, or refuses every writer. No point can be written.
+
+      - alert: KeelsonReadersLost
+        expr: max by (job) (keelson_problems{kind="readers_lost"} and on (job, instance) (keelson_is_leader == 1)) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Half of the readers or more are dead, cut off or far behind.
+
       - alert: KeelsonMaintenanceLate
-        expr: max by (job, kind, table) (keelson_maintenance_late_seconds and on (job, instance) instance:keelson_witness) > 300
-        for: 5m
+        expr: |
+          max by (job, kind, table) (
+            (keelson_maintenance_late_seconds > 300 or (keelson_maintenance_late_seconds and keelson_maintenance_idle_seconds > 30))
+            and on (job, instance) instance:keelson_witness
+          )
+        for: 1m
         labels: {severity: page}
         annotations:
           summary: The {{ $labels.kind }} of {{ $labels.table }} is {{ $value | humanizeDuration }} late.
@@ -67,10 +85,11 @@ groups:
           summary: "{{ $labels.instance }} is too strained to lead: {{ $labels.source }}."
 
       - alert: KeelsonElectionsRepeat
-        expr: max by (job) (delta(keelson_term[15m]) and on (job, instance) (keelson_ready offset 15m == 1)) > 10
+        # Not delta: the term leaps after a restore, and after all writers have restarted.
+        expr: max by (job) (changes(keelson_term[15m]) and on (job, instance) (keelson_ready offset 15m == 1)) > 10
         labels: {severity: ticket}
         annotations:
-          summary: There were over 10 terms in 15 minutes.
+          summary: The term changed over 10 times in 15 minutes.
 
       - alert: KeelsonNodeStale
         expr: (keelson_staleness_seconds > 30) and on (job) (keelson_is_leader == 1)
@@ -82,13 +101,13 @@ groups:
       - alert: KeelsonNeedsAttention
         expr: |
           max by (job, kind) (
-            keelson_problems{kind=~"job_parked|delete_late|collection_late|sweep_held|clock_behind|settings_differ|mixed_table"}
+            keelson_problems{kind=~"job_parked|delete_late|collection_late|sweep_held|clock_behind|settings_differ|mixed_table|bucket_fails|compactors_lost"}
             and on (job, instance) instance:keelson_witness
           ) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Maintenance needs a person: {{ $labels.kind }}."
+          summary: "Something needs a person: {{ $labels.kind }}."
 
       - alert: KeelsonClockWrong
         expr: keelson_problems{kind="clock_wrong"} > 0
@@ -115,4 +134,4 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Nodes whose certificate expires within 14 days or cannot be reloaded: {{ $value }}."
+          summary: "Nodes with a certificate or a token in use that expires within 14 days, or files that cannot be reloaded: {{ $value }}."

@@ -37,13 +37,25 @@ tests:
         exp_alerts:
           - exp_labels: {job: k, severity: page}
             exp_annotations: {summary: No writer leads. Changes and maintenance are refused.}
-      - {alertname: KeelsonMaintenanceLate, eval_time: 8m}
+      - {alertname: KeelsonMaintenanceLate, eval_time: 6m}
       - alertname: KeelsonMaintenanceLate
         eval_time: 12m
         exp_alerts:
           - exp_labels: {job: k, kind: rollup, table: wind, severity: page}
             exp_annotations: {summary: The rollup of wind is 12m 0s late.}
       - {alertname: KeelsonNodeStale, eval_time: 12m}
+
+  - name: a dead bucket pages within a minute, and a restore's leap of the term is no storm
+    interval: 15s
+    input_series:
+      - {series: 'keelson_term{job="k", instance="w1"}', values: 4x80 1000000x80}
+      - {series: 'keelson_ready{job="k", instance="w1"}', values: 1x160}
+      - {series: 'keelson_staleness_seconds{job="k", instance="w1"}', values: 0.01x160}
+      - {series: 'keelson_problems{job="k", instance="w1", kind="bucket_down"}', values: 0x95 1x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 24m45s
+        exp_samples: [{labels: '{alertname="KeelsonBucketDown"}', value: 1}]
 
   - name: nothing is scraped
     interval: 1m
@@ -69,6 +81,10 @@ tests:
       - {series: 'keelson_problems{job="k", instance="w1", kind="no_ledger"}', values: 1x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="job_parked"}', values: 2x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="credentials"}', values: 1x30}
+      - {series: 'keelson_problems{job="k", instance="w1", kind="readers_lost"}', values: 1x30}
+      - {series: 'keelson_problems{job="k", instance="w1", kind="clock_wrong"}', values: 1x30}
+      - {series: 'keelson_maintenance_late_seconds{job="k", instance="w1", kind="rollup", table="wind"}', values: 40x30}
+      - {series: 'keelson_maintenance_idle_seconds{job="k", instance="w1", kind="rollup", table="wind"}', values: 40x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 25m
@@ -82,3 +98,19 @@ tests:
           - {labels: '{alertname="KeelsonNeedsAttention"}', value: 1}
           - {labels: '{alertname="KeelsonFencedWrites"}', value: 1}
           - {labels: '{alertname="KeelsonCredentials"}', value: 1}
+          - {labels: '{alertname="KeelsonReadersLost"}', value: 1}
+          - {labels: '{alertname="KeelsonClockWrong"}', value: 1}
+          - {labels: '{alertname="KeelsonMaintenanceLate"}', value: 1}
+
+  - name: an upgrade that is left unfinished
+    interval: 1m
+    input_series:
+      - {series: 'keelson_is_leader{job="k", instance="w1"}', values: 1x1500}
+      - {series: 'keelson_problems{job="k", instance="w1", kind="upgrade_unfinished"}', values: 1x1500}
+    alert_rule_test:
+      - {alertname: KeelsonUpgradeUnfinished, eval_time: 23h}
+      - alertname: KeelsonUpgradeUnfinished
+        eval_time: 24h30m
+        exp_alerts:
+          - exp_labels: {job: k, severity: ticket}
+            exp_annotations: {summary: "Every voter has run a newer build for a day. Finish the upgrade, or roll it back."}

@@ -12,8 +12,11 @@ import (
 // GetStatus implements api.ClusterServiceHandler.
 func (s *Server) GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
 	status := s.status()
-	s.leader.complete(status)
-	return connect.NewResponse(s.withProblems(status)), nil
+	informed := s.news.complete(status)
+	if s.withProblems(status); !informed && len(status.Members) > 0 {
+		(*problems)(&status.Problems).add(noNews, "%s can reach no writer, so it cannot tell how the cluster is. Ask a writer.", status.Name)
+	}
+	return connect.NewResponse(status), nil
 }
 
 // TransferLeadership implements api.ClusterServiceHandler.

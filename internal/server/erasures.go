@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -130,7 +131,7 @@ func foreignFiles(d *logpb.RowDelete) string {
 }
 
 // pendingDeletes shows a delete as a job in each table where it has files left, or waits for a window to be made again.
-func pendingDeletes(work *jobs.View) (pending []*api.Job) {
+func pendingDeletes(work *jobs.View, now time.Time) (pending []*api.Job) {
 	add := func(table string, d *logpb.RowDelete, stuckOn string) {
 		job := jobOf(&logpb.Job{Id: d.Id, Kind: jobs.Delete, Table: table, MinTime: d.MinTime, MaxTime: d.MaxTime, At: d.At}, "pending")
 		job.StuckOn, pending = stuckOn, append(pending, job)
@@ -138,6 +139,7 @@ func pendingDeletes(work *jobs.View) (pending []*api.Job) {
 	for t := range work.Tables() {
 		for _, d := range t.Deletes {
 			add(t.Name, d.Record, foreignFiles(d.Record))
+			pending[len(pending)-1].Idle = durationpb.New(work.Idle(jobs.Delete, t.Name, now.Sub(time.Unix(0, d.Record.At)), now))
 		}
 	}
 	for _, erasure := range work.OpenErasures() {

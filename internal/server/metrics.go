@@ -21,7 +21,17 @@ func newRegistry(s *Server) *prometheus.Registry {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		&statusCollector{server: s, changes: map[string]float64{}})
 	registry.MustRegister(s.node.Collectors()...)
+	if registry.MustRegister(s.served); s.traffic != nil {
+		registry.MustRegister(s.traffic.Collector())
+	}
 	return registry
+}
+
+func newServed() *prometheus.HistogramVec {
+	return prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "keelson_request_seconds", Help: "Writes of points, queries and the database's other requests, by route and HTTP status.",
+		Buckets: prometheus.ExponentialBuckets(0.002, 3, 9),
+	}, []string{"route", "code"})
 }
 
 // statusCollector exports the status, as it is at each scrape.
@@ -75,6 +85,9 @@ func (e exporter) node(status *api.GetStatusResponse) {
 	e.gauge("applied_index", "The last log index that this node has applied.", float64(status.AppliedIndex))
 	e.gauge("staleness_seconds", "The bound on this node's staleness; +Inf if it has none.", staleness)
 	e.gauge("catalog_files", "Live files in the catalog.", float64(status.Files))
+	if status.CheckpointTime != nil {
+		e.gauge("checkpoint_age_seconds", "The age of the state in the newest checkpoint.", status.Time.AsTime().Sub(status.CheckpointTime.AsTime()).Seconds())
+	}
 	count := map[string]float64{}
 	for _, problem := range status.Problems {
 		count[problem.Kind]++
@@ -110,13 +123,17 @@ func (e exporter) members(status *api.GetStatusResponse) {
 
 func (e exporter) maintenance(status *api.GetStatusResponse) {
 	type policies struct{ kind, table string }
-	late, paused := map[policies]float64{}, map[policies]bool{}
+	late, idle, paused := map[policies]float64{}, map[policies]float64{}, map[policies]bool{}
 	for _, p := range status.Policies {
 		these := policies{p.Kind, p.Table}
 		late[these], paused[these] = max(late[these], p.Late.AsDuration().Seconds()), paused[these] || p.Paused
+		if !p.Paused {
+			idle[these] = max(idle[these], p.Idle.AsDuration().Seconds())
+		}
 	}
 	for p, seconds := range late {
 		e.gauge("maintenance_late_seconds", "How long the oldest due work of a table's retention or rollups has waited.", seconds, "kind", p.kind, "table", p.table)
+		e.gauge("maintenance_idle_seconds", "How much of that wait has passed with no progress, unless paused.", idle[p], "kind", p.kind, "table", p.table)
 		e.gauge("policy_paused", "Whether a table's retention, or one of its rollups, is paused.", one(paused[p]), "kind", p.kind, "table", p.table)
 	}
 	work, count := status.Work, map[string]float64{}

@@ -170,9 +170,10 @@ func retentionOf(view *state.View, t *jobs.Table, now time.Time) *api.Policy {
 	policy := &api.Policy{
 		Kind: jobs.KindName(jobs.Retention), Table: t.Name, Paused: t.Retention.Paused, Index: t.Retention.Index,
 		Keep: durationpb.New(time.Duration(t.Retention.Keep)), Late: durationpb.New(late),
+		Idle: durationpb.New(view.Jobs().Idle(jobs.Retention, t.Name, late, now)),
 	}
 	if heldBy != nil {
-		policy.HeldBackBy = heldBy.Into
+		policy.HeldBackBy, policy.Idle = heldBy.Into, durationpb.New(min(policy.Idle.AsDuration(), rollupIdle(view.Jobs(), heldBy, late, now)))
 	}
 	return policy
 }
@@ -184,6 +185,7 @@ func rollupOf(view *state.View, r *jobs.Tier, now time.Time) *api.Policy {
 	policy := &api.Policy{
 		Kind: jobs.KindName(jobs.Rollup), Table: r.Source, Into: r.Into, Paused: r.Paused, Index: r.Index,
 		Window: durationpb.New(time.Duration(r.Window)), Delay: durationpb.New(time.Duration(r.Delay)), Late: durationpb.New(late),
+		Idle: durationpb.New(rollupIdle(work, r, late, now)),
 	}
 	if r.From != nil {
 		policy.From = api.TimeOf(*r.From)
@@ -195,4 +197,12 @@ func rollupOf(view *state.View, r *jobs.Tier, now time.Time) *api.Policy {
 		policy.HeldBackBy = below.Into
 	}
 	return policy
+}
+
+// rollupIdle counts the progress of the rollups below as a rollup's own, since it may be waiting for them.
+func rollupIdle(work *jobs.View, r *jobs.Tier, idle time.Duration, now time.Time) time.Duration {
+	for ; r != nil && idle > 0; r = work.Table(r.Source).Rollup {
+		idle = work.Idle(jobs.Rollup, r.Into, idle, now)
+	}
+	return idle
 }

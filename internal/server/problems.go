@@ -3,22 +3,21 @@ package server
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/node/service"
-	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
 // What the cluster absorbs by itself, such as one sick writer or a reader that has gone, is no
 // problem. These are the limits past which a person should look.
 const (
+	// maxIdle is for due work that makes no progress at all. The next two are for work that makes too little.
+	maxIdle           = 30 * time.Second
 	maxLateness       = 5 * time.Minute
 	maxDeleteAge      = time.Hour
 	maxCollectionLag  = time.Hour
 	maxClockLag       = 15 * time.Minute
-	maxVoterStaleness = 10 * time.Second
 	certificateNotice = 14 * 24 * time.Hour
 )
 
@@ -31,6 +30,11 @@ const (
 	writerDown     = "writer_down"
 	writerStalled  = "writer_stalled"
 	writersSick    = "writers_sick"
+	noNews         = "no_news"
+	bucketDown     = "bucket_down"
+	bucketFails    = "bucket_fails"
+	readersLost    = "readers_lost"
+	compactorsLost = "compactors_lost"
 	halted         = "halted"
 	policyLate     = "policy_late"
 	jobParked      = "job_parked"
@@ -46,7 +50,7 @@ const (
 )
 
 var problemKinds = []string{
-	noLeader, noLedger, notReady, stale, writerDown, writerStalled, writersSick,
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, writersSick, bucketDown, bucketFails, readersLost, compactorsLost,
 	halted, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
@@ -70,6 +74,7 @@ func problemsOf(status *api.GetStatusResponse) problems {
 	found.inNode(status)
 	found.inQuorum(status.Members)
 	found.inWriters(status)
+	found.inLearners(status)
 	found.inMaintenance(status)
 	found.inClock(status)
 	found.inSettings(status)
@@ -89,61 +94,13 @@ func (p *problems) inNode(status *api.GetStatusResponse) {
 	}
 }
 
-// inQuorum finds a bare majority that has no bucket. It may keep its leader, and yet saves nothing.
-func (p *problems) inQuorum(members []*api.Member) {
-	var voters roster.Voters
-	for i, m := range members {
-		if m.Voter {
-			voters.New = append(voters.New, uint64(i))
-		}
-	}
-	live := func(i uint64) bool { return members[i].Report.GetLive() }
-	hasBucket := func(i uint64) bool { return live(i) && members[i].Report.Health.GetBucket() < 1 }
-	if len(voters.New) > 0 && voters.Quorum(live) && !strong(voters, live) && !slices.ContainsFunc(voters.New, hasBucket) {
-		p.add(noLedger, "Changes are refused: only a bare majority of the writers is up, and the bucket fails them. Bring back the bucket or one more writer.")
-	}
-}
-
-func (p *problems) inWriters(status *api.GetStatusResponse) {
-	if status.FailureTolerance == nil {
-		return // this node has no news of them
-	}
-	var live []*api.Health
-	for _, m := range status.Members {
-		switch {
-		case !m.Voter:
-		case m.Report.GetLive():
-			live = append(live, m.Report.Health)
-			p.inLiveVoter(m, status.Leader != "")
-		default:
-			p.add(writerDown, "%s is down or cut off, or has not yet been cleared to vote. Bring it back, or replace it.", m.Name)
-		}
-	}
-	if len(live) > 0 && !slices.ContainsFunc(live, func(h *api.Health) bool { return h.GetSick() == "" }) {
-		p.add(writersSick, "Every live writer is sick (%s), so moving the lead cannot help.", live[0].Sick)
-	}
-}
-
-// inLiveVoter finds a voter that answers and makes no progress. With no leader none does, so then
-// only a sick one is named.
-func (p *problems) inLiveVoter(m *api.Member, led bool) {
-	bound, sick := m.Report.Staleness.AsDuration(), m.Report.Health.GetSick()
-	switch {
-	case bound <= maxVoterStaleness:
-	case sick != "":
-		p.add(writerStalled, "%s is sick (%s) and may be %v behind, so it helps to save nothing.", m.Name, sick, bound.Round(time.Second))
-	case led:
-		p.add(writerStalled, "%s may be %v behind, so it helps to save nothing.", m.Name, bound.Round(time.Second))
-	}
-}
-
 func (p *problems) inMaintenance(status *api.GetStatusResponse) {
 	work := status.Work
 	if work.GetHalted() != "" {
 		p.add(halted, "The cluster refuses all changes: %s.", work.Halted)
 	}
 	for _, policy := range status.Policies {
-		if late := policy.Late.AsDuration(); late > maxLateness {
+		if late := policy.Late.AsDuration(); late > maxLateness || policy.Idle.AsDuration() > maxIdle && !policy.Paused {
 			p.add(policyLate, "%s", describeLate(policy))
 		}
 	}
@@ -152,7 +109,7 @@ func (p *problems) inMaintenance(status *api.GetStatusResponse) {
 			p.add(jobParked, "Job %s, a %s of %q, is parked after %d attempts: %s", job.Id, job.Kind, job.Table, job.Attempts, job.StuckOn)
 		}
 		// A delete has no policy to be late, and one that is never attempted is never parked.
-		if age := status.Time.AsTime().Sub(job.Since.AsTime()); job.State == "pending" && age > maxDeleteAge {
+		if age := status.Time.AsTime().Sub(job.Since.AsTime()); job.State == "pending" && (age > maxDeleteAge || job.Idle.AsDuration() > maxIdle) {
 			p.add(deleteLate, "Delete %s of %q has been pending for %v, so its rows are still in the bucket. It waits for %s.",
 				job.Id, job.Table, age.Round(time.Second), cmp.Or(job.StuckOn, "the leader"))
 		}
@@ -177,6 +134,9 @@ func describeLate(policy *api.Policy) string {
 	if policy.Paused {
 		text += " It is paused."
 	}
+	if idle := policy.Idle.AsDuration(); idle > maxIdle && !policy.Paused {
+		text += fmt.Sprintf(" Nothing has landed for %v.", idle.Round(time.Second))
+	}
 	if policy.HeldBackBy != "" {
 		text += fmt.Sprintf(" It waits for the rollup into %q.", policy.HeldBackBy)
 	}
@@ -192,6 +152,10 @@ func (s *Server) credentialProblems(now time.Time) (found problems) {
 	}
 	if expires := s.credentials.Expires(); expires.Sub(now) < certificateNotice {
 		found.add(badCredentials, "This node's certificate is valid only until %s.", expires.UTC().Format(time.RFC3339))
+	}
+	for _, token := range s.credentials.Expiring(now, certificateNotice) {
+		found.add(badCredentials, "The token of %q is in use on this node, and is valid only until %s. Issue another: InfluxDB's clients drop points after a 401.",
+			token.Name, token.Expires.UTC().Format(time.RFC3339))
 	}
 	return found
 }

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
 
@@ -18,7 +19,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/relay"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -27,11 +27,19 @@ type Config struct {
 	Version string
 	Node    *service.Service
 	Bucket  bucket.Store
+	// Traffic may be nil.
+	Traffic Traffic
 	// Credentials is nil on loopback without TLS, where every local program has every right.
 	Credentials *identity.Credentials
 	// Relay is set on a reader or compactor that has credentials.
 	Relay  *relay.Relay
 	Logger *slog.Logger
+}
+
+// Traffic tells how the node's calls to the bucket go.
+type Traffic interface {
+	Failure() error
+	Collector() prometheus.Collector
 }
 
 // Server implements the services of package api.
@@ -47,7 +55,9 @@ type Server struct {
 	listings listings
 	surveyor surveyor
 	writers  writers
-	leader   *leaderStatus
+	news     *writerNews
+	traffic  Traffic
+	served   *prometheus.HistogramVec
 	recovery recoveryService
 
 	inFlight          atomic.Int64
@@ -62,18 +72,15 @@ func New(cfg Config) *Server {
 	writers := newWriters(cfg.Credentials)
 	s := &Server{
 		version: cfg.Version, node: cfg.Node, relay: cfg.Relay,
-		credentials: cfg.Credentials, logger: cfg.Logger, writers: writers, leader: &leaderStatus{writers: writers},
+		credentials: cfg.Credentials, logger: cfg.Logger, writers: writers, news: &writerNews{writers: writers},
+		traffic: cfg.Traffic, served: newServed(),
 		mux: http.NewServeMux(), listings: listings{open: map[string]*openListing{}},
 		requests: budget{limit: maxHeldBytes, small: smallBodyBytes},
 		replies:  budget{limit: maxReplyMemory, small: smallReplyBytes * memoryPerByte},
 		building: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 	}
 
-	s.mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set(recovery.AppliedHeader, recovery.Applied(s.node.Replica().View()))
-		answerProbe(w, "")
-	})
-	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { answerProbe(w, s.node.Waiting()) })
+	s.handleProbes()
 	s.Handle("GET /metrics", model.ReadRight, s.boundReply(promhttp.HandlerFor(newRegistry(s), promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})))
 	s.handlePage()
 
@@ -101,7 +108,8 @@ func (s *Server) Handle(pattern string, right model.Right, handler http.Handler)
 		s.services = append(s.services, name)
 		handler = s.guardRPC(handler)
 	}
-	s.mux.Handle(pattern, s.authorize(func(*http.Request) model.Right { return right }, handler))
+	handler = s.authorize(func(*http.Request) model.Right { return right }, handler)
+	s.mux.Handle(pattern, promhttp.InstrumentHandlerDuration(s.served.MustCurryWith(prometheus.Labels{"route": pattern}), handler))
 }
 
 // HandlePeers serves the node-to-node links, which check their own credentials and outlive a drain.
@@ -116,12 +124,4 @@ func (s *Server) handleService(path string, handler http.Handler) {
 		handler = s.relay.NameWriters(handler)
 	}
 	s.mux.Handle(path, s.authorize(rightOfMethod, s.guardRPC(handler)))
-}
-
-func answerProbe(w http.ResponseWriter, failure string) {
-	if failure != "" {
-		http.Error(w, failure, http.StatusServiceUnavailable)
-		return
-	}
-	_, _ = w.Write([]byte("ok\n"))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -31,6 +32,11 @@ func (s *Server) status() *api.GetStatusResponse {
 	if news.Self.Role == model.Writer {
 		status.FailureTolerance = new(int32(news.Tolerance))
 	}
+	if s.traffic != nil {
+		if err := s.traffic.Failure(); err != nil {
+			status.BucketError = jobs.Brief(err.Error())
+		}
+	}
 	if view != nil {
 		r := view.Roster()
 		status.Cluster, status.Epoch, status.Files = r.Cluster, r.Epoch, uint64(view.Catalog().Len())
@@ -39,6 +45,10 @@ func (s *Server) status() *api.GetStatusResponse {
 			status.ClusterTime = timestamppb.New(time.Unix(0, view.Clock().Wall))
 		}
 		status.Members, status.Terms = membersOf(r, news.Reports()), termsOf(r.Terms)
+		status.Lost = lostOf(r, now)
+		if checkpoint := view.Jobs().Checkpoint(); checkpoint != nil {
+			status.CheckpointTime = api.TimeOf(checkpoint.Wall)
+		}
 		tables := s.surveyor.survey(view, now)
 		status.Policies, status.PolicyCount, status.Work = tables.policies, uint64(tables.policyCount), jobsOf(view, tables.deletes, "", now)
 		status.Runs = runsOf(view, &api.ListRunsRequest{Latest: statusRuns})

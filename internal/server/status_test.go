@@ -86,7 +86,12 @@ func TestAWriterIsNotSafeToStopIfThatLeavesABareMajorityWithNoBucket(t *testing.
 }
 
 func TestProblems(t *testing.T) {
-	hours := durationpb.New(2 * time.Hour)
+	minute, hours := durationpb.New(time.Minute), durationpb.New(2*time.Hour)
+	cut := func(s *api.GetStatusResponse, writers int) {
+		for _, m := range s.Members[:writers] {
+			m.Report.Health.Sick, m.Report.Health.Bucket = "bucket", 5
+		}
+	}
 	sick := func(s *api.GetStatusResponse, writers int) {
 		for _, m := range s.Members[:writers] {
 			m.Report.Health.Sick, m.Report.Health.Bucket = "bucket", 1
@@ -108,7 +113,17 @@ func TestProblems(t *testing.T) {
 		{writerStalled, func(s *api.GetStatusResponse) { s.Members[1].Report.Staleness = hours }},
 		{noLeader, func(s *api.GetStatusResponse) { s.Leader, s.Members[1].Report.Staleness = "", hours }},
 		{writersSick, func(s *api.GetStatusResponse) { sick(s, 3) }},
-		{noLedger + " " + writerDown + " " + writersSick, func(s *api.GetStatusResponse) { sick(s, 2); s.Members[2].Report.Live = false }},
+		{writerDown + " " + writersSick, func(s *api.GetStatusResponse) { sick(s, 2); s.Members[2].Report.Live = false }},
+		{noLedger + " " + writerDown + " " + bucketDown, func(s *api.GetStatusResponse) { cut(s, 2); s.Members[2].Report.Live = false }},
+		{bucketFails, func(s *api.GetStatusResponse) { cut(s, 1) }},
+		{bucketFails, func(s *api.GetStatusResponse) { s.BucketError = "ExpiredToken" }},
+		{readersLost, func(s *api.GetStatusResponse) { s.Members[3].Report.Silence = hours }},
+		{readersLost, func(s *api.GetStatusResponse) { s.Members[3].Report.Staleness = hours }},
+		{compactorsLost, func(s *api.GetStatusResponse) { s.Lost = []*api.LostMember{{Role: "compactor"}} }},
+		{policyLate, func(s *api.GetStatusResponse) {
+			s.Policies = []*api.Policy{{Idle: minute}, {Idle: minute, Paused: true}, {Late: minute}}
+		}},
+		{deleteLate, func(s *api.GetStatusResponse) { s.Work.Jobs = []*api.Job{{State: "pending", Idle: minute}} }},
 		{writerDown, func(s *api.GetStatusResponse) { sick(s, 1); s.Members[2].Report.Live = false }},
 		{halted, func(s *api.GetStatusResponse) { s.Work.Halted = "rolled back" }},
 		{policyLate, func(s *api.GetStatusResponse) { s.Policies = []*api.Policy{{Late: hours}, {}} }},
@@ -153,8 +168,8 @@ func TestALearnerPassesOnTheLeadersNews(t *testing.T) {
 	}
 
 	leader.halt()
-	time.Sleep(leaderStatusLifetime)
-	if status := reader.getStatus(); status.FailureTolerance != nil || status.Members[0].Report != nil {
+	time.Sleep(newsLifetime)
+	if status := reader.getStatus(); status.FailureTolerance != nil || status.Members[0].Report != nil || !slices.Equal(kindsOf(status.Problems), []string{noNews}) {
 		t.Errorf("with the leader gone, got %v", status)
 	}
 }

@@ -29,7 +29,7 @@ type survey struct {
 
 func surveyOf(view *state.View, now time.Time) survey {
 	policies := policiesOf(view, view.Jobs().SortedTables(), now)
-	s := survey{policies, len(policies), pendingDeletes(view.Jobs())}
+	s := survey{policies, len(policies), pendingDeletes(view.Jobs(), now)}
 	if len(policies) > statusPolicies {
 		slices.SortFunc(policies, func(a, b *api.Policy) int {
 			return cmp.Or(cmp.Compare(b.Late.AsDuration(), a.Late.AsDuration()), cmp.Compare(one(b.Paused), one(a.Paused)), cmp.Compare(a.Index, b.Index))

@@ -19,7 +19,7 @@ import (
 
 func (s maintenanceService) ListJobs(ctx context.Context, req *connect.Request[api.ListJobsRequest]) (*connect.Response[api.ListJobsResponse], error) {
 	return list(ctx, s.Server, func(view *state.View, read *api.Read) *api.ListJobsResponse {
-		res := jobsOf(view, pendingDeletes(view.Jobs()), req.Msg.Table, time.Now())
+		res := jobsOf(view, pendingDeletes(view.Jobs(), time.Now()), req.Msg.Table, time.Now())
 		res.Read = read
 		return res
 	})
@@ -39,7 +39,9 @@ func (s maintenanceService) ListOrders(ctx context.Context, req *connect.Request
 				res.Orders = append(res.Orders, &api.Order{Index: o.Index, Time: api.TimeOf(o.At), By: o.By, Table: o.Table, Action: describeOrder(o)})
 			}
 		}
-		slices.Reverse(res.Orders)
+		if slices.Reverse(res.Orders); req.Msg.Table == "" {
+			res.Orders = withMemberEvents(res.Orders, view.Roster())
+		}
 		return res
 	})
 }

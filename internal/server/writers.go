@@ -10,7 +10,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/rpc"
 )
 
-const questionTimeout = 300 * time.Millisecond
+const questionTimeout = time.Second
 
 // writers is how a node puts a question to a writer, with its own credential. It can do without the answer.
 type writers struct {

@@ -5,6 +5,7 @@ package state
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
@@ -112,7 +113,10 @@ func (s *State) applyOwn(cmd *logpb.Command, reconfigures bool) (err error) {
 		s.ids.forget(s.clock)
 		s.forgetVoids()
 	case *logpb.Command_Roster:
-		s.roster, err = s.roster.Apply(kind.Roster, s.position, reconfigures)
+		before := s.roster
+		if s.roster, err = before.Apply(kind.Roster, s.position, reconfigures); err == nil && s.Level() >= level.Three && s.clock.Wall != 0 {
+			s.roster = s.roster.Note(before, kind.Roster, s.position.Index, time.Unix(0, s.clock.Wall))
+		}
 	case *logpb.Command_Jobs:
 		err = s.applyJobs(kind.Jobs, false)
 	case *logpb.Command_Raise:

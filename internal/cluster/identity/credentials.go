@@ -1,10 +1,12 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,6 +26,8 @@ type Credentials struct {
 
 	mu      sync.Mutex // held while reloading
 	problem atomic.Pointer[error]
+	// used holds the time at which each token, as an Expiry, was last shown.
+	used sync.Map
 }
 
 // Load reads a credential directory. A client with a token needs only CAFile in it.
@@ -161,7 +165,39 @@ func (c *Credentials) Authenticate(r *http.Request) (Holder, error) {
 		}
 		m.tokens.Store(token, known)
 	}
-	return m.admit(known.(claims).Holder, known.(claims).Expires)
+	shown := known.(claims)
+	c.used.Store(Expiry{shown.Name, shown.Expires}, time.Now())
+	return m.admit(shown.Holder, shown.Expires)
+}
+
+// Expiry says when a holder's token ends.
+type Expiry struct {
+	Name    string
+	Expires time.Time
+}
+
+// inUse is how lately a token must have been shown for its end to matter.
+const inUse = 15 * time.Minute
+
+// Expiring returns the tokens in use that end within some time, or have ended, the soonest first. Of each name
+// it knows the token that was shown last, so a renewal ends the warning.
+func (c *Credentials) Expiring(now time.Time, within time.Duration) (ending []Expiry) {
+	last := map[string]Expiry{}
+	shownAt := map[string]time.Time{}
+	for key, value := range c.used.Range {
+		if token, at := key.(Expiry), value.(time.Time); now.Sub(at) > inUse {
+			c.used.Delete(key)
+		} else if at.After(shownAt[token.Name]) {
+			last[token.Name], shownAt[token.Name] = token, at
+		}
+	}
+	for _, token := range last {
+		if token.Expires.Sub(now) < within {
+			ending = append(ending, token)
+		}
+	}
+	slices.SortFunc(ending, func(a, b Expiry) int { return cmp.Or(a.Expires.Compare(b.Expires), cmp.Compare(a.Name, b.Name)) })
+	return ending
 }
 
 // tokenIn reads a token as gRPC clients (Bearer), InfluxDB clients (Token) and browsers (Basic,

@@ -119,3 +119,15 @@ func combine(a, b roster.Health, f func(a, b float64) float64) roster.Health {
 }
 
 func ratio(a, b time.Duration) float64 { return float64(a) / float64(b) }
+
+// OutOfOrder is how long a writer's disk or bucket must have given no result to be more than slow. It is
+// past what a remembered peak can show, so it ends with the fault.
+const OutOfOrder = (maxPeak + 1) * timers.SlowBucket
+
+// BucketWait turns a strain back into the wait that it stands for.
+func BucketWait(h roster.Health) time.Duration {
+	return time.Duration(h.Bucket * float64(timers.SlowBucket))
+}
+
+// DiskWait is BucketWait for the disk.
+func DiskWait(h roster.Health) time.Duration { return time.Duration(h.Disk * float64(timers.SlowDisk)) }

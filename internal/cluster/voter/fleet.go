@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -173,6 +174,9 @@ func (f *fleet) enrolment(members roster.Roster, led time.Duration) *logpb.Enrol
 	for _, m := range members.Members {
 		if m.Role != model.Writer && f.gone(f.byID[m.ID], led, attending[m.Name]) {
 			enrol.Remove = append(enrol.Remove, m.ID)
+			if l := f.byID[m.ID]; members.Level >= level.Three && !attending[m.Name] && (l == nil || !l.leaving && !l.removed) {
+				enrol.Silent = append(enrol.Silent, m.ID)
+			}
 		}
 	}
 	if len(enrol.GetAdd())+len(enrol.GetRemove()) == 0 {

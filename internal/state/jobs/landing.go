@@ -22,6 +22,7 @@ func (s *State) end(end *logpb.JobEnd, env Env) error {
 		if err := s.land(job, end.Result, env); err != nil {
 			return err
 		}
+		s.noteProgress(job, env)
 		s.gated = s.gated || job.Kind != Compaction
 	} else {
 		s.buryWritten(job, end.Written, env.Clock)

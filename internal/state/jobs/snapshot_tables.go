@@ -37,7 +37,7 @@ func (v *View) tableChunks() (chunks []*chunk) {
 func (t *Table) proto() *logpb.TableRecord {
 	stored := &logpb.TableRecord{
 		Name: t.Name, Retention: t.Retention, Deletes: t.records(), Expired: t.expired.proto(),
-		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin,
+		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin, Progress: t.progress[:],
 	}
 	if r := t.Rollup; r != nil {
 		stored.Rollup = &logpb.RollupRecord{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, Dirty: r.dirty.proto(), Frozen: r.frozen.proto(), Short: r.short.proto()}
@@ -85,6 +85,7 @@ func (s *State) loadTables(stored *logpb.JobsState, chunks [][]byte) error {
 func (t *Table) load(stored *logpb.TableRecord) {
 	t.Retention, t.Targets, t.StripeTag, t.Origin = stored.Retention, stored.Targets, stored.StripeTag, stored.Origin
 	t.hiding.load(stored.Deletes, stored.Expired)
+	copy(t.progress[:], stored.Progress)
 	if r := stored.Rollup; r != nil {
 		t.Rollup, t.Grain = &Tier{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared}, time.Duration(r.Policy.GetWindow())
 		t.Rollup.dirty.load(r.Dirty)

@@ -25,6 +25,7 @@ type Table struct {
 	// Origin names where the table's points come from, so that those of another are not mixed in.
 	Origin string
 	hiding
+	progress progress
 }
 
 // blank stands for every table that maintenance knows nothing about.

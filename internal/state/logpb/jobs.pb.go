@@ -2297,15 +2297,17 @@ func (x *TableChunk) GetTables() []*TableRecord {
 }
 
 type TableRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Retention     *Policy                `protobuf:"bytes,2,opt,name=retention,proto3" json:"retention,omitempty"`
-	Deletes       []*RowDelete           `protobuf:"bytes,3,rep,name=deletes,proto3" json:"deletes,omitempty"`
-	Expired       []*Stretch             `protobuf:"bytes,4,rep,name=expired,proto3" json:"expired,omitempty"`
-	Rollup        *RollupRecord          `protobuf:"bytes,5,opt,name=rollup,proto3" json:"rollup,omitempty"`
-	Targets       []string               `protobuf:"bytes,6,rep,name=targets,proto3" json:"targets,omitempty"`
-	StripeTag     string                 `protobuf:"bytes,7,opt,name=stripe_tag,json=stripeTag,proto3" json:"stripe_tag,omitempty"`
-	Origin        string                 `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Retention *Policy                `protobuf:"bytes,2,opt,name=retention,proto3" json:"retention,omitempty"`
+	Deletes   []*RowDelete           `protobuf:"bytes,3,rep,name=deletes,proto3" json:"deletes,omitempty"`
+	Expired   []*Stretch             `protobuf:"bytes,4,rep,name=expired,proto3" json:"expired,omitempty"`
+	Rollup    *RollupRecord          `protobuf:"bytes,5,opt,name=rollup,proto3" json:"rollup,omitempty"`
+	Targets   []string               `protobuf:"bytes,6,rep,name=targets,proto3" json:"targets,omitempty"`
+	StripeTag string                 `protobuf:"bytes,7,opt,name=stripe_tag,json=stripeTag,proto3" json:"stripe_tag,omitempty"`
+	Origin    string                 `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	// When each kind of job last landed, by its number.
+	Progress      []int64 `protobuf:"varint,30,rep,packed,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2394,6 +2396,13 @@ func (x *TableRecord) GetOrigin() string {
 		return x.Origin
 	}
 	return ""
+}
+
+func (x *TableRecord) GetProgress() []int64 {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
 }
 
 // RollupRecord is kept by the rollup's target.
@@ -3540,7 +3549,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xc6\x02\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xe2\x02\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -3550,7 +3559,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\atargets\x18\x06 \x03(\tR\atargets\x12\x1d\n" +
 	"\n" +
 	"stripe_tag\x18\a \x01(\tR\tstripeTag\x12\x16\n" +
-	"\x06origin\x18\b \x01(\tR\x06origin\"\xff\x01\n" +
+	"\x06origin\x18\b \x01(\tR\x06origin\x12\x1a\n" +
+	"\bprogress\x18\x1e \x03(\x03R\bprogress\"\xff\x01\n" +
 	"\fRollupRecord\x12.\n" +
 	"\x06policy\x18\x01 \x01(\v2\x16.keelson.log.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +

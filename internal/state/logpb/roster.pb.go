@@ -251,8 +251,11 @@ type Roster struct {
 	Terms         []*Term                `protobuf:"bytes,7,rep,name=terms,proto3" json:"terms,omitempty"`
 	Retired       []*Retired             `protobuf:"bytes,8,rep,name=retired,proto3" json:"retired,omitempty"`
 	// Zero at level 1.
-	Level         uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
-	Raised        uint64 `protobuf:"varint,10,opt,name=raised,proto3" json:"raised,omitempty"`
+	Level  uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
+	Raised uint64 `protobuf:"varint,10,opt,name=raised,proto3" json:"raised,omitempty"`
+	// From level 3.
+	Events        []*MemberEvent `protobuf:"bytes,11,rep,name=events,proto3" json:"events,omitempty"`
+	Lost          []*MemberEvent `protobuf:"bytes,12,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +360,96 @@ func (x *Roster) GetRaised() uint64 {
 	return 0
 }
 
+func (x *Roster) GetEvents() []*MemberEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *Roster) GetLost() []*MemberEvent {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+type MemberEvent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Role          string                 `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
+	What          string                 `protobuf:"bytes,5,opt,name=what,proto3" json:"what,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberEvent) Reset() {
+	*x = MemberEvent{}
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberEvent) ProtoMessage() {}
+
+func (x *MemberEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberEvent.ProtoReflect.Descriptor instead.
+func (*MemberEvent) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MemberEvent) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *MemberEvent) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *MemberEvent) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MemberEvent) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *MemberEvent) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
 // Settings are durations in nanoseconds: a writer's own, or the cluster's.
 type Settings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -368,7 +461,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +473,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +486,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{4}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Settings) GetHorizon() int64 {
@@ -421,7 +514,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +526,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +539,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{5}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Swap) GetPromote() uint64 {
@@ -472,7 +565,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +577,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,21 +590,23 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{6}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{7}
 }
 
 // Enrol adds and removes readers and compactors, which stand outside Raft's configuration.
 type Enrol struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Add           []*Member              `protobuf:"bytes,1,rep,name=add,proto3" json:"add,omitempty"`
-	Remove        []uint64               `protobuf:"fixed64,2,rep,packed,name=remove,proto3" json:"remove,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Add    []*Member              `protobuf:"bytes,1,rep,name=add,proto3" json:"add,omitempty"`
+	Remove []uint64               `protobuf:"fixed64,2,rep,packed,name=remove,proto3" json:"remove,omitempty"`
+	// Those of them that fell silent, and did not leave. From level 3.
+	Silent        []uint64 `protobuf:"fixed64,3,rep,packed,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +618,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +631,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{7}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Enrol) GetAdd() []*Member {
@@ -549,6 +644,13 @@ func (x *Enrol) GetAdd() []*Member {
 func (x *Enrol) GetRemove() []uint64 {
 	if x != nil {
 		return x.Remove
+	}
+	return nil
+}
+
+func (x *Enrol) GetSilent() []uint64 {
+	if x != nil {
+		return x.Silent
 	}
 	return nil
 }
@@ -572,7 +674,7 @@ type RosterCommand struct {
 
 func (x *RosterCommand) Reset() {
 	*x = RosterCommand{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +686,7 @@ func (x *RosterCommand) String() string {
 func (*RosterCommand) ProtoMessage() {}
 
 func (x *RosterCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +699,7 @@ func (x *RosterCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterCommand.ProtoReflect.Descriptor instead.
 func (*RosterCommand) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{8}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RosterCommand) GetChange() isRosterCommand_Change {
@@ -756,7 +858,7 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x05first\x18\x06 \x01(\x04R\x05first\"5\n" +
 	"\aRetired\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
-	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xda\x02\n" +
+	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xc0\x03\n" +
 	"\x06Roster\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -768,17 +870,26 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\aretired\x18\b \x03(\v2\x17.keelson.log.v1.RetiredR\aretired\x12\x14\n" +
 	"\x05level\x18\t \x01(\rR\x05level\x12\x16\n" +
 	"\x06raised\x18\n" +
-	" \x01(\x04R\x06raised\":\n" +
+	" \x01(\x04R\x06raised\x123\n" +
+	"\x06events\x18\v \x03(\v2\x1b.keelson.log.v1.MemberEventR\x06events\x12/\n" +
+	"\x04lost\x18\f \x03(\v2\x1b.keelson.log.v1.MemberEventR\x04lost\"o\n" +
+	"\vMemberEvent\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x04 \x01(\tR\x04role\x12\x12\n" +
+	"\x04what\x18\x05 \x01(\tR\x04what\":\n" +
 	"\bSettings\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x14\n" +
 	"\x05grace\x18\x02 \x01(\x03R\x05grace\"8\n" +
 	"\x04Swap\x12\x18\n" +
 	"\apromote\x18\x01 \x01(\x06R\apromote\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\x06R\x06remove\"\b\n" +
-	"\x06Settle\"I\n" +
+	"\x06Settle\"a\n" +
 	"\x05Enrol\x12(\n" +
 	"\x03add\x18\x01 \x03(\v2\x16.keelson.log.v1.MemberR\x03add\x12\x16\n" +
-	"\x06remove\x18\x02 \x03(\x06R\x06remove\"\xe6\x02\n" +
+	"\x06remove\x18\x02 \x03(\x06R\x06remove\x12\x16\n" +
+	"\x06silent\x18\x03 \x03(\x06R\x06silent\"\xe6\x02\n" +
 	"\rRosterCommand\x12.\n" +
 	"\x05admit\x18\x01 \x01(\v2\x16.keelson.log.v1.MemberH\x00R\x05admit\x12\x1a\n" +
 	"\adismiss\x18\x02 \x01(\x06H\x00R\adismiss\x12*\n" +
@@ -802,34 +913,37 @@ func file_keelson_log_v1_roster_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_roster_proto_rawDescData
 }
 
-var file_keelson_log_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_keelson_log_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_keelson_log_v1_roster_proto_goTypes = []any{
 	(*Member)(nil),        // 0: keelson.log.v1.Member
 	(*Term)(nil),          // 1: keelson.log.v1.Term
 	(*Retired)(nil),       // 2: keelson.log.v1.Retired
 	(*Roster)(nil),        // 3: keelson.log.v1.Roster
-	(*Settings)(nil),      // 4: keelson.log.v1.Settings
-	(*Swap)(nil),          // 5: keelson.log.v1.Swap
-	(*Settle)(nil),        // 6: keelson.log.v1.Settle
-	(*Enrol)(nil),         // 7: keelson.log.v1.Enrol
-	(*RosterCommand)(nil), // 8: keelson.log.v1.RosterCommand
+	(*MemberEvent)(nil),   // 4: keelson.log.v1.MemberEvent
+	(*Settings)(nil),      // 5: keelson.log.v1.Settings
+	(*Swap)(nil),          // 6: keelson.log.v1.Swap
+	(*Settle)(nil),        // 7: keelson.log.v1.Settle
+	(*Enrol)(nil),         // 8: keelson.log.v1.Enrol
+	(*RosterCommand)(nil), // 9: keelson.log.v1.RosterCommand
 }
 var file_keelson_log_v1_roster_proto_depIdxs = []int32{
 	0,  // 0: keelson.log.v1.Roster.members:type_name -> keelson.log.v1.Member
 	1,  // 1: keelson.log.v1.Roster.terms:type_name -> keelson.log.v1.Term
 	2,  // 2: keelson.log.v1.Roster.retired:type_name -> keelson.log.v1.Retired
-	0,  // 3: keelson.log.v1.Enrol.add:type_name -> keelson.log.v1.Member
-	0,  // 4: keelson.log.v1.RosterCommand.admit:type_name -> keelson.log.v1.Member
-	5,  // 5: keelson.log.v1.RosterCommand.swap:type_name -> keelson.log.v1.Swap
-	6,  // 6: keelson.log.v1.RosterCommand.settle:type_name -> keelson.log.v1.Settle
-	0,  // 7: keelson.log.v1.RosterCommand.move:type_name -> keelson.log.v1.Member
-	1,  // 8: keelson.log.v1.RosterCommand.term:type_name -> keelson.log.v1.Term
-	7,  // 9: keelson.log.v1.RosterCommand.enrol:type_name -> keelson.log.v1.Enrol
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 3: keelson.log.v1.Roster.events:type_name -> keelson.log.v1.MemberEvent
+	4,  // 4: keelson.log.v1.Roster.lost:type_name -> keelson.log.v1.MemberEvent
+	0,  // 5: keelson.log.v1.Enrol.add:type_name -> keelson.log.v1.Member
+	0,  // 6: keelson.log.v1.RosterCommand.admit:type_name -> keelson.log.v1.Member
+	6,  // 7: keelson.log.v1.RosterCommand.swap:type_name -> keelson.log.v1.Swap
+	7,  // 8: keelson.log.v1.RosterCommand.settle:type_name -> keelson.log.v1.Settle
+	0,  // 9: keelson.log.v1.RosterCommand.move:type_name -> keelson.log.v1.Member
+	1,  // 10: keelson.log.v1.RosterCommand.term:type_name -> keelson.log.v1.Term
+	8,  // 11: keelson.log.v1.RosterCommand.enrol:type_name -> keelson.log.v1.Enrol
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_roster_proto_init() }
@@ -837,7 +951,7 @@ func file_keelson_log_v1_roster_proto_init() {
 	if File_keelson_log_v1_roster_proto != nil {
 		return
 	}
-	file_keelson_log_v1_roster_proto_msgTypes[8].OneofWrappers = []any{
+	file_keelson_log_v1_roster_proto_msgTypes[9].OneofWrappers = []any{
 		(*RosterCommand_Admit)(nil),
 		(*RosterCommand_Dismiss)(nil),
 		(*RosterCommand_Swap)(nil),
@@ -853,7 +967,7 @@ func file_keelson_log_v1_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_roster_proto_rawDesc), len(file_keelson_log_v1_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

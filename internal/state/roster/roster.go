@@ -103,6 +103,8 @@ type Roster struct {
 	// Terms and Retired hold the newest records, oldest first.
 	Terms   []Term
 	Retired []Retired
+	// Events holds the newest changes of the writers, and Lost the learners that none has replaced. See Note.
+	Events, Lost []Event
 }
 
 // Found returns the roster of a new cluster, at the newest level, in which the founder alone votes.

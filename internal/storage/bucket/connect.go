@@ -1,8 +1,10 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
@@ -40,6 +42,8 @@ type Config struct {
 	Endpoint string
 	// Credentials, if set, are used in place of those in the usual AWS_* settings.
 	Credentials Credentials
+	// Logger, if set, is told when the store stops working, and why.
+	Logger *slog.Logger
 }
 
 // Credentials are a static access key.
@@ -69,15 +73,16 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 		return nil, fmt.Errorf("read the AWS settings: %w", err)
 	}
 	followKeysFile(ctx, &settings)
-	clock := new(storeClock)
+	clock, calls := new(storeClock), newTraffic(cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)))
 	client := s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.HTTPClient = readsDates{o.HTTPClient, clock}
+		o.APIOptions = append(o.APIOptions, calls.install)
 		tune(o, cfg.Endpoint)
 	})
 	if client.Options().Region == "" {
 		return nil, fmt.Errorf("set AWS_REGION to the region of %s, or give an S3 endpoint", location)
 	}
-	return &S3{client: client, location: location, clock: clock}, nil
+	return &S3{client: client, location: location, clock: clock, traffic: calls}, nil
 }
 
 func newHTTPClient() *awshttp.BuildableClient {

@@ -29,6 +29,7 @@ type S3 struct {
 	client   *s3.Client
 	location Location
 	clock    *storeClock
+	traffic  *traffic
 }
 
 func sendOnce(o *s3.Options) { o.Retryer = aws.NopRetryer{} }

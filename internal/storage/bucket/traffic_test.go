@@ -1,0 +1,38 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestOnlyALastingFailureIsNamedAndItIsLoggedOnce(t *testing.T) {
+	var log strings.Builder
+	calls, start, expired := newTraffic(slog.New(slog.NewTextHandler(&log, nil))), time.Now(), errors.New("ExpiredToken")
+	for _, step := range []struct {
+		second    time.Duration
+		operation string
+		err, want error
+	}{
+		{0, "PutObject", nil, nil},
+		{20, "PutObject", expired, nil},
+		{21, "PutObject", nil, nil},
+		{22, "PutObject", expired, nil},
+		{23, "GetObject", nil, nil},
+		{24, "PutObject", context.Canceled, nil},
+		{25, "PutObject", expired, expired},
+		{26, "PutObject", expired, expired},
+		{27, "PutObject", nil, nil},
+	} {
+		now := start.Add(step.second * time.Second)
+		if calls.count(step.operation, now, now, step.err); !errors.Is(calls.failure(now), step.want) {
+			t.Errorf("at %d s the failure is %v, want %v", step.second, calls.failure(now), step.want)
+		}
+	}
+	if strings.Count(log.String(), "ExpiredToken") != 1 || !strings.Contains(log.String(), "works again") {
+		t.Errorf("the log has %s", &log)
+	}
+}
