@@ -155,6 +155,7 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 		return true, nil // It has got on with it.
 	}
 	r, patience := w.newRehearsal(), max(trialTime, 2*pass.Took)
+	r.gated = pass.Work != "" // The gate has a trial of its own.
 	owed, deadline := max(1, pass.Succeeded-pass.Failed-allowance), r.Runtime.Now().Add(patience)
 	for tries := 2 * max(passingRuns, pass.Succeeded+pass.Failed); owed > 0 && tries >= owed && r.Runtime.Now().Before(deadline); tries-- {
 		attempt, cancel := r.Runtime.WithTimeout(ctx, patience/2) // One call that hangs must not decide it.

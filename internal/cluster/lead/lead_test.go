@@ -150,16 +150,17 @@ func TestAMomentOfResultsStartsTheWaitAgain(t *testing.T) {
 }
 
 func TestTheCoolDownDoublesAndIsForgotten(t *testing.T) {
-	var m memory
-	now := time.Hour
+	p, o := leading(follower(2, health{}))
+	p.End()
 	for _, want := range []time.Duration{0, 2, 4, 8, 16, 32, 64, 120, 120} {
-		o := &Observation{Peers: []Writer{{Pulse: &pulse{Failures: uint32(m.failures(now))}}}}
-		if got := coolDown(o); got != want*time.Second {
-			t.Fatalf("after %d failures: got %v, want %d s", m.count, got, want)
+		if p.Report(o.Peers[0].Pulse); coolDown(o) != want*time.Second {
+			t.Fatalf("after %d failures: got %v, want %d s", p.memory.mild, coolDown(o), want)
 		}
-		m.note(now, slowService, true)
+		p.memory.note(o.Now, true, slowService)
+		p.memory.note(o.Now, false, noSaves) // This cannot be the load, and adds nothing.
 	}
-	if m.failures(now+timers.Forgotten) != 0 {
+	o.Now += timers.Forgotten
+	if p.Decide(o); p.memory != (memory{}) {
 		t.Fatal("they are never forgotten")
 	}
 }
@@ -167,9 +168,9 @@ func TestTheCoolDownDoublesAndIsForgotten(t *testing.T) {
 func TestABarGrowsWithRepeatsAndResultsClearIt(t *testing.T) {
 	p, o := leading(follower(2, health{}))
 	for _, want := range []time.Duration{10 * time.Second, time.Minute, 6 * time.Minute} {
-		p.memory.note(o.Now, noMaintenance, false)
+		p.memory.note(o.Now, false, noMaintenance)
 		if p.memory.bar(o.Now+want-ms) != noMaintenance || p.memory.bar(o.Now+want) != slowService {
-			t.Fatalf("failure %d does not bar it for %v", p.memory.count, want)
+			t.Fatalf("failure %d does not bar it for %v", p.memory.grave, want)
 		}
 	}
 	p.Called(nil)
@@ -238,7 +239,7 @@ func TestCandidatesStandInTurnAndAskEachNewAlly(t *testing.T) {
 func TestALeaderThatGaveUpStandsLateAndThenAsBefore(t *testing.T) {
 	var e Election
 	var m memory
-	m.note(time.Second, noSaves, false)
+	m.note(time.Second, false, noSaves)
 	if e.stand(time.Second, 0, m.rest, 0, 0) || !e.stand(time.Second+timers.Rest, 0, m.rest, 0, 0) {
 		t.Fatal("it did not wait exactly its rest")
 	}

@@ -16,28 +16,26 @@ const barGrowth = 6
 //
 // What a writer's measures show, such as a lost bucket, bars it from nothing once they show that it has ended.
 type memory struct {
-	count int
-	at    time.Duration
-	// hidden is the harm of the last failure, if only leading showed that.
+	// mild and grave count its failures, and at is when the last was.
+	mild, grave int
+	at          time.Duration
+	// gaveUp is when the last grave one was, and hidden is its harm if only leading showed that.
+	gaveUp time.Duration
 	hidden harm
-	mild   bool
 }
 
-func (m *memory) note(now time.Duration, hidden harm, mild bool) {
-	*m = memory{m.failures(now) + 1, now, hidden, mild}
-}
-
-func (m *memory) failures(now time.Duration) int {
-	if now-m.at >= timers.Forgotten {
-		return 0
+func (m *memory) note(now time.Duration, mild bool, hidden harm) {
+	if m.at = now; mild {
+		m.mild++
+	} else {
+		m.grave, m.gaveUp, m.hidden = m.grave+1, now, hidden
 	}
-	return m.count
 }
 
 // bar returns the least harm of which this writer may relieve a leader. Otherwise one with a quick disk
 // whose entries do not get out would be given the lead again and again.
 func (m *memory) bar(now time.Duration) harm {
-	if ratio(now-m.at, timers.FirstBar) >= math.Pow(barGrowth, float64(m.failures(now)+int(m.hidden)-2)) {
+	if ratio(now-m.gaveUp, timers.FirstBar) >= math.Pow(barGrowth, float64(m.grave+int(m.hidden)-2)) {
 		return slowService
 	}
 	return m.hidden
@@ -47,13 +45,13 @@ func (m *memory) bar(now time.Duration) harm {
 // would win again if it did not wait. It stands in the end, since it may hold the only log that can win.
 // The rest shrinks, so that of two such writers the one that failed last stands last.
 func (m *memory) rest(now time.Duration) time.Duration {
-	if m.count == 0 || m.mild {
+	if m.grave == 0 {
 		return 0
 	}
-	return time.Duration(float64(timers.Rest) * max(0, 1-ratio(now-m.at, timers.Forgiven)))
+	return time.Duration(float64(timers.Rest) * max(0, 1-ratio(now-m.gaveUp, timers.Forgiven)))
 }
 
-// coolDown is how long a leader bears a mild failing. It doubles with each failure that any writer remembers.
+// coolDown is how long a leader bears a mild failing. It doubles with each of those that any writer remembers.
 func coolDown(o *Observation) time.Duration {
 	failures := o.Self.GetFailures()
 	for _, w := range o.Peers {

@@ -84,7 +84,11 @@ func (p *Policy) HandOver(o *Observation, wanted func(id uint64) bool, reason st
 }
 
 func (p *Policy) begin(o *Observation, to candidate, reason string, final bool) []Action {
-	h := &handover{Action{Verb: Announce, To: to.ID, Reason: reason}, o.Now + timers.Handover + 2*to.trip(), final}
+	trip := to.trip()
+	if !p.office.results.stuck && !quicker(p.office.results, to) { // Its own links still have to carry the log.
+		trip = max(trip, p.trip)
+	}
+	h := &handover{Action{Verb: Announce, To: to.ID, Reason: reason}, o.Now + timers.Handover + 2*trip, final}
 	p.office.handover = h
 	announced := []Action{h.Action}
 	return append(announced, p.steer(o)...)
@@ -117,14 +121,11 @@ func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
 	ranked := p.rank(o)
 	p.challenge(ranked)
 	to, why := t.judge(o, elapsed, ranked, o.Now < max(t.began, p.memory.at)+coolDown(o))
-	if o.Now-t.failed >= timers.Forgiven {
-		p.memory = memory{}
-	}
 	switch {
 	case t.handover != nil:
 		return p.steer(o)
 	case why != nil:
-		p.memory.note(o.Now, why.hidden(t.results), why.mild)
+		p.memory.note(o.Now, why.mild, why.hidden(t.results))
 		if to.ID == 0 {
 			return []Action{{Verb: StepDown, Reason: reasonSick + why.name}}
 		}

@@ -132,6 +132,9 @@ func (p *Policy) Decide(o *Observation) []Action {
 	if p.office != nil {
 		leader = o.Self
 	}
+	if o.Now-p.memory.at >= timers.Forgotten || p.office != nil && o.Now-p.office.failed >= timers.Forgiven {
+		p.memory = memory{}
+	}
 	p.planChores(leader)
 	switch {
 	case p.office != nil:
@@ -150,11 +153,17 @@ func (p *Policy) Urgent() bool { return p.office != nil && p.office.handover != 
 // RoundTrip returns the time in which a majority answers.
 func (p *Policy) RoundTrip() time.Duration { return p.trip }
 
+// Late reports whether a leader's words take so long to arrive that it must count as silent, though a
+// majority is near. Its own call to stand down would wait in the same queue.
+func (p *Policy) Late(away time.Duration) bool {
+	return away >= timers.LateLeader && p.trip < timers.MaxRoundTrip
+}
+
 // Report adds to a pulse what the other writers' policies need to know.
 func (p *Policy) Report(pulse *peerpb.Pulse) {
 	pulse.Health, pulse.DiskInDoubt, pulse.BucketInDoubt = peerpb.NewHealth(p.Peak()), !p.wrote, p.BucketInDoubt()
 	pulse.RoundTrip, pulse.Crossing = int64(p.trip), int64(p.padding.crossing)
-	pulse.Failures, pulse.Barred = uint32(p.memory.failures(p.now)), uint32(p.memory.bar(p.now))
+	pulse.Failures, pulse.Barred = uint32(p.memory.mild), uint32(p.memory.bar(p.now))
 	pulse.Maintains, pulse.Pass = p.pass != Pass{}, p.pass.proto()
 	if t := p.office; t != nil {
 		pulse.Behind, pulse.LinksInDoubt = t.behind, t.results.batchWait >= timers.SlowLinks+p.trip

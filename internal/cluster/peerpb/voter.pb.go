@@ -311,7 +311,7 @@ type Pulse struct {
 	Pass      *Pass `protobuf:"bytes,41,opt,name=pass,proto3" json:"pass,omitempty"`
 	// The nanoseconds in which a majority answers the sender.
 	RoundTrip int64 `protobuf:"varint,44,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
-	// How often the sender has lately given way for lack of results, and the least harm of which it may
+	// How often the sender has lately given way for a mild failing, and the least harm of which it may
 	// relieve a leader: 1 for no maintenance, 2 for no saves.
 	Failures uint32 `protobuf:"varint,45,opt,name=failures,proto3" json:"failures,omitempty"`
 	Barred   uint32 `protobuf:"varint,46,opt,name=barred,proto3" json:"barred,omitempty"`

@@ -35,6 +35,8 @@ const (
 	// A follower waits between these for a silent leader, by the jitter that it has seen.
 	MinSilence = 100 * ms
 	MaxSilence = 1500 * ms
+	// LateLeader is the round trip to a leader at which its followers no longer listen to it.
+	LateLeader = 4 * time.Second
 	// Presence is how long a peer's last word counts.
 	Presence = 500 * ms
 	// QuorumCheck is how often a leader makes sure that a majority still answers.

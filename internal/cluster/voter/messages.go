@@ -36,6 +36,9 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 	if m.GetFrom() != from.ID || m.GetTo() != c.Self.ID || !mayReceive(m) || !c.takesPartWith(from) {
 		return
 	}
+	if kind := m.GetType(); (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && c.Lead.Late(from.away) {
+		return
+	}
 	switch m.GetType() {
 	case raftpb.MsgHeartbeat:
 		// A heartbeat never names more than this node has acknowledged.
