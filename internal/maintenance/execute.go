@@ -74,7 +74,7 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 	defer cancel()
 	w.calls.awaited.Add(1)
 	defer w.calls.awaited.Add(-1)
-	step := w.progress.beginCall(c.job)
+	step := w.progress.beginCall(c.job, cancel)
 	defer step.end()
 	sink := w.newSink(ctx, c.job, step, c.shard, c.keys)
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
@@ -28,7 +29,7 @@ func timeFor(size int64) time.Duration {
 }
 
 // progress holds the steps that are under way, and tells slow ones from those that fail or stall.
-// It ends none of them: a bucket or an executor that is slow for every writer must still get done.
+// A stall alone ends none of them: a bucket or an executor that is slow for every writer must still get done.
 type progress struct {
 	runtime machine.Runtime
 
@@ -46,6 +47,8 @@ type step struct {
 	what string
 	// executes marks a call to the executor.
 	executes bool
+	// abandon, if set, ends an attempt that has no timely end of its own.
+	abandon func()
 
 	began, alive, deadline time.Time
 	failure                error
@@ -57,8 +60,8 @@ func (p *progress) begin(job *logpb.Job, what string, extra time.Duration) *step
 }
 
 // beginCall starts the step of a call to the executor.
-func (p *progress) beginCall(job *logpb.Job) *step {
-	return p.add(&step{job: job, what: "the executor", executes: true}, 0)
+func (p *progress) beginCall(job *logpb.Job, abandon func()) *step {
+	return p.add(&step{job: job, what: "the executor", executes: true, abandon: abandon}, 0)
 }
 
 func (p *progress) add(s *step, extra time.Duration) *step {
@@ -133,6 +136,18 @@ func (p *progress) holdups() (found []holdup) {
 		}
 	}
 	return found
+}
+
+// abandonStalled ends the stalled attempts at a job's work, or with no job at the gate's.
+func (p *progress) abandonStalled(job *logpb.Job) {
+	now := p.runtime.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.steps {
+		if same := s.job == job || s.job != nil && job != nil && jobs.Collide(s.job, job); same && s.abandon != nil && now.After(s.deadline) {
+			s.abandon()
+		}
+	}
 }
 
 // underWay reports whether a job has a step.

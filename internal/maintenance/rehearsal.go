@@ -59,7 +59,9 @@ func (r *rehearsal) passGate(ctx context.Context, job *logpb.Job) (err error) {
 		return nil
 	}
 	defer func() { r.gated = err == nil }()
-	if err := r.runner.probe(ctx); err != nil {
+	probing := r.progress.begin(nil, "the probe", probeTime)
+	err = r.runner.probe(ctx)
+	if probing.end(); err != nil {
 		return err
 	}
 	defer r.progress.begin(nil, "the gate", stallAfter).end()

@@ -24,7 +24,9 @@ type Runner struct {
 	deps   Deps
 	probed atomic.Bool
 	calls  *calls
-	trials trials
+	// leading is the progress of its last term.
+	leading atomic.Pointer[progress]
+	trials  trials
 }
 
 // NewRunner starts nothing.
@@ -50,6 +52,7 @@ func (w *Runner) Lead(ctx context.Context, term Term) error {
 			break
 		}
 		l := newLeader(w, term)
+		w.leading.Store(l.progress)
 		switch err := l.run(ctx); {
 		case errors.Is(err, bucket.ErrUnfit):
 			return err
@@ -76,10 +79,12 @@ func onlyUnfit(err error) error {
 // awaitProbe returns nil once the store has been seen to honour conditional writes, without which
 // no fence holds. It fails only with bucket.ErrUnfit, or when ctx ends.
 func (w *Runner) awaitProbe(ctx context.Context, progress *progress) error {
-	step := progress.begin(nil, "the probe of the bucket", probeTime)
+	attempts, abandon := context.WithCancel(ctx) // They are abandoned only once another probe has passed.
+	defer abandon()
+	step := progress.add(&step{what: "the probe of the bucket", abandon: abandon}, probeTime)
 	defer step.end()
 	for !w.probed.Load() {
-		err := w.probe(ctx)
+		err := w.probe(attempts)
 		if err == nil || errors.Is(err, bucket.ErrUnfit) {
 			return err
 		}

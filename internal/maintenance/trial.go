@@ -168,6 +168,9 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 			_ = r.Runtime.Sleep(ctx, failedRunPause) // The next run sees ctx end.
 		}
 	}
+	if leading := w.leading.Load(); leading != nil && owed == 0 { // The same work now goes well, so a call that is still silent is lost.
+		leading.abandonStalled(work[i].job)
+	}
 	return owed == 0, nil
 }
 

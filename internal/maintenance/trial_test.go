@@ -429,6 +429,21 @@ func TestAFollowerThatStartsAfterASharedFaultTakesNoLead(t *testing.T) {
 	})
 }
 
+func TestOneStuckCallCostsNoTermAndLittleTime(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		var first atomic.Bool
+		c.dueWindow()
+		w, _ := c.newWriters(using(toy{afterRead: func(context.Context, []model.File) error {
+			if !first.Swap(true) {
+				<-c.ctx.Done()
+			}
+			return nil
+		}}), spared, spared)
+		c.until("the rollup", 5*time.Second, func() bool { return aRollup.done(c) })
+		c.equal("moves", w.moved(), 0)
+	})
+}
+
 func TestALeaderThatCannotMaintainGivesWayOnASlowBucket(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.dueWindow()

@@ -7,7 +7,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 )
 
-// barGrowth is how many times longer a bar lasts for each repeat, and for the greater harm.
+// barGrowth is how many times longer a bar lasts for each repeat.
 const barGrowth = 6
 
 // memory is the one record of failure: how often this writer has lately given way for lack of results.
@@ -35,7 +35,7 @@ func (m *memory) note(now time.Duration, mild bool, hidden harm) {
 // bar returns the least harm of which this writer may relieve a leader. Otherwise one with a quick disk
 // whose entries do not get out would be given the lead again and again.
 func (m *memory) bar(now time.Duration) harm {
-	if ratio(now-m.gaveUp, timers.FirstBar) >= math.Pow(barGrowth, float64(m.grave+int(m.hidden)-2)) {
+	if ratio(now-m.gaveUp, timers.FirstBar) >= math.Pow(barGrowth, float64(m.grave-1)) {
 		return slowService
 	}
 	return m.hidden

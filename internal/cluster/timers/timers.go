@@ -78,7 +78,7 @@ const (
 	// A mild failing is borne for FirstCoolDown after one failure of any writer, and twice as long after each more.
 	FirstCoolDown = 2 * time.Second
 	MaxCoolDown   = 2 * time.Minute
-	// FirstBar is how long a writer that could not maintain is no relief for a leader that can.
+	// FirstBar is how long a writer that could not save or maintain is no relief for a leader that can.
 	FirstBar = 10 * time.Second
 	// A writer that has given way for a grave failing stands Rest later than the others. That shrinks to nothing in the time of Forgiven.
 	Rest = 3 * time.Second
