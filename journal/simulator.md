@@ -166,16 +166,12 @@ Four longer runs followed, each after the fixes of the one before: 50,000 seeds 
 | A writer gets the lead for its trial, and an operator moves it on at once | The pass counted as not made good, which barred it for 5 minutes | Only a term that falls behind bars |
 | An operator's requests queue up for a successor that cannot take over | Handovers followed each other, and no change was taken | A failed one is followed by a rest |
 
-These are open:
+These were open at the second release. [only-copy.md](only-copy.md) and [lead-policy.md](lead-policy.md) say what became of them.
 
-- **A term is won twice.** All writers are rolled back past an election while the bucket is down, and elect that term again. Histories are
-  compared by index and term, so if the bucket names only entries of that term, nothing may show the loss. The search allows the second
-  winner if two that elected the first are on old disks, and still demands the halt. Entering a far higher term when cleared by peers alone might close it; that was not tried.
-- **A leader with narrow links has the only long log.** Of seven writers, three are faulty, and the rest lag. The leader gives way, wins again,
-  and gives way again before its successor has caught up. No change was saved within 10 s. Seed 22,755 at 2cc980f, with three writers
-  and a cut link, misses the same limit.
-- **Only the leader's bucket is slow**, and it never counts as behind. A rollup was due for 16 s (seed 21,307 at 2cc980f; also 14,747).
-- **A loss by several old disks that the bucket shows, with no halt** (seed 18,324 at 9abeb18).
+- **A term is won twice**, after all writers are rolled back past an election while the bucket is down. Closed.
+- **A leader with narrow links has the only long log.** It gives way, and wins again before anybody has caught up (seed 22,755 at 2cc980f).
+- **Only the leader's bucket is slow**, and it never counts as behind (seeds 21,307 and 14,747 at 2cc980f). Closed.
+- **A loss by several old disks that the bucket shows, with no halt** (seed 18,324 at 9abeb18). Closed.
 
 Four failures were the search's own, and were put right there:
 

@@ -169,7 +169,7 @@ func TestABarGrowsWithRepeatsAndResultsClearIt(t *testing.T) {
 	p, o := leading(follower(2, health{}))
 	for _, want := range []time.Duration{10 * time.Second, time.Minute, 6 * time.Minute} {
 		p.memory.note(o.Now, false, noMaintenance)
-		if p.memory.bar(o.Now+want-ms) != noMaintenance || p.memory.bar(o.Now+want) != slowService {
+		if p.memory.bar(o.Now+want-ms, false) != noMaintenance || p.memory.bar(o.Now+want, false) != slowService {
 			t.Fatalf("failure %d does not bar it for %v", p.memory.grave, want)
 		}
 	}
@@ -192,7 +192,7 @@ func TestPaddingGrowsOnlyWhileItCrossesAtOnce(t *testing.T) {
 			if o.Now >= arrives {
 				o.Peers[0].YourPadding = int64(l.sent)
 			}
-			for _, a := range l.next(o, 0, true) {
+			for _, a := range l.next(o, 0, true, false) {
 				sent, arrives = append(sent, a.Bytes), o.Now+time.Duration(a.Bytes)*time.Second/time.Duration(rate)
 			}
 		}

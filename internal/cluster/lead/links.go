@@ -16,19 +16,23 @@ const (
 	paddingLife = 10 * time.Second
 )
 
-// padding times a follower's links to the others, while its leader's entries are slow to arrive.
+// padding times a follower's links to the others, while its leader's entries are slow to arrive, or
+// while it is barred because its own were.
 type padding struct {
 	// So many bytes were last sent at the time sent, when the round trip was trip. With none, nothing is on its way.
 	bytes      int
 	sent, trip time.Duration
-	// crossing is how long maxPadding would take to reach a majority that lacks the leader, or zero.
+	// crossing is how long maxPadding would take to reach a majority, or zero. The leader counts only for a
+	// barred writer: otherwise the question is how the others would do without it.
 	crossing time.Duration
 }
 
-func (l *padding) next(o *Observation, trip time.Duration, wanted bool) []Action {
+func (l *padding) quick() bool { return l.crossing > 0 && l.crossing < timers.SlowLinks }
+
+func (l *padding) next(o *Observation, trip time.Duration, doubted, barred bool) []Action {
 	switch {
 	case l.sent == 0 || o.Now-l.sent > paddingLife:
-		if *l = (padding{}); !wanted {
+		if *l = (padding{}); !doubted && !barred {
 			return nil
 		}
 		l.bytes, l.trip = minPadding, trip
@@ -42,8 +46,10 @@ func (l *padding) next(o *Observation, trip time.Duration, wanted bool) []Action
 	default:
 		return nil
 	}
-	l.sent = o.Now
-	return []Action{{Verb: Pad, Bytes: l.bytes}}
+	if l.sent = o.Now; barred {
+		return []Action{{Verb: Pad, Bytes: l.bytes}}
+	}
+	return []Action{{Verb: Pad, To: o.Leader, Bytes: l.bytes}}
 }
 
 // backlog times how long a leader's entries take to reach a majority, one batch after another.

@@ -33,9 +33,14 @@ func (m *memory) note(now time.Duration, mild bool, hidden harm) {
 }
 
 // bar returns the least harm of which this writer may relieve a leader. Otherwise one with a quick disk
-// whose entries do not get out would be given the lead again and again.
-func (m *memory) bar(now time.Duration) harm {
-	if ratio(now-m.gaveUp, timers.FirstBar) >= math.Pow(barGrowth, float64(m.grave-1)) {
+// whose entries do not get out would be given the lead again and again. One that saved nothing is barred
+// as if for one more repeat, unless its padding shows that its links work now.
+func (m *memory) bar(now time.Duration, linksWork bool) harm {
+	repeats := m.grave - 1
+	if m.hidden == noSaves && !linksWork {
+		repeats++
+	}
+	if ratio(now-m.gaveUp, timers.FirstBar) >= math.Pow(barGrowth, float64(repeats)) {
 		return slowService
 	}
 	return m.hidden

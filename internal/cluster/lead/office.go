@@ -54,6 +54,7 @@ type handover struct {
 // Begin reports that this writer has won a term.
 func (p *Policy) Begin(now time.Duration, term uint64) {
 	p.office = &office{term: term, began: now, failed: now, rivals: map[uint64]*rival{}}
+	p.padding = padding{}
 	p.Heard(now)
 }
 

@@ -83,7 +83,7 @@ const (
 	// GiveUp forgets the leader, and Stand asks for votes.
 	GiveUp Verb = iota
 	Stand
-	// Pad sends Bytes of padding to each peer but the leader.
+	// Pad sends Bytes of padding to each peer but To.
 	Pad
 	// Announce begins a handover, and Transfer closes the log. The successor is called to campaign once it has
 	// acknowledged all of that, or by Call once it merely has it. CallOff ends the handover.
@@ -95,7 +95,7 @@ const (
 	StepDown
 )
 
-// Action is a decision. To and Reason belong to a handover.
+// Action is a decision. Reason belongs to a handover, whose successor is To.
 type Action struct {
 	Verb   Verb
 	To     uint64
@@ -144,7 +144,7 @@ func (p *Policy) Decide(o *Observation) []Action {
 	case p.Gone(o.Now, p.trip, func() bool { return allStarved(p.rank(o)) }):
 		return []Action{{Verb: GiveUp}}
 	}
-	return p.padding.next(o, p.trip, leader.GetLinksInDoubt())
+	return p.padding.next(o, p.trip, leader.GetLinksInDoubt(), harm(o.Self.GetBarred()) == noSaves)
 }
 
 // Urgent reports whether a handover waits for its successor.
@@ -163,7 +163,7 @@ func (p *Policy) Late(away time.Duration) bool {
 func (p *Policy) Report(pulse *peerpb.Pulse) {
 	pulse.Health, pulse.DiskInDoubt, pulse.BucketInDoubt = peerpb.NewHealth(p.Peak()), !p.wrote, p.BucketInDoubt()
 	pulse.RoundTrip, pulse.Crossing = int64(p.trip), int64(p.padding.crossing)
-	pulse.Failures, pulse.Barred = uint32(p.memory.mild), uint32(p.memory.bar(p.now))
+	pulse.Failures, pulse.Barred = uint32(p.memory.mild), uint32(p.memory.bar(p.now, p.padding.quick()))
 	pulse.Maintains, pulse.Pass = p.pass != Pass{}, p.pass.proto()
 	if t := p.office; t != nil {
 		pulse.Behind, pulse.LinksInDoubt = t.behind, t.results.batchWait >= timers.SlowLinks+p.trip

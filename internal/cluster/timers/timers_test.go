@@ -26,6 +26,9 @@ func TestTheWorstChainsStayInsideThePromise(t *testing.T) {
 		"a cut heals, with every connection dead and a handshake under way":           DeadRoute + Handshake + Redial + MaxSilence + MaxBallot + election,
 		"all writers move, and the first search of the bucket hangs":                  SilentBucket + MaxHedge + MaxSearch + Redial + MaxBallot + election,
 		"the majority needs a snapshot, whose first source falls silent":              MaxSilence + election + SilentSnapshot + Retry,
+		"a leader crashes on the longest links, and five round trips follow":          MaxSilence + election + 5*MaxRoundTrip,
+		"a leader's words come late, and then it counts as silent":                    LateLeader + MaxSilence + MaxBallot + election,
+		"a leader loses the bucket, and the only other writer has just had trouble":   Witness/2 + 2*SlowBucket + 3*ConfirmBucket + Handover + election,
 		"a reader's feed falls silent with the leader, and so does its next":          MaxSilence + election + 2*(MaxFeedSilence+SecondDial),
 	} {
 		if chain > promised {

@@ -65,7 +65,7 @@ func (c *Core) act(actions []lead.Action) bool {
 			_ = c.raft.Campaign() // It cannot fail.
 		case lead.Pad:
 			for _, p := range c.peers.all {
-				if p.ID != c.lead && p.present() {
+				if p.ID != a.To && p.present() {
 					c.World.Send(p.Member, &peerpb.Answers{Padding: make([]byte, a.Bytes), PaddedAt: int64(c.awake)})
 				}
 			}

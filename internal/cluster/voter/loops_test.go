@@ -98,3 +98,60 @@ func TestALeaderWhoseBucketAloneIsSlowGivesWay(t *testing.T) {
 	leader.BucketLatency = 600 * ms
 	s.AwaitSuccessor(leader, time.Minute)
 }
+
+func TestAWriterIsBarredOnlyForAsLongAsItsLinksAreNarrow(t *testing.T) {
+	for _, mended := range []bool{false, true} {
+		t.Run(fmt.Sprint("mended: ", mended), func(t *testing.T) {
+			s, first, followers := start(t, writers(3))
+			for _, n := range followers {
+				s.Throttle(first, n, 30_000)
+			}
+			s.Send(first, s.NewLargeChange(2000))
+			s.AwaitSuccessor(first, 5*time.Second)
+			for _, n := range followers {
+				if n.Load = 2; mended {
+					s.Throttle(first, n, 0)
+				}
+			}
+			s.Run(30 * time.Second)
+			equal(t, "it leads again", s.Leader() == first, mended)
+		})
+	}
+}
+
+// Its heartbeats and its word that it has stepped down wait in the same queue as its entries.
+func TestALeaderWhoseWordsComeSecondsLateIsGivenUp(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	s.Share([]*sim.Node{leader}, followers, 8000)
+	gap, terms := longestGap(s, followers...)
+	atMost(t, "the time with no change saved", gap, 10*time.Second)
+	atMost(t, "new terms", terms, 3)
+}
+
+func TestALeaderWithNoBucketGivesWayToThrottledWriters(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, leader, _ := start(t, sim.Config{Writers: 3, Seed: seed})
+			all(s, func(n *sim.Node) { n.BucketThrottle = 0.3 })
+			s.HoldTerm(10 * time.Second)
+			leader.BucketDown = true
+			s.AwaitSuccessor(leader, 6*time.Second)
+		})
+	}
+}
+
+func TestAFailoverOnLongLinksTakesOneTerm(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			s, leader, followers := start(t, writers(size))
+			for ; s.Delay < 400*ms; s.Delay += 5 * ms { // gradually, so that no writer takes it for a silence
+				s.HoldTerm(50 * ms)
+			}
+			s.HoldTerm(10 * time.Second)
+			term := leader.Status().Term
+			leader.Crash()
+			mustSave(t, s)
+			equal(t, "the term", followers[0].Status().Term, term+1)
+		})
+	}
+}
