@@ -26,11 +26,13 @@ const (
 	mostLedgerWrites = 10
 )
 
-// enduranceIsOn keeps the phase behind a flag until the rule for the lead passes it.
-var enduranceIsOn bool
+// timesEndurance holds the phase to its limits of time and terms. It is off because the rule for the lead
+// still misses them in a few of a hundred such seeds, and is to be on once it does not. Every other check
+// always runs. See journal/lasting.md.
+var timesEndurance bool
 
 // endures reports whether a seed has the lasting phase, which costs five times the rest of it.
-func endures(seed uint64) bool { return enduranceIsOn && seed%8 == 0 }
+func endures(seed uint64) bool { return seed%8 == 0 }
 
 // ordeal is what a cluster endures.
 type ordeal struct {
@@ -60,6 +62,8 @@ func (s *scenario) demandEndurance() {
 	terms, ledgerRate := s.View().Position().Term-term, float64(s.LedgerWrites()-ledgerWrites)/(s.now-began).Seconds()
 	var broken string
 	switch {
+	case !timesEndurance:
+		return
 	case seen.saveGap > leadWithin+o.listing:
 		broken = "no client was told of a saved change"
 	case seen.rollupGap > leadWithin+o.slack:

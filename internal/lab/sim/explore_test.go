@@ -28,7 +28,7 @@ var rarePaths = []string{
 	"leading: sick: bucket", "leading: sick: cpu", "leading: sick: disk", "leading: sick: load",
 	"a fault at a vote", "a fault at a change of voters", "a fault at a snapshot's hint", "a fault at a snapshot's fetch",
 	"a fault at a snapshot's write", "a fault at a write of the ledger", "a fault at the gate", "a follower is swamped",
-	"a rollback inside an election", "suspension", "a narrow uplink", "409 to a write that overlaps",
+	"a rollback inside an election", "suspension", "the faults last", "a narrow uplink", "409 to a write that overlaps",
 	"dropping a log that does not lead to the snapshot", "a bit flips", "a majority is rolled back", "the cluster halts",
 	"this disk is old, and catches up in a new term", "with no bucket, change refused: no_majority",
 	"the handover timed out", "handing over: sick: links", "removal done",
@@ -46,7 +46,8 @@ var (
 	failures = flag.Int("failures", 20, "stop after this many seeds have failed")
 	promise  = flag.String("promise", "", "count only the failures of this check")
 	replay   = flag.Uint64("seed", 0, "the seed whose trace TestReplay prints")
-	enduring = flag.Bool("enduring", false, "run only the seeds that have the lasting phase")
+	enduring = flag.Bool("enduring", false, "run only the seeds that have the lasting phase, and hold it to its time limits")
+	timed    = flag.Bool("timed", false, "hold the lasting phase to its time limits")
 	messages = flag.Bool("messages", false, "trace every message too")
 )
 
@@ -77,7 +78,7 @@ func (s *sweep) add(r Result) (failed int) {
 func TestSeeds(t *testing.T) {
 	need.Long(t)
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
-	enduranceIsOn = *enduring
+	timesEndurance = *enduring || *timed
 	s := &sweep{reached: map[string]int{}}
 	var taken atomic.Uint64
 	var workers sync.WaitGroup
@@ -113,7 +114,7 @@ func TestReplay(t *testing.T) {
 	if *replay == 0 {
 		t.Skip("name a seed with -seed")
 	}
-	enduranceIsOn = *enduring
+	timesEndurance = *enduring || *timed
 	if err := Explore(*replay, os.Stdout, *messages).Err; err != nil {
 		t.Fatal(err)
 	}
