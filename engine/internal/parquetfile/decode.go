@@ -1,19 +1,17 @@
 package parquetfile
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"unsafe"
 
-	"github.com/parquet-go/parquet-go"
-
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
-// DecodeRows gives the vectors the group's times, versions and tags, and no cells.
+// DecodeRows gives the vectors the group's times, versions, tags and changes, and no cells.
 func (g *Group) DecodeRows(vectors *points.Vectors) error {
 	vectors.Reset()
+	vectors.Changes = vectors.Changes.Reset(g.rows)
 	return g.decode(vectors, false)
 }
 
@@ -31,11 +29,12 @@ func (g *Group) DecodeCells(vectors *points.Vectors) error {
 	return err
 }
 
-func (g *Group) decode(vectors *points.Vectors, cells bool) (err error) {
-	defer recoverDamage(&err)
+func (g *Group) decode(vectors *points.Vectors, cells bool) error {
+	p := pages.Get().(*page)
+	defer pages.Put(p)
 	for i, position := range g.wanted {
 		if c := g.file.columns[position]; c.holdsCells() == cells {
-			if err := g.eachPage(g.chunks[position], g.extents[i], g.into(vectors, c)); err != nil {
+			if err := g.decodeChunk(p, position, g.extents[i], g.into(vectors, c)); err != nil {
 				return fmt.Errorf("column %q: %w", c.Name, err)
 			}
 		}
@@ -43,139 +42,106 @@ func (g *Group) decode(vectors *points.Vectors, cells bool) (err error) {
 	return nil
 }
 
-// pageSink takes a page, which is valid until it returns. It panics on damage.
-type pageSink func(firstRow uint32, page parquet.Page)
+// pageSink panics on damage.
+type pageSink func(firstRow int, p *page)
 
-func (g *Group) eachPage(c chunk, data extent, take pageSink) error {
-	pages := c.PagesFrom(data)
-	defer pages.Close()
-	row := 0
-	for row < g.rows {
-		page, err := pages.ReadPage()
-		if err != nil {
-			return err
-		}
-		take(uint32(row), page)
-		row += int(page.NumValues())
-		parquet.Release(page)
+func (g *Group) decodeChunk(p *page, position int, fetched extent, take pageSink) (err error) {
+	defer recoverDamage(&err)
+	c, bytes := g.file.columns[position], g.chunks[position].bytes
+	p.rest = slices.Clip(fetched.data)[bytes.start-fetched.offset : bytes.end-fetched.offset]
+	p.optional, p.sealed = c.optional(), g.file.object.seal.length > 0
+	for row := 0; row < g.rows; row += p.rows {
+		p.next()
+		check(row+p.rows <= g.rows && (p.rows > 0 || row == 0 && c.Role == tagRole), "the pages do not match their row group")
+		take(row, p)
 	}
-	if row != g.rows {
-		return errors.New("the file is damaged: the pages have too many rows")
-	}
+	p.rest, p.stored = nil, nil
 	return nil
 }
 
-func (g *Group) into(vectors *points.Vectors, c column) pageSink {
+func (g *Group) into(v *points.Vectors, c column) pageSink {
 	switch c.Role {
 	case timeRole:
-		return func(_ uint32, page parquet.Page) {
-			vectors.Times = append(vectors.Times, cast[int64](numbersOf(page))...)
-		}
+		return func(_ int, p *page) { v.Times = p.appendDeltas(v.Times) }
 	case versionRole:
-		return func(_ uint32, page parquet.Page) { vectors.Versions = append(vectors.Versions, numbersOf(page)...) }
+		return func(_ int, p *page) { v.Versions = append(v.Versions, cast[uint64](p.appendDeltas(nil))...) }
 	case tagRole:
-		return intoTag(vectors.AddTag(c.Name))
+		return intoTag(v.AddTag(c.Name), v.Changes)
 	case seriesRole:
-		tag := vectors.AddTag("")
-		return func(_ uint32, page parquet.Page) {
-			for _, series := range appendTexts(nil, page) {
+		tag := v.AddTag("")
+		return func(firstRow int, p *page) {
+			for _, series := range p.appendTexts(nil) {
 				tag.Add(series)
 			}
+			markChanges(v.Changes, firstRow, -1, tag.Of[firstRow:])
 		}
 	case cellsRole:
-		u := unpacker{vectors, g.only, map[string]int{}}
-		return func(firstRow uint32, page parquet.Page) {
-			values := page.Data()
-			data, offsets := values.ByteArray()
-			for i := range uint32(page.NumValues()) {
-				u.unpack(firstRow+i, data[offsets[i]:offsets[i+1]:offsets[i+1]])
+		u := unpacker{v, g.only, map[string]int{}}
+		return func(firstRow int, p *page) {
+			for i, cells := range p.appendTexts(nil) {
+				u.unpack(uint32(firstRow+i), slices.Clip([]byte(cells)))
 			}
 		}
 	}
-	return intoColumn(vectors.AddColumn(c.Name, c.kind()), g.only.NoTexts)
+	return intoColumn(v.AddColumn(c.Name, c.kind()), g.only.NoTexts)
 }
 
 // intoTag puts the empty value after the dictionary's, so that the pages' indexes stay as they are.
-func intoTag(tag *points.Tag) pageSink {
-	return func(firstRow uint32, page parquet.Page) {
-		if firstRow == 0 {
-			if dictionary := page.Dictionary(); dictionary != nil {
-				tag.Values = appendTexts(tag.Values, dictionary.Page())
-			}
-			tag.Values = append(tag.Values, "")
-		}
-		var indexes []int32
-		if present := presentIn(page); present > 0 {
-			values := page.Data()
-			if indexes = values.Int32()[:present]; uint32(slices.Max(cast[uint32](indexes))) >= uint32(len(tag.Values)-1) {
-				panic("a tag's value is not in its dictionary")
-			}
-		}
-		if page.NumNulls() == 0 {
-			tag.Of = append(tag.Of, indexes...)
+func intoTag(tag *points.Tag, changes points.Bitmap) pageSink {
+	return func(firstRow int, p *page) {
+		if p.rows == 0 {
+			tag.Values = p.appendTexts(tag.Values)
 			return
 		}
-		for _, level := range page.DefinitionLevels()[:page.NumValues()] {
-			if level == 0 {
-				tag.Of = append(tag.Of, int32(len(tag.Values)-1))
+		if firstRow == 0 {
+			tag.Values = append(tag.Values, "")
+		}
+		tag.Of = points.Resize(tag.Of, firstRow+p.rows)
+		of, absent := tag.Of[firstRow:], int32(len(tag.Values)-1)
+		if p.present == p.rows {
+			p.readIndexes(of, int(absent), changes, firstRow)
+			return
+		}
+		if p.present > 0 {
+			p.readIndexes(of[:p.present], int(absent), points.Bitmap(nil).Reset(p.present), 0)
+		}
+		for row, next := p.rows-1, p.present-1; row >= 0; row-- { // spread out in place
+			if p.levels[row] == 0 {
+				of[row] = absent
 			} else {
-				tag.Of, indexes = append(tag.Of, indexes[0]), indexes[1:]
+				of[row], next = of[next], next-1
 			}
 		}
+		markChanges(changes, firstRow, -1, of)
 	}
 }
 
 func intoColumn(c *points.Column, noTexts bool) pageSink {
-	return func(firstRow uint32, page parquet.Page) {
-		before, present := len(c.Bits), presentIn(page)
-		switch values := page.Data(); {
-		case present == 0:
+	return func(firstRow int, p *page) {
+		before := len(c.Bits)
+		switch {
+		case p.present == 0:
 		case c.Kind == points.Text:
-			if c.Bits = append(c.Bits, make([]uint64, present)...); !noTexts {
-				c.Texts = appendTexts(c.Texts, page)
+			if c.Bits = append(c.Bits, make([]uint64, p.present)...); !noTexts {
+				c.Texts = p.appendTexts(c.Texts)
 			}
 		case c.Kind == points.Boolean:
-			for i, bits := 0, values.Boolean(); i < present; i++ {
-				c.Bits = append(c.Bits, uint64(bits[i/8]>>(i%8)&1))
-			}
+			c.Bits = p.appendBooleans(c.Bits)
 		default:
-			c.Bits = append(c.Bits, numbersOf(page)...)
+			c.Bits = p.appendNumbers(c.Bits)
 		}
-		if len(c.Bits) == int(firstRow)+int(page.NumValues()) {
+		if len(c.Bits) == firstRow+p.rows {
 			return // Every row so far has a cell.
 		}
 		for row := len(c.Rows); row < before; row++ {
 			c.Rows = append(c.Rows, uint32(row))
 		}
-		for i, level := range page.DefinitionLevels()[:page.NumValues()] {
-			if level != 0 {
-				c.Rows = append(c.Rows, firstRow+uint32(i))
+		for i := 0; len(c.Rows) < len(c.Bits); i++ {
+			if p.levels[i] != 0 {
+				c.Rows = append(c.Rows, uint32(firstRow+i))
 			}
 		}
-		if len(c.Rows) != len(c.Bits) {
-			panic("a page's values and nulls do not add up")
-		}
 	}
-}
-
-func presentIn(page parquet.Page) int { return int(page.NumValues() - page.NumNulls()) }
-
-// numbersOf returns the bits of a page's values, which are of eight bytes.
-func numbersOf(page parquet.Page) []uint64 {
-	values := page.Data()
-	data, _ := values.Data()
-	return cast[uint64](data)[:presentIn(page)]
-}
-
-// appendTexts makes one copy, which all of the page's texts share.
-func appendTexts(texts []string, page parquet.Page) []string {
-	values := page.Data()
-	data, offsets := values.ByteArray()
-	all := string(data)
-	for i := range presentIn(page) {
-		texts = append(texts, all[offsets[i]:offsets[i+1]])
-	}
-	return texts
 }
 
 // cast views numbers as others. Like the library, it takes the machine to be little-endian.

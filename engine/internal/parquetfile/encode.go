@@ -3,6 +3,7 @@ package parquetfile
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
@@ -151,9 +152,28 @@ func (e *encoder) tag(tag *points.Tag) {
 	}
 	e.dictionary(dictionary)
 	e.pages(format.RLEDictionary, rows, len(indexes), func(into []byte, from, to int) ([]byte, error) {
-		return parquet.RLEDictionary.EncodeInt32(into, indexes[from:to])
+		return encodeIndexes(into, indexes[from:to], len(dictionary))
 	})
 	if least, most := slices.Min(dictionary), slices.Max(dictionary); max(len(least), len(most)) <= maxBoundBytes {
 		e.bound([]byte(least), []byte(most))
 	}
+}
+
+// encodeIndexes writes nothing but runs if they are long enough to be smaller so, and far quicker to read.
+// The library finds only those that begin on a multiple of eight.
+func encodeIndexes(into []byte, indexes []int32, size int) ([]byte, error) {
+	const leastMeanRun = 4
+	width := max(1, bits.Len(uint(size-1)))
+	into = append(into, byte(width))
+	for from, to, runs := 0, 0, 1; from < len(indexes); from, runs = to, runs+1 {
+		if runs*leastMeanRun > len(indexes) {
+			return parquet.RLEDictionary.EncodeInt32(into[:0], indexes)
+		}
+		for to < len(indexes) && indexes[to] == indexes[from] {
+			to++
+		}
+		into = binary.AppendUvarint(into, uint64(to-from)<<1)
+		into = binary.LittleEndian.AppendUint32(into, uint32(indexes[from]))[:len(into)+(width+7)/8]
+	}
+	return into, nil
 }

@@ -2,12 +2,9 @@ package parquetfile
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/parquet-go/parquet-go"
 
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -20,17 +17,6 @@ type Reader struct {
 	groups  []rowGroup
 }
 
-type rowGroup struct {
-	span   model.Span
-	rows   int
-	chunks []chunk // by column
-}
-
-type chunk struct {
-	*parquet.FileColumnChunk
-	bytes byteRange
-}
-
 // Open reads the footer of an object of the given size.
 func Open(ctx context.Context, fetch Fetch, size int64) (_ *Reader, err error) {
 	r := new(Reader)
@@ -38,68 +24,20 @@ func Open(ctx context.Context, fetch Fetch, size int64) (_ *Reader, err error) {
 		return nil, err
 	}
 	defer recoverDamage(&err)
-	file, err := parquet.OpenFile(&r.object.tail, size,
-		parquet.SkipMagicBytes(true), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
-	if err != nil {
-		return nil, err
-	}
-	l, err := layoutOf(file)
-	if err != nil {
-		return nil, err
-	}
-	r.table, r.columns = l.Table, l.Columns
-	if r.groups, err = groupsOf(file); err != nil {
-		return nil, err
-	}
+	l, groups, err := parseFooter(r.object.tail.data)
+	r.table, r.columns, r.groups = l.Table, l.Columns, groups
 	switch {
+	case err != nil:
+		return nil, err
 	case r.object.seal.length > 0:
 	case l.Sealed:
 		return nil, errors.New("the file is damaged: its seal is gone")
 	default:
-		if _, err := r.object.from(ctx, file.Metadata().RowGroups[0].Columns[0].ColumnIndexOffset); err != nil {
+		if err := r.crossCheck(ctx, size); err != nil {
 			return nil, err
-		}
-		if err := r.crossCheck(file); err != nil {
-			return nil, fmt.Errorf("the file is damaged: %w", err)
 		}
 	}
 	return r, nil
-}
-
-func layoutOf(file *parquet.File) (l layout, err error) {
-	footer, _ := file.Lookup(footerKey)
-	if err := json.Unmarshal([]byte(footer), &l); err != nil {
-		return l, fmt.Errorf("reading the footer's %q key: %w", footerKey, err)
-	}
-	if l.Version < plainVersion || l.Version > exactVersion {
-		return l, fmt.Errorf("the format version is %d, and this build reads only %d to %d", l.Version, plainVersion, exactVersion)
-	}
-	if len(l.Columns) != len(file.Root().Columns()) || len(l.Columns) == 0 || l.Columns[0].Role != timeRole ||
-		slices.ContainsFunc(l.Columns, func(c column) bool { return !c.known() }) {
-		return l, fmt.Errorf("the footer's %q key does not match the schema", footerKey)
-	}
-	return l, nil
-}
-
-func groupsOf(file *parquet.File) (groups []rowGroup, err error) {
-	for i, group := range file.RowGroups() {
-		g := rowGroup{rows: int(group.NumRows())}
-		for j, c := range group.ColumnChunks() {
-			meta := &file.Metadata().RowGroups[i].Columns[j].MetaData
-			offset := meta.DataPageOffset
-			if meta.DictionaryPageOffset != 0 {
-				offset = meta.DictionaryPageOffset
-			}
-			g.chunks = append(g.chunks, chunk{c.(*parquet.FileColumnChunk), byteRange{offset, offset + meta.TotalCompressedSize}})
-		}
-		first, last, ok := g.chunks[0].Bounds()
-		if !ok {
-			return nil, errors.New("a row group has no bounds on its time")
-		}
-		g.span = model.Span{Min: first.Int64(), Max: last.Int64()}
-		groups = append(groups, g)
-	}
-	return groups, nil
 }
 
 // Spans returns the span of each row group.
@@ -146,10 +84,8 @@ func (r *Reader) MayCarry(group int, tags map[string]string) bool {
 		return true
 	}
 	for i, c := range r.columns {
-		if value := tags[c.Name]; c.Role == tagRole && value != "" {
-			if least, most, ok := r.groups[group].chunks[i].Bounds(); ok && (value < string(least.ByteArray()) || value > string(most.ByteArray())) {
-				return false
-			}
+		if value, bounds := tags[c.Name], &r.groups[group].chunks[i]; value != "" && bounds.most != "" && (value < bounds.least || value > bounds.most) {
+			return false
 		}
 	}
 	return true

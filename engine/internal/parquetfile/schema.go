@@ -91,6 +91,8 @@ func (c column) kind() points.Kind {
 // holdsCells tells the columns of fields from those that make up a points.Row.
 func (c column) holdsCells() bool { return c.kind() != 0 || c == cellsColumn }
 
+func (c column) optional() bool { return c.Role == tagRole || c.kind() != 0 }
+
 func (c column) known() bool {
 	return c.holdsCells() || slices.Contains([]string{timeRole, versionRole, tagRole, seriesRole}, c.Role)
 }

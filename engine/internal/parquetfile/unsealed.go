@@ -1,6 +1,7 @@
 package parquetfile
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -12,8 +13,23 @@ import (
 )
 
 // crossCheck stands in for a seal in the files of the first two releases. They say twice whatever
-// a reader relies on, so one flipped bit makes the two copies disagree. The page index must be in the tail.
-func (r *Reader) crossCheck(file *parquet.File) error {
+// a reader relies on, so one flipped bit makes the two copies disagree.
+func (r *Reader) crossCheck(ctx context.Context, size int64) error {
+	file, err := parquet.OpenFile(&r.object.tail, size, parquet.SkipMagicBytes(true), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	if err != nil {
+		return err
+	}
+	if _, err := r.object.from(ctx, file.Metadata().RowGroups[0].Columns[0].ColumnIndexOffset); err != nil {
+		return err
+	}
+	if err := r.compareCopies(file); err != nil {
+		return fmt.Errorf("the file is damaged: %w", err)
+	}
+	return nil
+}
+
+// compareCopies needs the page index to be in the tail.
+func (r *Reader) compareCopies(file *parquet.File) error {
 	for i, name := range parquetNames(r.columns) {
 		if got, want := file.Schema().Fields()[i], r.columns[i].node(); got.Name() != name || got.Optional() != want.Optional() ||
 			got.Repeated() || got.Type().Kind() != want.Type().Kind() {
@@ -26,7 +42,7 @@ func (r *Reader) crossCheck(file *parquet.File) error {
 	next := int64(len(magic))
 	for i, group := range r.groups {
 		chunks := file.Metadata().RowGroups[i].Columns
-		if span, err := spanOfPages(group.chunks[0]); err != nil || span != group.span {
+		if span, err := spanOfPages(file.RowGroups()[i].ColumnChunks()[0]); err != nil || span != group.span {
 			return fmt.Errorf("row group %d has two spans", i)
 		}
 		for j, c := range group.chunks {
@@ -42,7 +58,7 @@ func (r *Reader) crossCheck(file *parquet.File) error {
 	return nil
 }
 
-func spanOfPages(times chunk) (model.Span, error) {
+func spanOfPages(times parquet.ColumnChunk) (model.Span, error) {
 	span := model.Span{Min: math.MaxInt64, Max: math.MinInt64}
 	index, err := times.ColumnIndex()
 	if err != nil {

@@ -15,6 +15,8 @@ type Vectors struct {
 	// whole Series: that is cheaper to make, and the only way to hold thousands of sparse tags.
 	Tags    []Tag
 	Columns []Column
+	// Changes marks each row whose tags may differ from those before it. Only decoding sets it.
+	Changes Bitmap
 }
 
 // Tag gives each row a value out of a dictionary. The empty value says that a row lacks the tag.
@@ -56,7 +58,9 @@ func (c *Column) AddText(row uint32, text string) {
 }
 
 // Reset empties the vectors, and keeps their memory.
-func (v *Vectors) Reset() { *v = Vectors{v.Times[:0], v.Versions[:0], v.Tags[:0], v.Columns[:0]} }
+func (v *Vectors) Reset() {
+	*v = Vectors{v.Times[:0], v.Versions[:0], v.Tags[:0], v.Columns[:0], v.Changes[:0]}
+}
 
 // AddTag appends a tag with no rows. The pointer is valid until the next call.
 func (v *Vectors) AddTag(name string) *Tag {

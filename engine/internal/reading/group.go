@@ -1,6 +1,8 @@
 package reading
 
 import (
+	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -14,6 +16,8 @@ type Group struct {
 	// File is a position in the request, and Number one in the file.
 	File, Number int
 	Span         model.Span
+	// Only says that the file has no other.
+	Only bool
 	// Horizon is a time before which no later group has a row.
 	Horizon int64
 	// Decoded is valid until the visit returns.
@@ -32,7 +36,6 @@ type Decoded struct {
 	points.Vectors
 	Runs []Run
 
-	starts []bool
 	hidden []model.Span
 }
 
@@ -85,30 +88,33 @@ func (g *Group) findRuns(selection *Selection) {
 
 // cut makes runs of all of the rows.
 func (d *Decoded) cut() {
-	if len(d.Times) == 0 {
-		return
-	}
-	d.starts = points.Resize(d.starts, len(d.Times)-1) // of the row after each
-	clear(d.starts)
-	markChanges(d.starts, d.Tags)
-	from := uint32(0)
-	for i, starts := range d.starts {
-		if starts || d.Times[i+1] <= d.Times[i] {
-			d.Runs, from = append(d.Runs, Run{from, uint32(i + 1)}), uint32(i+1)
+	runs, from := slices.Grow(d.Runs, len(d.Times)), uint32(0)
+	for i, starts := range d.Changes {
+		first := i * 64
+		if starts != math.MaxUint64 {
+			starts |= setbacks(d.Times[max(first-1, 0)], d.Times[first:min(first+64, len(d.Times))])
 		}
-	}
-	d.Runs = append(d.Runs, Run{from, uint32(len(d.Times))})
-}
-
-func markChanges(changes []bool, tags []points.Tag) {
-	for _, tag := range tags {
-		before, after := tag.Of[:len(changes)], tag.Of[1:][:len(changes)]
-		for i := range changes {
-			if before[i] != after[i] {
-				changes[i] = true
+		for ; starts != 0; starts &= starts - 1 {
+			if to := uint32(first + bits.TrailingZeros64(starts)); to > 0 {
+				runs, from = append(runs, Run{from, to}), to
 			}
 		}
 	}
+	if d.Runs = runs; len(d.Times) > 0 {
+		d.Runs = append(runs, Run{from, uint32(len(d.Times))})
+	}
+}
+
+// setbacks has a bit for each of up to 64 times that is no later than the one before it.
+func setbacks(previous int64, times []int64) (marks uint64) {
+	for _, time := range times { // The marks come in from the top.
+		var mark uint64
+		if time <= previous {
+			mark = 1 << 63
+		}
+		marks, previous = marks>>1|mark, time
+	}
+	return marks >> (64 - len(times))
 }
 
 // appendVisible adds the parts of a run that are within the span and not hidden.

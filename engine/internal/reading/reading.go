@@ -186,10 +186,11 @@ func (p *pipeline) groupsOf(f *openFile, hider *Hider, horizon int64) (groups []
 	if !f.reader.MayHave(p.Projection) {
 		return nil
 	}
-	for number, span := range f.reader.Spans() {
+	spans := f.reader.Spans()
+	for number, span := range spans {
 		if span.Overlaps(p.Span) && f.reader.MayCarry(number, p.Tags) && (p.Wants == nil || p.Wants(f.position, number)) {
 			groups = append(groups, &Group{
-				File: f.position, Number: number, Span: span,
+				File: f.position, Number: number, Span: span, Only: len(spans) == 1,
 				stored: f.reader.Group(number, p.Projection), hider: hider, fetched: make(chan struct{}), done: make(chan struct{}),
 			})
 		}

@@ -1,58 +1,98 @@
 package tally
 
-import "math"
+import (
+	"math"
+	"unsafe"
+)
 
-// front is how far a field of a slot has come. A file holds each point once, though its row groups may
-// interleave. So a cell is new if it lies beyond all that came from other files.
-type front struct {
-	// last is the latest time. Every cell after floor is from the file with the stamp.
-	last, floor int64
-	stamp       uint32
+// frontPage says how far a field has come in each of its slots. A file holds each point once, though
+// its row groups may interleave. So a cell is new if it lies beyond all that came from other files.
+type frontPage struct {
+	last [pageSlots]int64
+	// If the stamp is not zero, every cell beyond the floor is from the file that has it.
+	stamp uint32
+	floor *[pageSlots]int64
 }
 
-type frontPage = [pageSlots]front
+var noFronts = frontPage{last: filled[int64](math.MinInt64)}
 
-var noFronts = filled(front{last: math.MinInt64})
-
-// advance takes in a file's cells up to a time, and returns the time beyond which they are new.
-func (f *front) advance(stamp uint32, last int64) int64 {
-	if f.stamp != stamp {
-		f.stamp, f.floor = stamp, f.last
+// floorFor returns the times beyond which a file's cells are new. With no stamp, each of its pieces
+// must be beyond the last, which spares a copy.
+func (p *frontPage) floorFor(stamp uint32, bytes *int64) *[pageSlots]int64 {
+	if stamp == 0 {
+		p.stamp = 0
+		return &p.last
 	}
-	f.last = max(f.last, last)
-	return f.floor
+	if p.floor == nil {
+		p.floor = new([pageSlots]int64)
+		*bytes += int64(unsafe.Sizeof(*p.floor))
+	}
+	if p.stamp != stamp {
+		p.stamp, *p.floor = stamp, p.last
+	}
+	return p.floor
 }
 
 // prove narrows the cells to those that are certainly new, and takes the others as doubts.
 func (t *Tally) prove(g *group, c *Cells, stamp uint32) *Cells {
-	proven := g.new[:0]
-	if c.Kind.Summarises() { // which nothing overwrites
-		if len(t.states) == 0 {
-			return c
-		}
-		for _, p := range c.Pieces {
-			if t.stateOf(p.Slot) != spoiled {
-				proven = append(proven, p)
-			}
-		}
-		g.new, c.Pieces = proven, proven
+	narrowed := narrowing{all: c.Pieces, kept: g.proven[:0]}
+	if !c.Kind.Summarises() { // which nothing overwrites
+		t.advance(c, stamp, &narrowed)
+		c.Pieces, g.proven = narrowed.pieces(), narrowed.kept
+	}
+	if len(t.states) == 0 {
 		return c
 	}
-	fronts := t.fronts.field(c.Field)
-	for _, p := range c.Pieces {
-		floor := t.fronts.page(fronts, p.Slot, &noFronts)[p.Slot%pageSlots].advance(stamp, c.Times[p.To-1])
-		if c.Times[p.From] <= floor {
-			behind := p
-			for p.From < p.To && c.Times[p.From] <= floor {
-				p.From++
-			}
-			behind.To = p.From
-			t.doubt(c, behind)
-		}
-		if p.From < p.To && t.stateOf(p.Slot) != spoiled {
-			proven = append(proven, p)
+	narrowed = narrowing{all: c.Pieces, kept: g.unspoiled[:0]}
+	for i, p := range c.Pieces {
+		if t.stateOf(p.Slot) == spoiled {
+			narrowed.replace(i, Piece{})
 		}
 	}
-	g.new, c.Pieces = proven, proven
+	c.Pieces, g.unspoiled = narrowed.pieces(), narrowed.kept
 	return c
+}
+
+func (t *Tally) advance(c *Cells, stamp uint32, narrowed *narrowing) {
+	fronts, times, number := t.fronts.field(c.Field), c.Times, uint32(noSlot)
+	var lasts, floors *[pageSlots]int64
+	for i, p := range c.Pieces {
+		if p.Slot/pageSlots != number {
+			number = p.Slot / pageSlots
+			page := fronts.page(number, &noFronts)
+			lasts, floors = &page.last, page.floorFor(stamp, &t.fronts.bytes)
+		}
+		floor := floors[p.Slot%pageSlots]
+		lasts[p.Slot%pageSlots] = max(lasts[p.Slot%pageSlots], times[p.To-1])
+		if times[p.From] <= floor {
+			beyond := p.From
+			for beyond < p.To && times[beyond] <= floor {
+				beyond++
+			}
+			t.doubt(c, Piece{p.Slot, p.From, beyond})
+			narrowed.replace(i, Piece{p.Slot, beyond, p.To})
+		}
+	}
+}
+
+// narrowing changes a few of some pieces, in order. It copies none if it changes none.
+type narrowing struct {
+	all, kept []Piece
+	// The pieces before next have been dealt with.
+	next int
+}
+
+// replace drops the piece if the other is empty.
+func (n *narrowing) replace(i int, with Piece) {
+	if n.kept, n.next = append(n.kept, n.all[n.next:i]...), i+1; with.From < with.To {
+		n.kept = append(n.kept, with)
+	}
+}
+
+func (n *narrowing) pieces() []Piece {
+	if n.next == 0 {
+		return n.all
+	}
+	n.kept = append(n.kept, n.all[n.next:]...)
+	return n.kept
 }

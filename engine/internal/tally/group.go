@@ -1,8 +1,8 @@
 package tally
 
 import (
-	"math"
 	"sync"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
@@ -12,49 +12,105 @@ import (
 // group is a row group whose runs have been cut at windows and given slots.
 type group struct {
 	*reading.Group
-	// pieces are of rows.
+	// pieces are of rows, and prints has one for each.
 	pieces  []Piece
+	prints  []fingerprint
 	cohorts Cohorts
+	window  time.Duration
 
 	// The rest is scratch.
-	keys        []key
-	series      []byte
-	speller     points.Speller
-	current     Cells
-	times       []int64
-	sparse, new []Piece
+	printer                   printer
+	entries                   []fingerprint
+	series                    []byte
+	current                   Cells
+	times                     []int64
+	sparse, proven, unspoiled []Piece
 }
 
 var groups = sync.Pool{New: func() any { return new(group) }}
 
 func (t *Tally) newGroup(decoded *reading.Group) *group {
 	g := groups.Get().(*group)
-	g.Group, g.pieces, g.keys, g.series = decoded, g.pieces[:0], g.keys[:0], g.series[:0]
-	g.speller.Reset(&g.Vectors)
-	window := model.AllTime()
-	if t.Window > 0 {
-		window = model.Span{Min: math.MaxInt64, Max: math.MinInt64}
+	g.Group, g.window, g.printer.secret = decoded, t.Window, t.secret
+	g.cutAtWindows()
+	for i := range g.Tags {
+		g.addPrints(&g.Tags[i])
 	}
+	if t.Share.Splits > 0 {
+		kept := 0
+		for i, p := range g.prints {
+			if t.Share.holds(p) {
+				g.pieces[kept], g.prints[kept] = g.pieces[i], p
+				kept++
+			}
+		}
+		g.pieces, g.prints = g.pieces[:kept], g.prints[:kept]
+	}
+	t.index.lookUp(g)
+	return g
+}
+
+func (g *group) windowOf(at int64) model.Span {
+	if g.window == 0 {
+		return model.AllTime()
+	}
+	return model.Span{Min: points.WindowStart(at, g.window), Max: points.WindowEnd(at, g.window)}
+}
+
+// cutAtWindows makes the pieces, and starts each one's fingerprint with that of its window.
+func (g *group) cutAtWindows() {
+	window := g.windowOf(g.Span.Min)
+	start := g.printer.ofWindow(window.Min)
+	pieces, prints := points.Resize(g.pieces, len(g.Runs)), points.Resize(g.prints, len(g.Runs))
+	if window.Covers(g.Span) {
+		for i, run := range g.Runs {
+			pieces[i], prints[i] = Piece{From: run.From, To: run.To}, start
+		}
+		g.pieces, g.prints = pieces, prints
+		return
+	}
+	pieces, prints = pieces[:0], prints[:0]
 	for _, run := range g.Runs {
 		for from, to := run.From, run.To; from < run.To; from, to = to, run.To {
-			if at := g.Times[from]; !window.Holds(at) {
-				window = model.Span{Min: points.WindowStart(at, t.Window), Max: points.WindowEnd(at, t.Window)}
+			if !window.Holds(g.Times[from]) {
+				window = g.windowOf(g.Times[from])
+				start = g.printer.ofWindow(window.Min)
 			}
 			if g.Times[to-1] > window.Max {
 				for to = from + 1; g.Times[to] <= window.Max; {
 					to++
 				}
 			}
-			start := len(g.series)
-			if g.series = g.speller.Append(g.series, from); t.Share.holds(g.series[start:], window.Min) {
-				g.pieces, g.keys = append(g.pieces, Piece{From: from, To: to}), append(g.keys, key{window.Min, len(g.series)})
-			} else {
-				g.series = g.series[:start]
-			}
+			pieces, prints = append(pieces, Piece{From: from, To: to}), append(prints, start)
 		}
 	}
-	g.cohorts = t.index.lookUp(g.pieces, g.keys, g.series)
-	return g
+	g.pieces, g.prints = pieces, prints
+}
+
+// addPrints draws for each entry of the dictionary once, unless fewer pieces are left than it has entries.
+func (g *group) addPrints(tag *points.Tag) {
+	prints, of := g.prints[:len(g.pieces)], tag.Of
+	if len(prints) < len(tag.Values) {
+		for i, p := range g.pieces {
+			prints[i] = prints[i].plus(g.printer.ofEntry(tag, of[p.From]))
+		}
+		return
+	}
+	entries := points.Resize(g.entries, len(tag.Values))
+	for i := range entries {
+		entries[i] = g.printer.ofEntry(tag, int32(i))
+	}
+	for i, p := range g.pieces {
+		prints[i] = prints[i].plus(entries[of[p.From]])
+	}
+	g.entries = entries
+}
+
+// labelOf returns a piece's series, which is valid until the next call, and the start of its window.
+func (g *group) labelOf(piece int) ([]byte, int64) {
+	row := g.pieces[piece].From
+	g.series = g.AppendSeries(g.series[:0], row)
+	return g.series, g.windowOf(g.Times[row]).Min
 }
 
 func (g *group) release() {

@@ -1,56 +1,81 @@
 package tally
 
-import "unsafe"
+import (
+	"iter"
+	"unsafe"
+)
 
-const pageSlots = 32
+const (
+	pageSlots = 32
+	bookPages = 64
+)
 
 // pages holds something for the slots of one field. Its memory follows the slots that have the field:
 // otherwise one line of 1,000 fresh fields would cost that much for every series of the table.
 type pages[P any] struct {
-	all map[uint32]*P
-	// last is the page of that number, unless it is nil.
-	last   *P
+	books map[uint32]*[bookPages]*P
+	// open is the book of that number, unless it is nil.
+	open   *[bookPages]*P
 	number uint32
+	bytes  *int64
 }
 
 // byField holds the pages of each field. The zero value is empty.
 type byField[P any] struct {
 	fields map[string]*pages[P]
-	pages  int64
+	bytes  int64
 }
 
 func (b *byField[P]) field(name string) *pages[P] {
+	const fieldBytes = 256
 	p := b.fields[name]
 	if p == nil {
 		if b.fields == nil {
 			b.fields = map[string]*pages[P]{}
 		}
-		p = &pages[P]{all: map[uint32]*P{}}
+		p = &pages[P]{books: map[uint32]*[bookPages]*P{}, bytes: &b.bytes}
 		b.fields[name] = p
+		b.bytes += fieldBytes
 	}
 	return p
 }
 
-// page returns the one that holds a slot. A new one starts as a copy of blank.
-func (b *byField[P]) page(p *pages[P], slot uint32, blank *P) *P {
-	if p.last == nil || p.number != slot/pageSlots {
-		b.turn(p, slot/pageSlots, blank)
+// page returns the one of a number. A new one starts as a copy of blank.
+func (p *pages[P]) page(number uint32, blank *P) *P {
+	if p.open == nil || p.number != number/bookPages {
+		if p.number, p.open = number/bookPages, p.books[number/bookPages]; p.open == nil {
+			p.open = new([bookPages]*P)
+			p.books[p.number] = p.open
+			*p.bytes += int64(unsafe.Sizeof(*p.open))
+		}
 	}
-	return p.last
+	page := &p.open[number%bookPages]
+	if *page == nil {
+		*page = new(*blank)
+		*p.bytes += int64(unsafe.Sizeof(*blank))
+	}
+	return *page
 }
 
-func (b *byField[P]) turn(p *pages[P], number uint32, blank *P) {
-	if p.number, p.last = number, p.all[number]; p.last == nil {
-		p.last = new(*blank)
-		p.all[number] = p.last
-		b.pages++
+// peek returns nil if there is no such page. It changes nothing.
+func (p *pages[P]) peek(number uint32) *P {
+	if book := p.books[number/bookPages]; book != nil {
+		return book[number%bookPages]
 	}
+	return nil
 }
 
-func (b *byField[P]) size() int64 {
-	const entryBytes, fieldBytes = 32, 256
-	var page *P
-	return b.pages*(int64(unsafe.Sizeof(*page))+entryBytes) + int64(len(b.fields))*fieldBytes
+// all yields each page with its number, in any order.
+func (p *pages[P]) all() iter.Seq2[uint32, *P] {
+	return func(yield func(uint32, *P) bool) {
+		for number, book := range p.books {
+			for i, page := range book {
+				if page != nil && !yield(number*bookPages+uint32(i), page) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func filled[T any](element T) (page [pageSlots]T) {

@@ -25,7 +25,7 @@ func (t *Tally) Result(sums *Sums, exact bool) *Result {
 	used := make([]bool, t.Slots())
 	for name, field := range sums.fields {
 		var kinds [points.Kinds]bool
-		for number, page := range field.all {
+		for number, page := range field.all() {
 			for i := range uint32(pageSlots) {
 				page.parts(i, exact, func(kind points.Kind, _ uint64) {
 					kinds[kind], used[number*pageSlots+i] = true, true

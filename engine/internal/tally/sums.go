@@ -8,11 +8,7 @@ import (
 )
 
 // Sums is the Totals of a rollup: a summary of each field of each slot. The zero value is empty.
-type Sums struct {
-	byField[sumPage]
-	// wide counts the pages that have summaries in full.
-	wide int64
-}
+type Sums struct{ byField[sumPage] }
 
 // sumPage holds what floats need, until one of its slots needs more.
 type sumPage struct {
@@ -30,15 +26,25 @@ var noSums = sumPage{floats: filled(floats{min: math.Inf(1), max: math.Inf(-1)})
 
 // Add implements Totals.
 func (s *Sums) Add(c *Cells) error {
-	field := s.field(c.Field)
+	field, number := s.field(c.Field), uint32(noSlot)
+	var page *sumPage
 	for _, p := range c.Pieces {
-		page, cells := s.page(field, p.Slot, &noSums), c.Bits[p.From:p.To]
-		if f := &page.floats[p.Slot%pageSlots]; page.full == nil && c.Kind == points.Float {
+		if p.Slot/pageSlots != number {
+			number = p.Slot / pageSlots
+			page = field.page(number, &noSums)
+		}
+		switch f := &page.floats[p.Slot%pageSlots]; {
+		case page.full != nil || c.Kind != points.Float:
+			if cells := c.Bits[p.From:p.To]; page.full != nil || !f.addParts(c.Kind, cells) {
+				s.widen(page)[p.Slot%pageSlots].AddAll(c.Kind, cells)
+			}
+		case p.To-p.From == 1: // A branch on a young bound would often be guessed wrong.
+			value := math.Float64frombits(c.Bits[p.From])
+			f.count, f.sum, f.min, f.max = f.count+1, f.sum+value, min(f.min, value), max(f.max, value)
+		default:
 			var sum float64
-			sum, f.min, f.max = points.AddFloats(cells, f.min, f.max)
-			f.count, f.sum = f.count+uint64(len(cells)), f.sum+sum
-		} else if page.full != nil || !f.addParts(c.Kind, cells) {
-			s.widen(page)[p.Slot%pageSlots].AddAll(c.Kind, cells)
+			sum, f.min, f.max = points.AddFloats(c.Bits[p.From:p.To], f.min, f.max)
+			f.count, f.sum = f.count+uint64(p.To-p.From), f.sum+sum
 		}
 	}
 	return nil
@@ -85,7 +91,7 @@ func (s *Sums) widen(page *sumPage) *[pageSlots]points.Summary {
 		return page.full
 	}
 	page.full = new([pageSlots]points.Summary)
-	s.wide++
+	s.bytes += int64(unsafe.Sizeof(*page.full))
 	for i, f := range page.floats {
 		full := &page.full[i]
 		if full.Count, full.Sum = f.count, f.sum; !math.IsInf(f.min, 1) {
@@ -99,9 +105,7 @@ func (s *Sums) widen(page *sumPage) *[pageSlots]points.Summary {
 }
 
 // Size implements Totals.
-func (s *Sums) Size() int64 {
-	return s.size() + s.wide*pageSlots*int64(unsafe.Sizeof(points.Summary{}))
-}
+func (s *Sums) Size() int64 { return s.bytes }
 
 // Forget empties the slots, which are in order.
 func (s *Sums) Forget(slots []uint32) {
@@ -123,7 +127,7 @@ func eachPage(field *pages[sumPage], slots []uint32, visit func(page *sumPage, f
 		for end < len(slots) && slots[end]/pageSlots == number {
 			end++
 		}
-		if page := field.all[number]; page != nil {
+		if page := field.peek(number); page != nil {
 			visit(page, first, end)
 		}
 	}

@@ -14,7 +14,6 @@ package tally
 import (
 	"cmp"
 	"context"
-	"hash/maphash"
 	"slices"
 	"sync"
 	"time"
@@ -64,7 +63,8 @@ type Config struct {
 // Tally is safe for concurrent calls of Add and Size. Any other method must run alone.
 type Tally struct {
 	Config
-	index index
+	secret secret
+	index  index
 
 	mu     sync.Mutex
 	totals Totals
@@ -118,7 +118,11 @@ func (p *place) overlaps(o *place) bool {
 // New returns an empty tally.
 func New(config Config, totals Totals) *Tally {
 	config.NoTexts = true // Any two have the same summary.
-	return &Tally{Config: config, index: index{seed: maphash.MakeSeed()}, totals: totals, tags: map[string]bool{}}
+	t := &Tally{Config: config, secret: config.Share.secret, totals: totals, tags: map[string]bool{}}
+	if config.Share.Splits == 0 {
+		t.secret = newSecret()
+	}
+	return t
 }
 
 // Restart forgets all that was counted, but not which slots are spoiled. It is for totals that cannot
@@ -154,7 +158,7 @@ func (t *Tally) count(ctx context.Context, reader reading.Reader, sources []*Sou
 	request := reading.Request{Selection: t.Selection, Opened: t.Opened, Wants: func(file, group int) bool { return group >= next[file] }}
 	return t.read(ctx, reader, request, sources, func(g *group) error {
 		source := sources[g.File]
-		if source.stamp == 0 {
+		if source.stamp == 0 && !g.Only {
 			t.stamps++
 			source.stamp = t.stamps
 		}
@@ -209,7 +213,7 @@ func (t *Tally) noteTags(g *group) {
 	}
 }
 
-func (t *Tally) size() int64 { return t.index.size() + t.fronts.size() + t.totals.Size() }
+func (t *Tally) size() int64 { return t.index.size() + t.fronts.bytes + t.totals.Size() }
 
 // Size estimates the memory of the tally and its totals, in bytes.
 func (t *Tally) Size() int64 {
@@ -223,7 +227,7 @@ func (t *Tally) Size() int64 {
 func (t *Tally) Slots() uint32 { return t.index.len() }
 
 // Series returns a slot's. The totals may call it.
-func (t *Tally) Series(slot uint32) points.Series { return t.index.seriesOfSlot(slot) }
+func (t *Tally) Series(slot uint32) points.Series { return t.index.seriesOf(slot) }
 
 func (t *Tally) stateOf(slot uint32) state {
 	if int(slot) >= len(t.states) {

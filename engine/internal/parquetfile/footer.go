@@ -1,0 +1,106 @@
+package parquetfile
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+type rowGroup struct {
+	span   model.Span
+	rows   int
+	chunks []chunk // by column
+}
+
+type chunk struct {
+	bytes byteRange
+	// least and most bound a tag's values, unless they are empty.
+	least, most string
+}
+
+// footerParser reuses its memory, and the last layout, which the next file mostly shares.
+type footerParser struct {
+	format.FooterDecoder
+	text   string
+	layout layout
+}
+
+var footerParsers = sync.Pool{New: func() any { return new(footerParser) }}
+
+// parseFooter is given a tail that holds it.
+func parseFooter(tail []byte) (layout, []rowGroup, error) {
+	p := footerParsers.Get().(*footerParser)
+	defer footerParsers.Put(p)
+	if string(tail[len(tail)-len(magic):]) != magic {
+		return layout{}, nil, errors.New("it is not Parquet")
+	}
+	meta, _, err := p.Decode(tail[int64(len(tail))-footerLength(tail) : len(tail)-trailerBytes])
+	if err != nil {
+		return layout{}, nil, err
+	}
+	if err := p.parseLayout(meta); err != nil {
+		return layout{}, nil, err
+	}
+	groups := make([]rowGroup, len(meta.RowGroups))
+	for i := range groups {
+		if groups[i], err = groupOf(&meta.RowGroups[i], p.layout.Columns); err != nil {
+			return layout{}, nil, err
+		}
+	}
+	return p.layout, groups, nil
+}
+
+func (p *footerParser) parseLayout(meta *format.FileMetaData) error {
+	var text string
+	if i := slices.IndexFunc(meta.KeyValueMetadata, func(pair format.KeyValue) bool { return pair.Key == footerKey }); i >= 0 {
+		text = meta.KeyValueMetadata[i].Value
+	}
+	if text != "" && text == p.text {
+		return nil
+	}
+	var l layout
+	data := []byte(text)
+	if err := json.Unmarshal(data, &l); err != nil {
+		return fmt.Errorf("reading the footer's %q key: %w", footerKey, err)
+	}
+	if l.Version < plainVersion || l.Version > exactVersion {
+		return fmt.Errorf("the format version is %d, and this build reads only %d to %d", l.Version, plainVersion, exactVersion)
+	}
+	if len(l.Columns) == 0 || l.Columns[0].Role != timeRole || slices.ContainsFunc(l.Columns, func(c column) bool { return !c.known() }) {
+		return errMismatch
+	}
+	p.text, p.layout = string(data), l
+	return nil
+}
+
+var errMismatch = fmt.Errorf("the footer's %q key does not match the schema", footerKey)
+
+func groupOf(stored *format.RowGroup, columns []column) (rowGroup, error) {
+	if len(stored.Columns) != len(columns) {
+		return rowGroup{}, errMismatch
+	}
+	g := rowGroup{rows: int(stored.NumRows), chunks: make([]chunk, len(columns))}
+	for i := range g.chunks {
+		meta := &stored.Columns[i].MetaData
+		offset := meta.DataPageOffset
+		if meta.DictionaryPageOffset != 0 {
+			offset = meta.DictionaryPageOffset
+		}
+		if g.chunks[i].bytes = (byteRange{offset, offset + meta.TotalCompressedSize}); columns[i].Role == tagRole {
+			g.chunks[i].least, g.chunks[i].most = string(meta.Statistics.MinValue), string(meta.Statistics.MaxValue)
+		}
+	}
+	times := &stored.Columns[0].MetaData.Statistics
+	if len(times.MinValue) != 8 || len(times.MaxValue) != 8 {
+		return g, errors.New("a row group has no bounds on its time")
+	}
+	g.span = model.Span{Min: int64(binary.LittleEndian.Uint64(times.MinValue)), Max: int64(binary.LittleEndian.Uint64(times.MaxValue))}
+	return g, nil
+}
