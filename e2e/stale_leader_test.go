@@ -38,6 +38,7 @@ var steps = []step{
 }
 
 func TestAStaleLeaderTouchesNothingLive(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	for _, s := range steps {
 		t.Run(s.name, func(t *testing.T) { freezeLeaderAndBackfill(t, nil, s) })

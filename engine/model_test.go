@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -45,6 +46,7 @@ type twin struct {
 }
 
 func TestEngineAgreesWithAMapOfPoints(t *testing.T) {
+	need.Long(t)
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		w := twin{newFakeNode(), map[point]float64{}}

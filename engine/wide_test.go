@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -21,6 +22,7 @@ func names(write int, value string) string {
 }
 
 func TestAWindowOfAnyWidthIsRolledUpAndMerged(t *testing.T) {
+	need.Long(t)
 	for name, line := range map[string]func(write int) string{
 		"fields":  func(write int) string { return "wind " + names(write, "2") + " 5" },
 		"strings": func(write int) string { return "wind " + names(write, `"s"`) + " 5" },

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -47,6 +48,7 @@ func (c *cluster) sticking(table string, calls *atomic.Int64) toy {
 }
 
 func TestALeaderIsBehindForAsLongAsDueWorkFails(t *testing.T) {
+	need.Long(t)
 	for _, f := range faults {
 		t.Run(f.name, func(t *testing.T) {
 			scenario(t, func(c *cluster) {

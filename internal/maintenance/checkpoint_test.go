@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -84,6 +85,7 @@ func TestCheckpointsAreIncrementalAcrossLeadersAndStayBounded(t *testing.T) {
 }
 
 func TestACheckpointIsWholeWhereverItsLeaderStops(t *testing.T) {
+	need.Long(t)
 	for _, call := range []string{"create " + jobs.CheckpointPrefix + "packs", "create " + jobs.CheckpointPrefix + "manifests"} {
 		for when, stop := range map[string]func(*freezer, string) option{"before": (*freezer).before, "after": (*freezer).after} {
 			t.Run(when+" "+call, func(t *testing.T) {

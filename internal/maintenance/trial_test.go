@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -195,6 +196,7 @@ func TestDeletesThatAreThrottledForTheLeaderAloneMoveTheLead(t *testing.T) {
 }
 
 func TestAFaultOfAllWritersMovesNothing(t *testing.T) {
+	need.Long(t)
 	deleted := work{func(c *cluster) {
 		old := c.elect()
 		time.Sleep(time.Second)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
@@ -136,6 +137,7 @@ func TestRemoveTheLeader(t *testing.T) {
 }
 
 func TestUntrustedDiskIsReplaced(t *testing.T) {
+	need.Long(t)
 	harms := map[string]func(c *cluster, name string){
 		"empty":       func(c *cluster, name string) { c.must(os.RemoveAll(filepath.Join(c.dir, name))) },
 		"old":         func(c *cluster, name string) { c.copyDir("copy", name) },

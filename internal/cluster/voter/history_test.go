@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
 
@@ -55,6 +56,7 @@ func TestOneNewWitnessDoesNotHideWhatTheOthersShow(t *testing.T) {
 // With the bucket down, a term is won and changes are saved in it. The writers are rolled back to before
 // it, and elect again. A reader that holds the lost changes must not take the new history on top of them.
 func TestAReaderDoesNotJoinTwoHistoriesOfOneTerm(t *testing.T) {
+	need.Long(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, leader, followers := start(t, sim.Config{Writers: 3, Readers: 1, Seed: seed})
@@ -102,6 +104,7 @@ func TestAReaderDoesNotJoinTwoHistoriesOfOneTerm(t *testing.T) {
 // says that it stops and keeps them. Here it returns when the others' log has grown past its own.
 // The Raft library takes a committed prefix to be the leader's without comparing terms.
 func TestTheOnlyCopyIsKeptWhenTheOthersHaveOutgrownIt(t *testing.T) {
+	need.Long(t)
 	for name, c := range map[string]struct {
 		tail    voter.Tail
 		restart bool

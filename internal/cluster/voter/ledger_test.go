@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
 
@@ -71,6 +72,7 @@ func TestABareMajorityWithASilentBucketRefuses(t *testing.T) {
 }
 
 func TestABareMajoritySavesSoonAfterASilentBucketReturns(t *testing.T) {
+	need.Long(t)
 	for phase := range 10 {
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			s, _, f := start(t, writers(3))
@@ -85,6 +87,7 @@ func TestABareMajoritySavesSoonAfterASilentBucketReturns(t *testing.T) {
 }
 
 func TestABareMajorityElectsOnASlowBucket(t *testing.T) {
+	need.Long(t)
 	for _, latency := range []time.Duration{200 * ms, 500 * ms, time.Second, 1500 * ms} {
 		for _, n := range []int{3, 5} {
 			for seed := range uint64(4) {
@@ -105,6 +108,7 @@ func TestABareMajorityElectsOnASlowBucket(t *testing.T) {
 }
 
 func TestAHandoverInABareMajorityTakesOneTerm(t *testing.T) {
+	need.Long(t)
 	for _, latency := range []time.Duration{10 * ms, 30 * ms, 50 * ms, 80 * ms, 150 * ms} {
 		t.Run(fmt.Sprint("transfer/", latency), func(t *testing.T) {
 			s, leader, f := start(t, writers(3))
@@ -175,6 +179,7 @@ func TestARestartedBareMajoritySavesSoonAfterASilentBucketReturns(t *testing.T) 
 }
 
 func TestARestartedBareMajorityElectsOnAFlakyBucket(t *testing.T) {
+	need.Long(t)
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, leader, f := start(t, sim.Config{Writers: 5, Seed: seed})
@@ -283,6 +288,7 @@ func TestABareMajorityNeedsTheBucketFromOnlyOneOfItsWriters(t *testing.T) {
 
 // The leader loses power before its disk says that the change committed. Only the ledger knows.
 func TestTheOnlyCopyOfASavedChangeIsNotOverwritten(t *testing.T) {
+	need.Long(t)
 	for shift := range time.Duration(40) {
 		t.Run(fmt.Sprint(shift*7*ms), func(t *testing.T) { keepTheOnlyCopy(t, shift*7*ms) })
 	}

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
 
@@ -34,6 +35,7 @@ func longestGap(s *sim.Script, through ...*sim.Node) (gap time.Duration, terms i
 // One writer cannot get its entries out, which shows only while it leads. The others work, but have
 // slower disks than it has, or no bucket. It may be given the lead once, and must not get it back.
 func TestTheLeadDoesNotReturnToAWriterThatSavedNothing(t *testing.T) {
+	need.Long(t)
 	lose := func(s *sim.Script, from, to *sim.Node) { s.Drop(raftpb.MsgApp, from, to) }
 	narrow := func(s *sim.Script, from, to *sim.Node) { s.Throttle(from, to, 20<<10) }
 	for _, c := range []struct {

@@ -12,6 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -53,6 +54,7 @@ func naiveQuery(live []model.File, q Query) (picked []model.File) {
 }
 
 func TestCatalogMatchesNaiveModel(t *testing.T) {
+	need.Long(t)
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		c := New(&packed.Map{})

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 )
 
 // naive is the model: a key's label and value.
@@ -58,6 +60,7 @@ func digests(v View) (all []Digest) {
 
 // The twin gets the same operations, but is frozen and reloaded at other moments.
 func TestMapMatchesNaiveModel(t *testing.T) {
+	need.Long(t)
 	const keys = 60_000
 	rapid.Check(t, func(t *rapid.T) {
 		m, twin, model := &Map{}, &Map{}, naive{}

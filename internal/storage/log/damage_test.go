@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 )
@@ -49,6 +50,7 @@ func threeSegments(t *testing.T) (*disk.Memory, Contents) {
 
 // The power is cut right after the last sync, so nothing written since can vouch for the last batch.
 func TestEveryFlippedBitInABatchIsDamage(t *testing.T) {
+	need.Long(t)
 	files, want := threeSegments(t)
 	files = files.AfterPowerCut(disk.KeepNothing{})
 	for file, data := range filesOf(t, files) {
