@@ -54,6 +54,7 @@ and say little about a fourth rule of that kind.
   asked for the snapshot, which is what the writer goes by. With that alone changed, the seed passes.
 - Each message waited for the bottleneck's queue by itself, so heartbeats fell ever further behind, where TCP would pack them together.
   A third of the seeds with a full link failed for that, and then one in fifteen.
+- A file that compaction had removed a moment ago was taken for an orphan, in 2 seeds of 100,000. It now has its grace and 2 s.
 - A sender went on waiting for a bottleneck after the fault had ended.
 - A request had to be answered in 15 s, and the product allows a long change 30. Through a shared link its copies cross one after another,
   so in a run that has had one, a change of 64 KiB or more gets 31 s.

@@ -98,7 +98,9 @@ func (s *scenario) findOrphan() string {
 		buried, file := s.data.buried[object.Key]
 		reserved := slices.ContainsFunc(s.View().Jobs().Open(), func(job *logpb.Job) bool { return slices.Contains(job.GetOutputs(), object.Key) })
 		ours := strings.HasPrefix(object.Key, s.folder())
-		if object.Size > 0 && ours && !reserved && (!file || buried != 0) {
+		// Compaction may still be at a backlog. A file that it has just removed is in its grace, or is being collected.
+		dead := !file || buried != 0 && s.now-time.Duration(buried) > s.Settings.Grace+2*time.Second
+		if object.Size > 0 && ours && !reserved && dead {
 			return object.Key + " is no file's, and is still in the bucket"
 		}
 	}
