@@ -45,9 +45,12 @@ func (s *State) amendErasures(table string, match func(*logpb.RowDelete) bool, a
 	}
 }
 
-// keepErased records that windows which still count deleted rows have been frozen, as only a loss does.
+// keepErased records that windows which still count deleted rows have been frozen, as only a loss does. The
+// rollups above are made from them, and so count those rows too.
 func (s *State) keepErased(table string, span model.Span, env Env) {
-	s.amendErasures(table, func(d *logpb.RowDelete) bool { return SpanOf(d).Overlaps(span) }, func(part *logpb.Erasure_Part) { part.Kept = true })
+	for _, r := range slices.AppendSeq([]*Tier{s.Table(table).Rollup}, s.above(table)) {
+		s.amendErasures(r.Into, func(d *logpb.RowDelete) bool { return SpanOf(d).Overlaps(span) }, func(part *logpb.Erasure_Part) { part.Kept = true })
+	}
 	s.finishErasures(table, env)
 }
 
