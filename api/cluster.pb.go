@@ -460,11 +460,13 @@ func (x *Problem) GetMessage() string {
 
 // Term records a change of leader.
 type Term struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Leader        string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	Since         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Term   uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Leader string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Since  *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
+	// The last time that it is known to have worked. Absent while it lasts, and below level 3.
+	Until         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +525,13 @@ func (x *Term) GetReason() string {
 func (x *Term) GetSince() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Since
+	}
+	return nil
+}
+
+func (x *Term) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
 	}
 	return nil
 }
@@ -1259,12 +1268,13 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x04sick\x18\x05 \x01(\tR\x04sick\"7\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"|\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xae\x01\n" +
 	"\x04Term\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x120\n" +
-	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x12\n" +
+	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
+	"\x05until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x12\n" +
 	"\x10GetStatusRequest\"\xa6\b\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1370,33 +1380,34 @@ var file_keelson_v1_cluster_proto_depIdxs = []int32{
 	17, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
 	17, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
 	18, // 8: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
-	0,  // 9: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
-	6,  // 10: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
-	17, // 11: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
-	5,  // 12: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	19, // 13: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
-	20, // 14: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
-	21, // 15: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
-	18, // 16: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
-	2,  // 17: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
-	18, // 18: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
-	9,  // 19: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
-	18, // 20: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	18, // 21: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
-	0,  // 22: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
-	7,  // 23: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	10, // 24: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
-	12, // 25: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
-	14, // 26: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
-	8,  // 27: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	11, // 28: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
-	13, // 29: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
-	15, // 30: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
-	27, // [27:31] is the sub-list for method output_type
-	23, // [23:27] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 9: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
+	0,  // 10: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
+	6,  // 11: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
+	17, // 12: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
+	5,  // 13: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
+	19, // 14: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
+	20, // 15: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
+	21, // 16: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
+	18, // 17: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
+	2,  // 18: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
+	18, // 19: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
+	9,  // 20: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
+	18, // 21: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	18, // 22: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
+	0,  // 23: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
+	7,  // 24: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	10, // 25: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
+	12, // 26: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
+	14, // 27: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
+	8,  // 28: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	11, // 29: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
+	13, // 30: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
+	15, // 31: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
+	28, // [28:32] is the sub-list for method output_type
+	24, // [24:28] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_cluster_proto_init() }

@@ -1390,7 +1390,9 @@ type Run struct {
 	// Of a rollup that made only some of the window's series.
 	Striping *Striping `protobuf:"bytes,13,opt,name=striping,proto3" json:"striping,omitempty"`
 	// Of a delete: the rows that it removed.
-	Rows          uint64 `protobuf:"varint,14,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows uint64 `protobuf:"varint,14,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Of a rollup: it replaced earlier rows of its window, after a late point or a delete.
+	Revision      bool `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1521,6 +1523,13 @@ func (x *Run) GetRows() uint64 {
 		return x.Rows
 	}
 	return 0
+}
+
+func (x *Run) GetRevision() bool {
+	if x != nil {
+		return x.Revision
+	}
+	return false
 }
 
 type ListRunsRequest struct {
@@ -2819,7 +2828,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"U\n" +
 	"\x11DropTableResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
-	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\"\xc2\x03\n" +
+	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\"\xde\x03\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12=\n" +
@@ -2837,7 +2846,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05bytes\x18\v \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04into\x18\f \x01(\tR\x04into\x120\n" +
 	"\bstriping\x18\r \x01(\v2\x14.keelson.v1.StripingR\bstriping\x12\x12\n" +
-	"\x04rows\x18\x0e \x01(\x04R\x04rows\"`\n" +
+	"\x04rows\x18\x0e \x01(\x04R\x04rows\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\bR\brevision\"`\n" +
 	"\x0fListRunsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +

@@ -2,14 +2,18 @@ package e2e_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
@@ -66,6 +70,18 @@ func TestAReaderNamesDeadWritersOrSaysThatItCannotTell(t *testing.T) {
 	c.awaitStatus(reader, 3, leader.Name+" is down", others[0].Name+" is down")
 	others[1].Kill()
 	c.awaitStatus(reader, 3, "no_news")
+
+	time.Sleep(time.Second)
+	back := time.Now()
+	c.check(errors.Join(leader.Start(), others[0].Start(), others[1].Start()))
+	c.eventually("the terms show the outage", func(ctx context.Context) error {
+		status, err := reader.Status(ctx)
+		if terms := status.GetTerms(); len(terms) < 2 || !terms[len(terms)-1].Since.AsTime().After(back) ||
+			!slices.ContainsFunc(terms, func(t *api.Term) bool { return t.Until != nil && t.Until.AsTime().Before(back.Add(-time.Second)) }) {
+			return errors.Join(err, fmt.Errorf("the terms are %v", terms))
+		}
+		return nil
+	})
 }
 
 func TestReadersAndCompactorsThatDieAreMissedAndThoseThatLeaveAreNot(t *testing.T) {

@@ -117,6 +117,9 @@ func termsOf(recorded []roster.Term) []*api.Term {
 	terms := make([]*api.Term, len(recorded))
 	for i, r := range recorded {
 		terms[i] = &api.Term{Term: r.Term, Leader: r.Leader, Reason: r.Reason, Since: timestamppb.New(r.Since)}
+		if i > 0 && r.After != 0 {
+			terms[i-1].Until = api.TimeOf(r.After)
+		}
 	}
 	return terms
 }

@@ -103,7 +103,7 @@ func runsOf(view *state.View, req *api.ListRunsRequest) (runs []*api.Run) {
 			runs = append(runs, &api.Run{
 				Kind: jobs.KindName(r.Kind), Table: r.Table, WindowStart: api.TimeOf(r.MinTime), WindowEnd: api.TimeOf(r.MaxTime), InputIndex: r.InputIndex,
 				Term: r.Term, Node: r.Node, Index: r.Index, Landed: api.TimeOf(r.At), Files: r.Files, Bytes: r.Bytes,
-				Into: r.Into, Striping: api.StripingOf(jobs.StripingOf(r)), Rows: r.Rows,
+				Into: r.Into, Striping: api.StripingOf(jobs.StripingOf(r)), Rows: r.Rows, Revision: r.Revision,
 			})
 		}
 	}

@@ -37,7 +37,7 @@ func (c *Core) beginTerm() {
 	c.leading = &leading{term: c.term(), began: c.awake, clockedAt: c.awake, rosterIndex: c.last.Index}
 	c.leading.record = roster.Term{Leader: c.Self.Name, Reason: c.reason, ForHealth: lead.ForHealth(c.reason), Since: c.wall}
 	if c.roster.Level >= level.Three {
-		c.leading.record.First = c.last.Index
+		c.leading.record.First, c.leading.record.After = c.last.Index, c.Replica.View().Clock().Wall
 	}
 	c.changes.last = min(c.changes.last, c.last.Index)
 	c.evidence.Lead(c.term(), c.last.Index)

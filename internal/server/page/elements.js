@@ -40,9 +40,15 @@ export const titled = (node, title) => Object.assign(node, { title });
  */
 export function table(headings, rows, empty) {
   if (rows.length === 0) return quiet(empty);
-  /** @type {(tag: string, cells: Content[]) => HTMLElement} */
-  const row = (tag, cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));
-  return element("table", "", row("th", headings), ...rows.map((cells) => row("td", cells)));
+  // On a narrow screen a row becomes a card, in which each cell shows its own heading.
+  /** @type {(cell: Content, i: number) => HTMLElement} */
+  const labeled = (cell, i) => {
+    const node = element("td", "", cell);
+    node.dataset.label = headings[i];
+    return node;
+  };
+  const head = element("tr", "head", ...headings.map((heading) => element("th", "", heading)));
+  return element("table", "", head, ...rows.map((cells) => element("tr", "", ...cells.map(labeled))));
 }
 
 /** @type {(label: string, value: string, note: string, tone: Tone) => HTMLElement} */
@@ -57,4 +63,37 @@ export function meter(strain) {
   const bar = element("i", "");
   bar.style.width = `${Math.min(1, strain) * 100}%`;
   return titled(element("span", `meter ${strain >= 1 ? "bad" : strain >= 0.5 ? "warn" : "good"}`, bar), strain.toFixed(2));
+}
+
+/**
+ * Gives a node the children of another, and keeps those that it can. So nothing scrolls back, and text
+ * that is selected stays as it is until it is let go.
+ * @param {Node} old
+ * @param {Node} fresh
+ */
+export function update(old, fresh) {
+  const wanted = [...fresh.childNodes];
+  wanted.forEach((child, i) => {
+    const kept = old.childNodes[i];
+    if (!kept) old.appendChild(child);
+    else if (kept.nodeName !== child.nodeName) kept.replaceWith(child);
+    else if (kept instanceof HTMLElement && child instanceof HTMLElement) updateElement(kept, child);
+    else if (kept.nodeValue !== child.nodeValue && !selected(kept)) kept.nodeValue = child.nodeValue;
+  });
+  while (old.childNodes.length > wanted.length) old.lastChild?.remove();
+}
+
+/** @type {(node: Node) => boolean} */
+const selected = (node) => getSelection()?.isCollapsed === false && Boolean(getSelection()?.containsNode(node, true));
+
+/** @type {(old: HTMLElement, fresh: HTMLElement) => void} */
+function updateElement(old, fresh) {
+  for (const name of new Set([...old.getAttributeNames(), ...fresh.getAttributeNames()])) {
+    const value = fresh.getAttribute(name);
+    if (value === old.getAttribute(name)) continue;
+    if (value === null) old.removeAttribute(name);
+    else if (name === "style") old.style.cssText = value; // the page's policy forbids the attribute
+    else old.setAttribute(name, value);
+  }
+  update(old, fresh);
 }

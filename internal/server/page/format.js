@@ -25,6 +25,21 @@ export function duration(time) {
 }
 
 /**
+ * A setting's duration, which unlike a measured one is not rounded.
+ * @param {number} time in seconds
+ * @returns {string} such as "10d12h"
+ */
+export function exactly(time) {
+  let left = Math.round(time * 1000);
+  const parts = units.map(([size, unit]) => {
+    const amount = Math.floor(left / (size * 1000));
+    left -= amount * size * 1000;
+    return amount ? `${amount}${unit === "min" ? "m" : unit}` : "";
+  });
+  return parts.join("") || "0s";
+}
+
+/**
  * @param {string | undefined} from
  * @param {string | undefined} to
  * @returns {number} seconds, and never negative

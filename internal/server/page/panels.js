@@ -2,7 +2,7 @@
 // Each panel turns a GetStatus answer into elements. Protobuf's JSON leaves out every zero value.
 
 import { element, figure, meter, pill, quiet, table, text, titled } from "./elements.js";
-import { between, count, duration, instant, seconds } from "./format.js";
+import { between, count, duration, exactly, instant, seconds } from "./format.js";
 
 /**
  * @typedef {import("./elements.js").Content} Content
@@ -10,11 +10,11 @@ import { between, count, duration, instant, seconds } from "./format.js";
  * @typedef {{cpu?: number, disk?: number, bucket?: number, load?: number, sick?: string}} Health
  * @typedef {{live?: boolean, silence?: string, lag?: string, staleness?: string, health?: Health}} Report
  * @typedef {{name: string, role: string, address: string, voter?: boolean, safeToStop?: boolean, report?: Report}} Member
- * @typedef {{term: string, leader: string, reason?: string, since: string}} Term
+ * @typedef {{term: string, leader: string, reason?: string, since: string, until?: string}} Term
  * @typedef {{kind: string, table: string, keep?: string, into?: string, window?: string, paused?: boolean, late?: string, heldBackBy?: string}} Policy
- * @typedef {{kind: string, table: string, into?: string, windowStart?: string, landed?: string, files?: string, node: string, term: string}} Run
+ * @typedef {{kind: string, table: string, into?: string, windowStart?: string, landed?: string, files?: string, node: string, term: string, revision?: boolean}} Run
  * @typedef {{kind: string, table?: string, state: string, stuckOn?: string, node?: string, since?: string}} Job
- * @typedef {{name: string, role: string, version?: string, time: string, term?: string, leader?: string,
+ * @typedef {{name: string, role: string, version?: string, time: string, clusterTime?: string, lost?: {name: string}[], term?: string, leader?: string,
  *   appliedIndex?: string, files?: string, level?: number, failureTolerance?: number, problems?: {kind: string, message: string}[],
  *   members?: Member[], terms?: Term[], policies?: Policy[], runs?: Run[], work?: {jobs?: Job[], tombstones?: string}}} Status
  * @typedef {(status: Status, entriesPerSecond: number) => Content[]} Panel
@@ -59,6 +59,18 @@ function verdict({ problems = [] }) {
   const heading = problems.length === 1 ? "1 thing needs a person" : `${problems.length} things need a person`;
   const list = element("ul", "", ...problems.map((p) => element("li", "", p.message)));
   return [element("div", "verdict bad", element("strong", "", heading), list)];
+}
+
+/**
+ * What stands in place of the verdict while the node does not answer.
+ * @param {Status} last
+ * @returns {HTMLElement}
+ */
+export function outOfDate(last) {
+  const others = (last.members ?? []).filter((m) => m.name !== last.name).slice(0, 8);
+  const links = others.map((m) => element("li", "", Object.assign(element("a", "", m.name), { href: `${location.protocol}//${m.address}/` }), ` at ${m.address}`));
+  return element("div", "verdict bad", element("strong", "", "This page is out of date."),
+    ` ${last.name} has not answered since ${instant(last.time)} UTC.${links.length > 0 ? " Ask another node:" : ""}`, element("ul", "", ...links));
 }
 
 /** @type {(s: Status) => HTMLElement} */
@@ -109,12 +121,22 @@ function writers(s) {
 /** @type {Panel} */
 function terms(s) {
   const names = (s.members ?? []).map((m) => m.name);
-  const terms = (s.terms ?? []).map((t, i, all) => ({ ...t, length: between(t.since, all[i + 1]?.since ?? s.time) }));
-  const segments = terms.slice(-8).map((t) => {
-    const segment = titled(element("span", "", t.leader), `term ${t.term}: ${t.leader}, ${duration(t.length)}`);
-    segment.style.flexGrow = String(Math.log2(2 + t.length)); // so that a second still shows beside a month
-    segment.style.setProperty("--hue", String(220 + 67 * names.indexOf(t.leader)));
-    return segment;
+  const terms = (s.terms ?? []).map((t, i, all) => {
+    const next = all[i + 1]?.since ?? s.time;
+    const until = t.until ?? (i === all.length - 1 && !s.leader ? s.clusterTime : undefined) ?? next;
+    const gap = Math.min(between(until, next), between(t.since, next));
+    return { ...t, length: between(t.since, next) - gap, gap };
+  });
+  /** @type {(className: string, label: string, title: string, length: number) => HTMLElement} */
+  const segment = (className, label, title, length) => {
+    const node = titled(element("span", className, label), `${title}, ${duration(length)}`);
+    node.style.flexGrow = String(Math.log2(2 + length)); // so that a second still shows beside a month
+    return node;
+  };
+  const segments = terms.slice(-8).flatMap((t) => {
+    const held = segment("", t.leader, `term ${t.term}: ${t.leader}`, t.length);
+    held.style.setProperty("--hue", String(220 + 67 * names.indexOf(t.leader)));
+    return t.gap > 1 ? [held, segment("gap", "no leader", "no leader", t.gap)] : [held]; // the log's clock is no finer
   });
   const rows = terms.slice(-4).reverse().map((t) => [t.term, text(t.leader), text(t.reason), quiet(instant(t.since)), duration(t.length)]);
   return [element("div", "timeline", ...segments), table(["Term", "Leader", "Reason", "Since (UTC)", "Held"], rows, "No term yet.")];
@@ -123,7 +145,7 @@ function terms(s) {
 /** @type {Panel} */
 function learners(s) {
   const fleet = (s.members ?? []).filter((m) => m.role !== "writer");
-  if (fleet.length === 0) return [quiet("None has joined.")];
+  if (fleet.length === 0) return [s.lost ? pill("bad", `${s.lost.length} lost, and none is left`) : quiet("None is running.")];
   const cells = fleet.map((m) => titled(element("i", `${m.role} ${grade(m)}`), `${m.name}: ${news(m)}`));
   const legend = [...grades, { tone: "none", label: "no news" }].flatMap(({ tone, label }) => {
     const n = fleet.filter((m) => grade(m) === tone).length;
@@ -141,7 +163,7 @@ function learners(s) {
 function policies(s) {
   const rows = latestFirst(s).map((p) => [
     text(p.table), p.kind,
-    text(p.kind === "rollup" ? `every ${duration(seconds(p.window))} into ${p.into}` : `keep ${duration(seconds(p.keep))}`),
+    text(p.kind === "rollup" ? `every ${exactly(seconds(p.window))} into ${p.into}` : `keep ${exactly(seconds(p.keep))}`),
     pill(p.paused ? "warn" : punctuality(p), (p.paused ? "paused, " : "") + (seconds(p.late) < 1 ? "on time" : `${duration(seconds(p.late))} late`)),
     text(p.heldBackBy),
   ]);
@@ -150,8 +172,8 @@ function policies(s) {
 
 /** @type {Panel} */
 function runs(s) {
-  const rows = (s.runs ?? []).slice(-6).reverse().map((r) => [
-    r.kind, text(r.table), instant(r.windowStart), count(r.files), quiet(`${r.node}, term ${r.term}`), `${duration(Math.ceil(between(r.landed, s.time)))} ago`,
+  const rows = (s.runs ?? []).toReversed().map((r) => [
+    r.revision ? titled(pill("fair", "revision"), "it replaced the window's rows, after a late point or a delete") : r.kind, text(r.into ?? r.table), instant(r.windowStart), count(r.files), quiet(`${r.node}, term ${r.term}`), `${duration(Math.ceil(between(r.landed, s.time)))} ago`,
   ]);
   return [table(["Kind", "Table", "Window (UTC)", "Files", "By", "Landed"], rows, "Nothing has landed yet.")];
 }
@@ -160,17 +182,22 @@ function runs(s) {
 const runTones = { rollup: "accent", retention: "good", delete: "warn" };
 
 /**
- * A lane for each of the most recently active kinds and tables, so that a rhythm that stops shows.
+ * A lane for each policy and each table that has had a delete, so that a rhythm that stops shows.
+ * Of many, those that are paused or late come first.
  * @type {Panel}
  */
 function pulse(s) {
   const newestFirst = [...(s.runs ?? [])].reverse();
   if (newestFirst.length === 0) return [quiet("Nothing has landed yet.")];
   const span = Math.max(60, between(newestFirst.at(-1)?.landed, s.time));
-  const lanes = [...Map.groupBy(newestFirst, (r) => (r.into ? `rollup into ${r.into}` : `${r.kind} of ${r.table}`))].slice(0, 6).sort(([a], [b]) => a.localeCompare(b));
-  const cells = lanes.flatMap(([label, landings]) => [
+  /** @type {(work: Run | Policy) => string} */
+  const laneOf = (work) => (work.into ? `rollup into ${work.into}` : `${work.kind} of ${work.table}`);
+  const landings = Map.groupBy(newestFirst, laneOf);
+  const troubled = latestFirst(s).filter((p) => p.paused || punctuality(p) !== "good");
+  const lanes = [...new Set([...troubled, ...newestFirst, ...(s.policies ?? [])].map(laneOf))].slice(0, 16).sort();
+  const cells = lanes.flatMap((label) => [
     titled(element("span", "", label), label),
-    element("div", "lane", ...landings.map((r) => {
+    element("div", "lane", ...(landings.get(label) ?? []).map((r) => {
       const mark = titled(element("i", runTones[r.kind] ?? "none"), `${instant(r.windowStart)}, by ${r.node}`);
       mark.style.right = `${(99 * between(r.landed, s.time)) / span}%`;
       return mark;

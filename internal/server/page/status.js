@@ -1,8 +1,9 @@
 // @ts-check
 // Asks the node for its status every second, and shows it.
 
+import { element, update } from "./elements.js";
 import { between } from "./format.js";
-import { panels } from "./panels.js";
+import { outOfDate, panels } from "./panels.js";
 
 /** @typedef {import("./panels.js").Status} Status */
 
@@ -12,15 +13,25 @@ const timeoutMs = 3000;
 /** @type {(id: string) => HTMLElement} */
 const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
-/** @returns {Promise<Status>} */
-async function fetchStatus() {
-  const url = new URL("keelson.v1.ClusterService/GetStatus", location.origin + location.pathname);
-  const response = await fetch(url, {
-    method: "POST", headers: { "Content-Type": "application/json" }, body: "{}", signal: AbortSignal.timeout(timeoutMs),
+/** @type {(method: string, request: object) => Promise<any>} */
+async function call(method, request) {
+  const response = await fetch(new URL(`keelson.v1.${method}`, location.origin + location.pathname), {
+    method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request), signal: AbortSignal.timeout(timeoutMs),
   });
   const body = await response.json();
   if (!response.ok) throw new Error(body.message);
   return body;
+}
+
+/** The landings to ask for, once the reader wants more than a status has. */
+let landings = 0;
+byId("earlier").addEventListener("click", () => { landings += 500; });
+
+/** @returns {Promise<Status>} */
+async function fetchStatus() {
+  const status = await call("ClusterService/GetStatus", {});
+  if (landings > 0) status.runs = (await call("MaintenanceService/ListRuns", { latest: landings })).runs;
+  return status;
 }
 
 /** @type {(status: Status, previous: Status | undefined) => void} */
@@ -30,10 +41,7 @@ function show(status, previous) {
   document.title = `${status.problems ? "⚠ " : ""}${status.name} · Keelson`;
   byId("node").textContent = `as ${status.name} sees it · ${[status.role, status.version].filter(Boolean).join(" · ")}`;
   for (const [id, panel] of Object.entries(panels)) {
-    const fresh = document.createElement("div");
-    fresh.append(...panel(status, entriesPerSecond));
-    // Leaving an unchanged panel alone keeps its text selected and its tooltips open.
-    if (fresh.innerHTML !== byId(id).innerHTML) byId(id).replaceChildren(...fresh.childNodes);
+    update(byId(id), element("div", "", ...panel(status, entriesPerSecond)));
   }
 }
 
@@ -47,6 +55,7 @@ async function refresh() {
     latest = status;
     Object.assign(byId("link"), { className: "good", textContent: "Live" });
   } catch (error) {
+    if (latest) update(byId("verdict"), element("div", "", outOfDate(latest)));
     const since = latest ? ` since ${latest.time.slice(11, 19)} UTC` : "";
     Object.assign(byId("link"), { className: "bad", textContent: `No answer${since}: ${/** @type {Error} */ (error).message}` });
   }

@@ -103,7 +103,7 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env Env) err
 		}
 	}
 	if changed || result.Inputs > 0 {
-		s.recordRun(job, env, &logpb.Run{MinTime: span.Min, MaxTime: span.Max, Into: r.Into, Striping: job.Striping, InputIndex: result.InputIndex, Files: result.Inputs, Bytes: totalBytes(add)})
+		s.recordRun(job, env, &logpb.Run{MinTime: span.Min, MaxTime: span.Max, Into: r.Into, Striping: job.Striping, InputIndex: result.InputIndex, Files: result.Inputs, Bytes: totalBytes(add), Revision: more || len(remove) > 0})
 	}
 	return nil
 }

@@ -1799,7 +1799,9 @@ type Run struct {
 	Into     string    `protobuf:"bytes,12,opt,name=into,proto3" json:"into,omitempty"`
 	Striping *Striping `protobuf:"bytes,13,opt,name=striping,proto3" json:"striping,omitempty"`
 	// Of a delete.
-	Rows          uint64 `protobuf:"varint,14,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows uint64 `protobuf:"varint,14,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Of a rollup that replaced earlier rows.
+	Revision      bool `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1930,6 +1932,13 @@ func (x *Run) GetRows() uint64 {
 		return x.Rows
 	}
 	return 0
+}
+
+func (x *Run) GetRevision() bool {
+	if x != nil {
+		return x.Revision
+	}
+	return false
 }
 
 // LastIntent is the latest intent of one leader.
@@ -3493,7 +3502,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x0e\n" +
-	"\x02id\x18\x06 \x01(\fR\x02id\"\xf7\x02\n" +
+	"\x02id\x18\x06 \x01(\fR\x02id\"\x93\x03\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12+\n" +
@@ -3510,7 +3519,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05bytes\x18\v \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04into\x18\f \x01(\tR\x04into\x124\n" +
 	"\bstriping\x18\r \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x12\n" +
-	"\x04rows\x18\x0e \x01(\x04R\x04rows\"L\n" +
+	"\x04rows\x18\x0e \x01(\x04R\x04rows\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\bR\brevision\"L\n" +
 	"\n" +
 	"LastIntent\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +

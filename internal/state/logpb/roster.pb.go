@@ -109,7 +109,9 @@ type Term struct {
 	// The last leader handed over because it was sick.
 	ForHealth bool `protobuf:"varint,5,opt,name=for_health,json=forHealth,proto3" json:"for_health,omitempty"`
 	// The index of the term's first entry. From level 3.
-	First         uint64 `protobuf:"varint,6,opt,name=first,proto3" json:"first,omitempty"`
+	First uint64 `protobuf:"varint,6,opt,name=first,proto3" json:"first,omitempty"`
+	// The last time that the term before is known to have worked. From level 3.
+	After         int64 `protobuf:"varint,20,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *Term) GetForHealth() bool {
 func (x *Term) GetFirst() uint64 {
 	if x != nil {
 		return x.First
+	}
+	return 0
+}
+
+func (x *Term) GetAfter() int64 {
+	if x != nil {
+		return x.After
 	}
 	return 0
 }
@@ -847,7 +856,7 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04seat\x18\x05 \x01(\rR\x04seat\"\x95\x01\n" +
+	"\x04seat\x18\x05 \x01(\rR\x04seat\"\xab\x01\n" +
 	"\x04Term\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
@@ -855,7 +864,8 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12\x1d\n" +
 	"\n" +
 	"for_health\x18\x05 \x01(\bR\tforHealth\x12\x14\n" +
-	"\x05first\x18\x06 \x01(\x04R\x05first\"5\n" +
+	"\x05first\x18\x06 \x01(\x04R\x05first\x12\x14\n" +
+	"\x05after\x18\x14 \x01(\x03R\x05after\"5\n" +
 	"\aRetired\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xc0\x03\n" +

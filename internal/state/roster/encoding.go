@@ -68,9 +68,9 @@ func MemberFromProto(p *logpb.Member) Member {
 
 // Proto returns the stored form of the term.
 func (r Term) Proto() *logpb.Term {
-	return &logpb.Term{Term: r.Term, Leader: r.Leader, Reason: r.Reason, Since: r.Since.UnixNano(), ForHealth: r.ForHealth, First: r.First}
+	return &logpb.Term{Term: r.Term, Leader: r.Leader, Reason: r.Reason, Since: r.Since.UnixNano(), ForHealth: r.ForHealth, First: r.First, After: r.After}
 }
 
 func termFromProto(p *logpb.Term) Term {
-	return Term{p.GetTerm(), p.GetLeader(), p.GetReason(), time.Unix(0, p.GetSince()).UTC(), p.GetForHealth(), p.GetFirst()}
+	return Term{p.GetTerm(), p.GetLeader(), p.GetReason(), time.Unix(0, p.GetSince()).UTC(), p.GetForHealth(), p.GetFirst(), p.GetAfter()}
 }

@@ -75,6 +75,9 @@ type Term struct {
 	ForHealth bool
 	// First is the index of the term's first entry, or zero if it began below level 3.
 	First uint64
+	// After is the last time, in Unix nanoseconds, that the term before is known to have worked. It too is
+	// zero below level 3.
+	After int64
 }
 
 // Retired is a writer's id that may never be a member again.

@@ -1,0 +1,105 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+)
+
+// troubledStatus is a cluster that has been through an outage, and has long names. Its problems age.
+func troubledStatus(start time.Time) *api.GetStatusResponse {
+	ago := func(seconds time.Duration) *timestamppb.Timestamp {
+		return timestamppb.New(start.Add(-seconds * time.Second))
+	}
+	long := strings.Repeat("turbine_readings_", 3)[:41]
+	status := &api.GetStatusResponse{
+		Name: "writer-1", Leader: "writer-1", Term: 3, Time: timestamppb.Now(), Members: membersOf(fleet(5, 2)), FailureTolerance: new(int32(2)),
+		Terms: []*api.Term{{Term: 2, Leader: "writer-2", Since: ago(300), Until: ago(120)}, {Term: 3, Leader: "writer-1", Reason: "sick: bucket", Since: ago(60)}},
+	}
+	for i := range 7 {
+		status.Policies = append(status.Policies, &api.Policy{Kind: "rollup", Table: long, Into: fmt.Sprint(long, i), Window: durationpb.New(time.Minute), Paused: i == 6})
+	}
+	status.Policies = append(status.Policies, &api.Policy{Kind: "retention", Table: long, Keep: durationpb.New(252 * time.Hour)})
+	for i := range statusRuns {
+		status.Runs = append(status.Runs, &api.Run{Kind: "rollup", Table: long, Into: fmt.Sprint(long, i%6), Term: 3, Node: "writer-1", WindowStart: ago(600), Landed: ago(time.Duration(50 - i/2)), Revision: i == 99})
+	}
+	for i := range 20 {
+		status.Problems = append(status.Problems, &api.Problem{Message: fmt.Sprintf("Problem %d has lasted %v.", i, time.Since(start))})
+	}
+	return status
+}
+
+func TestThePageInABrowser(t *testing.T) {
+	need.Long(t)
+	for _, width := range []int64{1280, 390} {
+		t.Run(fmt.Sprint(width, " px"), func(t *testing.T) {
+			r, began := start(t), time.Now()
+			var dead atomic.Bool
+			node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+				switch method := path.Base(req.URL.Path); {
+				case dead.Load():
+					panic(http.ErrAbortHandler)
+				case method == "GetStatus":
+					fmt.Fprint(w, protojson.Format(troubledStatus(began)))
+				case method == "ListRuns":
+					fmt.Fprint(w, `{"runs": [{"kind": "rollup", "table": "wind", "node": "writer-2", "term": "2"}]}`)
+				default:
+					r.mux.ServeHTTP(w, req)
+				}
+			}))
+			defer node.Close()
+
+			options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(need.Program(t, "chromium")), chromedp.WSURLReadTimeout(time.Minute),
+				chromedp.Flag("disable-component-update", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
+			ctx, stop := context.WithTimeout(t.Context(), 3*time.Minute)
+			defer stop()
+			ctx, stop = chromedp.NewExecAllocator(ctx, options...)
+			defer stop()
+			ctx, stop = chromedp.NewContext(ctx)
+			defer stop()
+			r.check(chromedp.Do(ctx, chromedp.EmulateViewport(width, 900), chromedp.Navigate(node.URL)))
+			// await polls a script until it is true. In it, $ finds an element and says looks for a phrase in one.
+			await := func(what, script string) {
+				t.Helper()
+				script = `{ const $ = (q) => document.querySelector(q), says = (q, phrase) => $(q)?.textContent.includes(phrase); Boolean(` + script + `) }`
+				for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+					holds, err := chromedp.Run(ctx, chromedp.Evaluate[bool](script))
+					if r.check(err); holds {
+						return
+					}
+					if time.Now().After(deadline) {
+						t.Fatalf("it is not so that %s", what)
+					}
+				}
+			}
+			await("the outage is a gap", `$(".timeline .gap")?.title === "no leader, 1 min" && says("#terms", "3 min")`)
+			await("a revision is marked", `says("#runs .pill", "revision")`)
+			await("the retention is exact", `says("#policies", "keep 10d12h")`)
+			await("a paused policy keeps its lane", `document.querySelectorAll(".lane").length === 8`)
+			await("nothing is off the screen", `[document.documentElement, ...document.querySelectorAll("section > div")].every((e) => e.scrollWidth <= e.clientWidth)`)
+
+			await("the problems scroll", `($("#verdict ul").scrollTop = 80, getSelection().selectAllChildren($("#verdict li:nth-child(6)")),
+				window.chosen = String(getSelection()), window.first = $("#verdict li").textContent)`)
+			await("the page has moved on, and kept both", `!says("#verdict li", first) && $("#verdict ul").scrollTop === 80 && String(getSelection()) === chosen`)
+			await("earlier landings can be asked for", `(getSelection().empty(), $("#earlier").click(), true)`)
+			await("the last term's are found", `says("#runs", "writer-2, term 2")`)
+
+			dead.Store(true)
+			await("the page is plainly out of date", `says("#verdict", "out of date") && says("#verdict a", "writer-2") && getComputedStyle($("#verdict")).opacity === "1"`)
+		})
+	}
+}
