@@ -1,73 +1,131 @@
 package engine
 
 import (
-	"context"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
+	"github.com/tidewell-grid/keelson/model"
 )
 
-// The benchmarks use one writer's flush of one table, at a tenth of 2 million points/s.
-const (
-	linesPerFlush = 1600
-	flushes       = 300
-)
+// postsPerFlush is what each of five writers gathers in a quarter of a second.
+const postsPerFlush = turbines.FullGateways / 5 / 4
 
-func flushText(flush int) string {
-	fleet := turbines.Fleet{Turbines: 14_000, Tables: 1}
-	var text []byte
-	for n := flush * linesPerFlush; n < (flush+1)*linesPerFlush; n++ {
-		text = fleet.Reading(uint64(n), int64(n)*int64(50*time.Microsecond)).AppendLine(text)
+func eachFeed(b *testing.B, gateways int, run func(*testing.B, turbines.Feed)) {
+	for _, shape := range turbines.Shapes() {
+		b.Run(shape.Name, func(b *testing.B) { run(b, turbines.Feed{Shape: shape, Table: "m", Gateways: gateways, Start: 1.8e18}) })
 	}
-	return string(text)
 }
 
-func loadedNode(b *testing.B) *fakeNode {
+func textsOf(feed turbines.Feed, posts []turbines.Post) (texts []string) {
+	for _, post := range posts {
+		texts = append(texts, string(feed.AppendPost(nil, post)))
+	}
+	return texts
+}
+
+func parsedAll(b *testing.B, texts []string) (writes []write) {
+	for _, text := range texts {
+		writes = append(writes, parsed(b, text))
+	}
+	return writes
+}
+
+func BenchmarkParse(b *testing.B) {
+	eachFeed(b, turbines.FullGateways, func(b *testing.B, feed turbines.Feed) {
+		texts := textsOf(feed, feed.Posts(0)[:postsPerFlush])
+		timePerPoint(b, postsPerFlush*turbines.PointsPerPost, syscall.RUSAGE_SELF, func() error {
+			parsedAll(b, texts)
+			return nil
+		})
+	})
+}
+
+// BenchmarkIngest parses the posts of a flush, and makes its file.
+func BenchmarkIngest(b *testing.B) {
+	eachFeed(b, turbines.FullGateways, func(b *testing.B, feed turbines.Feed) {
+		n, texts := newFakeNode(), textsOf(feed, feed.Posts(0)[:postsPerFlush])
+		n.policy.StripeTag = turbines.TurbineTag
+		var objects []tableObject
+		timePerPoint(b, postsPerFlush*turbines.PointsPerPost, syscall.RUSAGE_SELF, func() (err error) {
+			objects, err = encode(parsedAll(b, texts), n.Policy)
+			return err
+		})
+		b.ReportMetric(float64(len(objects[0].Body))/postsPerFlush/turbines.PointsPerPost, "stored-B/point")
+	})
+}
+
+// flushedNode has so many seconds of a feed, in files of so many posts.
+func flushedNode(b *testing.B, feed turbines.Feed, seconds, postsPerFile int) *fakeNode {
 	n := newFakeNode()
-	for flush := range flushes {
-		(&flusher{n, n, quarterOfCores()}).flush([]write{parsed(b, flushText(flush))})
+	n.policy.StripeTag, n.policy.Window = turbines.TurbineTag, time.Hour
+	var posts []turbines.Post
+	for second := range seconds {
+		posts = append(posts, feed.Posts(second)...)
+	}
+	for flush := range slices.Chunk(posts, postsPerFile) {
+		(&flusher{n, n, make(cores, 1)}).flush(parsedAll(b, textsOf(feed, flush)))
 	}
 	return n
 }
 
-// perPoint runs the work, which handles the given number of lines, and reports its cost.
-func perPoint(b *testing.B, lines int, work func() (bytes int, err error)) {
-	b.ReportAllocs()
-	points, size := float64(lines*len(turbines.Fields)), 0
-	for b.Loop() {
-		var err error
-		if size, err = work(); err != nil {
-			b.Fatal(err)
+func timeRewrite(b *testing.B, n *fakeNode, posts int, task model.RewriteTask) {
+	var sink *model.Outputs
+	points := float64(posts * turbines.PointsPerPost)
+	timePerPoint(b, points, syscall.RUSAGE_SELF, func() error {
+		sink = new(model.Outputs)
+		account, err := n.executor.StreamRewrite(b.Context(), n, task, sink)
+		if err != nil {
+			return err
 		}
+		return account.Check(task.Inputs, sink.All())
+	})
+	var read, written int
+	for _, file := range task.Inputs {
+		read += int(file.Bytes)
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/points, "ns/point")
-	b.ReportMetric(float64(size)/points, "stored-B/point")
+	for _, output := range sink.All() {
+		written += len(output.Body)
+	}
+	b.ReportMetric(float64(read)/points, "read-B/point")
+	b.ReportMetric(float64(written)/points, "stored-B/point")
 }
 
-func BenchmarkIngest(b *testing.B) {
-	text, n := flushText(0), newFakeNode()
-	perPoint(b, linesPerFlush, func() (int, error) {
-		w := parsed(b, text)
-		defer w.tables[turbines.Table(0)].Reset()
-		objects, err := encode([]write{w}, n.Policy)
-		return len(objects[0].Body), err
+// BenchmarkMergeWhole merges two seconds of the full feed into one file.
+func BenchmarkMergeWhole(b *testing.B) {
+	eachFeed(b, turbines.FullGateways, func(b *testing.B, feed turbines.Feed) {
+		n := flushedNode(b, feed, 2, postsPerFlush)
+		timeRewrite(b, n, 2*feed.Gateways, model.RewriteTask{Inputs: n.files})
 	})
 }
 
-func BenchmarkRewrite(b *testing.B) {
-	n := loadedNode(b)
-	perPoint(b, flushes*linesPerFlush, func() (int, error) {
-		output, err := n.executor.Rewrite(context.Background(), n, n.files)
-		return len(output.Body), err
+// BenchmarkMergeFirst splits ten seconds of the full feed into its stripes.
+func BenchmarkMergeFirst(b *testing.B) {
+	eachFeed(b, turbines.FullGateways, func(b *testing.B, feed turbines.Feed) {
+		n := flushedNode(b, feed, 10, postsPerFlush)
+		timeRewrite(b, n, 10*feed.Gateways, model.RewriteTask{Inputs: n.files, StripeTag: turbines.TurbineTag, Budget: model.Budget{Files: model.StripeCount}})
 	})
 }
 
-// BenchmarkQuery reads one field, so it handles a tenth of the points.
-func BenchmarkQuery(b *testing.B) {
-	n := loadedNode(b)
-	perPoint(b, flushes*linesPerFlush/len(turbines.Fields), func() (int, error) {
-		n.total(b, turbines.Table(0), "power")
-		return 0, nil
+// stripeGateways have as many turbines as a stripe of the full feed.
+const stripeGateways = turbines.FullGateways / model.StripeCount
+
+// BenchmarkMergeSecond merges ten minutes of one stripe.
+func BenchmarkMergeSecond(b *testing.B) {
+	eachFeed(b, stripeGateways, func(b *testing.B, feed turbines.Feed) {
+		n := flushedNode(b, feed, 600, 10*stripeGateways)
+		timeRewrite(b, n, 600*stripeGateways, model.RewriteTask{Inputs: n.files, StripeTag: turbines.TurbineTag})
+	})
+}
+
+// BenchmarkErase takes a turbine out of a minute of its stripe.
+func BenchmarkErase(b *testing.B) {
+	eachFeed(b, stripeGateways, func(b *testing.B, feed turbines.Feed) {
+		n := flushedNode(b, feed, 60, 10*stripeGateways)
+		n.mustRewrite(b, n.filesOf("m", model.AllTime()))
+		n.files[0].PendingDeletes = []model.Delete{turbine(7, "t7")}
+		timeRewrite(b, n, 60*stripeGateways, model.RewriteTask{Inputs: n.files, OnlyIfHidden: true})
 	})
 }

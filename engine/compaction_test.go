@@ -34,8 +34,8 @@ func TestPickMerge(t *testing.T) {
 		"crowded, never quiet":     {second, 0, slices.Repeat([]model.File{live(second)}, 2*mergeFiles), mergeFiles},
 		"wider slot ended":         {time.Minute, 0, []model.File{live(second), live(31 * second)}, 2},
 		"wider than retention":     {time.Minute, 90 * second, []model.File{live(second), live(31 * second)}, 0},
-		"only as much as fits":     {time.Hour, 0, slices.Repeat([]model.File{file(0, 0, mergeBytes/3)}, 5), 3},
-		"of full size":             {time.Hour, 0, slices.Repeat([]model.File{file(0, 0, mergeBytes/2)}, 2), 0},
+		"only as much as fits":     {time.Hour, 0, slices.Repeat([]model.File{file(0, 0, mergeBytes/5)}, 7), 5},
+		"of full size":             {time.Hour, 0, slices.Repeat([]model.File{file(0, 0, mergeBytes/4)}, 2), 0},
 		"one dwarfs the late ones": {time.Hour, 0, []model.File{file(0, 0, 9<<20), live(second), live(second)}, 2},
 		"rollups open to revision": {time.Minute, 0, []model.File{rollup, rollup}, 0},
 		"rollups settled":          {time.Hour, 0, []model.File{rollup, rollup}, 2},
@@ -44,7 +44,7 @@ func TestPickMerge(t *testing.T) {
 		if c.keep > 0 {
 			cutoff = now.Add(-c.keep).UnixNano()
 		}
-		if got := len(pickMerge(now, cutoff, c.files)); got != c.want {
+		if got := len(picker{Offer: model.Offer{Now: now, Files: c.files}, cutoff: cutoff}.pick().Inputs); got != c.want {
 			t.Errorf("%s: picked %d files, want %d", name, got, c.want)
 		}
 	}

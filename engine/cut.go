@@ -2,7 +2,6 @@ package engine
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -10,60 +9,43 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// cut gathers the frames of one table into one frame for each window that has points. If there are
-// over limit of those, it widens the windows. The limit must be at least four.
+// cutsFor returns the times at which a flush's rows go to another file: one for each window that has
+// points. If there are over limit of those, it widens the windows. The limit must be at least four.
 //
 // Adding a file makes every rollup window that it spans due again. Were a late point filed with
 // fresh ones, all the hours between them would be rolled up anew. And the catalog refuses a file that
-// reaches across a closed span, so the frames end at those too.
-func cut(frames []*points.Frame, policy model.Policy, limit int) []*points.Frame {
+// reaches across a closed span, so the files end at those too.
+func cutsFor(times []int64, policy model.Policy, limit int) []int64 {
 	window := policy.Window
 	if window <= 0 || window > time.Hour {
 		window = time.Hour
 	}
-	for !fitsWindows(frames, window, limit) {
+	starts := windowsOf(times, window, limit)
+	for starts == nil {
 		window = min(window, widestWindow/2) * 2
+		starts = windowsOf(times, window, limit)
 	}
-	edges := closedEdges(nil, policy.Door, hullOf(frames))
-	pieces := map[int64]*points.Frame{} // by where they may begin
-	for _, frame := range frames {
-		frame.Scatter(func(row points.Row) *points.Frame {
-			start := points.WindowStart(row.Time, window)
-			if i, _ := slices.BinarySearch(edges, row.Time+1); i > 0 {
-				start = max(start, edges[i-1])
-			}
-			if pieces[start] == nil {
-				pieces[start] = new(points.Frame)
-			}
-			return pieces[start]
-		})
-	}
-	return slices.Collect(maps.Values(pieces))
+	cuts := closedEdges(starts[1:], policy.Door, model.Span{Min: slices.Min(times), Max: slices.Max(times)})
+	slices.Sort(cuts)
+	return slices.Compact(cuts)
 }
 
 // widestWindow cuts all of time into four.
 const widestWindow = time.Duration(1 << 62)
 
-func fitsWindows(frames []*points.Frame, window time.Duration, limit int) bool {
-	starts := map[int64]bool{}
-	for _, frame := range frames {
-		for _, row := range frame.Rows {
-			if starts[points.WindowStart(row.Time, window)] = true; len(starts) > limit {
-				return false
-			}
+// windowsOf returns the starts of the windows that hold the times, in order, or nil if there are over limit.
+func windowsOf(times []int64, window time.Duration, limit int) []int64 {
+	starts, last := map[int64]bool{}, model.Span{Min: 1}
+	for _, at := range times {
+		if last.Holds(at) {
+			continue
+		}
+		last = model.Span{Min: points.WindowStart(at, window), Max: points.WindowEnd(at, window)}
+		if starts[last.Min] = true; len(starts) > limit {
+			return nil
 		}
 	}
-	return true
-}
-
-func hullOf(frames []*points.Frame) model.Span {
-	hull := model.Span{Min: math.MaxInt64, Max: math.MinInt64}
-	for _, frame := range frames {
-		for _, row := range frame.Rows {
-			hull = model.Span{Min: min(hull.Min, row.Time), Max: max(hull.Max, row.Time)}
-		}
-	}
-	return hull
+	return slices.Sorted(maps.Keys(starts))
 }
 
 // closedEdges appends, in order, the times within a span at which a closed part of it begins or is over.

@@ -15,39 +15,48 @@ const (
 )
 
 type tableObject struct {
-	table string
+	table, stripeTag string
 	model.Output
 }
 
 // encode returns files that share no point, as files that will have one log index must.
 func encode(writes []write, policyOf func(table string) model.Policy) (objects []tableObject, err error) {
-	tables := map[string][]*points.Frame{}
+	tables := map[string][]*points.Pile{}
 	for _, w := range writes {
-		for table, frame := range w.tables {
-			tables[table] = append(tables[table], frame)
+		for table, pile := range w.tables {
+			tables[table] = append(tables[table], pile)
 		}
 	}
 	limit := max(minFilesPerTable, filesPerFlush/len(tables))
-	for table, frames := range tables {
-		for _, frame := range cut(frames, policyOf(table), limit) {
-			object, err := encodeFresh(table, frame, len(frames) > 1)
-			if err != nil {
-				return nil, fmt.Errorf("table %q: %w", table, err)
-			}
-			objects = append(objects, tableObject{table, object})
+	for table, piles := range tables {
+		policy := policyOf(table)
+		outputs, err := encodeTable(table, piles, policy, limit)
+		if err != nil {
+			return nil, fmt.Errorf("table %q: %w", table, err)
+		}
+		for _, output := range outputs {
+			objects = append(objects, tableObject{table, policy.StripeTag, output})
 		}
 	}
 	return objects, nil
 }
 
-// encodeFresh holds several writes together to the limits that the parser has held each one to.
-func encodeFresh(table string, frame *points.Frame, several bool) (model.Output, error) {
-	defer frame.Reset()
-	frame.DropOverwritten()
-	schema := parquetfile.NewSchema()
-	schema.Add(frame)
-	if columns := len(schema) - 1; several && (columns > points.MaxColumns || columns*len(frame.Rows) > points.MaxSlots) {
-		return model.Output{}, errNotTogether
+// encodeTable holds several writes together to the limits that the parser has held each one to.
+func encodeTable(table string, piles []*points.Pile, policy model.Policy, limit int) (outputs []model.Output, err error) {
+	all := points.Join(piles)
+	sorted := all.Sort(points.Order{Within: model.AllTime(), Cuts: cutsFor(all.Times, policy, limit), StripeTag: policy.StripeTag})
+	for part := range sorted.Stretches(func(model.Stripes) int { return 0 }) {
+		rows, schema := sorted.Slice(part.Run), parquetfile.NewSchema()
+		schema.Add(rows)
+		if columns := len(schema) - 1; len(piles) > 1 && (columns > points.MaxColumns || columns*len(rows.Times) > points.MaxSlots) {
+			return nil, errNotTogether
+		}
+		output, err := parquetfile.Encode(table, schema, rows)
+		if err != nil {
+			return nil, err
+		}
+		output.Stripes = part.Stripes
+		outputs = append(outputs, output)
 	}
-	return parquetfile.Encode(table, schema, frame)
+	return outputs, nil
 }

@@ -10,6 +10,7 @@ import (
 var _ interface {
 	model.Streamer
 	model.Folder
+	model.Merger
 	model.Inspector
 	model.Matcher
 	model.Describer
@@ -20,11 +21,11 @@ type executor struct {
 	catalog catalog
 	// cores are for rewrites, and summing for rollups.
 	cores, summing cores
-	rewrite        scanMemory
+	rewriteBytes   int64
 }
 
 func newExecutor(c catalog) *executor {
-	return &executor{c, quarterOfCores(), halfOfCores(), rewriteMemory}
+	return &executor{c, quarterOfCores(), halfOfCores(), rewriteBytes}
 }
 
 func (*executor) Owns(file model.File) bool { return owns(file) }
@@ -33,11 +34,19 @@ func (*executor) Abilities() model.Abilities { return model.Abilities{KeepsTags:
 
 func (e *executor) Key(table, _ string, id model.ID) string { return objectKey(e.catalog, table, id) }
 
+// Pick serves a cluster below level 3, where a merge has one output and stays within its hour.
 func (e *executor) Pick(now time.Time, candidates []model.File) []model.File {
-	if len(candidates) == 0 {
-		return nil
+	return e.pick(picker{Offer: model.Offer{Now: now, Files: candidates}, plain: true}).Inputs
+}
+
+func (e *executor) PickMerge(offer model.Offer) model.Merge { return e.pick(picker{Offer: offer}) }
+
+func (e *executor) pick(p picker) model.Merge {
+	if len(p.Files) == 0 {
+		return model.Merge{}
 	}
-	return pickMerge(now, e.catalog.Policy(candidates[0].Table).Cutoff, candidates)
+	p.cutoff = e.catalog.Policy(p.Files[0].Table).Cutoff
+	return p.pick()
 }
 
 // fit packs a file that is too wide, once every node can read that. Until then its job fails and stays due.

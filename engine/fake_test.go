@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -214,6 +215,26 @@ func (n *fakeNode) mustRewrite(t failer, files []model.File) {
 		t.Fatalf("rewriting: %v", err)
 	}
 	n.land(files[0].Table, output, files)
+}
+
+// mustMerge lands a merge as a compactor does, and returns its stripe tag.
+func (n *fakeNode) mustMerge(t failer, merge model.Merge, tag string) string {
+	t.Helper()
+	var sink model.Outputs
+	account, err := n.executor.StreamRewrite(context.Background(), n, model.RewriteTask{Inputs: merge.Inputs, StripeTag: tag, Budget: model.Budget{Files: merge.Files}}, &sink)
+	if err = cmp.Or(err, account.Check(merge.Inputs, sink.All())); err != nil || len(sink.All()) > max(merge.Files, 1) {
+		t.Fatalf("merging into %d files: %v", len(sink.All()), err)
+	}
+	change, table := model.Change{Remove: merge.Inputs}, merge.Inputs[0].Table
+	for _, output := range sink.All() {
+		id := model.NewIDAt(n.Now())
+		file := output.File(id, n.executor.Key(table, "", id), table)
+		file.Striping = model.Striping{Tag: cmp.Or(tag, account.StripeTag), Stripes: output.Stripes}
+		n.put(file.Key, output.Body)
+		change.Add = append(change.Add, file)
+	}
+	n.apply(change)
+	return cmp.Or(tag, account.StripeTag)
 }
 
 // mustRollUp replaces all of one table with the rollup of another.

@@ -22,8 +22,9 @@ const (
 	// is also before InfluxDB's clients give up on it, which is after 20 s.
 	flushTimeout = 15 * time.Second
 
+	// The pauses between uploads double, and together outlast a second in which the bucket throttles.
 	retryPause      = 50 * time.Millisecond
-	uploadAttempts  = 3
+	uploadAttempts  = 6
 	parallelUploads = 32
 )
 
@@ -140,8 +141,9 @@ func (f *flusher) upload(ctx context.Context, object tableObject) (model.File, e
 	for attempt := 1; ; attempt++ {
 		id := model.NewIDAt(f.catalog.Now())
 		file := object.File(id, objectKey(f.catalog, object.table, id), object.table)
+		file.Striping = model.Striping{Tag: object.stripeTag, Stripes: object.Stripes}
 		err := f.objects.Upload(ctx, file.Key, object.Body)
-		if err == nil || attempt == uploadAttempts || !pause(ctx, time.Duration(attempt)*retryPause) {
+		if err == nil || attempt == uploadAttempts || !pause(ctx, retryPause<<(attempt-1)) {
 			return file, err
 		}
 	}

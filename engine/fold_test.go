@@ -38,7 +38,7 @@ func TestAFoldAgreesWithAMapOfPointsWhateverItIsGiven(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := &folding{twin: twin{newFakeNode(), map[point]float64{}}}
 		w.policy.Window = rapid.SampledFrom([]time.Duration{0, 4}).Draw(t, "window")
-		w.executor.rewrite = rapid.SampledFrom([]scanMemory{{50, 150}, rewriteMemory}).Draw(t, "row groups")
+		w.executor.rewriteBytes = rapid.SampledFrom([]int64{200, rewriteBytes}).Draw(t, "row groups")
 		w.task = model.RollupTask{Table: "raw", Into: "r", Window: 8, Span: model.Span{Min: -8, Max: 7}}
 		w.task.Budget.Memory = rapid.SampledFrom([]int64{0, 0, 0, 16_000}).Draw(t, "memory")
 		w.fold, w.grains["r"] = w.executor.BeginFold(w.task), w.task.Window

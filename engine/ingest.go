@@ -95,7 +95,7 @@ func (in *ingest) saveLines(w write, text []byte, o options) error {
 		}
 		w.tables, tried = batch.Tables, batch.Refused
 		refusal = in.queue.save(w)
-		if batch.Reset(); refusal == nil && batch.Refused > 0 {
+		if refusal == nil && batch.Refused > 0 {
 			return &linesError{batch, batch.Taken}
 		}
 		if reasonOf(refusal) != model.Precondition {

@@ -51,12 +51,9 @@ func TestEngineAgreesWithAMapOfPoints(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := twin{newFakeNode(), map[point]float64{}}
 		w.policy.Window = rapid.SampledFrom([]time.Duration{0, 4}).Draw(t, "window")
-		// Small frames make every scan settle and split.
-		memory := rapid.SampledFrom([]scanMemory{{50, 150}, {300, 600}, rewriteMemory}).Draw(t, "memory")
-		w.executor.rewrite = memory
-		// So little leaves a query no room for doubts, and makes it read in shares and repair in passes.
-		w.queries.small = rapid.SampledFrom([]int64{smallQueryBytes, smallQueryBytes, 300}).Draw(t, "small")
-		w.queries.large = rapid.SampledFrom([]int64{largeQueryBytes, 3000, 300}).Draw(t, "large")
+		w.policy.StripeTag = rapid.SampledFrom([]string{"", "a", "b"}).Draw(t, "stripe tag")
+		// With little memory, every merge settles and narrows its passes.
+		w.executor.rewriteBytes = rapid.SampledFrom([]int64{200, 1500, rewriteBytes}).Draw(t, "memory")
 		t.Repeat(map[string]func(*rapid.T){
 			"write": w.write, "write more": w.write, "delete": w.delete, "expire": w.expire,
 			"rewrite": w.rewrite, "roll up": w.rollUp, "": w.check,
@@ -142,7 +139,10 @@ func (w twin) someFiles(t *rapid.T) []model.File {
 	return rapid.Permutation(files).Draw(t, "files")[:rapid.IntRange(1, len(files)).Draw(t, "count")]
 }
 
-func (w twin) rewrite(t *rapid.T) { w.mustRewrite(t, w.someFiles(t)) }
+func (w twin) rewrite(t *rapid.T) {
+	tag := rapid.SampledFrom([]string{"", "a", "b"}).Draw(t, "stripe tag")
+	w.mustMerge(t, model.Merge{Inputs: w.someFiles(t), Files: rapid.SampledFrom([]int{1, 2, 3, 64}).Draw(t, "outputs")}, tag)
+}
 
 func (w twin) rollUp(t *rapid.T) {
 	span := model.Span{Min: -8, Max: 7}

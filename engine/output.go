@@ -20,8 +20,8 @@ type output struct {
 	begun   model.OutputWriter
 }
 
-func (o *output) write(ctx context.Context, frame *points.Frame) error {
-	if err := o.file.Write(frame.Vectors()); err != nil {
+func (o *output) write(ctx context.Context, rows *points.Vectors) error {
+	if err := o.file.Write(rows); err != nil {
 		return err
 	}
 	if err := o.spill(); err != nil || o.turn.held {

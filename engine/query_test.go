@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 	"math"
 	"math/big"
@@ -18,7 +17,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -167,25 +168,29 @@ func writeSeries(t *testing.T, n *fakeNode, series, times int) {
 	}
 }
 
-func TestScanHoldsLittleEvenWhenEveryFileOverlaps(t *testing.T) {
+// Each pile that a merge writes is one row group.
+func TestAMergeHoldsLittleEvenWhenEveryFileOverlaps(t *testing.T) {
 	t.Parallel()
 	n := newFakeNode()
 	writeSeries(t, n, 60, 100)
-	const limit = 20_000 // the rows take over 500,000
-	rows, largest := 0, 0
-	s := scan{open: openerOf(n), files: n.files, span: model.AllTime(), memory: scanMemory{limit, 2 * limit}, visit: func(frame *points.Frame) error {
-		rows, largest = rows+len(frame.Rows), max(largest, frame.Size())
-		return nil
-	}}
-	if err := s.run(context.Background()); err != nil || rows != 6000 || largest > 5*limit {
-		t.Fatalf("error %v, %d rows, up to %d bytes at once", err, rows, largest)
+	n.executor.rewriteBytes = 20_000 // the rows take over 500,000
+	n.mustRewrite(t, n.filesOf("m", model.AllTime()))
+	file, err := reading.Open(t.Context(), n, &n.files[0])
+	if err != nil || file.Rows() != 6000 {
+		t.Fatal(err, n.files)
+	}
+	for group := range file.Spans() {
+		var rows points.Vectors
+		if err := file.Group(group, parquetfile.Projection{}).Read(t.Context(), &rows); err != nil || len(rows.Times) > 600 {
+			t.Fatalf("error %v, %d rows at once", err, len(rows.Times))
+		}
 	}
 }
 
 func TestNarrowQueryFetchesLittleOfALargeFile(t *testing.T) {
 	t.Parallel()
 	n := newFakeNode()
-	n.policy.Window, n.executor.rewrite = 5000, scanMemory{1 << 20, 32 << 20}
+	n.policy.Window, n.executor.rewriteBytes = 5000, 1<<20
 	writeSeries(t, n, 2, 100_000)
 	n.mustRewrite(t, n.filesOf("m", model.AllTime()))
 	n.fetched = 0

@@ -8,18 +8,12 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
-const (
-	// A flush makes a file for each of its tables, and earns a pause for each before the next one
-	// starts. An idle writer thus saves at once, and a busy one makes about 50 files a second.
-	pausePerTable = 20 * time.Millisecond
-	maxPause      = 500 * time.Millisecond
-	// flushBytes of line protocol are flushed without waiting out the pause.
-	flushBytes = 16 << 20
-)
+// flushBytes of line protocol are flushed without waiting out the pause.
+const flushBytes = 16 << 20
 
 // write is one request's points.
 type write struct {
-	tables map[string]*points.Frame
+	tables map[string]*points.Pile
 	origin origin
 	bytes  int
 	// arrived is by the cluster's clock.
@@ -42,6 +36,7 @@ type flushQueue struct {
 	writes  []write
 	bytes   int
 	tables  map[string]bool
+	pace    pace
 }
 
 func newFlushQueue(flush func([]write)) *flushQueue {
@@ -54,6 +49,7 @@ func (q *flushQueue) save(w write) error {
 	w.done = make(chan error, 1)
 	q.mu.Lock()
 	q.writes, q.bytes = append(q.writes, w), q.bytes+w.bytes
+	q.pace.arrive(time.Now(), w.bytes)
 	for table := range w.tables {
 		q.tables[table] = true
 	}
@@ -71,7 +67,7 @@ func (q *flushQueue) startAndPause() {
 	if q.pausing = len(q.writes) > 0; !q.pausing {
 		return
 	}
-	time.AfterFunc(min(time.Duration(len(q.tables))*pausePerTable, maxPause), func() {
+	time.AfterFunc(q.pace.flush(time.Now(), len(q.tables)), func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		q.startAndPause()

@@ -1,13 +1,19 @@
 package engine
 
 import (
+	"cmp"
 	"context"
-	"math/bits"
+	"errors"
+	"math"
+	"slices"
 
-	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
+
+// rewriteBytes is how much a rewrite decodes before it writes, unless its task says.
+const rewriteBytes = 256 << 20
 
 // Rewrite is StreamRewrite into memory.
 func (e *executor) Rewrite(ctx context.Context, objects model.Objects, inputs []model.File) (model.Output, error) {
@@ -22,132 +28,119 @@ func (e *executor) Rewrite(ctx context.Context, objects model.Objects, inputs []
 // StreamRewrite stores each row's version, so an output ranks among other files as its inputs did.
 // The hidden rows are counted apart from the copy, so that the account is a check on it.
 func (e *executor) StreamRewrite(ctx context.Context, objects model.Objects, task model.RewriteTask, sink model.Sink) (model.Rewritten, error) {
-	job := rewriteJob{task: task, sink: sink, turn: turn{cores: e.cores}, outputs: make([]*output, min(max(task.Budget.Files, 1), model.StripeCount))}
-	if err := job.turn.begin(ctx); err != nil {
-		return model.Rewritten{}, err
-	}
-	defer job.turn.end()
-	readers, err := openAll(ctx, objects, task.Inputs)
-	if err != nil {
-		return model.Rewritten{}, err
-	}
-	account, err := countHidden(ctx, task.Inputs, readers)
+	r := &rewrite{memory: int(cmp.Or(task.Budget.Memory, e.rewriteBytes)), turn: turn{cores: e.cores}}
+	// The reader has a core of its own. With the shared ones, it would hold them all while one group is written.
+	r.reader = reading.Reader{Objects: newTails(objects, task.Inputs), Cores: make(cores, 1), Ahead: int64(r.memory / 2)}
+	found, err := surveyOf(ctx, r.reader, task.Inputs)
+	account := found.account
 	if account.Unchanged = task.OnlyIfHidden && len(account.Deleted) == 0 && account.Expired == 0; account.Unchanged || err != nil {
 		return account, err
 	}
-	job.schema = e.schemaOfRewrite(readers)
-	s := scan{files: task.Inputs, span: model.AllTime(), memory: e.rewrite, emptyRows: true}
-	s.open = func(_ context.Context, file model.File) (*parquetfile.Reader, error) { return readers[file.ID], nil }
-	s.visit = func(frame *points.Frame) error {
-		account.Merged += uint64(len(frame.Rows))
-		return job.write(ctx, frame)
+	for i := range task.Inputs {
+		r.files = append(r.files, &task.Inputs[i])
 	}
-	if err := s.run(ctx); err != nil {
-		return account, err
-	}
-	written, err := job.finish()
-	account.Merged -= written
-	return account, err
-}
-
-func openAll(ctx context.Context, objects model.Objects, files []model.File) (map[model.ID]*parquetfile.Reader, error) {
-	readers := map[model.ID]*parquetfile.Reader{}
-	return readers, eachFile(ctx, openerOf(objects), files, func(file *model.File, reader *parquetfile.Reader) error {
-		readers[file.ID] = reader
-		return nil
-	})
-}
-
-func countHidden(ctx context.Context, files []model.File, readers map[model.ID]*parquetfile.Reader) (model.Rewritten, error) {
-	account := model.Rewritten{Deleted: map[uint64]uint64{}}
-	for i := range files {
-		file := &files[i]
-		if len(file.PendingDeletes)+len(file.Expired) == 0 {
-			continue
-		}
-		err := eachRow(ctx, file, readers[file.ID], model.AllTime(), func(row points.Row) {
-			if !file.Hides(row.Time, row.Series.Tag) {
-				return
-			}
-			for i := range file.PendingDeletes {
-				if d := &file.PendingDeletes[i]; d.Hides(row.Time, row.Series.Tag) {
-					account.Deleted[d.Index]++
-					return
-				}
-			}
-			account.Expired++
-		})
-		if err != nil {
+	slices.SortFunc(r.files, func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
+	r.parts = newParts(task, e.fit(found.schema, found.rows, found.slots), &r.turn, sink)
+	r.expected = int(min(found.rows, uint64(r.memory/(rowBytes+8*len(found.schema)))))
+	defer r.turn.end()
+	for r.passes = []model.Span{model.AllTime()}; len(r.passes) > 0; {
+		if err := r.pass(ctx); err != nil && !errors.Is(err, errNarrowed) {
 			return account, err
 		}
 	}
-	return account, nil
-}
-
-func (e *executor) schemaOfRewrite(readers map[model.ID]*parquetfile.Reader) parquetfile.Schema {
-	schema := parquetfile.RewriteSchema()
-	var rows, slots uint64
-	for _, reader := range readers {
-		schema.Include(reader)
-		rows, slots = rows+reader.Rows(), slots+reader.Slots()
+	if account.Merged = r.merged; task.StripeTag == "" {
+		account.StripeTag = r.parts.tag
 	}
-	return e.fit(schema, rows, slots)
+	return account, r.parts.finish()
 }
 
-// rewriteJob shares rows out among outputs, each of which takes a run of stripes.
-type rewriteJob struct {
-	task   model.RewriteTask
-	schema parquetfile.Schema
-	turn   turn
-	sink   model.Sink
-	// outputs holds nil for those that have no row yet.
-	outputs []*output
+// rowBytes is about what a row takes in a pile besides its columns.
+const rowBytes = 8
+
+// rewrite piles rows up until its memory is full. Only rows of the same time can overwrite each other, so
+// it then sorts and writes those before any that are still to come, and keeps the others.
+type rewrite struct {
+	reader reading.Reader
+	// files are in order of their first time.
+	files            []*model.File
+	memory, expected int
+	turn             turn
+	parts            *parts
+	// passes holds the spans that are left to read, with the next at the end.
+	passes []model.Span
+	pile   *points.Pile
+	runs   []points.Run
+	merged uint64
 }
 
-func (j *rewriteJob) write(ctx context.Context, frame *points.Frame) error {
-	if j.task.StripeTag == "" {
-		return j.writeTo(ctx, 0, frame, 0)
-	}
-	parts, stripes := make([]points.Frame, len(j.outputs)), make([]model.Stripes, len(j.outputs))
-	frame.Scatter(func(row points.Row) *points.Frame {
-		stripe := model.StripeOf(row.Series.Tag(j.task.StripeTag))
-		i := bits.TrailingZeros64(stripe.Bits()) * len(parts) / model.StripeCount
-		stripes[i] |= stripe
-		return &parts[i]
-	})
-	for i := range parts {
-		if err := j.writeTo(ctx, i, &parts[i], stripes[i]); err != nil {
+// errNarrowed ends a pass in which too many rows overlap to hold. Two narrower ones have taken its place.
+var errNarrowed = errors.New("the pass was narrowed")
+
+func (r *rewrite) pass(ctx context.Context) error {
+	span := r.passes[len(r.passes)-1]
+	r.passes, r.pile = r.passes[:len(r.passes)-1], r.newPile()
+	request := reading.Request{Selection: reading.Selection{Span: span}}
+	request.Files = slices.DeleteFunc(slices.Clone(r.files), func(f *model.File) bool { return !request.MayPick(f) })
+	limit := r.memory
+	err := r.reader.Each(ctx, request, func(g *reading.Group) error {
+		if err := g.AwaitTurn(); err != nil {
 			return err
 		}
-		parts[i].Reset()
+		r.runs = r.runs[:0]
+		for _, run := range g.Runs {
+			r.runs = points.AppendRun(r.runs, points.Run(run))
+		}
+		if r.pile.Add(&g.Vectors, r.runs, request.Files[g.File].Index); r.pile.Size() < limit {
+			return nil
+		}
+		if len(r.files) == 1 { // A file holds each point once.
+			return r.write(ctx, model.AllTime())
+		}
+		err := r.settle(ctx, g.Horizon, span)
+		limit = max(r.memory, 2*r.pile.Size())
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	return nil
+	return r.write(ctx, model.AllTime())
 }
 
-func (j *rewriteJob) writeTo(ctx context.Context, i int, frame *points.Frame, stripes model.Stripes) error {
-	if len(frame.Rows) == 0 {
+func (r *rewrite) newPile() *points.Pile { return &points.Pile{Versioned: true, Expected: r.expected} }
+
+// settle writes the rows before a time.
+func (r *rewrite) settle(ctx context.Context, horizon int64, pass model.Span) error {
+	kept, later := r.newPile(), r.runs[:0]
+	for row, time := range r.pile.Times {
+		if time >= horizon {
+			later = points.AppendRun(later, points.Run{From: uint32(row), To: uint32(row + 1)})
+		}
+	}
+	kept.Add(&r.pile.Vectors, later, 0)
+	if len(kept.Times) < len(r.pile.Times) {
+		if err := r.write(ctx, model.Span{Min: math.MinInt64, Max: horizon - 1}); err != nil {
+			return err
+		}
+	}
+	if r.pile = kept; kept.Size() <= r.memory*3/4 {
 		return nil
 	}
-	if j.outputs[i] == nil {
-		file, err := parquetfile.NewWriter(j.task.Inputs[0].Table, j.schema)
-		if err != nil {
-			return err
-		}
-		j.outputs[i] = &output{file: file, turn: &j.turn, sink: j.sink}
+	first, last := slices.Min(kept.Times), slices.Max(kept.Times)
+	if first == last { // No time divides them, so they have to fit.
+		return nil
 	}
-	j.outputs[i].stripes |= stripes
-	return j.outputs[i].write(ctx, frame)
+	middle := first + int64(uint64(last-first)/2)
+	r.passes = append(r.passes, model.Span{Min: middle + 1, Max: pass.Max}, model.Span{Min: max(horizon, pass.Min), Max: middle})
+	return errNarrowed
 }
 
-func (j *rewriteJob) finish() (written uint64, err error) {
-	for _, out := range j.outputs {
-		if out != nil {
-			rows, err := out.finish()
-			if err != nil {
-				return 0, err
-			}
-			written += rows
-		}
+// write empties the pile.
+func (r *rewrite) write(ctx context.Context, within model.Span) error {
+	if err := r.turn.begin(ctx); err != nil {
+		return err
 	}
-	return written, nil
+	defer r.turn.end()
+	sorted := r.pile.Sort(r.parts.orderOf(r.pile, within))
+	r.pile, r.merged = r.newPile(), r.merged+uint64(sorted.Merged)
+	return r.parts.write(ctx, sorted)
 }

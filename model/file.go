@@ -40,7 +40,8 @@ type File struct {
 	Bytes uint64
 	// Meta is opaque to Keelson.
 	Meta []byte
-	// Striping covers the file's series.
+	// Striping covers the file's series. A change may set it from level 3 on. Deletes, rollups and queries
+	// rely on it, so it must not be copied from another file.
 	Striping Striping
 
 	// Index is the log index at which the file was added. Listings set it.

@@ -57,6 +57,10 @@ type Rewritten struct {
 	Merged uint64
 	// Uncounted says that the executor keeps no such account.
 	Uncounted bool
+
+	// StripeTag is the tag by which the executor chose to share out the series, if its task named none and
+	// allowed several files. It becomes the table's.
+	StripeTag string
 }
 
 // Check returns an error unless the account explains why the outputs have so many rows. Without an

@@ -17,7 +17,7 @@ import (
 //	change    number of additions, number of removals, additions, removals
 //	span      minTime as 8 bytes, maxTime - minTime
 //	identity  id, table, span
-//	addition  identity, key, shard, rows, bytes, meta
+//	addition  identity, key, shard, rows, bytes, meta; from level 3 on, stripes and, unless those are 0, their tag
 //	removal   identity, number of pending deletes, their ids, number of expired spans, those spans
 //
 // A removal has no key: what is deleted is always what the catalog holds.
@@ -28,7 +28,8 @@ const (
 
 func encodeChange(c model.Change) []byte {
 	data := append(append(make([]byte, 0, 48+128*len(c.Add)+64*len(c.Remove)), 0, level1Format), c.ID[:]...)
-	if c.NotAfter != 0 || len(c.Origins) > 0 {
+	modern := c.NotAfter != 0 || len(c.Origins) > 0 || slices.ContainsFunc(c.Add, func(f model.File) bool { return !f.Striping.All() })
+	if modern {
 		data[1] = byte(formatOf(level.Three))
 		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(c.NotAfter)), uint64(len(c.Origins)))
 		for _, table := range slices.Sorted(maps.Keys(c.Origins)) {
@@ -40,6 +41,11 @@ func encodeChange(c model.Change) []byte {
 		f := &c.Add[i]
 		data = appendText(appendText(appendIdentity(data, f), f.Key), f.Shard)
 		data = appendText(binary.AppendUvarint(binary.AppendUvarint(data, f.Rows), f.Bytes), f.Meta)
+		if !f.Striping.All() {
+			data = appendText(binary.AppendUvarint(data, uint64(f.Striping.Stripes)), f.Striping.Tag)
+		} else if modern {
+			data = append(data, 0)
+		}
 	}
 	for i := range c.Remove {
 		f := &c.Remove[i]
@@ -95,6 +101,9 @@ func (d *decoder) change(encoded encodedChange) (c model.Change, ok bool) {
 		f.ID, f.Table, f.Span = d.id(), d.string(), d.span()
 		if i < added {
 			f.Key, f.Shard, f.Rows, f.Bytes, f.Meta = d.string(), d.string(), d.number(), d.number(), d.fixed(d.count(1))
+			if encoded.format != level1Format {
+				f.Striping = d.striping()
+			}
 			continue
 		}
 		for range d.count(len(model.ID{})) {
@@ -106,6 +115,13 @@ func (d *decoder) change(encoded encodedChange) (c model.Change, ok bool) {
 	}
 	c.Add, c.Remove = d.files[:added], d.files[added:]
 	return c, !d.failed && d.at == len(d.data)
+}
+
+func (d *decoder) striping() (s model.Striping) {
+	if s.Stripes = model.Stripes(d.number()); s.Stripes != 0 {
+		s.Tag = d.string()
+	}
+	return s
 }
 
 func (d *decoder) origins() (origins map[string]string) {

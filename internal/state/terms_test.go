@@ -55,3 +55,19 @@ func TestATableKeepsItsFirstOrigin(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeCarriesTheStripesOfItsFiles(t *testing.T) {
+	l := statetest.New(t)
+	change := adding(l, "wind")
+	change.Add = append(change.Add, l.File("wind", "s", model.Span{Min: 3, Max: 4}))
+	change.Add[0].Striping = model.Striping{Tag: "turbine", Stripes: 1 << 63}
+	data := l.Encode(change)
+	if outcome := l.Apply(data); outcome.Refusal != nil || state.CheckProposal(level.Two, data) == nil {
+		t.Fatalf("it was answered %v, or may be proposed at level 2", outcome)
+	}
+	for _, want := range change.Add {
+		if got, _ := l.State.View().Catalog().Lookup("wind", want.ID, want.Span); got.Striping != want.Striping {
+			t.Errorf("got %v, want %v", got.Striping, want.Striping)
+		}
+	}
+}

@@ -88,7 +88,7 @@ func (c column) kind() points.Kind {
 	return 0
 }
 
-// holdsCells tells the columns of fields from those that make up a points.Row.
+// holdsCells tells the columns of fields from those that place a row.
 func (c column) holdsCells() bool { return c.kind() != 0 || c == cellsColumn }
 
 func (c column) optional() bool { return c.Role == tagRole || c.kind() != 0 }
@@ -130,23 +130,21 @@ type Schema map[column]bool
 // NewSchema returns the columns that every file has.
 func NewSchema() Schema { return Schema{{"time", timeRole}: true} }
 
-// Add adds the columns that the frame's points need.
-func (s Schema) Add(frame *points.Frame) {
-	tags := map[string]bool{}
-	for _, row := range frame.Rows {
-		for name := range row.Series.Tags() {
-			if !tags[name] {
-				tags[name], s[column{name, tagRole}] = true, true
+// Add adds the columns of some rows.
+func (s Schema) Add(v *points.Vectors) {
+	for _, tag := range v.Tags {
+		if !v.Whole() {
+			s.AddTag(tag.Name)
+			continue
+		}
+		for _, series := range tag.Values {
+			for name := range points.Series(series).Tags() {
+				s.AddTag(name)
 			}
 		}
 	}
-	for name, field := range frame.Fields {
-		var seen [len(fieldRoles)]bool
-		for _, cell := range field.Cells {
-			if !seen[cell.Kind] {
-				seen[cell.Kind], s[column{name, fieldRoles[cell.Kind].name}] = true, true
-			}
-		}
+	for _, c := range v.Columns {
+		s.AddField(c.Field, c.Kind)
 	}
 }
 

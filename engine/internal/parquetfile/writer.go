@@ -61,12 +61,12 @@ func elementOf(name string, node parquet.Node) format.SchemaElement {
 }
 
 // Encode returns a file of one row group.
-func Encode(table string, schema Schema, frame *points.Frame) (model.Output, error) {
+func Encode(table string, schema Schema, v *points.Vectors) (model.Output, error) {
 	w, err := NewWriter(table, schema)
 	if err != nil {
 		return model.Output{}, err
 	}
-	if err := w.Write(frame.Vectors()); err != nil {
+	if err := w.Write(v); err != nil {
 		return model.Output{}, err
 	}
 	return w.Finish()

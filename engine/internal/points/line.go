@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"time"
-
-	"github.com/influxdata/line-protocol/v2/lineprotocol"
 )
 
 // The limits of one line. Those of a key, a string and a time are InfluxDB's.
@@ -23,131 +20,169 @@ const (
 // Guessed is the precision that takes each timestamp's unit from its size, as InfluxDB 3 does.
 const Guessed time.Duration = 0
 
-// line is one entry of line protocol, as far as it can be judged by itself. Its memory is reused,
-// and holds copies, since the decoder reuses its own.
+// line is one entry of line protocol, as far as it can be judged by itself. It points into its scanner's memory.
 type line struct {
-	table  []byte
-	tags   []tag
-	series []byte
-	values []value
-	time   int64
+	table []byte
+	// tags are in order of name, and take seriesBytes to spell.
+	tags        []tag
+	seriesBytes int
+	values      []value
+	time        int64
 }
 
 type tag struct{ name, value []byte }
 
 type value struct {
-	name []byte
-	kind Kind
-	bits uint64
-	text string
+	name, text []byte
+	kind       Kind
+	bits       uint64
 	// field is where the value belongs, once that is known.
-	field *Field
+	field *field
 }
 
 var errTooManyColumns = fmt.Errorf("a line may have at most %d tags and fields", MaxColumns)
 
-func (l *line) read(decoder *lineprotocol.Decoder, precision time.Duration, now time.Time) error {
-	table, err := decoder.Measurement()
-	if err != nil {
+func (l *line) read(s *scanner, precision time.Duration, now time.Time) (err error) {
+	s.unescaped = s.unescaped[:0]
+	switch l.table, err = s.token(tableAlphabet); {
+	case err != nil:
+		return err
+	case len(l.table) == 0:
+		return fmt.Errorf("invalid character %s found at start of measurement name", s.found())
+	case l.table[0] == '#':
+		return errComment
+	}
+	if err := l.readTags(s); err != nil {
 		return err
 	}
-	l.table = append(l.table[:0], table...)
-	if err := l.readTags(decoder); err != nil {
+	if err := l.readValues(s); err != nil {
 		return err
 	}
-	if err := l.readValues(decoder); err != nil {
-		return err
-	}
-	l.time, err = readTime(decoder, precision, now)
-	return err
+	return l.readTime(s, precision, now)
 }
 
-func (l *line) readTags(decoder *lineprotocol.Decoder) error {
-	for l.tags = l.tags[:0]; ; {
-		name, value, err := decoder.NextTag()
-		if err != nil {
-			return err
-		}
-		if name == nil {
-			return l.spellSeries()
-		}
+func (l *line) readTags(s *scanner) error {
+	l.tags, l.seriesBytes = l.tags[:0], 0
+	inOrder := true
+	for s.take(',') {
 		if len(l.tags) == MaxColumns {
 			return errTooManyColumns
 		}
 		t := extend(&l.tags)
-		*t = tag{append(t.name[:0], name...), append(t.value[:0], value...)}
+		if err := t.read(s); err != nil {
+			return err
+		}
+		inOrder = inOrder && (len(l.tags) == 1 || bytes.Compare(l.tags[len(l.tags)-2].name, t.name) < 0)
+		l.seriesBytes += len(t.name) + len(t.value) + 2*len(separator)
 	}
-}
-
-func (l *line) spellSeries() error {
+	if !s.spaces() {
+		return fmt.Errorf("expected tag key or field but found %s instead", s.found())
+	}
+	if inOrder {
+		return nil
+	}
 	slices.SortFunc(l.tags, func(a, b tag) int { return bytes.Compare(a.name, b.name) })
-	l.series = l.series[:0]
-	for i, tag := range l.tags {
-		if string(tag.name) == "time" {
-			return errors.New(`a tag may not be named "time"`)
+	for i, t := range l.tags[1:] {
+		if bytes.Equal(t.name, l.tags[i].name) {
+			return fmt.Errorf("the tag %q appears twice", t.name)
 		}
-		if i > 0 && bytes.Equal(tag.name, l.tags[i-1].name) {
-			return fmt.Errorf("the tag %q appears twice", tag.name)
-		}
-		l.series = AppendTag(l.series, tag.name, tag.value)
 	}
 	return nil
 }
 
-func (l *line) readValues(decoder *lineprotocol.Decoder) error {
-	for l.values = l.values[:0]; ; {
-		name, read, err := decoder.NextField()
-		switch {
-		case err != nil || name == nil:
-			return err
-		case len(l.tags)+len(l.values) == MaxColumns:
+func (t *tag) read(s *scanner) (err error) {
+	switch t.name, err = s.token(nameAlphabet); {
+	case err != nil:
+		return err
+	case len(t.name) == 0:
+		return fmt.Errorf("expected tag key after comma, but got %s instead", s.found())
+	case !s.take('='):
+		return fmt.Errorf("expected '=' after tag key %q, but got %s instead", t.name, s.found())
+	case string(t.name) == "time":
+		return errors.New(`a tag may not be named "time"`)
+	}
+	if t.value, err = s.token(nameAlphabet); err == nil && len(t.value) == 0 {
+		return fmt.Errorf("expected tag value after tag key %q, but none found", t.name)
+	}
+	return err
+}
+
+func (l *line) readValues(s *scanner) (err error) {
+	for l.values = l.values[:0]; len(l.values) == 0 || s.take(','); {
+		if len(l.tags)+len(l.values) == MaxColumns {
 			return errTooManyColumns
-		case len(l.series)+len(name) > maxKeyBytes:
-			return fmt.Errorf("the tags and a field's name may take at most %d bytes", maxKeyBytes)
-		case string(name) == "time":
-			return errors.New(`a field may not be named "time"`)
 		}
 		v := extend(&l.values)
-		*v = value{name: append(v.name[:0], name...)}
-		if v.set(read); len(v.text) > maxTextBytes {
-			return fmt.Errorf("field %q: a string may take at most %d bytes", name, maxTextBytes)
+		switch v.name, err = s.token(nameAlphabet); {
+		case err != nil:
+			return err
+		case len(v.name) == 0:
+			return fmt.Errorf("expected field key but found %s", s.found())
+		case !s.take('='):
+			return fmt.Errorf("want '=' after field key %q, found %s", v.name, s.found())
+		case l.seriesBytes+len(v.name) > maxKeyBytes:
+			return fmt.Errorf("the tags and a field's name may take at most %d bytes", maxKeyBytes)
+		case string(v.name) == "time":
+			return errors.New(`a field may not be named "time"`)
+		case s.shortNumber(v):
+		default:
+			if err := v.read(s); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
 }
 
-func (v *value) set(read lineprotocol.Value) {
-	switch read.Kind() {
-	case lineprotocol.Float:
-		v.kind, v.bits = Float, math.Float64bits(read.FloatV())
-	case lineprotocol.Int:
-		v.kind, v.bits = Integer, uint64(read.IntV())
-	case lineprotocol.Uint:
-		v.kind, v.bits = Unsigned, read.UintV()
-	case lineprotocol.Bool:
-		if v.kind = Boolean; read.BoolV() {
-			v.bits = 1
-		}
+func (v *value) read(s *scanner) (err error) {
+	if s.take('"') {
+		return v.readText(s)
+	}
+	switch word := s.word(); {
+	case len(word) > 0 && (word[0]-'0' <= 9 || word[0] == '-' || word[0] == '.'):
+		err = parseNumber(word, v)
+	case len(word) > 0 && bytes.IndexByte([]byte("tTfF"), word[0]) >= 0:
+		err = parseBoolean(word, v)
 	default:
-		v.kind, v.text = Text, read.StringV()
+		return errors.New("field value has unrecognized type")
 	}
+	if err != nil {
+		return fmt.Errorf("cannot parse value for field key %q: %w", v.name, err)
+	}
+	return nil
 }
 
-func readTime(decoder *lineprotocol.Decoder, unit time.Duration, now time.Time) (int64, error) {
-	digits, err := decoder.TimeBytes()
-	if err != nil || digits == nil {
-		return now.Truncate(unit).UnixNano(), err
+func (v *value) readText(s *scanner) (err error) {
+	v.kind, v.bits = Text, 0
+	switch v.text, err = s.token(textAlphabet); {
+	case err != nil:
+		return err
+	case !s.take('"'):
+		return errors.New("expected closing quote for string field value, found end of input")
+	case !s.atEndOfWord():
+		return fmt.Errorf("unexpected character %s after field", s.found())
+	case len(v.text) > maxTextBytes:
+		return fmt.Errorf("field %q: a string may take at most %d bytes", v.name, maxTextBytes)
 	}
-	stamp, err := strconv.ParseInt(string(digits), 10, 64)
+	return nil
+}
+
+func (l *line) readTime(s *scanner, unit time.Duration, now time.Time) error {
+	if s.spaces(); s.endLine() {
+		l.time = now.Truncate(unit).UnixNano()
+		return nil
+	}
+	stamp, err := s.timestamp()
 	if err != nil {
-		return 0, fmt.Errorf("invalid timestamp: %w", errors.Unwrap(err))
+		return err
 	}
 	if unit == Guessed {
 		unit = guessUnit(stamp)
 	}
-	if stamp < minTime/int64(unit) || stamp > maxTime/int64(unit) {
-		return 0, fmt.Errorf("the timestamp is outside %d to %d ns (the precision is %v)", minTime, maxTime, unit)
+	if l.time = stamp * int64(unit); l.time < minTime || l.time > maxTime || unit > 1 && l.time/int64(unit) != stamp {
+		return fmt.Errorf("the timestamp is outside %d to %d ns (the precision is %v)", minTime, maxTime, unit)
 	}
-	return stamp * int64(unit), nil
+	return nil
 }
 
 // guessUnit takes the coarsest unit in which the time is within 158 years of 1970.
@@ -161,6 +196,9 @@ func guessUnit(stamp int64) time.Duration {
 
 // extend lengthens a slice by one element, which keeps what its memory held.
 func extend[T any](s *[]T) *T {
-	*s = slices.Grow(*s, 1)[:len(*s)+1]
+	if len(*s) == cap(*s) {
+		*s = slices.Grow(*s, 1)
+	}
+	*s = (*s)[:len(*s)+1]
 	return &(*s)[len(*s)-1]
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"github.com/influxdata/line-protocol/v2/lineprotocol"
 )
 
 // The limits of one request. A line that would pass one is refused, and the others are not.
@@ -33,13 +31,16 @@ type Parser struct {
 
 	batch  Batch
 	tables map[string]*table
+	last   *table
 	line   line
+	// number is that of the line which holds the text's byte at counted.
+	number, counted int
 }
 
 // Batch is what became of a request's lines.
 type Batch struct {
 	// Tables holds the points of the lines that were taken.
-	Tables         map[string]*Frame
+	Tables         map[string]*Pile
 	Taken, Refused int
 	// Closed counts the refused lines that were sound, and that a table's door turned away.
 	Closed int
@@ -47,13 +48,6 @@ type Batch struct {
 	Named []RefusedLine
 	// Unread is the line from which on nothing was read, or zero.
 	Unread int
-}
-
-// Reset recycles the memory of the points.
-func (b *Batch) Reset() {
-	for _, frame := range b.Tables {
-		frame.Reset()
-	}
 }
 
 // RefusedLine is counted from one, with blank lines and comments.
@@ -65,134 +59,76 @@ type RefusedLine struct {
 // ErrClosed marks a door's refusal of a line that has no fault in itself.
 var ErrClosed = errors.New("the table does not take it")
 
-// table is the part of a request that is for one table.
-type table struct {
-	name  string
-	door  func(at int64) error
-	frame Frame
-	tags  map[string]bool
-}
-
 // Parse takes the good lines of the text, each whole or not at all. It keeps no reference to the text.
 func (p *Parser) Parse(text []byte) Batch {
-	p.batch, p.tables = Batch{Tables: map[string]*Frame{}}, map[string]*table{}
-	feed := &lineFeed{rest: bytes.TrimPrefix(text, []byte("\uFEFF"))}
-	for malformed := 0; p.parseUntilMalformed(feed); {
-		if malformed++; malformed == maxMalformed && len(feed.rest) > 0 {
-			p.batch.Unread = feed.number + 1
+	p.batch, p.tables, p.last, p.number, p.counted = Batch{Tables: map[string]*Pile{}}, map[string]*table{}, nil, 1, 0
+	s := &scanner{text: bytes.TrimPrefix(text, []byte("\uFEFF"))}
+	for malformed := 0; s.nextEntry(); {
+		start := s.at
+		err := p.line.read(s, p.Precision, p.Now)
+		if err == nil {
+			if err := p.take(&p.line); err != nil {
+				p.refuse(s.text, start, err)
+			}
+			continue
+		}
+		p.refuse(s.text, start, explain(firstLine(s.text[start:]), err))
+		s.skipEntry(start)
+		if malformed++; malformed == maxMalformed && s.at < len(s.text) {
+			p.batch.Unread = p.numberAt(s.text, s.at)
 			break
 		}
 	}
+	p.line = line{}
 	return p.batch
 }
 
-// parseUntilMalformed reports whether it met a malformed line, after which a decoder is of no use.
-func (p *Parser) parseUntilMalformed(feed *lineFeed) bool {
-	for decoder := lineprotocol.NewDecoder(feed); decoder.Next(); {
-		entry := feed.place
-		if err := p.line.read(decoder, p.Precision, p.Now); err != nil {
-			p.refuse(entry, explain(entry, err))
-			feed.skip(entry)
-			return true
-		}
-		if err := p.take(&p.line); err != nil {
-			p.refuse(entry, err)
-		}
-	}
-	return false
+func (p *Parser) numberAt(text []byte, at int) int {
+	p.number, p.counted = p.number+bytes.Count(text[p.counted:at], []byte("\n")), at
+	return p.number
 }
 
-func explain(entry place, err error) error {
-	if syntax, ok := errors.AsType[*lineprotocol.DecodeError](err); ok {
-		err = syntax.Err
-	}
-	if bytes.Contains(entry.firstLine(), []byte("\r")) {
+func explain(line []byte, err error) error {
+	if bytes.Contains(line, []byte("\r")) {
 		return fmt.Errorf("lines must end in LF or CRLF, not in a carriage return alone: %w", err)
 	}
 	return err
 }
 
-func (p *Parser) refuse(entry place, cause error) {
+func (p *Parser) refuse(text []byte, start int, cause error) {
 	if p.batch.Refused++; errors.Is(cause, ErrClosed) {
 		p.batch.Closed++
 	}
 	if len(p.batch.Named) < maxNamed {
-		p.batch.Named = append(p.batch.Named, RefusedLine{entry.number, fmt.Sprintf("%.*s", excerptRunes, entry.firstLine()), fmt.Sprintf("%.*v", excerptRunes, cause)})
+		line := firstLine(text[bytes.LastIndexByte(text[:start], '\n')+1:])
+		p.batch.Named = append(p.batch.Named, RefusedLine{p.numberAt(text, start), fmt.Sprintf("%.*s", excerptRunes, line), fmt.Sprintf("%.*v", excerptRunes, cause)})
 	}
 }
 
 var errTooManyTables = fmt.Errorf("a request may name at most %d tables", MaxTables)
 
 func (p *Parser) take(l *line) error {
-	t := p.tables[string(l.table)]
+	t := p.last
+	if t == nil || t.name != string(l.table) {
+		t = p.tables[string(l.table)]
+	}
 	if t == nil {
 		if len(p.tables) == MaxTables {
 			return errTooManyTables
 		}
 		name := string(l.table)
-		t = &table{name: name, door: p.Door(name), tags: map[string]bool{}}
+		t = &table{name: name, door: p.Door(name), tags: map[string]bool{}, fields: map[string]*field{}}
 		p.tables[name] = t
 	}
+	p.last = t
 	if err := t.door(l.time); err != nil {
 		return err
 	}
 	if err := t.add(l); err != nil {
 		return err
 	}
-	if p.batch.Taken++; len(t.frame.Rows) == 1 {
-		p.batch.Tables[t.name] = &t.frame
+	if p.batch.Taken++; len(t.Times) == 1 {
+		p.batch.Tables[t.name] = &t.Pile
 	}
 	return nil
-}
-
-var (
-	errTooWide   = fmt.Errorf("a request may name at most %d tags and fields of a table", MaxColumns)
-	errTooSparse = fmt.Errorf("a request's lines for a table, times the tags and fields that they name, may be at most %d", MaxSlots)
-)
-
-// add changes nothing unless the line fits.
-func (t *table) add(l *line) error {
-	freshTags, freshFields := 0, 0
-	for _, tag := range l.tags {
-		if !t.tags[string(tag.name)] {
-			freshTags++
-		}
-	}
-	for i := range l.values {
-		v := &l.values[i]
-		if v.field = t.frame.Fields[string(v.name)]; v.field == nil {
-			freshFields++
-		}
-	}
-	switch columns := len(t.tags) + freshTags + len(t.frame.Fields) + freshFields; {
-	case columns > MaxColumns:
-		return errTooWide
-	case columns*(len(t.frame.Rows)+1) > MaxSlots:
-		return errTooSparse
-	}
-	if freshTags > 0 {
-		for _, tag := range l.tags {
-			t.tags[string(tag.name)] = true
-		}
-	}
-	row := t.frame.AddRow(Row{Series: Series(l.series), Time: l.time})
-	for i := range l.values {
-		t.addValue(row, &l.values[i])
-	}
-	return nil
-}
-
-func (t *table) addValue(row uint32, v *value) {
-	field := v.field
-	if field == nil {
-		field = t.frame.Field(string(v.name))
-	}
-	if last := len(field.Cells) - 1; last >= 0 && field.Cells[last].Row == row {
-		field.Cells = field.Cells[:last] // named twice on this line
-	}
-	if v.kind == Text {
-		field.AddText(row, v.text)
-	} else {
-		field.Add(row, v.kind, v.bits)
-	}
 }

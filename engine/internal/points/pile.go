@@ -1,0 +1,337 @@
+package points
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Pile gathers the rows of one table in order of arrival, from line protocol or from files, until they
+// are sorted. Its memory follows the points that it holds, and not the width of the table. The zero
+// value is empty.
+type Pile struct {
+	// A column that has no Rows may end before the last row.
+	Vectors
+	// Versioned makes the rows keep their versions. Without, the last to arrive is the newest.
+	Versioned bool
+	// Expected is about how many rows it will hold, if that is known. It spares growing each vector by steps.
+	Expected int
+
+	// numbers holds, for each tag, the position of each value. The empty value is at zero.
+	numbers []map[string]int32
+	columns map[columnName]int
+	// tagCells counts the tags that rows came with, and textBytes what strings take.
+	tagCells, textBytes int
+}
+
+type columnName struct {
+	field string
+	kind  Kind
+}
+
+// Run is a range of rows, which excludes To.
+type Run struct{ From, To uint32 }
+
+// All returns the run of every row.
+func (v *Vectors) All() []Run { return []Run{{0, uint32(len(v.Times))}} }
+
+// Size estimates the memory, in bytes, that it takes to hold and to sort the rows.
+func (p *Pile) Size() int {
+	const sortBytes = 24
+	size := (sortBytes+8+4*len(p.Tags))*len(p.Times) + 8*len(p.Versions) + p.textBytes
+	for i := range p.Columns {
+		size += 8*len(p.Columns[i].Bits) + 4*len(p.Columns[i].Rows)
+	}
+	return size
+}
+
+// Join returns a pile of the rows of others, which stay as they are.
+func Join(piles []*Pile) *Pile {
+	all := new(Pile)
+	for _, p := range piles {
+		all.Expected += len(p.Times)
+	}
+	for _, p := range piles {
+		all.Add(&p.Vectors, p.All(), 0)
+	}
+	return all
+}
+
+// Add appends some rows, which must be in order. Those that carry no version are given one.
+func (p *Pile) Add(v *Vectors, runs []Run, version uint64) {
+	if rowsIn(runs) == 0 {
+		return
+	}
+	first := uint32(len(p.Times))
+	if first == 0 {
+		p.Times = make([]int64, 0, p.Expected)
+	}
+	if first == 0 && p.Versioned {
+		p.Versions = make([]uint64, 0, p.Expected)
+	}
+	p.addTags(v, runs)
+	p.Times = appendRuns(p.Times, v.Times, runs)
+	switch {
+	case !p.Versioned:
+	case len(v.Versions) > 0:
+		p.Versions = appendRuns(p.Versions, v.Versions, runs)
+	default:
+		for p.Versions = grow(p.Versions, rowsIn(runs)); len(p.Versions) < len(p.Times); {
+			p.Versions = append(p.Versions, version)
+		}
+	}
+	var places []uint32 // of each of the source's rows in the pile, plus one
+	for i := range v.Columns {
+		c := &v.Columns[i]
+		if len(c.Bits) == len(v.Times) && c.Kind != Text {
+			to := p.column(c.Field, c.Kind)
+			if first == 0 && len(v.Columns) <= usualColumns {
+				to.Bits = make([]uint64, 0, p.Expected)
+			}
+			to.addRuns(first, c.Bits, runs)
+			continue
+		}
+		if places == nil {
+			places = placesOf(runs, first, len(v.Times))
+		}
+		p.addCells(c, places)
+	}
+}
+
+// Up to usualColumns of the first rows are taken to be of all rows, which bounds what a wrong guess costs.
+const usualColumns = 16
+
+// AppendRun makes one of two runs that adjoin.
+func AppendRun(runs []Run, r Run) []Run {
+	if last := len(runs) - 1; last >= 0 && runs[last].To == r.From {
+		runs[last].To = r.To
+		return runs
+	}
+	return append(runs, r)
+}
+
+func rowsIn(runs []Run) (rows int) {
+	for _, r := range runs {
+		rows += int(r.To - r.From)
+	}
+	return rows
+}
+
+func appendRuns[T any](to, from []T, runs []Run) []T {
+	to = grow(to, rowsIn(runs))
+	for _, r := range runs {
+		to = append(to, from[r.From:r.To]...)
+	}
+	return to
+}
+
+// grow makes room by doubling. Append grows a long slice by a quarter, and so copies it four times over.
+func grow[T any](s []T, more int) []T {
+	if cap(s)-len(s) >= more {
+		return s
+	}
+	return append(make([]T, 0, max(len(s)+more, 2*len(s))), s...)
+}
+
+func placesOf(runs []Run, first uint32, rows int) []uint32 {
+	places := make([]uint32, rows)
+	for _, r := range runs {
+		for row := r.From; row < r.To; row++ {
+			first++
+			places[row] = first
+		}
+	}
+	return places
+}
+
+// column returns a pointer that is valid until the next call.
+func (p *Pile) column(field string, kind Kind) *Column {
+	return &p.Columns[p.columnNumber(field, kind)]
+}
+
+func (p *Pile) columnNumber(field string, kind Kind) int {
+	i, known := p.columns[columnName{field, kind}]
+	if !known {
+		if p.columns == nil {
+			p.columns = map[columnName]int{}
+		}
+		i, p.columns[columnName{field, kind}] = len(p.Columns), len(p.Columns)
+		p.AddColumn(field, kind)
+	}
+	return i
+}
+
+func (p *Pile) addCells(from *Column, places []uint32) {
+	var to *Column
+	for i, bits := range from.Bits {
+		place := places[from.Row(i)]
+		if place == 0 {
+			continue
+		}
+		if to == nil {
+			to = p.column(from.Field, from.Kind)
+		}
+		if to.push(place-1, bits); from.Kind == Text {
+			p.pushText(to, from.Texts[i])
+		}
+	}
+}
+
+// stringBytes is what a string takes besides its text.
+const stringBytes = 16
+
+func (p *Pile) pushText(c *Column, text string) {
+	c.Texts, p.textBytes = append(c.Texts, text), p.textBytes+stringBytes+len(text)
+}
+
+// push is Add, but lists no rows for as long as none was left out.
+func (c *Column) push(row uint32, bits uint64) {
+	if len(c.Rows) > 0 || int(row) != len(c.Bits) {
+		c.listRows()
+		c.Rows = append(grow(c.Rows, 1), row)
+	}
+	c.Bits = append(grow(c.Bits, 1), bits)
+}
+
+func (c *Column) listRows() {
+	for row := len(c.Rows); row < len(c.Bits); row++ {
+		c.Rows = append(c.Rows, uint32(row))
+	}
+}
+
+// addRuns gives a cell to each row from the first on.
+func (c *Column) addRuns(first uint32, bits []uint64, runs []Run) {
+	if len(c.Rows) > 0 || int(first) != len(c.Bits) {
+		c.listRows()
+		for i := range uint32(rowsIn(runs)) {
+			c.Rows = append(c.Rows, first+i)
+		}
+	}
+	c.Bits = appendRuns(c.Bits, bits, runs)
+}
+
+func (p *Pile) addTags(v *Vectors, runs []Run) {
+	rows, fresh := rowsIn(runs), 0
+	for i := range v.Tags {
+		if _, known := p.findTag(v.Tags[i].Name); !known {
+			fresh++
+		}
+	}
+	if p.admitTags(fresh, rows, rows*len(v.Tags)); v.Whole() {
+		p.spell()
+	}
+	if p.Whole() && !v.Whole() {
+		p.addSpelled(v, runs)
+		return
+	}
+	for i := range v.Tags {
+		from, t := &v.Tags[i], p.tagNumber(v.Tags[i].Name)
+		numbers := make([]int32, len(from.Values)) // in the pile, plus one
+		of := grow(p.Tags[t].Of, rows)
+		for _, r := range runs {
+			for _, entry := range from.Of[r.From:r.To] {
+				if numbers[entry] == 0 {
+					numbers[entry] = p.number(t, from.Values[entry]) + 1
+				}
+				of = append(of, numbers[entry]-1)
+			}
+		}
+		p.Tags[t].Of = of
+	}
+	for i := range p.Tags {
+		p.Tags[i].Of = append(p.Tags[i].Of, make([]int32, len(p.Times)+rows-len(p.Tags[i].Of))...)
+	}
+}
+
+// admitTags turns to whole Series before a vector for each tag would be mostly empty.
+func (p *Pile) admitTags(fresh, rows, cells int) {
+	const few, sparse = 8, 4
+	if p.tagCells += cells; (len(p.Tags)+fresh-few)*(len(p.Times)+rows) > sparse*p.tagCells {
+		p.spell()
+	}
+}
+
+// spell makes the pile hold whole Series.
+func (p *Pile) spell() {
+	if p.Whole() {
+		return
+	}
+	split := p.Vectors
+	p.Tags, p.numbers = nil, nil
+	p.tagNumber("")
+	p.Tags[0].Of = p.Tags[0].Of[:0]
+	p.addSpelled(&split, split.All())
+}
+
+func (p *Pile) addSpelled(v *Vectors, runs []Run) {
+	var series []byte
+	for _, r := range runs {
+		for row := r.From; row < r.To; row++ {
+			series = v.AppendSeries(series[:0], row)
+			p.pushTag(0, series)
+		}
+	}
+}
+
+// tagNumber returns a tag's position, and adds it if need be, which moves those behind it.
+func (p *Pile) tagNumber(name string) int {
+	i, known := p.findTag(name)
+	if !known {
+		room := len(p.Times)
+		if len(p.Tags) < usualColumns {
+			room = max(room, p.Expected)
+		}
+		p.Tags = slices.Insert(p.Tags, i, Tag{name, []string{""}, make([]int32, len(p.Times), room)})
+		p.numbers = slices.Insert(p.numbers, i, map[string]int32{})
+	}
+	return i
+}
+
+// pushTag gives a tag's value for the next row.
+func (p *Pile) pushTag(t int, value []byte) {
+	tag := &p.Tags[t]
+	number := int32(len(tag.Values) - 1)
+	if tag.Values[number] != string(value) {
+		if number = p.numbers[t][string(value)]; number == 0 {
+			number = p.number(t, string(value))
+		}
+	}
+	tag.Of = append(grow(tag.Of, 1), number)
+}
+
+func (p *Pile) number(t int, value string) int32 {
+	number := p.numbers[t][value]
+	if number == 0 && value != "" {
+		const entryBytes = 64
+		number, value = int32(len(p.Tags[t].Values)), strings.Clone(value) // or it would keep its whole page
+		p.Tags[t].Values, p.numbers[t][value] = append(p.Tags[t].Values, value), number
+		p.textBytes += entryBytes + len(value)
+	}
+	return number
+}
+
+// RichestTag returns the tag that has the most values, among those that are allowed, or else nothing.
+func (p *Pile) RichestTag(allowed func(name string) bool) (name string) {
+	counts := map[string]int{}
+	for _, tag := range p.Tags {
+		counts[tag.Name] = len(tag.Values)
+	}
+	if p.Whole() {
+		clear(counts)
+		seen := map[[2]string]bool{}
+		for _, series := range p.Tags[0].Values {
+			for name, value := range Series(series).Tags() {
+				if !seen[[2]string{name, value}] {
+					seen[[2]string{name, value}] = true
+					counts[name]++
+				}
+			}
+		}
+	}
+	for _, other := range slices.Sorted(maps.Keys(counts)) {
+		if counts[other] > counts[name] && allowed(other) {
+			name = other
+		}
+	}
+	return name
+}
