@@ -3,10 +3,11 @@ package maintenance
 import (
 	"cmp"
 	"context"
-	"maps"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -17,8 +18,11 @@ import (
 const (
 	// maxMerges bounds the claims that one compactor holds.
 	maxMerges = 4
-	// An hour of a shard is looked at when a file is added to it, and then less and less often, as
-	// the executor may wait for time to pass. It is forgotten once it has been quiet for watchLife.
+	// A period starts up to mergesPerLook at a time. After longestRound, fresh files come first again.
+	mergesPerLook = 2 * maxMerges
+	longestRound  = 5 * time.Second
+	// A period is looked at when a file is added to it, and then less and less often, as the executor may
+	// wait for time to pass. It is forgotten once it has been quiet for watchLife, or has no two files.
 	minLook   = 500 * time.Millisecond
 	maxLook   = time.Minute
 	watchLife = 2 * time.Hour
@@ -30,16 +34,12 @@ type compactor struct {
 	worker
 	tasks  machine.Group
 	merges machine.Semaphore
-	// watched holds, by table, the hours that may have files to merge.
-	watched map[string]map[shardHour]*watch
+	// watched holds the periods that may have files to merge. None is due before the wall time next.
+	watched map[period]watch
+	next    int64
 }
 
-type shardHour struct {
-	shard string
-	start int64
-}
-
-// watch has the times, by Clock.Wall, of an hour's last activity and of the next look at it.
+// watch has the times, by Clock.Wall, of a period's last activity and of the next look at it.
 type watch struct{ active, next int64 }
 
 // Compact merges files until ctx ends. The replica must hold the claims of this node's earlier runs.
@@ -52,7 +52,7 @@ func (w *Runner) Compact(ctx context.Context, log Log) error {
 		worker:  newWorker(deps, log, w.calls),
 		tasks:   deps.Runtime.NewGroup(),
 		merges:  deps.Runtime.NewSemaphore(maxMerges),
-		watched: make(map[string]map[shardHour]*watch),
+		watched: make(map[period]watch),
 	}
 	c.resent = true
 	if view, err := awaitStart(ctx, deps.Replica); err == nil && ctx.Err() == nil && deps.Executor != nil {
@@ -69,7 +69,8 @@ func (c *compactor) run(ctx context.Context, view *state.View) {
 		}
 	}
 	for seen := uint64(0); ; view = c.Replica.View() {
-		c.round(ctx, view, seen)
+		c.watchAdded(view, seen)
+		c.lookAtDue(ctx, view.Clock().Wall)
 		seen = view.Position().Index
 		if c.Runtime.Sleep(ctx, minLook) != nil {
 			return
@@ -77,128 +78,137 @@ func (c *compactor) run(ctx context.Context, view *state.View) {
 	}
 }
 
-// round reads only the files added since the last one, and the hours that are due for a look.
-func (c *compactor) round(ctx context.Context, view *state.View, seen uint64) {
-	wall, next := view.Clock().Wall, make(map[string]map[shardHour]*watch)
-	for table := range view.Tables() {
-		hours := c.watched[table]
-		if hours == nil {
-			hours = make(map[shardHour]*watch)
-		}
-		for file := range view.FilesAddedAfter(table, seen) {
-			if c.owns(file) {
-				key := shardHour{file.Shard, jobs.Window(file.Span.Min, int64(time.Hour)).Min}
-				if hours[key] == nil {
-					hours[key] = &watch{}
-				}
-				*hours[key] = watch{active: max(hours[key].active, file.ID.Timestamp().UnixNano())}
+// merger returns nil unless the executor plans its own merges, and the cluster can land them.
+func (c *compactor) merger(view *state.View) model.Merger {
+	if merger, ok := c.Executor.(model.Merger); ok && view.Level() >= level.Three {
+		return merger
+	}
+	return nil
+}
+
+// watchAdded reads only the files that were added after an index.
+func (c *compactor) watchAdded(view *state.View, seen uint64) {
+	widths := []time.Duration{time.Hour}
+	if c.merger(view) != nil {
+		widths = append(widths, model.MergeDay, model.MergeMonth)
+	}
+	for file := range view.Catalog().AddedAfter(seen) {
+		for i := 0; i < len(widths) && c.owns(file); i++ {
+			p, w := period{file.Table, file.Shard, jobs.Window(file.Span.Min, int64(widths[i]))}, watch{}
+			if p.wide() {
+				w.next = p.span.Max
 			}
-		}
-		for _, key := range slices.SortedFunc(maps.Keys(hours), newestFirst) {
-			w := hours[key]
-			if w.next > wall {
-				continue
-			}
-			if c.look(ctx, table, key) {
-				w.active = wall
-			}
-			quiet := time.Duration(wall - w.active)
-			if w.next = wall + int64(min(max(quiet/8, minLook), maxLook)); quiet > watchLife {
-				delete(hours, key)
-			}
-		}
-		if len(hours) > 0 {
-			next[table] = hours
+			w.active = max(c.watched[p].active, file.ID.Timestamp().UnixNano(), w.next)
+			c.watched[p], c.next = w, min(c.next, w.next)
 		}
 	}
-	c.watched = next
 }
 
-func newestFirst(a, b shardHour) int {
-	return cmp.Or(cmp.Compare(b.start, a.start), cmp.Compare(a.shard, b.shard))
+func (c *compactor) lookAtDue(ctx context.Context, wall int64) {
+	if wall < c.next {
+		return
+	}
+	var due []period
+	c.next = math.MaxInt64
+	for p, w := range c.watched {
+		if w.next <= wall {
+			due = append(due, p)
+		} else {
+			c.next = min(c.next, w.next)
+		}
+	}
+	slices.SortFunc(due, lookOrder)
+	began := c.Runtime.Now()
+	for _, p := range due {
+		if c.Runtime.Now().Sub(began) > longestRound {
+			c.next = wall
+			return
+		}
+		w := c.watched[p]
+		busy, files := c.look(ctx, p)
+		if busy {
+			w.active = wall
+		}
+		if quiet := time.Duration(wall - w.active); quiet > watchLife || !busy && files < 2 {
+			delete(c.watched, p)
+		} else {
+			w.next = wall + int64(min(max(quiet/8, minLook), maxLook))
+			c.watched[p], c.next = w, min(c.next, w.next)
+		}
+	}
 }
 
-// look starts the merges that an hour is ready for, and reports whether there is work on it.
-func (c *compactor) look(ctx context.Context, table string, hour shardHour) (busy bool) {
-	for range maxMerges {
+// look starts the merges that a period is ready for, and reports whether there is work on it.
+func (c *compactor) look(ctx context.Context, p period) (busy bool, files int) {
+	for range mergesPerLook {
 		if c.merges.Acquire(ctx) != nil {
 			break
 		}
 		view := c.Replica.View()
-		inputs, obstructed := c.pick(view, table, hour)
-		busy = busy || obstructed || len(inputs) > 0
-		if len(inputs) == 0 || !c.claim(ctx, view, inputs) {
+		o := offersOf(view, p, c.owns)
+		merge := c.pick(view, o)
+		busy, files = busy || o.obstructed || len(merge.Inputs) > 0, o.files
+		if len(merge.Inputs) == 0 || !c.claim(ctx, view, merge, o.stripeTag) {
 			c.merges.Release()
 			break
 		}
 	}
-	return busy
+	return busy, files
 }
 
-// pick asks the executor for files to merge, among those that no other job is in the way of.
-func (c *compactor) pick(view *state.View, table string, hour shardHour) (inputs []model.File, obstructed bool) {
-	span := jobs.Window(hour.start, int64(time.Hour))
-	obstacles := view.Jobs().Obstacles(jobs.Compaction, table, view.Position().Term, clockOf(view))
-	free := func(span model.Span) bool {
-		hit := slices.ContainsFunc(obstacles, func(job *logpb.Job) bool { return job.Shard == hour.shard && jobs.SpanOf(job).Overlaps(span) })
-		obstructed = obstructed || hit
-		return !hit
-	}
-	var candidates []model.File
-	for file := range view.Files(model.Selection{Table: table, Shard: &hour.shard, Span: span}) {
-		if file.Span.Min >= span.Min && c.owns(file) && free(file.Span) {
-			candidates = append(candidates, file)
+// pick asks the executor for files to merge.
+func (c *compactor) pick(view *state.View, o offers) (merge model.Merge) {
+	now := time.Unix(0, view.Clock().Wall)
+	for _, files := range o.sets {
+		if merger := c.merger(view); merger != nil {
+			merge = merger.PickMerge(model.Offer{Now: now, Files: files, StripeTag: o.stripeTag})
+		} else {
+			merge = model.Merge{Inputs: c.Executor.Pick(now, files)}
+		}
+		if len(merge.Inputs) > 1 || len(merge.Inputs) == 1 && merge.Files > 1 {
+			return model.Merge{Inputs: merge.Inputs[:min(len(merge.Inputs), jobs.MaxFiles)], Files: min(max(merge.Files, 1), model.StripeCount)}
 		}
 	}
-	// A merge may not reach across an obstacle, so each stretch between them is offered by itself.
-	for len(candidates) > 0 {
-		var stretch, rest []model.File
-		for _, file := range candidates {
-			if free(jobs.HullOf([]model.File{candidates[0], file})) {
-				stretch = append(stretch, file)
-			} else {
-				rest = append(rest, file)
-			}
-		}
-		if inputs = c.Executor.Pick(time.Unix(0, view.Clock().Wall), stretch); len(inputs) >= 2 {
-			return inputs[:min(len(inputs), jobs.MaxFiles)], obstructed
-		}
-		candidates = rest
-	}
-	return nil, obstructed
+	return model.Merge{}
 }
 
 // claim starts a merge, which takes over the caller's permit, unless the claim is refused.
-func (c *compactor) claim(ctx context.Context, view *state.View, inputs []model.File) bool {
-	job := c.newJob(jobs.Compaction, inputs[0].Table, jobs.HullOf(inputs))
-	job.Shard = inputs[0].Shard
-	c.reserve(job, job.Table, job.Shard)
+func (c *compactor) claim(ctx context.Context, view *state.View, merge model.Merge, stripeTag string) bool {
+	task := model.RewriteTask{Inputs: merge.Inputs}
+	job := c.newJob(jobs.Compaction, task.Inputs[0].Table, jobs.HullOf(task.Inputs))
+	job.Shard = task.Inputs[0].Shard
+	if c.merger(view) != nil {
+		task.StripeTag, job.Striping = stripeTag, jobs.StripingProto(jobs.StripingOver(task.Inputs))
+	}
+	for range merge.Files {
+		c.reserve(job, job.Table, job.Shard)
+	}
 	claimed, err := c.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_Claim{Claim: job}})
 	if err != nil {
 		return false
 	}
 	c.tasks.Go(func() {
 		defer c.merges.Release()
-		_ = c.finish(ctx, job, c.prepareMerge(ctx, claimed, view.Position().Index, job, inputs)) // the hour is looked at again
+		_ = c.finish(ctx, job, c.prepareMerge(ctx, claimed, view.Position().Index, job, task)) // the period is looked at again
 	})
 	return true
 }
 
 // prepareMerge rewrites inputs that were listed at readIndex, unless another compactor has merged
 // one of them between then and the claim.
-func (c *compactor) prepareMerge(ctx context.Context, claimed *state.View, readIndex uint64, job *logpb.Job, inputs []model.File) effects {
+func (c *compactor) prepareMerge(ctx context.Context, claimed *state.View, readIndex uint64, job *logpb.Job, task model.RewriteTask) effects {
 	e := effects{result: &logpb.JobResult{ReadIndex: readIndex}}
-	for _, file := range inputs {
+	for _, file := range task.Inputs {
 		if _, live := claimed.Catalog().Lookup(file.Table, file.ID, file.Span); !live {
 			return effects{}
 		}
 		e.result.Rewritten = append(e.result.Rewritten, jobs.InputOf(file))
 	}
-	outputs, account, err := c.rewrite(ctx, call{job, jobs.Lease, job.Shard, job.Outputs}, model.RewriteTask{Inputs: inputs})
+	outputs, account, err := c.rewrite(ctx, call{job, jobs.Lease, job.Shard, job.Outputs}, task)
 	if err != nil {
 		return effects{failure: err, streamed: outputs.streamed}
 	}
-	e.add(outputs, "")
+	e.add(outputs, cmp.Or(task.StripeTag, account.StripeTag))
 	reportRemoved(e.result, claimed, account)
 	return e
 }

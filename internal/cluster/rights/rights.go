@@ -19,9 +19,12 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// maxClaimBytes fits the longest key, table, shard and name. Open and failed claims stay in every
-// node's memory, so they must be small.
+// maxClaimBytes fits the longest key, table, shard, stripe tag and name. Open and failed
+// claims stay in every node's memory, so they must be small.
 const maxClaimBytes = 2 << 10
+
+// keyBytes is what each further key may add.
+const keyBytes = model.MaxKeyBytes + 3
 
 // Learner is the far end of a feed.
 type Learner struct {
@@ -63,7 +66,7 @@ func (l Learner) Check(view *state.View, op *peerpb.Op) error {
 		if l.Role == model.Compactor && proto.Unmarshal(op.GetCommand(), &cmd) == nil {
 			switch work := cmd.GetJobs().GetChange().(type) {
 			case *logpb.JobsCommand_Claim:
-				return l.checkClaim(work.Claim)
+				return l.checkClaim(work.Claim, view.Level())
 			case *logpb.JobsCommand_End:
 				return l.checkEnd(view.Jobs().Job(work.End.GetId()))
 			}
@@ -74,12 +77,16 @@ func (l Learner) Check(view *state.View, op *peerpb.Op) error {
 		"%s is a %s, which cannot vouch for a caller's certificate: send changes to a writer, or send them with a token", l.Name, l.Role)
 }
 
-func (l Learner) checkClaim(claim *logpb.Job) error {
-	switch {
+func (l Learner) checkClaim(claim *logpb.Job, at level.Level) error {
+	most := 1
+	if at >= level.Three {
+		most = model.StripeCount
+	}
+	switch keys := len(claim.GetOutputs()); {
 	case claim.GetNode() != l.Name:
 		return model.Refuse(model.Denied, "%s may claim only in its own name", l.Name)
-	case len(claim.GetOutputs()) != 1 || proto.Size(claim) > maxClaimBytes:
-		return model.Refuse(model.Invalid, "a claim reserves one key, and takes at most %d bytes", maxClaimBytes)
+	case keys == 0 || keys > most || proto.Size(claim) > maxClaimBytes+(keys-1)*keyBytes:
+		return model.Refuse(model.Invalid, "a claim reserves 1 to %d keys, and takes at most %d bytes with one", most, maxClaimBytes)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package rights_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -53,8 +54,10 @@ func TestAFeedCarriesOnlyItsRolesWork(t *testing.T) {
 	}
 	longest := job("me", strings.Repeat("t", model.MaxTableBytes))
 	longest.Shard, longest.Outputs[0] = strings.Repeat("s", model.MaxShardBytes), strings.Repeat("k", model.MaxKeyBytes)
-	twoKeys := job("me", "wind")
-	twoKeys.Outputs = append(twoKeys.Outputs, log.ID().String())
+	longest.Outputs = slices.Repeat(longest.Outputs, model.StripeCount)
+	longest.Striping = &logpb.Striping{Tag: longest.Shard, Stripes: 1}
+	manyKeys := job("me", "wind")
+	manyKeys.Outputs = slices.Repeat(manyKeys.Outputs, model.StripeCount+1)
 	commit := log.Encode(model.Change{Add: log.Traffic(1)})
 
 	for _, c := range []struct {
@@ -69,7 +72,7 @@ func TestAFeedCarriesOnlyItsRolesWork(t *testing.T) {
 		{"the end of a closed claim, sent again", end(job("me", "wind")), false, true},
 		{"a claim in another's name", claim(job("other", "hydro")), false, false},
 		{"the end of another's claim", end(others), false, false},
-		{"a claim of two keys", claim(twoKeys), false, false},
+		{"a claim of more keys than stripes", claim(manyKeys), false, false},
 		{"a huge claim", claim(job("me", strings.Repeat("t", 1<<20))), false, false},
 		{"an intent", work(&logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: &logpb.Intent{}}}), false, false},
 		{"an order", work(&logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: &logpb.Order{}}}), false, false},

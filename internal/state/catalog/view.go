@@ -49,6 +49,18 @@ func (v View) Tables() iter.Seq[string] {
 	}
 }
 
+// AddedAfter yields the files of every table that were added after a log index. It reads few of the others.
+func (v View) AddedAfter(index uint64) iter.Seq[model.File] {
+	return func(yield func(model.File) bool) {
+		var r row
+		for record := range v.files.Records(packed.Range{Since: index + 1}) {
+			if r.read(&record); r.index > index && !yield(r.file(string(tableOf(record.Key)))) {
+				return
+			}
+		}
+	}
+}
+
 // Extent returns a span that covers every file of a table, without reading them all. It starts
 // with the first file, and may end later than the last.
 func (v View) Extent(table string) (extent model.Span, ok bool) {

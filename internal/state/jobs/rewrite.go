@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,7 +26,21 @@ func (s *State) landCompaction(job *logpb.Job, result *logpb.JobResult, env Env)
 		return err
 	}
 	s.countRemoved(job.Table, result, nil, remove)
+	// A table that was given no stripe tag takes that of its first merge into stripes. A tag changes no
+	// answer, so that is no more than a compactor's work.
+	if len(add) > 0 && add[0].Striping.Tag != "" && s.Table(job.Table).StripeTag == "" && s.checkRoom(job.Table) == nil {
+		s.edit(job.Table).StripeTag = strings.Clone(add[0].Striping.Tag)
+	}
 	return nil
+}
+
+// StripingOver covers the series of one or more files.
+func StripingOver(files []model.File) model.Striping {
+	striping := files[0].Striping
+	for i := range files {
+		striping = striping.Union(files[i].Striping)
+	}
+	return striping
 }
 
 // rewrittenFiles returns the outputs of a rewrite and its inputs, which must all be live. The outputs
@@ -45,10 +60,7 @@ func rewrittenFiles(job *logpb.Job, result *logpb.JobResult, env Env) (add, remo
 			return false
 		}
 		if f.Striping.All() {
-			f.Striping = remove[0].Striping
-			for i := range remove {
-				f.Striping = f.Striping.Union(remove[i].Striping)
-			}
+			f.Striping = StripingOver(remove)
 		}
 		return HullOf(remove).Covers(f.Span)
 	})

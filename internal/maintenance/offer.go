@@ -1,0 +1,102 @@
+package maintenance
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// period is an hour, a day or a month of one shard. A file belongs to those in which it begins.
+type period struct {
+	table, shard string
+	span         model.Span
+}
+
+func (p period) wide() bool { return p.span.Max-p.span.Min >= int64(time.Hour) }
+
+// lookOrder puts fresh files first, and sparse history's month before its days, so that it is merged once.
+func lookOrder(a, b period) int {
+	return cmp.Or(cmp.Compare(b.span.Max, a.span.Max), cmp.Compare(a.span.Min, b.span.Min), cmp.Compare(a.table, b.table), cmp.Compare(a.shard, b.shard))
+}
+
+// offers is what can be merged in a period.
+type offers struct {
+	// Each of sets holds files that may be merged with each other, in order of time.
+	sets [][]model.File
+	// files counts those of the period, and obstructed is set if another job is in the way of one.
+	files      int
+	obstructed bool
+	stripeTag  string
+}
+
+func offersOf(view *state.View, p period, owns func(model.File) bool) (o offers) {
+	obstacles := slices.DeleteFunc(view.Jobs().Obstacles(jobs.Compaction, p.table, view.Position().Term, clockOf(view)), func(job *logpb.Job) bool {
+		return job.Shard != p.shard
+	})
+	free := func(a, b *model.File) bool {
+		hit := slices.ContainsFunc(obstacles, func(job *logpb.Job) bool {
+			return jobs.SpanOf(job).Overlaps(jobs.Hull(a.Span, b.Span)) && jobs.StripingOf(job).Overlaps(a.Striping.Union(b.Striping))
+		})
+		o.obstructed = o.obstructed || hit
+		return !hit
+	}
+	o.stripeTag = view.Jobs().Table(p.table).StripeTag
+	windows, sets := openWindowsOf(view, p.table), map[[2]int64][]int{}
+	for file := range view.Files(model.Selection{Table: p.table, Shard: &p.shard, Span: p.span}) {
+		if file.Span.Min < p.span.Min || !owns(file) {
+			continue
+		}
+		if o.files++; p.wide() && o.files > model.MaxOffered {
+			return offers{}
+		}
+		if o.stripeTag = cmp.Or(o.stripeTag, file.Striping.Tag); !free(&file, &file) {
+			continue
+		}
+		// A merge may not reach across an obstacle, or out of a window that the leader is still summing.
+		place := [2]int64{windows.start(file.Span.Min), windows.start(file.Span.Max)}
+		i := slices.IndexFunc(sets[place], func(set int) bool { return free(&o.sets[set][0], &file) })
+		if i < 0 {
+			i, sets[place], o.sets = len(sets[place]), append(sets[place], len(o.sets)), append(o.sets, nil)
+		}
+		set := &o.sets[sets[place][i]]
+		*set = append(*set, file)
+	}
+	return o
+}
+
+const (
+	// landingTime is allowed for a window to land once it is due.
+	landingTime = 5 * time.Second
+	// longestWait bounds how long a rollup's delay keeps the files of its windows apart.
+	longestWait = 10 * time.Minute
+)
+
+// openWindows are those of a table's rollups that have yet to land: for each, the width and the first time.
+type openWindows [][2]int64
+
+func openWindowsOf(view *state.View, table string) (open openWindows) {
+	for r := range view.Jobs().RollupsOf(table) {
+		if r.Active() {
+			landed := view.Clock().Wall - min(r.Delay, int64(longestWait)) - int64(landingTime)
+			open = append(open, [2]int64{r.Window, jobs.Window(landed, r.Window).Min})
+		}
+	}
+	return open
+}
+
+// start is the same for two instants unless the edge of an open window lies between them.
+func (o openWindows) start(instant int64) int64 {
+	start := int64(math.MinInt64)
+	for _, rollup := range o {
+		if width, first := rollup[0], rollup[1]; instant >= first {
+			start = max(start, jobs.Window(instant, width).Min)
+		}
+	}
+	return start
+}
