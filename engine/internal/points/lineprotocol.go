@@ -33,6 +33,8 @@ type Parser struct {
 	tables map[string]*table
 	last   *table
 	line   line
+	// expected is the number of lines for the next new table.
+	expected int
 	// number is that of the line which holds the text's byte at counted.
 	number, counted int
 }
@@ -67,6 +69,9 @@ func (p *Parser) Parse(text []byte) Batch {
 		start := s.at
 		err := p.line.read(s, p.Precision, p.Now)
 		if err == nil {
+			if p.last == nil { // The first table is taken to have all lines, of about this one's length.
+				p.expected = len(s.text) / (s.at - start) * 9 / 8
+			}
 			if err := p.take(&p.line); err != nil {
 				p.refuse(s.text, start, err)
 			}
@@ -118,7 +123,7 @@ func (p *Parser) take(l *line) error {
 		}
 		name := string(l.table)
 		t = &table{name: name, door: p.Door(name), tags: map[string]bool{}, fields: map[string]*field{}}
-		p.tables[name] = t
+		p.tables[name], t.Expected, p.expected = t, p.expected, 0
 	}
 	p.last = t
 	if err := t.door(l.time); err != nil {

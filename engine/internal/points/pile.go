@@ -1,11 +1,5 @@
 package points
 
-import (
-	"maps"
-	"slices"
-	"strings"
-)
-
 // Pile gathers the rows of one table in order of arrival, from line protocol or from files, until they
 // are sorted. Its memory follows the points that it holds, and not the width of the table. The zero
 // value is empty.
@@ -17,8 +11,8 @@ type Pile struct {
 	// Expected is about how many rows it will hold, if that is known. It spares growing each vector by steps.
 	Expected int
 
-	// numbers holds, for each tag, the position of each value. The empty value is at zero.
-	numbers []map[string]int32
+	// indexes has one for each tag.
+	indexes []index
 	columns map[columnName]int
 	// tagCells counts the tags that rows came with, and textBytes what strings take.
 	tagCells, textBytes int
@@ -63,20 +57,16 @@ func (p *Pile) Add(v *Vectors, runs []Run, version uint64) {
 		return
 	}
 	first := uint32(len(p.Times))
-	if first == 0 {
-		p.Times = make([]int64, 0, p.Expected)
-	}
-	if first == 0 && p.Versioned {
-		p.Versions = make([]uint64, 0, p.Expected)
+	if p.Times = grow(p.Times, p.room(0)); p.Versioned {
+		p.Versions = grow(p.Versions, p.room(0))
 	}
 	p.addTags(v, runs)
-	p.Times = appendRuns(p.Times, v.Times, runs)
-	switch {
+	switch rows := len(p.Times) + rowsIn(runs); {
 	case !p.Versioned:
 	case len(v.Versions) > 0:
 		p.Versions = appendRuns(p.Versions, v.Versions, runs)
 	default:
-		for p.Versions = grow(p.Versions, rowsIn(runs)); len(p.Versions) < len(p.Times); {
+		for p.Versions = grow(p.Versions, rowsIn(runs)); len(p.Versions) < rows; {
 			p.Versions = append(p.Versions, version)
 		}
 	}
@@ -84,11 +74,7 @@ func (p *Pile) Add(v *Vectors, runs []Run, version uint64) {
 	for i := range v.Columns {
 		c := &v.Columns[i]
 		if len(c.Bits) == len(v.Times) && c.Kind != Text {
-			to := p.column(c.Field, c.Kind)
-			if first == 0 && len(v.Columns) <= usualColumns {
-				to.Bits = make([]uint64, 0, p.Expected)
-			}
-			to.addRuns(first, c.Bits, runs)
+			p.column(c.Field, c.Kind).addRuns(first, c.Bits, runs)
 			continue
 		}
 		if places == nil {
@@ -96,10 +82,18 @@ func (p *Pile) Add(v *Vectors, runs []Run, version uint64) {
 		}
 		p.addCells(c, places)
 	}
+	p.Times = appendRuns(p.Times, v.Times, runs)
 }
 
-// Up to usualColumns of the first rows are taken to be of all rows, which bounds what a wrong guess costs.
-const usualColumns = 16
+// room is the capacity for a new tag or column, after so many others. Only a few of the first rows' are
+// taken to be of all rows, which bounds what a wrong guess costs.
+func (p *Pile) room(others int) int {
+	const usual = 16
+	if len(p.Times) > 0 || others >= usual {
+		return 0
+	}
+	return p.Expected
+}
 
 // AppendRun makes one of two runs that adjoin.
 func AppendRun(runs []Run, r Run) []Run {
@@ -156,7 +150,7 @@ func (p *Pile) columnNumber(field string, kind Kind) int {
 			p.columns = map[columnName]int{}
 		}
 		i, p.columns[columnName{field, kind}] = len(p.Columns), len(p.Columns)
-		p.AddColumn(field, kind)
+		p.AddColumn(field, kind).Bits = make([]uint64, 0, p.room(i))
 	}
 	return i
 }
@@ -190,7 +184,10 @@ func (c *Column) push(row uint32, bits uint64) {
 		c.listRows()
 		c.Rows = append(grow(c.Rows, 1), row)
 	}
-	c.Bits = append(grow(c.Bits, 1), bits)
+	if len(c.Bits) == cap(c.Bits) {
+		c.Bits = grow(c.Bits, 1)
+	}
+	c.Bits = append(c.Bits, bits)
 }
 
 func (c *Column) listRows() {
@@ -208,130 +205,4 @@ func (c *Column) addRuns(first uint32, bits []uint64, runs []Run) {
 		}
 	}
 	c.Bits = appendRuns(c.Bits, bits, runs)
-}
-
-func (p *Pile) addTags(v *Vectors, runs []Run) {
-	rows, fresh := rowsIn(runs), 0
-	for i := range v.Tags {
-		if _, known := p.findTag(v.Tags[i].Name); !known {
-			fresh++
-		}
-	}
-	if p.admitTags(fresh, rows, rows*len(v.Tags)); v.Whole() {
-		p.spell()
-	}
-	if p.Whole() && !v.Whole() {
-		p.addSpelled(v, runs)
-		return
-	}
-	for i := range v.Tags {
-		from, t := &v.Tags[i], p.tagNumber(v.Tags[i].Name)
-		numbers := make([]int32, len(from.Values)) // in the pile, plus one
-		of := grow(p.Tags[t].Of, rows)
-		for _, r := range runs {
-			for _, entry := range from.Of[r.From:r.To] {
-				if numbers[entry] == 0 {
-					numbers[entry] = p.number(t, from.Values[entry]) + 1
-				}
-				of = append(of, numbers[entry]-1)
-			}
-		}
-		p.Tags[t].Of = of
-	}
-	for i := range p.Tags {
-		p.Tags[i].Of = append(p.Tags[i].Of, make([]int32, len(p.Times)+rows-len(p.Tags[i].Of))...)
-	}
-}
-
-// admitTags turns to whole Series before a vector for each tag would be mostly empty.
-func (p *Pile) admitTags(fresh, rows, cells int) {
-	const few, sparse = 8, 4
-	if p.tagCells += cells; (len(p.Tags)+fresh-few)*(len(p.Times)+rows) > sparse*p.tagCells {
-		p.spell()
-	}
-}
-
-// spell makes the pile hold whole Series.
-func (p *Pile) spell() {
-	if p.Whole() {
-		return
-	}
-	split := p.Vectors
-	p.Tags, p.numbers = nil, nil
-	p.tagNumber("")
-	p.Tags[0].Of = p.Tags[0].Of[:0]
-	p.addSpelled(&split, split.All())
-}
-
-func (p *Pile) addSpelled(v *Vectors, runs []Run) {
-	var series []byte
-	for _, r := range runs {
-		for row := r.From; row < r.To; row++ {
-			series = v.AppendSeries(series[:0], row)
-			p.pushTag(0, series)
-		}
-	}
-}
-
-// tagNumber returns a tag's position, and adds it if need be, which moves those behind it.
-func (p *Pile) tagNumber(name string) int {
-	i, known := p.findTag(name)
-	if !known {
-		room := len(p.Times)
-		if len(p.Tags) < usualColumns {
-			room = max(room, p.Expected)
-		}
-		p.Tags = slices.Insert(p.Tags, i, Tag{name, []string{""}, make([]int32, len(p.Times), room)})
-		p.numbers = slices.Insert(p.numbers, i, map[string]int32{})
-	}
-	return i
-}
-
-// pushTag gives a tag's value for the next row.
-func (p *Pile) pushTag(t int, value []byte) {
-	tag := &p.Tags[t]
-	number := int32(len(tag.Values) - 1)
-	if tag.Values[number] != string(value) {
-		if number = p.numbers[t][string(value)]; number == 0 {
-			number = p.number(t, string(value))
-		}
-	}
-	tag.Of = append(grow(tag.Of, 1), number)
-}
-
-func (p *Pile) number(t int, value string) int32 {
-	number := p.numbers[t][value]
-	if number == 0 && value != "" {
-		const entryBytes = 64
-		number, value = int32(len(p.Tags[t].Values)), strings.Clone(value) // or it would keep its whole page
-		p.Tags[t].Values, p.numbers[t][value] = append(p.Tags[t].Values, value), number
-		p.textBytes += entryBytes + len(value)
-	}
-	return number
-}
-
-// RichestTag returns the tag that has the most values, among those that are allowed, or else nothing.
-func (p *Pile) RichestTag(allowed func(name string) bool) (name string) {
-	counts := map[string]int{}
-	for _, tag := range p.Tags {
-		counts[tag.Name] = len(tag.Values)
-	}
-	if p.Whole() {
-		clear(counts)
-		seen := map[[2]string]bool{}
-		for _, series := range p.Tags[0].Values {
-			for name, value := range Series(series).Tags() {
-				if !seen[[2]string{name, value}] {
-					seen[[2]string{name, value}] = true
-					counts[name]++
-				}
-			}
-		}
-	}
-	for _, other := range slices.Sorted(maps.Keys(counts)) {
-		if counts[other] > counts[name] && allowed(other) {
-			name = other
-		}
-	}
-	return name
 }

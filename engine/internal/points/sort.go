@@ -125,15 +125,24 @@ func (s *sorter) piecesBy(cuts []int64) digit {
 	return d
 }
 
-// seriesDigits puts the least significant first.
+// seriesDigits puts the least significant first. Without a stripe tag, the one with the most values leads.
+// That tends to name a device, whose series share their times and versions, which then compress to little.
 func (s *sorter) seriesDigits(stripes striping) (digits []digit) {
-	for i, tag := range slices.Backward(s.from.Tags) {
-		if i != stripes.tag {
+	tags, lead := s.from.Tags, stripes.tag
+	for i := range tags {
+		if stripes.tag < 0 && (lead < 0 || len(tags[i].Values) > len(tags[lead].Values)) {
+			lead = i
+		}
+	}
+	for i, tag := range slices.Backward(tags) {
+		if i != lead {
 			digits = append(digits, digitOf(&tag, nil))
 		}
 	}
 	if stripes.tag >= 0 {
-		digits = append(digits, digitOf(&s.from.Tags[stripes.tag], stripes.of))
+		return append(digits, digitOf(&tags[lead], stripes.of))
+	} else if lead >= 0 {
+		return append(digits, digitOf(&tags[lead], nil))
 	}
 	return digits
 }

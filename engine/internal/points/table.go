@@ -16,9 +16,10 @@ type table struct {
 
 type field struct {
 	name string
-	// Its last cell is of this kind and in this column of the pile, which had so many rows then.
-	kind         Kind
-	column, rows int
+	// Its last cell is of this kind and in this column of the pile, in the last of so many rows.
+	kind   Kind
+	column int
+	rows   uint32
 }
 
 var (
@@ -48,10 +49,10 @@ func (t *table) add(l *line) error {
 	} else {
 		t.addOtherTags(l.tags, freshTags)
 	}
-	t.Times = append(grow(t.Times, 1), l.time)
 	for i := range l.values {
-		t.addValue(&l.values[i])
+		t.addValue(&l.values[i], uint32(len(t.Times)))
 	}
+	t.Times = append(grow(t.Times, max(1, t.room(0))), l.time)
 	return nil
 }
 
@@ -108,19 +109,19 @@ func (t *table) addOtherTags(tags []tag, fresh int) {
 	}
 }
 
-func (t *table) addValue(v *value) {
+func (t *table) addValue(v *value, row uint32) {
 	f := v.field
 	if f == nil {
 		f = t.field(string(v.name))
 	}
-	if f.rows == len(t.Times) { // It was named twice on this line.
+	if f.rows == row+1 { // It was named twice on this line.
 		t.Columns[f.column].pop()
 	}
-	if f.rows = len(t.Times); f.kind != v.kind {
+	if f.rows = row + 1; f.kind != v.kind {
 		f.kind, f.column = v.kind, t.columnNumber(f.name, v.kind)
 	}
 	c := &t.Columns[f.column]
-	if c.push(uint32(f.rows-1), v.bits); v.kind == Text {
+	if c.push(row, v.bits); v.kind == Text {
 		t.pushText(c, string(v.text))
 	}
 }
