@@ -74,7 +74,7 @@ func TestTheSystemdUnitIsValid(t *testing.T) {
 
 func TestTheGuidesNameOnlyTestsThatExist(t *testing.T) {
 	var tests strings.Builder
-	for _, text := range readFiles(t, "e2e/*_test.go", "e2e/*/*_test.go", "internal/node/*_test.go") {
+	for _, text := range readFiles(t, "e2e/*_test.go", "e2e/*/*_test.go", "internal/node/*_test.go", "internal/cluster/voter/*_test.go") {
 		tests.WriteString(text)
 	}
 	for path, text := range readFiles(t, "README.md", "docs/operating.md") {

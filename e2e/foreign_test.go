@@ -48,6 +48,7 @@ func TestObjectsThatKeelsonDidNotWriteBreakNothing(t *testing.T) {
 	points := readings(hoursAgo(1), 20)
 	c.write("wind", points)
 	saved := c.files("wind")
+	c.keelson("job", "sweep-prefix", "/", "--yes") // so that the sweep meets all of the litter
 	orphan := foreignFile("wind", time.Now())
 	_, err := c.objects().Create(c.ctx(), orphan.Key, []byte("rows"))
 	c.check(err)

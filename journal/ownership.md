@@ -32,3 +32,6 @@ A job that uploaded and did not land left its output to the sweep. That copy kep
 the folder it would now have stayed for good. Its keys are reserved in the log, so they are provably the cluster's. Burying them all would
 delete the seals that fence the old term, and telling seals from content in the collection would let a failing read block deletes. So whoever closes the job
 says which keys have content. It knows already which of its seals got 412, and reads one byte of only those.
+
+At first a new leader did the same with what an older term had uploaded. A fault test on a stalled machine then caught a frozen leader
+that woke after the grace, sent its second attempt, and found the key free. That object is the fence for its key, so it is now left to the sweep.

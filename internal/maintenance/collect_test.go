@@ -239,10 +239,25 @@ func TestWhatAJobUploadedInVainGoesWithNoSweepAndItsSealsStay(t *testing.T) {
 		old := c.elect(freezer.after("create data"))
 		freezer.await()
 		reserved := c.view().Jobs().Obstacles(jobs.Rollup, "raw", old.term, clockOf(c.view()))[0].Outputs
-		c.elect()
-		c.await("sums", 3)
+		c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Pause{Pause: jobs.Rollup}}) // so that it cannot land
+		freezer.thaw()
 		c.until("it goes", settings.Grace+5*time.Second, func() bool { return c.size(reserved[0]) < 0 })
 		c.equal("seals", c.present(reserved[1:]...), reserved[1:])
+	})
+}
+
+func TestWhatAnOldTermUploadedStillFencesItsKeyAfterTheGrace(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.holdSweep(true)
+		c.dueWindow()
+		freezer := c.newFreezer()
+		old := c.elect(freezer.after("create data"))
+		freezer.await()
+		reserved := c.view().Jobs().Obstacles(jobs.Rollup, "raw", old.term, clockOf(c.view()))[0].Outputs
+		c.elect()
+		c.await("sums", 3)
+		c.sleep(settings.Grace + 5*time.Second)
+		c.equal("objects and seals", c.present(reserved...), reserved)
 	})
 }
 

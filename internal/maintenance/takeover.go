@@ -26,10 +26,10 @@ func (l *leader) takeOver(ctx context.Context) error {
 		}
 		l.own(job.Id)
 		sealing.Go(func() {
-			if taken, err := l.awaitSeals(ctx, job); err == nil {
+			if l.awaitSeals(ctx, job) == nil {
 				l.tasks.Go(func() {
 					defer l.disown(job.Id)
-					l.close(ctx, job, nil, l.withContent(ctx, taken)...)
+					l.close(ctx, job, nil) // What it uploaded is left to the sweep: the object fences a second attempt.
 				})
 			}
 		})
@@ -43,18 +43,19 @@ func (l *leader) takeOver(ctx context.Context) error {
 
 // awaitSeals fails only when ctx ends. All maintenance waits for it, so only the record of its
 // failures backs off, and not its attempts.
-func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (taken []string, err error) {
+func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) error {
 	step := l.progress.begin(nil, "the sealing of an earlier term's job", 0)
 	defer step.end()
 	for failures := 0; ; failures++ {
-		if taken, err = l.sealOutputs(ctx, job); err == nil {
-			return taken, nil
+		_, err := l.sealOutputs(ctx, job)
+		if err == nil {
+			return nil
 		}
 		if step.fail(err); !sealBacksOff(l.Replica.View(), job) {
 			l.setBack(ctx, job, err)
 		}
 		if err := l.Runtime.Sleep(ctx, retryPause(failures)); err != nil {
-			return nil, err
+			return err
 		}
 	}
 }

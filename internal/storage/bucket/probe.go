@@ -143,9 +143,6 @@ func (p probe) checkConditions(ctx context.Context, key, etag string) error {
 	if err != nil {
 		return err
 	}
-	if err := p.checkContent(ctx, key, secondBody, next); err != nil {
-		return err
-	}
 	return verdictFirst(p.runtime, []func() error{
 		func() error {
 			return p.checkRefused(ctx, key, "", "a PUT with If-None-Match: * replaced an existing object")
@@ -153,6 +150,7 @@ func (p probe) checkConditions(ctx context.Context, key, etag string) error {
 		func() error {
 			return p.checkRefused(ctx, key, etag, "a PUT with If-Match and an outdated ETag replaced the object")
 		},
+		func() error { return p.checkContent(ctx, key, secondBody, next) }, // last, since a wrong write above also fails it
 	})
 }
 
@@ -160,7 +158,7 @@ func (p probe) checkConditions(ctx context.Context, key, etag string) error {
 func (p probe) checkRefused(ctx context.Context, key, etag, otherwise string) error {
 	switch _, err := p.write(ctx, key, "refused", etag); {
 	case err == nil:
-		return unfit("%s", otherwise)
+		return unfit("it does not honour conditional writes: %s", otherwise)
 	case errors.Is(err, ErrPrecondition), errors.Is(err, ErrNotFound), errors.Is(err, ErrConflict):
 		return nil
 	default:
