@@ -154,6 +154,9 @@ func TestDevRunsASampleAndResumes(t *testing.T) {
 	d.await(t, "Nothing needs a person", "status")
 	d.await(t, "rollup", "policy", "runs")
 	d.keelson(t, "query", "turbines", "power", "--from", "5 minutes ago").expect(t, 0, "1 row")
+	d.keelson(t, "query", "turbines", "power", "--group-by", "site,turbine").expect(t, 0, "s0    t1 ")
+	d.keelson(t, "fields", "turbines").expect(t, 0, "10 fields, 2 tags")
+	d.keelson(t, "values", "turbines", "site", "--tag", "turbine=t1").expect(t, 0, "1 value")
 	d.keelson(t, "dev", "--dir", dir).expect(t, 1, "another `keelson dev` is running")
 
 	// A dead node stays dead until its argv is run.

@@ -77,7 +77,8 @@ func newAggregate(s shape) *aggregate {
 func (a *aggregate) Add(c *tally.Cells) error {
 	for _, p := range c.Pieces {
 		group := a.groupOf(p.Slot)
-		for from, to := p.From, p.From; from < p.To; from = to {
+		var to uint32
+		for from := p.From; from < p.To; from = to {
 			at := c.Times[from]
 			if to = from + 1; at < a.span.Min && c.Kind != points.Count {
 				continue

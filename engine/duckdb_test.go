@@ -1,12 +1,17 @@
 package engine
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -38,4 +43,69 @@ func TestDuckDBReadsTheFiles(t *testing.T) {
 	expect("w", "time,site,power,_version\n1,a,1.0,2\n2,a,3.0,3\n")
 	n.mustRollUp(t, model.RollupTask{Table: "w", Into: "r", Window: 10_000, Span: model.AllTime()})
 	expect("r", "time,site,power_count,power_sum,power_min,power_max\n0,a,2,4.0,1.0,3.0\n")
+}
+
+// askDuckDB runs a query after the documented script.
+func askDuckDB(t *testing.T, n *fakeNode, table, query string) string {
+	folder, files := t.TempDir(), n.filesOf(table, model.AllTime())
+	for i := range files {
+		body := n.objects[files[i].Key]
+		if files[i].Key = filepath.Base(files[i].Key); os.WriteFile(filepath.Join(folder, files[i].Key), body, 0o600) != nil {
+			t.Fatal("cannot write to", folder)
+		}
+	}
+	listing, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(&api.ListFilesResponse{Files: api.FilesOf(files)})
+	if err != nil || os.WriteFile(filepath.Join(folder, "listing.json"), listing, 0o600) != nil {
+		t.Fatal("cannot write the listing", err)
+	}
+	variables := fmt.Sprintf("set variable listing = '%s/listing.json'; set variable folder = '%[1]s/'", folder)
+	out, err := exec.Command("duckdb", "-csv", "-noheader", "-nullvalue", "", "-c", variables, "-c", ".read ../docs/points.sql", "-c", query).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return strings.ReplaceAll(string(out), "\r", "")
+}
+
+func TestTheDocumentedScriptGivesKeelsonsAnswer(t *testing.T) {
+	need.Program(t, "duckdb")
+	n, random := newFakeNode(), rand.New(rand.NewPCG(1, 2))
+	hide := func(table string) {
+		for i := range n.files {
+			if file := &n.files[i]; file.Table == table {
+				file.Expired = []model.Span{{Min: 0, Max: 4999}}
+				file.PendingDeletes = append(file.PendingDeletes,
+					model.Delete{ID: model.NewID(), Span: model.AllTime(), Tags: map[string]string{"turbine": "t1"}},
+					model.Delete{ID: model.NewID(), Span: model.Span{Min: 10_000, Max: 14_999}, Tags: map[string]string{"site": "", "turbine": "t2"}},
+					model.Delete{ID: model.NewID(), Span: model.Span{Min: 15_000, Max: 19_999}, Striping: model.Striping{Tag: "turbine", Stripes: 0xF0F0F0F0F0F0F0F0}})
+			}
+		}
+	}
+	for write := range 12 {
+		var text string
+		for range 200 {
+			text += fmt.Sprintf("m%s,turbine=t%d %s=%d %d\n", []string{"", ",site=s1"}[random.IntN(2)], random.IntN(12),
+				[]string{"power", "wind"}[random.IntN(2)], random.IntN(1000), 1000*random.IntN(25))
+		}
+		switch n.mustWrite(t, text); write {
+		case 4:
+			n.mustRewrite(t, []model.File{n.files[0], n.files[3]})
+		case 8:
+			hide("m")
+		}
+	}
+	n.mustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: 5000, Span: model.AllTime()})
+	hide("r")
+	for table, query := range map[string]string{
+		"m": "count(power), sum(power)::int, min(power)::int, max(power)::int from points('power')",
+		"r": "sum(power_count), sum(power_sum)::int, min(power_min)::int, max(power_max)::int from visible",
+	} {
+		rows, err := n.query(&api.QueryRequest{Table: table, Field: "power", GroupBy: []string{"turbine", "site"}})
+		var want string
+		for _, r := range rows {
+			want += fmt.Sprintf("%s,%s,%d,%v,%v,%v\n", r.Tags["site"], r.Tags["turbine"], r.Count, r.Sum, r.Min, r.Max)
+		}
+		if got := askDuckDB(t, n, table, "select site, turbine, "+query+" group by all order by all nulls first"); err != nil || got != want || len(rows) < 20 {
+			t.Errorf("%s: %v\n got %s\nwant %s", table, err, got, want)
+		}
+	}
 }

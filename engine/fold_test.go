@@ -24,6 +24,13 @@ func (f objectsFunc) GetRange(ctx context.Context, key string, offset, length in
 	return f(ctx, key, offset, length)
 }
 
+func counting(objects model.Objects, reads *atomic.Int64) model.Objects {
+	return objectsFunc(func(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+		reads.Add(1)
+		return objects.GetRange(ctx, key, offset, length)
+	})
+}
+
 // folding is a twin with a fold that is open throughout, and is told about some of what happens.
 type folding struct {
 	twin
@@ -155,10 +162,7 @@ func TestAFoldReadsOnlyWhatItMust(t *testing.T) {
 	} {
 		n, task := gateways(t), model.RollupTask{Window: time.Minute, Span: model.AllTime()}
 		var reads atomic.Int64
-		counted := objectsFunc(func(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-			reads.Add(1)
-			return n.GetRange(ctx, key, offset, length)
-		})
+		counted := counting(n, &reads)
 		fold := n.executor.BeginFold(task)
 		if err := fold.Add(t.Context(), counted, n.files...); err != nil || reads.Swap(0) != 200 {
 			t.Fatal(err)

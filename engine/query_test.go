@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -201,4 +202,47 @@ func TestNarrowQueryFetchesLittleOfALargeFile(t *testing.T) {
 	if count := n.total(t, "m", "f").Sum; count != 200_000 {
 		t.Fatalf("%v points", count)
 	}
+}
+
+func TestAnHourOfOneTurbineTakesFewReadsAndThenNone(t *testing.T) {
+	t.Parallel()
+	n := newFakeNode()
+	var text []byte
+	for minute := range 60 {
+		for i := range 640 {
+			text = fmt.Appendf(text, "m,turbine=t%d kw=%d.37 %d\n", i, i*minute, time.Duration(minute)*time.Minute)
+		}
+	}
+	n.mustWrite(t, string(text))
+	n.mustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: time.Minute, Span: model.AllTime()})
+	minutes := n.filesOf("r", model.AllTime())
+	var sink model.Outputs
+	if _, err := n.executor.StreamRewrite(t.Context(), n, model.RewriteTask{Inputs: minutes, StripeTag: "turbine", Budget: model.Budget{Files: 64}}, &sink); err != nil {
+		t.Fatal(err)
+	}
+	for _, output := range sink.All() {
+		n.land("r", output, minutes)
+		n.files[len(n.files)-1].Striping = model.Striping{Tag: "turbine", Stripes: output.Stripes}
+	}
+	var reads atomic.Int64
+	n.queries = newQueries(n, counting(n, &reads))
+	for _, want := range []int64{1, 0} {
+		rows, err := n.query(&api.QueryRequest{Table: "r", Field: "kw", Tags: map[string]string{"turbine": "t7"}, Every: durationpb.New(time.Minute)})
+		if got := reads.Swap(0); err != nil || len(rows) != 60 || got != want {
+			t.Errorf("%d rows in %d reads: %v", len(rows), got, err)
+		}
+	}
+}
+
+func TestBytesThatWereDamagedOnTheWayAreNotKept(t *testing.T) {
+	n := newFakeNode()
+	n.mustWrite(t, "m f=1 1")
+	key := n.files[0].Key
+	sound := n.objects[key]
+	n.objects[key] = slices.Concat([]byte("X"), sound[1:])
+	if _, err := n.query(&api.QueryRequest{Table: "m", Field: "f"}); err == nil {
+		t.Fatal("the damage was not seen")
+	}
+	n.objects[key] = sound
+	n.total(t, "m", "f")
 }

@@ -39,6 +39,8 @@ type commands struct {
 	Drop     dropCommand     `cmd:"" group:"Operate" help:"Delete a table with its rows and its policies."`
 	Files    filesCommand    `cmd:"" group:"Operate" help:"List the live files of a table."`
 	Query    queryCommand    `cmd:"" group:"Operate" help:"Aggregate a field of a table."`
+	Fields   fieldsCommand   `cmd:"" group:"Operate" help:"List the fields and tags of a table."`
+	Values   valuesCommand   `cmd:"" group:"Operate" help:"List the values of a tag."`
 
 	Backup   backupCommand   `cmd:"" group:"Recover" help:"Save the catalog and the policies to a file, and hold its objects."`
 	Backups  backupsCommand  `cmd:"" group:"Recover" help:"List and release the backups whose objects are held."`

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -12,9 +13,10 @@ import (
 )
 
 type queryCommand struct {
-	Table string         `arg:"" help:"The table."`
-	Field string         `arg:"" help:"The field to aggregate."`
-	Every *time.Duration `placeholder:"DURATION" help:"One row for each window of this length, in place of one in all."`
+	Table   string         `arg:"" help:"The table."`
+	Field   string         `arg:"" help:"The field to aggregate."`
+	Every   *time.Duration `placeholder:"DURATION" help:"One row for each window of this length, in place of one in all."`
+	GroupBy []string       `placeholder:"TAG" help:"Rows of their own for each value of these tags."`
 	tagFlags
 	readFlags
 	remote
@@ -26,7 +28,7 @@ func (c *queryCommand) Run(ctx context.Context, s *session) error {
 		return err
 	}
 	request := &api.QueryRequest{
-		Table: c.Table, Field: c.Field, Tags: tags, Every: optionalDuration(c.Every),
+		Table: c.Table, Field: c.Field, Tags: tags, GroupBy: c.GroupBy, Every: optionalDuration(c.Every),
 		MinTime: optionalTime(c.From), MaxTime: optionalTime(c.To),
 		Linearizable: c.Linearizable, MinIndex: c.MinIndex, MaxStaleness: optionalDuration(c.MaxStaleness),
 	}
@@ -39,10 +41,21 @@ func (c *queryCommand) Run(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
+	if len(c.GroupBy) > 0 && len(answer.Rows) > 0 && len(answer.Rows[0].Tags) == 0 {
+		return errors.New("the node that answered runs a release that cannot group by tags")
+	}
 	return s.show(answer, func() {
-		rows := newTable(s.Out, "TIME", "COUNT", "SUM", "MIN", "MAX", "MEAN")
+		var heads []any
+		for _, name := range c.GroupBy {
+			heads = append(heads, name)
+		}
+		rows := newTable(s.Out, append(heads, "TIME", "COUNT", "SUM", "MIN", "MAX", "MEAN")...)
 		for _, r := range answer.Rows {
-			rows.row(cellsOfRow(r)...)
+			var cells []any
+			for _, name := range c.GroupBy {
+				cells = append(cells, r.Tags[name])
+			}
+			rows.row(append(cells, cellsOfRow(r)...)...)
 		}
 		rows.flush()
 		read := answer.Read.Model()

@@ -94,7 +94,9 @@ func libraryRows(v *points.Vectors) []parquet.Row {
 
 func checkDecodes(t *testing.T, body []byte, want []parquet.Row) {
 	t.Helper()
-	r, err := Open(t.Context(), func(_ context.Context, offset, length int64) ([]byte, error) { return body[offset : offset+length], nil }, int64(len(body)))
+	r, err := Open(t.Context(), func(_ context.Context, offset, length int64) ([]byte, error) {
+		return body[offset : offset+length], nil
+	}, int64(len(body)))
 	if err != nil {
 		t.Fatal(err)
 	}

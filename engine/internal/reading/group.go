@@ -100,9 +100,10 @@ func (d *Decoded) cut() {
 			}
 		}
 	}
-	if d.Runs = runs; len(d.Times) > 0 {
-		d.Runs = append(runs, Run{from, uint32(len(d.Times))})
+	if len(d.Times) > 0 {
+		runs = append(runs, Run{from, uint32(len(d.Times))})
 	}
+	d.Runs = runs
 }
 
 // setbacks has a bit for each of up to 64 times that is no later than the one before it.

@@ -103,10 +103,11 @@ type groupHider struct {
 	tags       []tagDeletes
 }
 
-// tagDeletes holds the deletes that name each entry of a tag's dictionary.
+// tagDeletes holds the deletes that name the entries of a tag's dictionary, and marks those entries.
 type tagDeletes struct {
 	of      []int32
-	deletes [][]*model.Delete
+	named   []bool
+	deletes map[int32][]*model.Delete
 }
 
 // in returns nil if no part does.
@@ -122,15 +123,14 @@ func (h *Hider) in(v *points.Vectors, span model.Span) *groupHider {
 	}
 	for name, byValue := range h.byTag {
 		tag, _ := v.Tag(name)
-		var deletes [][]*model.Delete
+		t := tagDeletes{tag.Of, make([]bool, len(tag.Values)), map[int32][]*model.Delete{}}
 		for i, value := range tag.Values {
-			if named := byValue[value]; named != nil {
-				deletes = points.Resize(deletes, len(tag.Values))
-				deletes[i] = named
+			if deletes := byValue[value]; deletes != nil {
+				t.named[i], t.deletes[int32(i)] = true, deletes
 			}
 		}
-		if deletes != nil {
-			g.tags = append(g.tags, tagDeletes{tag.Of, deletes})
+		if len(t.deletes) > 0 {
+			g.tags = append(g.tags, t)
 		}
 	}
 	if len(g.everywhere)+len(g.others)+len(g.tags) == 0 {
@@ -152,8 +152,10 @@ func (g *groupHider) appendSpans(spans []model.Span, row uint32, within model.Sp
 		}
 	}
 	add(g.others)
-	for _, tag := range g.tags {
-		add(tag.deletes[tag.of[row]])
+	for i := range g.tags {
+		if tag := &g.tags[i]; tag.named[tag.of[row]] {
+			add(tag.deletes[tag.of[row]])
+		}
 	}
 	if len(g.everywhere) == 0 {
 		return spans

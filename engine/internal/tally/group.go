@@ -31,7 +31,8 @@ var groups = sync.Pool{New: func() any { return new(group) }}
 
 func (t *Tally) newGroup(decoded *reading.Group) *group {
 	g := groups.Get().(*group)
-	g.Group, g.window, g.printer.secret = decoded, t.Window, t.secret
+	g.Group, g.window = decoded, t.Window
+	g.printer.reset(t.secret)
 	g.cutAtWindows()
 	for i := range g.Tags {
 		g.addPrints(&g.Tags[i])

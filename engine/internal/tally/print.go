@@ -4,7 +4,6 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
-	"crypto/subtle"
 	"encoding/binary"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -29,44 +28,58 @@ func newSecret() secret {
 	return secret{block}
 }
 
-// printer draws by CBC-MAC, which is a random function of messages that begin with their length.
+// printer draws by CBC-MAC, which is a random function so long as no message begins with another. A message
+// is a name and then a value, each with its length before it, and padded to whole blocks.
 type printer struct {
 	secret
-	state   [aes.BlockSize]byte
-	message []byte
+	// named is the state after the name, which the next message mostly shares.
+	name  string
+	named fingerprint
+
+	block [aes.BlockSize]byte
 }
 
-func (p *printer) ofTag(name, value string) fingerprint {
-	if value == "" {
-		return fingerprint{}
+func (p *printer) reset(s secret) {
+	p.secret = s
+	p.name, p.named = "", p.absorb(fingerprint{}, "")
+}
+
+func (p *printer) draw(name, value string) fingerprint {
+	if name != p.name {
+		p.name, p.named = name, p.absorb(fingerprint{}, name)
 	}
-	p.message = binary.AppendUvarint(binary.AppendUvarint(p.message[:0], uint64(len(value))), uint64(len(name)))
-	p.message = append(append(p.message, name...), value...)
-	return p.draw()
+	return p.absorb(p.named, value)
 }
 
-// ofWindow's message is unlike a tag's, which does not begin with zero.
+func (p *printer) absorb(state fingerprint, text string) fingerprint {
+	low, high := p.block[:8], p.block[8:]
+	clear(p.block[:])
+	for at := binary.PutUvarint(p.block[:], uint64(len(text))); ; at = 0 {
+		text = text[copy(p.block[at:], text):]
+		binary.LittleEndian.PutUint64(low, binary.LittleEndian.Uint64(low)^state.low)
+		binary.LittleEndian.PutUint64(high, binary.LittleEndian.Uint64(high)^state.high)
+		p.Encrypt(p.block[:], p.block[:])
+		if state = (fingerprint{binary.LittleEndian.Uint64(low), binary.LittleEndian.Uint64(high)}); text == "" {
+			return state
+		}
+		clear(p.block[:])
+	}
+}
+
+// ofWindow uses the name that no tag has.
 func (p *printer) ofWindow(start int64) fingerprint {
-	p.message = binary.LittleEndian.AppendUint64(append(p.message[:0], 0), uint64(start))
-	return p.draw()
+	var value [8]byte
+	binary.LittleEndian.PutUint64(value[:], uint64(start))
+	return p.draw("", string(value[:]))
 }
 
 // ofEntry is for an entry of a tag's dictionary.
 func (p *printer) ofEntry(tag *points.Tag, entry int32) (sum fingerprint) {
-	if tag.Name != "" {
-		return p.ofTag(tag.Name, tag.Values[entry])
+	if value := tag.Values[entry]; tag.Name != "" && value != "" {
+		return p.draw(tag.Name, value)
 	}
 	for name, value := range points.Series(tag.Values[entry]).Tags() {
-		sum = sum.plus(p.ofTag(name, value))
+		sum = sum.plus(p.draw(name, value))
 	}
 	return sum
-}
-
-func (p *printer) draw() fingerprint {
-	clear(p.state[:])
-	for rest := p.message; len(rest) > 0; {
-		rest = rest[subtle.XORBytes(p.state[:], p.state[:], rest):]
-		p.Encrypt(p.state[:], p.state[:])
-	}
-	return fingerprint{binary.LittleEndian.Uint64(p.state[:]), binary.LittleEndian.Uint64(p.state[8:])}
 }
