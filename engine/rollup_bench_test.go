@@ -66,6 +66,28 @@ func BenchmarkRollup(b *testing.B) {
 	}
 }
 
+// BenchmarkQuery sums one field of all turbines over ten seconds, with and without pending erasures.
+func BenchmarkQuery(b *testing.B) {
+	eachFeed(b, turbines.FullGateways/10, func(b *testing.B, feed turbines.Feed) {
+		n := flushedNode(b, feed, 10, postsPerFlush)
+		for _, deletes := range []int{0, 300} {
+			var pending []model.Delete
+			for i := range deletes {
+				pending = append(pending, turbine(uint64(i), turbines.Turbine(i*46)))
+			}
+			for i := range n.files {
+				n.files[i].PendingDeletes = pending
+			}
+			b.Run(fmt.Sprint(deletes, " deletes"), func(b *testing.B) {
+				timePerPoint(b, float64(10*feed.Gateways*turbines.PointsPerPost/len(feed.Fields)), syscall.RUSAGE_SELF, func() error {
+					n.total(b, "m", feed.Fields[0])
+					return nil
+				})
+			})
+		}
+	})
+}
+
 func timePerPoint(b *testing.B, points float64, who int, work func() error) {
 	spent := func() float64 {
 		var usage syscall.Rusage
@@ -107,7 +129,7 @@ func storedFeed(b *testing.B, feed turbines.Feed, layout string) (n *fakeNode, f
 		return n, folder
 	}
 	if layout == "flushed" {
-		flushFeed(b, n, feed)
+		n = flushedNode(b, feed, *feedSeconds, postsPerFlush)
 	} else {
 		n, _ = storedFeed(b, feed, "flushed")
 		must(compactFeed(b, n))
@@ -122,31 +144,13 @@ func storedFeed(b *testing.B, feed turbines.Feed, layout string) (n *fakeNode, f
 	return n, folder
 }
 
-// flushFeed makes a file of each post.
-func flushFeed(b *testing.B, n *fakeNode, feed turbines.Feed) {
-	var flushes errgroup.Group
-	flushes.SetLimit(runtime.GOMAXPROCS(0))
-	for second := range *feedSeconds {
-		for _, post := range feed.Posts(second) {
-			flushes.Go(func() error {
-				w := parsed(b, string(feed.AppendPost(nil, post)))
-				(&flusher{n, n, make(cores, 1)}).flush([]write{w})
-				return <-w.done
-			})
-		}
-	}
-	if err := flushes.Wait(); err != nil {
-		b.Fatal(err)
-	}
-}
-
-// compactFeed merges the files of each ten seconds into eight, by turbine.
+// compactFeed merges the files of each ten seconds into their stripes.
 func compactFeed(b *testing.B, n *fakeNode) error {
 	var merges errgroup.Group
-	for inputs := range slices.Chunk(n.filesOf("m", model.AllTime()), 10*turbines.FullGateways) {
+	for inputs := range slices.Chunk(n.filesOf("m", model.AllTime()), 10*turbines.FullGateways/postsPerFlush) {
 		merges.Go(func() error {
 			var sink model.Outputs
-			_, err := newExecutor(n).StreamRewrite(b.Context(), n, model.RewriteTask{Inputs: inputs, StripeTag: turbines.TurbineTag, Budget: model.Budget{Files: 8}}, &sink)
+			_, err := newExecutor(n).StreamRewrite(b.Context(), n, model.RewriteTask{Inputs: inputs, StripeTag: turbines.TurbineTag, Budget: model.Budget{Files: model.StripeCount}}, &sink)
 			for _, output := range sink.All() {
 				n.land("m", output, inputs)
 			}

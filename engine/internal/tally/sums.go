@@ -26,51 +26,71 @@ var noSums = sumPage{floats: filled(floats{min: math.Inf(1), max: math.Inf(-1)})
 
 // Add implements Totals.
 func (s *Sums) Add(c *Cells) error {
-	field, number := s.field(c.Field), uint32(noSlot)
-	var page *sumPage
-	for _, p := range c.Pieces {
-		if p.Slot/pageSlots != number {
-			number = p.Slot / pageSlots
-			page = field.page(number, &noSums)
-		}
-		switch f := &page.floats[p.Slot%pageSlots]; {
-		case page.full != nil || c.Kind != points.Float:
-			if cells := c.Bits[p.From:p.To]; page.full != nil || !f.addParts(c.Kind, cells) {
-				s.widen(page)[p.Slot%pageSlots].AddAll(c.Kind, cells)
-			}
-		case p.To-p.From == 1: // A branch on a young bound would often be guessed wrong.
-			value := math.Float64frombits(c.Bits[p.From])
-			f.count, f.sum, f.min, f.max = f.count+1, f.sum+value, min(f.min, value), max(f.max, value)
+	field := s.field(c.Field)
+	for pieces := c.Pieces; len(pieces) > 0; {
+		number := pieces[0].Slot / pageSlots
+		page, done := field.page(number, &noSums), 0
+		switch {
+		case page.full != nil:
+		case c.Kind == points.Float:
+			done = page.addFloats(number, pieces, c.Bits)
 		default:
-			var sum float64
-			sum, f.min, f.max = points.AddFloats(c.Bits[p.From:p.To], f.min, f.max)
-			f.count, f.sum = f.count+uint64(p.To-p.From), f.sum+sum
+			done = page.addParts(number, pieces, c.Kind, c.Bits)
 		}
+		for ; done < len(pieces) && pieces[done].Slot/pageSlots == number; done++ {
+			p := pieces[done]
+			s.widen(page)[p.Slot%pageSlots].AddAll(c.Kind, c.Bits[p.From:p.To])
+		}
+		pieces = pieces[done:]
 	}
 	return nil
 }
 
-// addParts does nothing if the summary would then be more than one of floats.
-func (f *floats) addParts(kind points.Kind, cells []uint64) bool {
-	sum := f.sum
-	for _, bits := range cells {
-		switch number := math.Float64frombits(bits); kind {
-		case points.Count:
-			f.count += bits
-		case points.Min:
-			f.min = min(f.min, number)
-		case points.Max:
-			f.max = max(f.max, number)
-		case points.Sum:
-			if sum += number; !(math.Abs(sum) < points.ExactBelow) {
-				return false // It may be of integers.
-			}
-		default:
-			return false
+// addFloats takes the leading pieces that are of this page, which has the number, and returns how many.
+func (page *sumPage) addFloats(number uint32, pieces []Piece, cells []uint64) int {
+	for i, p := range pieces {
+		if p.Slot/pageSlots != number {
+			return i
 		}
+		f := &page.floats[p.Slot%pageSlots]
+		sum := math.Float64frombits(cells[p.From])
+		if p.To-p.From == 1 { // A branch on a young bound would often be guessed wrong.
+			f.min, f.max = min(f.min, sum), max(f.max, sum)
+		} else {
+			sum, f.min, f.max = points.AddFloats(cells[p.From:p.To], f.min, f.max)
+		}
+		f.count, f.sum = f.count+uint64(p.To-p.From), f.sum+sum
 	}
-	f.sum = sum
-	return true
+	return len(pieces)
+}
+
+// addParts is addFloats for any other kind. It also stops at a piece that a summary of floats cannot take.
+func (page *sumPage) addParts(number uint32, pieces []Piece, kind points.Kind, cells []uint64) int {
+	for i, p := range pieces {
+		if p.Slot/pageSlots != number {
+			return i
+		}
+		f := &page.floats[p.Slot%pageSlots]
+		sum := f.sum
+		for _, bits := range cells[p.From:p.To] {
+			switch value := math.Float64frombits(bits); kind {
+			case points.Count:
+				f.count += bits
+			case points.Min:
+				f.min = min(f.min, value)
+			case points.Max:
+				f.max = max(f.max, value)
+			case points.Sum:
+				if sum += value; !(math.Abs(sum) < points.ExactBelow) {
+					return i // It may be of integers.
+				}
+			default:
+				return i
+			}
+		}
+		f.sum = sum
+	}
+	return len(pieces)
 }
 
 // parts is as points.Summary's.
@@ -133,10 +153,10 @@ func eachPage(field *pages[sumPage], slots []uint32, visit func(page *sumPage, f
 	}
 }
 
-func (p *sumPage) parts(i uint32, exact bool, yield func(points.Kind, uint64)) {
-	if p.full != nil {
-		p.full[i].Parts(exact, yield)
+func (page *sumPage) parts(i uint32, exact bool, yield func(points.Kind, uint64)) {
+	if page.full != nil {
+		page.full[i].Parts(exact, yield)
 	} else {
-		p.floats[i].parts(yield)
+		page.floats[i].parts(yield)
 	}
 }
