@@ -32,6 +32,8 @@ type Options struct {
 	Points int `help:"Points a second to write through the engine, with queries, rollups and retention." json:"points"`
 	Files  int `default:"100000" help:"Files to load into the catalog first." json:"files"`
 
+	Maintenance `embed:"" json:"-"`
+
 	Duration time.Duration `default:"10s" help:"How long each stretch of load is measured." json:"-"`
 	Trials   int           `default:"3" help:"How often each fault or join is tried." json:"trials"`
 	Pause    time.Duration `default:"1s" help:"Calm between trials." json:"-"`
@@ -53,7 +55,10 @@ func (o *Options) Validate() error {
 	case o.Compactors < 0 || o.Files < 0 || o.Points < 0 || o.Burst < 0 || o.Pause < 0:
 		return errors.New("--compactors, --files, --points, --burst and --pause cannot be negative")
 	}
-	_, err := scenariosNamed(o.Scenarios)
+	scenarios, err := scenariosNamed(o.Scenarios)
+	if err == nil && wantsFarm(scenarios) {
+		err = o.validate()
+	}
 	return err
 }
 
@@ -105,6 +110,10 @@ type run struct {
 	canaries *canaries
 	// points is nil if none are written.
 	points *points
+	// farm is nil until a scenario needs it.
+	farm *farm
+	// background is what runs until the cluster's last scenario has ended.
+	background sync.WaitGroup
 }
 
 func newRun(options Options, report *Report, progress io.Writer) *run {
@@ -128,10 +137,9 @@ func (r *run) measure(ctx context.Context, system System, scenarios []scenario) 
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	var background sync.WaitGroup
-	defer background.Wait()
+	defer r.background.Wait()
 	defer cancel()
-	if err := r.startBackground(ctx, &background); err != nil {
+	if err := r.startBackground(ctx, &r.background); err != nil {
 		return err
 	}
 	for _, s := range scenarios {

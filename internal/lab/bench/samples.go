@@ -19,6 +19,12 @@ func (s *samples) add(d time.Duration) {
 	s.values = append(s.values, d)
 }
 
+func (s *samples) reset() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.values = nil
+}
+
 func (s *samples) count() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -17,6 +17,8 @@ type scenario struct {
 	fault Fault
 	// alone is set if it leaves the cluster unfit for another scenario.
 	alone bool
+	// farm is set if it leaves the farm running.
+	farm bool
 }
 
 var allScenarios = []scenario{
@@ -32,6 +34,14 @@ var allScenarios = []scenario{
 	{name: "swap", group: "scale", run: (*run).swap},
 	{name: "expiry", group: "scale", run: (*run).expiry},
 
+	farmScenario("windows", "maintenance", (*farm).calm),
+	farmScenario("resent", "maintenance", (*farm).resend),
+	farmScenario("late", "maintenance", repeatedly((*farm).writeLate)),
+	farmScenario("erase", "maintenance", repeatedly((*farm).eraseTurbine)),
+	farmScenario("backlog", "maintenance", (*farm).backlog),
+	farmScenario("handover", "maintenance", (*farm).handOver),
+
+	farmScenario("endure", "", (*farm).endure),
 	{name: "pauses", run: (*run).pauses},
 	{name: "degraded", run: (*run).degraded, alone: true},
 	{name: "ladder", run: (*run).ladder},
@@ -50,7 +60,7 @@ func gapScenario(fault Fault) scenario {
 }
 
 func (s scenario) sharesClusterWith(o scenario) bool {
-	return s.fault == o.fault && !s.alone && !o.alone
+	return s.fault == o.fault && s.farm == o.farm && !s.alone && !o.alone
 }
 
 // ScenarioHelp describes the scenarios, for the ${scenarios} in the help text of [Options].
@@ -60,8 +70,8 @@ func ScenarioHelp() string {
 		groups[s.group] = append(groups[s.group], s.name)
 	}
 	list := func(names []string) string { return strings.Join(names, ", ") }
-	return fmt.Sprintf("Any of gaps (or its parts: %s), scale (%s), %s. The default is %s.",
-		list(groups["gaps"]), list(groups["scale"]), list(groups[""]), list(defaultScenarios))
+	return fmt.Sprintf("Any of gaps (or its parts: %s), scale (%s), maintenance (%s), %s. The default is %s.",
+		list(groups["gaps"]), list(groups["scale"]), list(groups["maintenance"]), list(groups[""]), list(defaultScenarios))
 }
 
 func scenariosNamed(names []string) ([]scenario, error) {

@@ -93,22 +93,31 @@ func (f Feed) Hundredths(l Line, field int) int64 {
 // AppendPost appends a post as line protocol with nanosecond precision.
 func (f Feed) AppendPost(text []byte, p Post) []byte {
 	for l := range f.Lines(p) {
-		text = append(text, f.Table...)
-		if f.Sensors > 1 {
-			text = strconv.AppendInt(append(text, ","+SensorTag+"=n"...), int64(l.Sensor), 10)
-		}
-		text = strconv.AppendInt(append(text, ","+SiteTag+"=s"...), int64(p.Gateway), 10)
-		text = strconv.AppendInt(append(text, ","+TurbineTag+"=t"...), int64(l.Turbine), 10)
-		separator := byte(' ')
-		for i, name := range f.Fields {
-			value := f.Hundredths(l, i)
-			text = strconv.AppendInt(append(append(append(text, separator), name...), '='), value/100, 10)
-			text, separator = append(text, '.', byte('0'+value/10%10), byte('0'+value%10)), ','
-		}
-		text = append(strconv.AppendInt(append(text, ' '), l.Time, 10), '\n')
+		text = f.AppendLine(text, l)
 	}
 	return text
 }
+
+// AppendLine appends one line, which need not be of any post.
+func (f Feed) AppendLine(text []byte, l Line) []byte {
+	text = append(text, f.Table...)
+	if f.Sensors > 1 {
+		text = strconv.AppendInt(append(text, ","+SensorTag+"=n"...), int64(l.Sensor), 10)
+	}
+	text = strconv.AppendInt(append(text, ","+SiteTag+"=s"...), int64(l.Turbine/turbinesPerSite), 10)
+	text = strconv.AppendInt(append(text, ","+TurbineTag+"=t"...), int64(l.Turbine), 10)
+	separator := byte(' ')
+	for i, name := range f.Fields {
+		value := f.Hundredths(l, i)
+		text = strconv.AppendInt(append(append(append(text, separator), name...), '='), value/100, 10)
+		text, separator = append(text, '.', byte('0'+value/10%10), byte('0'+value%10)), ','
+	}
+	text = append(strconv.AppendInt(append(text, ' '), l.Time, 10), '\n')
+	return text
+}
+
+// Turbines returns how many there are. They are numbered from zero.
+func (f Feed) Turbines() int { return f.Gateways * turbinesPerSite }
 
 // draw is a random function of the seed and two numbers.
 func (f Feed) draw(a, b uint64) uint64 {

@@ -1,0 +1,222 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/turbines"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// postsAhead is how long before its time a post is spelled.
+	postsAhead = 500 * time.Millisecond
+	// postPatience is long, so that a cluster that is slow is not sent everything twice.
+	postPatience = 20 * time.Second
+	// secondsInFlight bounds the generator's memory. Past it the schedule slips, and points_per_s falls.
+	secondsInFlight = 20
+	// resendWithin is longer than the policies' delay, so some copies come after their window has landed.
+	resendWithin = 3 * time.Second
+)
+
+// farm sends a feed on its schedule into a table with a chain of rollups, and follows every window.
+type farm struct {
+	*run
+	feed  turbines.Feed
+	tiers []tier
+	books *books
+
+	tally atomic.Pointer[farmTally]
+	// resending has one post in a hundred sent twice.
+	resending atomic.Bool
+	// paused is held while the first rollup is paused, and resumed is when that ended.
+	paused  sync.RWMutex
+	resumed time.Time
+}
+
+// tier is one rollup of the chain.
+type tier struct {
+	source, table string
+	width         time.Duration
+}
+
+func dueOf(window model.Span) time.Time { return time.Unix(0, window.Max+1).Add(rollupDelay) }
+
+// farmTally holds what became of the posts and the windows that fell due during one stretch.
+type farmTally struct {
+	saved, retried, neverWhole atomic.Int64
+	write                      samples
+	whole                      []samples // by tier, from when a window was due
+	caughtUp                   samples   // from the end of a pause, for the windows that were due in it
+}
+
+func newFarm(ctx context.Context, r *run) (*farm, error) {
+	shapes := turbines.Shapes()
+	shape := shapes[slices.IndexFunc(shapes, func(s turbines.Shape) bool { return s.Name == r.Feed })]
+	f := &farm{run: r, feed: turbines.Feed{Shape: shape, Table: r.prefix + "_farm", Seed: r.Seed, Gateways: r.Gateways}}
+	source := f.feed.Table
+	for i, width := range r.Window {
+		t := tier{source, fmt.Sprint(f.feed.Table, "_", i+1), width}
+		if err := r.setRollup(ctx, t); err != nil {
+			return nil, err
+		}
+		f.tiers, source = append(f.tiers, t), t.table
+	}
+	f.feed.Start = time.Now().Truncate(time.Second).UnixNano()
+	f.books = &books{feed: f.feed, wider: r.Window[1:], retired: map[model.Span]*sums{}}
+	f.cut()
+	return f, r.setRetention(ctx, r.Keep, f.feed.Table)
+}
+
+func (r *run) setRollup(ctx context.Context, t tier) error {
+	return r.order(ctx, "set the rollup of "+t.source, func(ctx context.Context, writer *keelsonNode, id model.ID) error {
+		return writer.SetRollup(ctx, id, t.source, t.table, t.width, rollupDelay)
+	})
+}
+
+// order has some writer save an order, with one id however often it is sent.
+func (r *run) order(ctx context.Context, what string, send func(context.Context, *keelsonNode, model.ID) error) error {
+	id := newID()
+	if err := r.callAny(ctx, r.writers, func(ctx context.Context, writer *keelsonNode) error { return send(ctx, writer, id) }); err != nil {
+		return fmt.Errorf("%s: %w", what, err)
+	}
+	return nil
+}
+
+// callAny calls Keelson's nodes in turn, until one answers or the run's patience ends.
+func (r *run) callAny(ctx context.Context, nodes []Node, call func(context.Context, *keelsonNode) error) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	_, err := tryInTurn(ctx, nodes, rand.IntN(len(nodes)), giveUpAfter, func(ctx context.Context, node Node) error {
+		return call(ctx, node.(*keelsonNode))
+	})
+	return err
+}
+
+// save sends lines until a writer has saved them, since the model counts every line.
+func (r *run) save(ctx context.Context, turn int, lines []byte) (retries int, err error) {
+	return tryInTurn(ctx, r.writers, turn, postPatience, func(ctx context.Context, writer Node) error {
+		return writer.(engine).Write(ctx, lines)
+	})
+}
+
+// cut begins a new tally and returns it.
+func (f *farm) cut() *farmTally {
+	t := &farmTally{whole: make([]samples, len(f.tiers))}
+	f.tally.Store(t)
+	return t
+}
+
+// work runs the farm until ctx ends.
+func (f *farm) work(ctx context.Context) {
+	var work sync.WaitGroup
+	defer work.Wait()
+	room := make(chan struct{}, secondsInFlight*f.Gateways)
+	width := f.tiers[0].width
+	next := spanAround(f.feed.Start, width)
+	// A second's posts hold lines of the next second too, and so may belong to two windows.
+	var open []*window
+	for second := 0; ; second++ {
+		begins := f.feed.Start + int64(second)*int64(time.Second)
+		for ; next.Min < begins+2*int64(time.Second); next = spanAround(next.Max+1, width) {
+			w := f.books.open(next)
+			w.posts.Add(1)
+			open = append(open, w)
+			work.Go(func() { f.follow(ctx, w) })
+		}
+		if open[0].span.Max < begins {
+			open[0].posts.Done()
+			open = open[1:]
+		}
+		for _, post := range f.feed.Posts(second) {
+			if !machine.Sleep(ctx, time.Until(time.Unix(0, post.Due))-postsAhead) {
+				for _, w := range open {
+					w.posts.Done()
+				}
+				return
+			}
+			room <- struct{}{}
+			// The gateway's second ended just before the post was due.
+			in := slices.DeleteFunc(slices.Clone(open), func(w *window) bool { return w.span.Min > post.Due })
+			for _, w := range in {
+				w.posts.Add(1)
+			}
+			work.Go(func() {
+				lines := f.send(ctx, post)
+				for _, w := range in {
+					w.posts.Done()
+				}
+				<-room
+				if f.resending.Load() && rand.IntN(100) == 0 && machine.Sleep(ctx, rand.N(resendWithin)) {
+					_, _ = f.save(ctx, post.Gateway+1, lines) // It changes nothing, whether saved or not.
+				}
+			})
+		}
+	}
+}
+
+func (f *farm) send(ctx context.Context, post turbines.Post) (lines []byte) {
+	lineBytes := 70 + 18*len(f.feed.Fields)
+	lines = f.feed.AppendPost(make([]byte, 0, lineBytes*turbines.PointsPerPost/len(f.feed.Fields)), post)
+	due := time.Unix(0, post.Due)
+	machine.Sleep(ctx, time.Until(due))
+	t := f.tally.Load()
+	retries, err := f.save(ctx, post.Gateway, lines)
+	if err == nil {
+		t.write.add(time.Since(due))
+		t.retried.Add(int64(min(retries, 1)))
+		f.tally.Load().saved.Add(turbines.PointsPerPost)
+	}
+	return lines
+}
+
+// follow times and checks a window, and each wider one that ends with it.
+func (f *farm) follow(ctx context.Context, w *window) {
+	f.books.fill(w)
+	w.posts.Wait()
+	var wider sync.WaitGroup
+	defer wider.Wait()
+	for i, t := range f.tiers[1:] {
+		if span := spanAround(w.span.Max, t.width); span.Max == w.span.Max {
+			wider.Go(func() {
+				f.books.still.RLock()
+				defer f.books.still.RUnlock()
+				f.followIn(ctx, i+1, f.books.sumsIn(span))
+			})
+		}
+	}
+	f.followIn(ctx, 0, w.sums)
+	f.books.close(w)
+}
+
+func (f *farm) followIn(ctx context.Context, tier int, want *sums) {
+	due, table := dueOf(want.span), f.tiers[tier].table
+	machine.Sleep(ctx, time.Until(due))
+	f.paused.RLock()
+	resumed := f.resumed
+	f.paused.RUnlock()
+	t := f.tally.Load()
+	whole, err := f.awaitWhole(ctx, table, want)
+	if ctx.Err() != nil {
+		return
+	}
+	switch {
+	case resumed.After(due):
+		t.caughtUp.add(whole.Sub(resumed))
+	case want.span.Min >= f.feed.Start || tier > 0: // The first window is short.
+		t.whole[tier].add(whole.Sub(due))
+	}
+	if err == nil {
+		err = f.check(ctx, table, want)
+	}
+	if err != nil && ctx.Err() == nil {
+		t.neverWhole.Add(1)
+		f.tell("%v", err)
+	}
+}

@@ -1,0 +1,230 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Maintenance is the size of the scenarios that measure it.
+type Maintenance struct {
+	Feed     string          `default:"A" enum:"A,B,C" help:"The farm's series: A has 14,000 of ten fields, B 140,000 of one, and C 1.96 million."`
+	Gateways int             `default:"140" help:"The farm's gateways. Each posts 14,000 points a second."`
+	Window   []time.Duration `default:"1m" help:"Widths of the farm's chain of rollups, as in 1m,1h,24h."`
+	Windows  int             `default:"3" help:"Windows of the first width that each stretch on the farm lasts."`
+	Keep     time.Duration   `default:"10m" help:"Retention of the farm's raw points."`
+	Tables   int             `default:"1000" help:"Tables with small windows, and small files to erase from."`
+	Patience time.Duration   `default:"5m" help:"How long maintenance is waited for."`
+}
+
+func (m Maintenance) validate() error {
+	if m.Gateways < 1 || m.Windows < 1 || m.Tables < 1 || m.Patience <= 0 || len(m.Window) == 0 {
+		return errors.New("--gateways, --windows, --tables, --patience and --window must be above zero")
+	}
+	below := time.Second
+	for _, width := range m.Window {
+		if width <= below || width%below != 0 {
+			return errors.New("each width of --window must be a multiple of the one before, and the first of 1s, by 2 or more")
+		}
+		below = width
+	}
+	if m.Keep < keepWindows+3*m.Window[0] {
+		return fmt.Errorf("--keep must be at least %v, or late points would have expired", keepWindows+3*m.Window[0])
+	}
+	return nil
+}
+
+// farmScenario is one that runs while the farm does. Those that follow each other share the farm.
+func farmScenario(name, group string, do func(*farm, context.Context, *Row) error) scenario {
+	return scenario{name: name, group: group, farm: true, run: func(r *run, ctx context.Context) error {
+		if err := r.startFarm(ctx); err != nil {
+			return err
+		}
+		return r.underLoad(ctx, r.Pace, func(l *load) error {
+			for end := time.Now().Add(r.Duration); ; {
+				if err := r.farm.stretch(ctx, l, name, do); err != nil || group != "" || time.Now().After(end) {
+					return err
+				}
+			}
+		})
+	}}
+}
+
+func (r *run) needKeelson() error {
+	if _, ok := r.writers[0].(*keelsonNode); !ok {
+		return fmt.Errorf("%w: it needs Keelson's engine", ErrUnsupported)
+	}
+	return nil
+}
+
+// startFarm starts the farm unless it runs, and lets its first window end, which is short.
+func (r *run) startFarm(ctx context.Context) (err error) {
+	if err := r.needKeelson(); err != nil || r.farm != nil {
+		return err
+	}
+	if r.farm, err = newFarm(ctx, r); err != nil {
+		return err
+	}
+	r.background.Go(func() { r.farm.work(ctx) })
+	machine.Sleep(ctx, time.Until(dueOf(spanAround(r.farm.feed.Start, r.Window[0]))))
+	return ctx.Err()
+}
+
+// nextDue is when the next window of the first tier is due.
+func (f *farm) nextDue() time.Time {
+	return dueOf(spanAround(time.Now().Add(-rollupDelay).UnixNano(), f.tiers[0].width))
+}
+
+// stretch publishes a row of what something does to the farm. It lasts until that has ended and enough
+// fresh windows have been timed.
+func (f *farm) stretch(ctx context.Context, l *load, name string, do func(*farm, context.Context, *Row) error) error {
+	row, t := Row{Scenario: name}, f.cut()
+	var costs func(*Row, int64)
+	var saved int64
+	s, err := l.observe(ctx, func() error {
+		costs = f.costs(ctx)
+		err := do(f, ctx, &row)
+		for err == nil && t.whole[0].count() < f.Windows && machine.Sleep(ctx, 100*time.Millisecond) {
+		}
+		saved = t.saved.Load()
+		costs(&row, saved)
+		return errors.Join(err, ctx.Err())
+	})
+	if f.resending.Store(false); err != nil {
+		return err
+	}
+	row.count("windows", int64(t.whole[0].count()))
+	row.latency("whole", &t.whole[0])
+	for i := 1; i < len(f.tiers); i++ {
+		row.spread(fmt.Sprint("tier", i+1, "_whole"), &t.whole[i])
+	}
+	row.trouble("never_whole", t.neverWhole.Load())
+	row.add("points_per_s", float64(saved)/s.length.Seconds())
+	row.ms("write_p99", t.write.p99())
+	row.trouble("writes_retried", t.retried.Load())
+	row.add("machine_cores", s.machine)
+	f.publish(s.row(row))
+	return nil
+}
+
+// costs returns a function that adds what the nodes have spent since, if they run on this machine.
+// Ingest is all that the followers spent, on their share of the points.
+func (f *farm) costs(ctx context.Context) func(row *Row, points int64) {
+	cluster, ok := f.cluster.(*localCluster)
+	leader, _, err := f.leader(ctx)
+	if !ok || err != nil {
+		return func(*Row, int64) {}
+	}
+	var followers, compactors []Process
+	for _, writer := range f.writers {
+		if writer != leader {
+			followers = append(followers, writer.Process())
+		}
+	}
+	for _, compactor := range cluster.processes.Nodes(model.Compactor) {
+		compactors = append(compactors, Process{PID: compactor.PID()})
+	}
+	began, leading, ingest, compaction := time.Now(), cpuOf(leader.Process()), cpuOf(followers...), cpuOf(compactors...)
+	return func(row *Row, points int64) {
+		if len(followers) > 0 && points > 0 {
+			share := float64(points) * float64(len(followers)) / float64(len(f.writers))
+			row.add("ingest_per_point_ns", float64(cpuOf(followers...)-ingest)/share)
+			row.add("compaction_per_point_ns", float64(cpuOf(compactors...)-compaction)/float64(points))
+		}
+		if used := usageOf(leader.Process()); used != nil {
+			row.add("leader_cores", (used.cpu-leading).Seconds()/time.Since(began).Seconds())
+			row.mib("leader_peak_memory", used.peakMemory)
+		}
+	}
+}
+
+func cpuOf(processes ...Process) (cpu time.Duration) {
+	for _, p := range processes {
+		if used := usageOf(p); used != nil {
+			cpu += used.cpu
+		}
+	}
+	return cpu
+}
+
+func (*farm) calm(context.Context, *Row) error { return nil }
+
+func (f *farm) resend(context.Context, *Row) error {
+	f.resending.Store(true)
+	return nil
+}
+
+// handOver moves the lead just as each window falls due, when the leader has the most to lose.
+func (f *farm) handOver(ctx context.Context, _ *Row) error {
+	for range f.Windows {
+		if err := f.moveLead(ctx, f.nextDue()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *farm) moveLead(ctx context.Context, at time.Time) error {
+	leader, _, err := f.leader(ctx)
+	if err != nil || !machine.Sleep(ctx, time.Until(at)) {
+		return err
+	}
+	_, err = f.cluster.Inject(ctx, Transfer, leader)
+	return err
+}
+
+// backlog pauses the first rollup for a stretch's windows, and times them from its resumption.
+func (f *farm) backlog(ctx context.Context, row *Row) error {
+	t, width := f.tally.Load(), f.tiers[0].width
+	policy := func(id model.ID) *connect.Request[api.PolicyRequest] {
+		return connect.NewRequest(&api.PolicyRequest{Id: id.String(), Table: f.feed.Table, Kind: "rollup"})
+	}
+	// No window may be on its way when the pause begins.
+	first := f.nextDue().Add(width)
+	machine.Sleep(ctx, time.Until(first)-width/4)
+	f.paused.Lock()
+	err := f.order(ctx, "pause the rollup", func(ctx context.Context, writer *keelsonNode, id model.ID) error {
+		_, err := writer.maintenance.PausePolicy(ctx, policy(id))
+		return finalIfRefused(err)
+	})
+	machine.Sleep(ctx, time.Until(first)+time.Duration(f.Windows)*width-width/4)
+	f.resumed = time.Now()
+	t.whole[0].reset()
+	err = errors.Join(err, f.order(ctx, "resume the rollup", func(ctx context.Context, writer *keelsonNode, id model.ID) error {
+		_, err := writer.maintenance.ResumePolicy(ctx, policy(id))
+		return finalIfRefused(err)
+	}))
+	f.paused.Unlock()
+	for err == nil && t.caughtUp.count() < f.Windows && machine.Sleep(ctx, 100*time.Millisecond) {
+	}
+	row.add("backlog_seconds", float64(f.Windows)*width.Seconds())
+	row.ms("caught_up", t.caughtUp.worst())
+	return err
+}
+
+// endure is one stretch of a long run: erasures and late points without a break, and one change of leader.
+func (f *farm) endure(ctx context.Context, row *Row) error {
+	length := time.Duration(f.Windows) * f.tiers[0].width
+	moved := make(chan error, 1)
+	go func() { moved <- f.moveLead(ctx, time.Now().Add(rand.N(length))) }()
+	var changes changeTrials
+	var err error
+	for end := time.Now().Add(length); err == nil && time.Now().Before(end) && machine.Sleep(ctx, f.Pause); {
+		err = errors.Join(f.writeLate(ctx, &changes), f.eraseTurbine(ctx, &changes))
+	}
+	changes.addTo(row)
+	return errors.Join(err, <-moved)
+}
+
+func wantsFarm(scenarios []scenario) bool {
+	return slices.ContainsFunc(scenarios, func(s scenario) bool { return s.farm || s.group == "maintenance" })
+}
