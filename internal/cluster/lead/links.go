@@ -59,13 +59,15 @@ type backlog struct {
 	since        time.Duration
 	// behind counts the bytes that have been appended after it.
 	behind uint64
+	// took is how long the last batch did.
+	took time.Duration
 }
 
 // review returns how long the batch has been on its way, and its bytes. Once a majority has it, the rest
 // of the log is the next batch.
 func (b *backlog) review(o *Observation) (wait time.Duration, bytes uint64) {
 	if o.quorum(func(w Writer) bool { return w.GetLast().GetIndex() >= b.index }) {
-		*b = backlog{index: o.Self.GetLast().GetIndex(), bytes: b.behind, since: o.Now}
+		*b = backlog{index: o.Self.GetLast().GetIndex(), bytes: b.behind, since: o.Now, took: o.Now - b.since}
 	}
 	return o.Now - b.since, b.bytes
 }

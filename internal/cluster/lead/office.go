@@ -53,7 +53,7 @@ type handover struct {
 
 // Begin reports that this writer has won a term.
 func (p *Policy) Begin(now time.Duration, term uint64) {
-	p.office = &office{term: term, began: now, failed: now, rivals: map[uint64]*rival{}}
+	p.office = &office{term: term, began: now, failed: now, backlog: backlog{since: now}, rivals: map[uint64]*rival{}}
 	p.padding = padding{}
 	p.Heard(now)
 }
@@ -85,12 +85,13 @@ func (p *Policy) HandOver(o *Observation, wanted func(id uint64) bool, reason st
 }
 
 func (p *Policy) begin(o *Observation, to candidate, reason string, final bool) []Action {
-	trip := to.trip()
-	if !p.office.results.stuck && !quicker(p.office.results, to) { // Its own links still have to carry the log.
-		trip = max(trip, p.trip)
+	h := &handover{Action{Verb: Announce, To: to.ID, Reason: reason}, o.Now + timers.Handover + 2*to.trip(), final}
+	// The successor needs what is still on its way, unless the way itself is the trouble.
+	t := p.office
+	if backlog := max(t.backlog.took, t.results.batchWait); backlog >= timers.SlowLinks && !t.results.stuck && !quicker(t.results, to) {
+		h.deadline += min(2*backlog, timers.Backlog+timers.Handover)
 	}
-	h := &handover{Action{Verb: Announce, To: to.ID, Reason: reason}, o.Now + timers.Handover + 2*trip, final}
-	p.office.handover = h
+	t.handover = h
 	announced := []Action{h.Action}
 	return append(announced, p.steer(o)...)
 }
