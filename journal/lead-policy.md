@@ -44,14 +44,15 @@ The figures are single runs on real processes, but for the last four rows, which
 - **A match ends the matter.** A leader with one lost request or stuck call rehearses well, and then waited up to 10 minutes for that call. The handover had
   been curing that by accident. A match now abandons the silent call.
 - **The gate in every run** loads the key that the leader needs most. **The gate once**, on both sides, made the leader's whole match hang on one unlikely event
-  under throttling, where the follower had been chosen for its luck: 2 needless terms in 400 lasting seeds. The leader now skips it for a job.
+  under throttling, where the follower had been chosen for its luck: 205 needless terms in 100,000 seeds. The leader now skips it for a job.
 - **The race, with hedging that backs off.** Five lost requests then make a drought of 3.4 s. The witness's copies now come at a steady pace.
 - **The race, with reads between the writes.** A follower's one lucky write then counted for 0.75 s, and a bucket that throttled 90% for all moved the lead.
 - **The race at four calls a second**, to spare the bucket. That is five calls to decide by, and by our estimate a needless term every few minutes. It runs at ten,
   for 3.6 s at most.
 - **A stall is four times the last write.** The last "write" is often an empty one, so on slow disks every write was a stall: 17 terms in a minute.
 - **A bar of 60 s** for a leader that saved nothing kept a starved leader in office after the fault had ended. **One of 10 s** gave the lead back to a writer whose
-  links were still narrow. Its padding now decides between the two.
+  links were still narrow. Its padding now decides between the two. Even 10 s was too long beside a leader that maintained nothing (most of 48 late rollups in 100,000
+  seeds), so a writer whose links work may relieve such a leader after a sixth of that.
 - **A cool-down from all failures** let three lost buckets delay a starved leader's relief by 16 s. Only mild ones count.
 - **Pauses on one core.** A leader's own rollups look exactly like starvation from inside. The process's CPU time tells them apart.
 

@@ -170,7 +170,7 @@ func TestABarGrowsWithRepeatsAndResultsClearIt(t *testing.T) {
 	for _, want := range []time.Duration{10 * time.Second, time.Minute, 6 * time.Minute} {
 		p.memory.note(o.Now, false, noMaintenance)
 		if p.memory.bar(o.Now+want-ms, false) != noMaintenance || p.memory.bar(o.Now+want, false) != slowService {
-			t.Fatalf("failure %d does not bar it for %v", p.memory.grave, want)
+			t.Fatalf("failure %d does not bar it for %v", p.memory.unseen, want)
 		}
 	}
 	p.Called(nil)

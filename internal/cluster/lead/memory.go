@@ -16,10 +16,10 @@ const barGrowth = 6
 //
 // What a writer's measures show, such as a lost bucket, bars it from nothing once they show that it has ended.
 type memory struct {
-	// mild and grave count its failures, and at is when the last was.
-	mild, grave int
-	at          time.Duration
-	// gaveUp is when the last grave one was, and hidden is its harm if only leading showed that.
+	// mild counts its mild failures, and unseen those that only leading showed. at is when the last of any was.
+	mild, unseen int
+	at           time.Duration
+	// gaveUp is when the last grave one was, or zero, and hidden is its harm if only leading showed that.
 	gaveUp time.Duration
 	hidden harm
 }
@@ -27,30 +27,33 @@ type memory struct {
 func (m *memory) note(now time.Duration, mild bool, hidden harm) {
 	if m.at = now; mild {
 		m.mild++
-	} else {
-		m.grave, m.gaveUp, m.hidden = m.grave+1, now, hidden
+	} else if m.gaveUp, m.hidden = now, hidden; hidden != slowService {
+		m.unseen++
 	}
 }
 
 // bar returns the least harm of which this writer may relieve a leader. Otherwise one with a quick disk
 // whose entries do not get out would be given the lead again and again. One that saved nothing is barred
-// as if for one more repeat, unless its padding shows that its links work now.
+// for a step longer while its padding does not show that its links work. If it does, the writer is worth
+// a try a step sooner for a leader that maintains nothing.
 func (m *memory) bar(now time.Duration, linksWork bool) harm {
-	repeats := m.grave - 1
-	if m.hidden == noSaves && !linksWork {
-		repeats++
+	within := func(step int) bool {
+		return ratio(now-m.gaveUp, timers.FirstBar) < math.Pow(barGrowth, float64(m.unseen-1+step))
 	}
-	if ratio(now-m.gaveUp, timers.FirstBar) >= math.Pow(barGrowth, float64(repeats)) {
-		return slowService
+	switch {
+	case m.hidden == noSaves && (within(-1) || !linksWork && within(1)):
+		return noSaves
+	case m.hidden != slowService && within(0):
+		return noMaintenance
 	}
-	return m.hidden
+	return slowService
 }
 
 // rest returns how much later than the others a writer that has failed stands. Its log is likely the longest, so it
 // would win again if it did not wait. It stands in the end, since it may hold the only log that can win.
 // The rest shrinks, so that of two such writers the one that failed last stands last.
 func (m *memory) rest(now time.Duration) time.Duration {
-	if m.grave == 0 {
+	if m.gaveUp == 0 {
 		return 0
 	}
 	return time.Duration(float64(timers.Rest) * max(0, 1-ratio(now-m.gaveUp, timers.Forgiven)))

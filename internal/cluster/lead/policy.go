@@ -144,7 +144,7 @@ func (p *Policy) Decide(o *Observation) []Action {
 	case p.Gone(o.Now, p.trip, func() bool { return allStarved(p.rank(o)) }):
 		return []Action{{Verb: GiveUp}}
 	}
-	return p.padding.next(o, p.trip, leader.GetLinksInDoubt(), harm(o.Self.GetBarred()) == noSaves)
+	return p.padding.next(o, p.trip, leader.GetLinksInDoubt(), p.memory.bar(o.Now, false) == noSaves)
 }
 
 // Urgent reports whether a handover waits for its successor.
