@@ -32,9 +32,10 @@ Each patch only ever made moving harder, so the next find was a leader that stay
 | **The successor is called once it has the log.** Raft waits for its acknowledgement, and that waits for evidence. | On slow disks every handover had timed out, and left an election that anybody could win. |
 | **A slow disk is mild**, and only a stalled one is grave. | One bad writer with a quick disk no longer topples each leader in turn. |
 | **A candidate waits for a voter's disk**, up to 1.2 s, unless it has met a rival. | The voter's case of `AHandoverInABareMajorityTakesOneTerm` is back, and takes one term. |
+| **Entries of a term that its leader has given up are dropped.** | Behind narrow links they trickled in for seconds, kept the followers from standing, and the same writer won again: a gap of 18.6 s. |
 | **A leader whose words take 4 s is not listened to.** | Behind a shared 8 kB/s uplink its own step-down waits in the queue: a gap of 23.8 s without the rule, under 10 s with it. |
 
-The figures are single runs on real processes, but for the last four rows, which are the simulator's.
+The figures are single runs on real processes, but for the last five rows, which are the simulator's.
 
 ## What failed on the way
 

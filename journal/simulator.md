@@ -169,7 +169,7 @@ Four longer runs followed, each after the fixes of the one before: 50,000 seeds 
 These were open at the second release. [only-copy.md](only-copy.md) and [lead-policy.md](lead-policy.md) say what became of them.
 
 - **A term is won twice**, after all writers are rolled back past an election while the bucket is down. Closed.
-- **A leader with narrow links has the only long log.** It gives way, and wins again before anybody has caught up (seed 22,755 at 2cc980f).
+- **A leader with narrow links has the only long log.** It gives way, and wins again before anybody has caught up (seed 22,755 at 2cc980f). One cause is closed.
 - **Only the leader's bucket is slow**, and it never counts as behind (seeds 21,307 and 14,747 at 2cc980f). Closed.
 - **A loss by several old disks that the bucket shows, with no halt** (seed 18,324 at 9abeb18). Closed.
 

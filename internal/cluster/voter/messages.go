@@ -36,7 +36,8 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 	if m.GetFrom() != from.ID || m.GetTo() != c.Self.ID || !mayReceive(m) || !c.takesPartWith(from) {
 		return
 	}
-	if kind := m.GetType(); (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && c.Lead.Late(from.away) {
+	// Entries may trickle in for seconds after their sender has stepped down, and would hold off the election.
+	if kind := m.GetType(); (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && (m.GetTerm() <= from.abandoned || c.Lead.Late(from.away)) {
 		return
 	}
 	switch m.GetType() {
