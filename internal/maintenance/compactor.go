@@ -204,7 +204,7 @@ func (c *compactor) prepareMerge(ctx context.Context, claimed *state.View, readI
 		}
 		e.result.Rewritten = append(e.result.Rewritten, jobs.InputOf(file))
 	}
-	outputs, account, err := c.rewrite(ctx, call{job, jobs.Lease, job.Shard, job.Outputs}, task)
+	outputs, account, err := c.rewrite(ctx, call{job: job, limit: jobs.Lease, shard: job.Shard, keys: job.Outputs}, task)
 	if err != nil {
 		return effects{failure: err, streamed: outputs.streamed}
 	}

@@ -58,6 +58,8 @@ type call struct {
 	limit time.Duration
 	shard string
 	keys  []string
+	// holds is the size of the outputs that it may make from memory, and is given the time and the room for.
+	holds int64
 }
 
 type executorCall func(context.Context, model.Objects, model.Sink) (model.Rewritten, error)
@@ -76,7 +78,9 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 	defer w.calls.awaited.Add(-1)
 	step := w.progress.beginCall(c.job, cancel)
 	defer step.end()
-	sink := w.newSink(ctx, c.job, step, c.shard, c.keys)
+	step.allow(timeFor(c.holds))
+	sink, objects := w.newSink(ctx, c, step), &watchedObjects{worker: w, step: step}
+	objects.read.Store(c.holds)
 
 	var account model.Rewritten
 	var failure error
@@ -84,7 +88,11 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 	returned := w.Runtime.NewSignal()
 	w.Runtime.NewGroup().Go(func() {
 		defer returned.Raise()
-		if account, failure = guarded(ctx, &watchedObjects{worker: w, step: step}, sink, do); parted.Swap(true) {
+		failure = guarded(func() (err error) {
+			account, err = do(ctx, objects, sink)
+			return err
+		})
+		if parted.Swap(true) {
 			w.calls.count(table, -1)
 		}
 	})
@@ -101,13 +109,13 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 }
 
 // guarded keeps a panic on one file from stopping other work.
-func guarded(ctx context.Context, objects model.Objects, sink model.Sink, do executorCall) (account model.Rewritten, err error) {
+func guarded(do func() error) (err error) {
 	defer func() {
 		if problem := recover(); problem != nil {
 			err = fmt.Errorf("the executor panicked: %v", problem)
 		}
 	}()
-	return do(ctx, objects, sink)
+	return do()
 }
 
 // rewrite copies the visible rows of files, and fails unless the executor's account of them adds up.

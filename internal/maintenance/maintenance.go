@@ -45,12 +45,16 @@ type Deps struct {
 	// Fenced, unless it is nil, is called whenever the bucket or the log refuses a write because
 	// its job or term has ended.
 	Fenced func()
+	// FoldsAll has even the smallest windows folded, so that a test with little data reaches that path.
+	FoldsAll bool
 }
 
 // Replica is the node's copy of the state.
 type Replica interface {
 	View() *state.View
 	WaitApplied(ctx context.Context, index uint64) error
+	// Watch is that of package replica.
+	Watch(table string, afterIndex uint64) (events []model.Event, through uint64, err error)
 }
 
 // Log commits commands. After any error but a *model.Refusal, the outcome is unknown.

@@ -17,6 +17,9 @@ var errNoExecutor = errors.New("this node can read no file")
 func (w *worker) prepare(ctx context.Context, view *state.View, record *logpb.Job, job *plan.Job) effects {
 	switch record.Kind {
 	case jobs.Rollup:
+		if f, folded := job.Fold.(*fold); folded {
+			return f.prepare(ctx, record, job.Budget)
+		}
 		return w.prepareRollup(ctx, view, record, job.Budget)
 	case jobs.Delete:
 		return w.prepareRewrites(ctx, view, record, job)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -24,21 +23,26 @@ type watchedObjects struct {
 }
 
 func (o *watchedObjects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	transfer := timeFor(min(length, 1<<32))
-	o.step.allow(timeFor(o.read.Load()) + transfer)
-	data, err := o.worker.readHedged(ctx, key, offset, length, transfer)
-	for again := 0; again < throttledReads && errors.Is(err, bucket.ErrThrottled) && o.worker.Runtime.Sleep(ctx, retryPause(again)) == nil; again++ {
-		data, err = o.worker.readHedged(ctx, key, offset, length, transfer)
-	}
+	o.step.allow(timeFor(o.read.Load() + min(length, 1<<32)))
+	data, err := o.worker.read(ctx, key, offset, length)
 	if err == nil {
 		o.step.advance(timeFor(o.read.Add(int64(len(data)))))
 	}
 	return data, err
 }
 
+func (w *worker) read(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	data, err := w.readHedged(ctx, key, offset, length)
+	for again := 0; again < throttledReads && errors.Is(err, bucket.ErrThrottled) && w.Runtime.Sleep(ctx, retryPause(again)) == nil; again++ {
+		data, err = w.readHedged(ctx, key, offset, length)
+	}
+	return data, err
+}
+
 // readHedged asks again, beside the first request, before a lost one would count as a stall. The wait follows
 // the recent reads, so a store that is slow for all of them gets no more.
-func (w *worker) readHedged(ctx context.Context, key string, offset, length int64, transfer time.Duration) ([]byte, error) {
+func (w *worker) readHedged(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	transfer := timeFor(min(length, 1<<32))
 	hedging := machine.Hedging{
 		Delay: max(stallAfter/2+transfer, 2*w.usualRead.Time()), MaxDelay: maxPatience,
 		Settles: func(err error) bool { return errors.Is(err, model.ErrNoObject) },

@@ -26,7 +26,7 @@ type fileCopy struct {
 func (w *worker) prepareRewrites(ctx context.Context, view *state.View, record *logpb.Job, job *plan.Job) effects {
 	copies := make([]*fileCopy, len(job.Rewrite))
 	failure := machine.Each(w.Runtime, job.Rewrite, func(i int, file model.File) (err error) {
-		copies[i], err = w.copyFile(ctx, view, call{record, executeLimit, file.Shard, record.Outputs[i : i+1]}, file)
+		copies[i], err = w.copyFile(ctx, view, call{job: record, limit: executeLimit, shard: file.Shard, keys: record.Outputs[i : i+1]}, file)
 		return err
 	})
 	copies = slices.DeleteFunc(copies, func(c *fileCopy) bool { return c == nil })

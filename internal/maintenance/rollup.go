@@ -11,35 +11,46 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// prepareRollup reads the inputs and their input index from one view, so they agree.
 func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb.Job, budget model.Budget) effects {
+	task, result, err := w.rollupTask(view, job, budget)
+	switch {
+	case result == nil || len(task.Inputs) == 0:
+		return effects{result: result, failure: err}
+	case len(job.Outputs) == 0: // the files have changed since the plan
+		return effects{}
+	}
+	outputs, _, err := w.execute(ctx, call{job: job, limit: executeLimit, shard: model.RollupShard, keys: job.Outputs},
+		func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
+			return model.Rewritten{}, w.streamer.StreamRollup(ctx, objects, task, sink)
+		})
+	return rolledUp(job, result, outputs, err, budget)
+}
+
+// rollupTask reads the inputs and their input index from one view, so they agree. There is no result if the
+// policy has changed.
+func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budget) (model.RollupTask, *logpb.JobResult, error) {
 	r, span, series := view.Jobs().RollupOf(job), jobs.SpanOf(job), jobs.StripingOf(job)
 	if r == nil {
-		return effects{}
+		return model.RollupTask{}, nil, nil
 	}
 	inputs, err := w.rollupInputs(view, job)
 	if err != nil {
-		return effects{failure: err}
+		return model.RollupTask{}, nil, err
 	}
 	task := model.RollupTask{
 		Table: job.Table, Into: r.Into, Window: time.Duration(r.Window), Span: span, Inputs: inputs,
 		StripeTag: series.Tag, Stripes: series.Stripes, Budget: budget,
 	}
-	e := effects{result: &logpb.JobResult{ReadIndex: view.Position().Index, InputIndex: r.InputIndex(span), Inputs: uint64(len(inputs))}}
-	switch {
-	case len(task.Inputs) == 0:
-		return e
-	case len(job.Outputs) == 0: // the files have changed since the plan
-		return effects{}
-	}
-	outputs, _, err := w.execute(ctx, call{job, executeLimit, model.RollupShard, job.Outputs},
-		func(ctx context.Context, objects model.Objects, sink model.Sink) (model.Rewritten, error) {
-			return model.Rewritten{}, w.streamer.StreamRollup(ctx, objects, task, sink)
-		})
-	if err != nil {
+	return task, &logpb.JobResult{ReadIndex: view.Position().Index, InputIndex: r.InputIndex(span), Inputs: uint64(len(inputs))}, nil
+}
+
+// rolledUp returns the effects of a call to the executor.
+func rolledUp(job *logpb.Job, result *logpb.JobResult, outputs made, err error, budget model.Budget) effects {
+	if err != nil || result == nil {
 		return effects{failure: err, streamed: outputs.streamed, splits: budget.Splittable}
 	}
-	e.add(outputs, series.Tag)
+	e := effects{result: result}
+	e.add(outputs, jobs.StripingOf(job).Tag)
 	return e
 }
 

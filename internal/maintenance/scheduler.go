@@ -25,8 +25,8 @@ const (
 type scheduler struct {
 	*leader
 	planner *plan.Planner
-	// ends also wakes the scheduler for each new state. Whether work is due depends on the state alone,
-	// whose clock ticks.
+	// ends also wakes the scheduler for each new state. Whether work is due depends on the state, whose
+	// clock ticks, and on the planner's alarms.
 	ends  *machine.Queue[ending]
 	began time.Time
 }
@@ -38,14 +38,14 @@ type ending struct {
 
 // schedule plans until ctx ends.
 func (l *leader) schedule(ctx context.Context) {
-	s := &scheduler{leader: l, planner: plan.New(l.streamer), ends: machine.NewQueue[ending](l.Runtime, math.MaxInt), began: l.Runtime.Now()}
+	s := &scheduler{leader: l, planner: plan.New(l.streamer, l.folding(ctx)), ends: machine.NewQueue[ending](l.Runtime, math.MaxInt), began: l.Runtime.Now()}
 	l.tasks.Go(func() { s.follow(ctx) })
 	for ctx.Err() == nil {
 		again := s.round(ctx)
 		_ = l.Runtime.Sleep(ctx, roundPause) // the loop sees ctx end, here and below
-		switch at, resting := s.planner.Wakes(); {
+		switch at, set := s.planner.Wakes(); {
 		case again:
-		case resting:
+		case set:
 			_ = s.ends.WaitUntil(ctx, s.began.Add(at))
 		default:
 			_ = s.ends.Wait(ctx)
@@ -102,6 +102,9 @@ func (s *scheduler) run(ctx context.Context, job *plan.Job, view *state.View, er
 	}
 	var failure error
 	err = s.carryOut(ctx, view, job.Record.Id, func(ctx context.Context, view *state.View, record *logpb.Job) effects {
+		if early := job.NotBefore - s.Runtime.Now().Sub(s.began); early > 0 {
+			_ = s.Runtime.Sleep(ctx, early) // prepare sees ctx end
+		}
 		e := s.prepare(ctx, view, record, job)
 		failure = e.failure
 		return e

@@ -21,6 +21,7 @@ var errCallEnded = errors.New("the call to the executor has ended")
 // sink is the model.Sink of one call to the executor. It gives each output one of the job's keys.
 type sink struct {
 	shard string
+	room  int
 	// upload sends outputs while the call goes on.
 	upload func([]object) error
 
@@ -51,14 +52,14 @@ func (e *effects) add(m made, stripeTag string) {
 	e.uploads, e.result.Outputs = append(e.uploads, m.uploads...), append(e.result.Outputs, m.records...)
 }
 
-func (w *worker) newSink(ctx context.Context, job *logpb.Job, step *step, shard string, keys []string) *sink {
-	return &sink{shard: shard, keys: keys, upload: func(objects []object) error {
+func (w *worker) newSink(ctx context.Context, c call, step *step) *sink {
+	return &sink{shard: c.shard, room: max(heldBytes, int(c.holds)), keys: c.keys, upload: func(objects []object) error {
 		step.allow(stallAfter + timeFor(sizeOf(objects)))
 		defer step.advance(0)
-		if err := w.gate(ctx, job.Index); err != nil {
+		if err := w.gate(ctx, c.job.Index); err != nil {
 			return err
 		}
-		return w.uploadAll(ctx, job, objects)
+		return w.uploadAll(ctx, c.job, objects)
 	}}
 }
 
@@ -114,7 +115,7 @@ func (s *sink) take(key string, output model.Output) (due []object, err error) {
 	})
 	output.Body = nil
 	m.outputs = append(m.outputs, output)
-	if s.held > heldBytes && len(s.keys) > 0 {
+	if s.held > s.room && len(s.keys) > 0 {
 		due, m.uploads, m.streamed, s.held = m.uploads, nil, true, 0
 		s.unsent++
 	}

@@ -96,6 +96,10 @@ func (r maintainedReplica) WaitApplied(ctx context.Context, index uint64) error 
 	return r.node.waitApplied(ctx, index)
 }
 
+func (r maintainedReplica) Watch(table string, afterIndex uint64) ([]model.Event, uint64, error) {
+	return r.node.cfg.Replica.Watch(table, afterIndex)
+}
+
 // compactorLog is a compactor's maintenance.Log.
 type compactorLog struct{ node *Node }
 

@@ -72,7 +72,7 @@ func (n *node) stop() {
 
 func (n *node) runner(name string) *maintenance.Runner {
 	return maintenance.NewRunner(maintenance.Deps{
-		Node: name, Replica: n.cluster.replica, Bucket: n.work, Probed: true,
+		Node: name, Replica: n.cluster.replica, Bucket: n.work, Probed: true, FoldsAll: true,
 		Executor: n.executor, Objects: objects{n.cluster.store}, Runtime: machine.System(), Logger: n.logger,
 	})
 }

@@ -16,6 +16,9 @@ type Job struct {
 	Outputs []Place
 	// Budget is for a rollup's call to the executor. Its Memory is charged for any job.
 	Budget model.Budget
+	// Fold, if set, has summed the rollup's window. The job may be opened early, and reads from NotBefore on.
+	Fold      Fold
+	NotBefore time.Duration
 
 	// Drop holds the files to remove with no copy, and Rewrite those to copy, each to one output.
 	Drop, Rewrite []model.File

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -36,9 +37,13 @@ const (
 type Planner struct {
 	executor model.Streamer
 	kinds    []*kind
-	rewrites *kind
+	// These two are among the kinds.
+	rollups, rewrites *kind
 	// view is the latest that Next was given.
 	view *state.View
+	// tickSeen is when its clock was first seen, and sinceTick how far that has moved on since, unseen.
+	tickSeen, sinceTick time.Duration
+	folds               folds
 }
 
 // kind is the lanes of one kind of work.
@@ -76,11 +81,13 @@ func (k *kind) lane(table string) *lane {
 }
 
 // New returns a planner for a node with an executor, which may be nil.
-func New(executor model.Streamer) *Planner {
+func New(executor model.Streamer, folding Folding) *Planner {
 	wall, now := func(c state.Clock) int64 { return c.Wall }, func(c state.Clock) int64 { return c.Now }
 	p := &Planner{executor: executor, rewrites: &kind{Kind: jobs.Delete, concerns: rewrites, plan: planRewrites, clock: wall}}
+	p.folds = folds{Folding: folding, byLane: map[string][]*folded{}}
+	p.rollups = &kind{Kind: jobs.Rollup, concerns: rollsUp, plan: planRollups, clock: func(state.Clock) int64 { return p.wall() }}
 	p.kinds = []*kind{
-		{Kind: jobs.Rollup, concerns: rollsUp, plan: planRollups, clock: wall},
+		p.rollups,
 		{Kind: jobs.Retention, concerns: expires, plan: planExpiry, clock: now},
 		p.rewrites, // last, since retention may wake it
 	}
@@ -93,7 +100,14 @@ func New(executor model.Streamer) *Planner {
 // Next returns jobs to open, each of which must be passed to End in time. If again is set, there may be
 // more at once. Now is any monotonic time.
 func (p *Planner) Next(view *state.View, now time.Duration) (next []*Job, again bool) {
-	p.follow(view)
+	ticked := p.view == nil || view.Clock().Wall != p.view.Clock().Wall
+	if ticked {
+		p.tickSeen = now
+	}
+	p.sinceTick = min(now-p.tickSeen, timers.Clock)
+	if p.follow(view); ticked {
+		p.folds.tend(view.Jobs(), p.wall())
+	}
 	for _, k := range p.kinds {
 		for _, table := range k.obstacles.update(view, k.Kind) {
 			k.queue.wake(table)
@@ -114,6 +128,10 @@ func (p *Planner) Next(view *state.View, now time.Duration) (next []*Job, again 
 	}
 	return next, again
 }
+
+// wall is the time by which windows close. It runs on between two ticks, and is behind the voters' clocks by
+// the time that a tick takes to be applied. No rule depends on it: a window that is made early is made again.
+func (p *Planner) wall() int64 { return p.view.Clock().Wall + int64(p.sinceTick) }
 
 // follow wakes the lanes of the tables that have changed. A rollup waits for those that feed it, and retention
 // for those too and for the ones that read its table.
@@ -206,8 +224,11 @@ func (p *Planner) End(job *Job, outcome Outcome, now time.Duration) {
 	k.queue.wake(table)
 }
 
-// Wakes returns the time at which a lane's rest ends, if any is resting.
+// Wakes returns the first time at which a lane's rest ends, or a window closes before the next tick.
 func (p *Planner) Wakes() (at time.Duration, found bool) {
+	if first, set := p.rollups.queue.due.sorted.Min(); set && first.at <= p.view.Clock().Wall+int64(timers.Clock) {
+		at, found = p.tickSeen+time.Duration(first.at-p.view.Clock().Wall), true
+	}
 	for _, k := range p.kinds {
 		if first, resting := k.queue.rests.sorted.Min(); resting && (!found || first.at < int64(at)) {
 			at, found = time.Duration(first.at), true

@@ -63,13 +63,16 @@ type rollupTurn struct {
 // the others from a cursor, so that none starves behind windows which keep changing.
 func planRollups(t *turn) {
 	r := &rollupTurn{turn: t, rollupLane: &t.lane.rollup, rollup: t.table.Rollup}
-	work, wall := t.view.Jobs(), t.view.Clock().Wall
+	work, wall := t.view.Jobs(), t.wall()
 	if next, found := work.NextDue(r.rollup, wall); found {
 		t.dueAt(next)
 	}
 	if t.now >= r.lesson.until {
 		r.lesson = lesson{}
 	}
+	r.beginFolds()
+	r.offerFolds()
+	folded := len(t.offered)
 	if !r.anyDue() {
 		*r.rollupLane = rollupLane{lesson: r.lesson}
 		return
@@ -85,7 +88,7 @@ func planRollups(t *turn) {
 	if !stopped {
 		r.cursor, stopped = r.walkFrom(math.MinInt64)
 	}
-	r.resumes, r.owesBacklog = stopped, stopped && len(t.offered) == newest && (newest > 0 || r.owesBacklog)
+	r.resumes, r.owesBacklog = stopped, stopped && len(t.offered) == newest && (newest > folded || r.owesBacklog)
 	switch {
 	case r.skipped > 0:
 		t.rest, t.unfinished = rollupRest+time.Duration(t.read)*filePause, r.skipped >= maxSkipped
@@ -95,7 +98,7 @@ func planRollups(t *turn) {
 }
 
 func (r *rollupTurn) anyDue() bool {
-	for range r.view.Jobs().Due(r.rollup, math.MinInt64, r.view.Clock().Wall) {
+	for range r.view.Jobs().Due(r.rollup, math.MinInt64, r.wall()) {
 		return true
 	}
 	return false
@@ -104,7 +107,7 @@ func (r *rollupTurn) anyDue() bool {
 // walkFrom offers jobs for the due windows from an instant on, and says where it stopped if there was no
 // room for them all.
 func (r *rollupTurn) walkFrom(from int64) (stop int64, stopped bool) {
-	for due, dirty := range r.view.Jobs().Due(r.rollup, from, r.view.Clock().Wall) {
+	for due, dirty := range r.view.Jobs().Due(r.rollup, from, r.wall()) {
 		for {
 			done, room := r.offerFirst(due, dirty)
 			if !room {

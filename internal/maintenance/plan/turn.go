@@ -51,8 +51,12 @@ func (t *turn) owns(file model.File) bool { return t.executor != nil && t.execut
 
 // offer reports whether there is room for a job. If there is not, the lane gets another turn in time.
 func (t *turn) offer(job *Job) bool {
-	if !t.kind.pool.admit(job, len(t.lane.running), t.view.Jobs().MaxOpen()) {
-		t.dueAt(t.kind.clock(t.view.Clock()) + 1) // its own jobs may hang while others make room
+	running := len(t.lane.running)
+	if job.Fold != nil {
+		running = 0
+	}
+	if !t.kind.pool.admit(job, running, t.view.Jobs().MaxOpen()) {
+		t.dueAt(t.kind.clock(t.view.Clock()) + int64(retryRest)) // its own jobs may hang while others make room
 		return false
 	}
 	job.kind, job.lane = t.kind, t.name

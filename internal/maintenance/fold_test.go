@@ -1,0 +1,234 @@
+package maintenance
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// foldingToy is a model.Folder whose folds keep the objects that they have read, and take Replace at its word.
+type foldingToy struct {
+	streamingToy
+	// size is what each fold says that it takes.
+	size int64
+	// tooLarge has every Add refused.
+	tooLarge bool
+	begun    *atomic.Int64
+}
+
+func (x foldingToy) BeginFold(model.RollupTask) model.Fold {
+	if x.begun != nil {
+		x.begun.Add(1)
+	}
+	return &toyFold{foldingToy: x, bodies: map[string][]byte{}, standsFor: map[model.ID][]model.File{}}
+}
+
+type toyFold struct {
+	foldingToy
+	mu        sync.Mutex
+	bodies    map[string][]byte
+	standsFor map[model.ID][]model.File
+}
+
+func (f *toyFold) Size() int64 { return f.size }
+
+func (f *toyFold) GetRange(_ context.Context, key string, _, _ int64) ([]byte, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.bodies[key], nil
+}
+
+func (f *toyFold) Add(ctx context.Context, objects model.Objects, files ...model.File) error {
+	if f.tooLarge {
+		return model.ErrTooLarge
+	}
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	for _, file := range files {
+		if body, _ := f.GetRange(ctx, file.Key, 0, 0); body == nil {
+			reads.Go(func() {
+				body, _ := objects.GetRange(ctx, file.Key, 0, int64(file.Bytes))
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				f.bodies[file.Key] = body
+			})
+		}
+	}
+	return nil
+}
+
+func (f *toyFold) Replace(inputs, outputs []model.File) { f.standsFor[outputs[0].ID] = inputs }
+
+// originals returns the files that were read for a listed one.
+func (f *toyFold) originals(file model.File) (files []model.File) {
+	for _, input := range f.standsFor[file.ID] {
+		input.PendingDeletes = slices.Concat(input.PendingDeletes, file.PendingDeletes)
+		files = append(files, f.originals(input)...)
+	}
+	if files == nil {
+		return []model.File{file}
+	}
+	return files
+}
+
+func (f *toyFold) Finish(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
+	byID := map[model.ID]model.File{}
+	for _, listed := range task.Inputs {
+		for _, file := range f.originals(listed) {
+			byID[file.ID] = file
+		}
+	}
+	task.Inputs = slices.Collect(maps.Values(byID))
+	if err := f.Add(ctx, objects, task.Inputs...); err != nil {
+		return err
+	}
+	return f.StreamRollup(ctx, f, task, sink)
+}
+
+const bucketTrip, logTrip = 40 * time.Millisecond, 5 * time.Millisecond
+
+func atRealisticSpeed(n *node) {
+	n.around = func(_ context.Context, op, _ string, call func() error) error {
+		if op == "propose" {
+			n.c.sleep(logTrip)
+		} else {
+			n.c.sleep(bucketTrip)
+		}
+		return call()
+	}
+}
+
+// feed writes a file with a point of value 1 each second, for a time.
+func (c *cluster) feed(lasting time.Duration) {
+	for range lasting / time.Second {
+		c.write("raw", point(time.Since(epoch), "a", 1))
+		time.Sleep(time.Second)
+	}
+}
+
+func sleepUntil(d time.Duration) { time.Sleep(d - time.Since(epoch)) }
+
+func TestAFoldedWindowLandsOneUploadAndOneCommitAfterItIsDue(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute+100*time.Millisecond) // so that it closes between two ticks
+		leader := c.elect(using(foldingToy{}), atRealisticSpeed)
+		due := time.Duration(jobs.Window(at(0), int64(time.Minute+100*time.Millisecond)).Max+1-at(0)) + time.Minute + 100*time.Millisecond
+		sleepUntil(due - 50*time.Second)
+		c.feed(20 * time.Second)
+		c.compactor("compactor")
+		c.feed(20 * time.Second)
+		sleepUntil(due)
+		reads := len(leader.answers("range data/raw"))
+		c.equal("landed early", len(c.runs(jobs.Rollup)), 0)
+		if took := c.await("sums", 40); took > bucketTrip+logTrip+3*time.Millisecond {
+			t.Errorf("it landed after %v", took)
+		}
+		c.equal("reads once it was due", len(leader.answers("range data/raw"))-reads, 0)
+	})
+}
+
+func TestAFoldPassesOverMergesAndFollowsAllElse(t *testing.T) {
+	for name, test := range map[string]struct {
+		happen func(c *cluster)
+		want   int
+		// starts counts how often the window is summed.
+		starts int64
+	}{
+		"a merge":      {func(c *cluster) { c.compactor("compactor") }, 20, 1},
+		"an overwrite": {func(c *cluster) { c.write("raw", point(3*time.Second, "a", 5)) }, 24, 1},
+		"a delete that rewrites": {func(c *cluster) {
+			c.write("raw", point(time.Second, "b", 100), point(2*time.Second, "c", 7))
+			time.Sleep(time.Second)
+			c.delete("raw", model.AllTime(), "b")
+		}, 27, 1},
+		"a delete that drops": {func(c *cluster) { c.delete("raw", model.Span{Min: at(0), Max: at(4 * time.Second)}, "") }, 15, 2},
+		"a client's swap": {func(c *cluster) {
+			_, err := c.commit([]model.File{c.upload("raw", point(0, "a", 9))}, c.files("raw")[:2])
+			c.check(err)
+		}, 27, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.keepsTags = true
+				c.rollUp("raw", "sums", time.Minute)
+				x := foldingToy{begun: new(atomic.Int64)}
+				leader := c.elect(using(x), atRealisticSpeed)
+				c.feed(20 * time.Second)
+				test.happen(c)
+				sleepUntil(59 * time.Second)
+				reads := len(leader.answers("range data/raw"))
+				c.awaitSum(test.want)
+				c.equal("starts", x.begun.Load(), test.starts)
+				c.equal("reads once it was due", len(leader.answers("range data/raw"))-reads, 0)
+			})
+		})
+	}
+}
+
+func TestAFoldDoesNotTakeARevisedRollupForACopy(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "seconds", time.Second)
+		c.rollUp("seconds", "sums", time.Minute)
+		c.elect(using(foldingToy{}))
+		c.feed(30 * time.Second)
+		c.write("raw", point(3*time.Second, "a", 5))
+		c.awaitSum(34)
+	})
+}
+
+func TestALatePointReadsOnlyItsOwnFile(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		leader := c.elect(using(foldingToy{}))
+		c.feed(time.Minute)
+		c.awaitSum(60)
+		reads := len(leader.answers("range data/raw"))
+		c.write("raw", point(time.Second, "b", 1))
+		c.awaitSum(61)
+		c.equal("reads", len(leader.answers("range data/raw"))-reads, 1)
+	})
+}
+
+func TestAWindowWhoseFoldIsGivenUpIsMadeLikeAnyOther(t *testing.T) {
+	for name, x := range map[string]foldingToy{"by the executor": {tooLarge: true}, "for the budget": {size: 2 << 30}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				x.begun = new(atomic.Int64)
+				c.rollUp("raw", "sums", time.Minute)
+				leader := c.elect(using(x))
+				c.feed(50 * time.Second)
+				if reads := len(leader.answers("range data/raw")); reads > 17 {
+					t.Errorf("it has read %d files", reads)
+				}
+				c.awaitSum(50)
+				c.equal("starts", x.begun.Load(), 1)
+				c.equal("setbacks", len(c.setbacks()), 0)
+			})
+		})
+	}
+}
+
+func TestAJobThatWasGatedEarlyIsSealedByTheNextLeader(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		old := c.elect(using(foldingToy{}), forwarding)
+		c.feed(50 * time.Second)
+		sleepUntil(time.Minute - 200*time.Millisecond)
+		if !slices.ContainsFunc(c.view().Jobs().Open(), func(job *logpb.Job) bool { return job.Kind == jobs.Rollup }) {
+			t.Fatal("no job is open yet")
+		}
+		c.elect(using(foldingToy{}))
+		c.awaitSum(50)
+		time.Sleep(time.Second)
+		c.all412("the old leader's upload", old.answers("create data/sums")[:1])
+		c.equal("runs", len(c.runs(jobs.Rollup)), 1)
+	})
+}
