@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -96,27 +97,33 @@ func (w *worker) seal(ctx context.Context, key string) (taken bool, err error) {
 // create writes until the bucket answers yes or 412. It reports whether an attempt before that
 // answer may have been applied. A slow attempt is never given up for a new one, which would be as slow.
 func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
-	transfer := timeFor(int64(len(o.body)))
-	hedging := machine.Hedging{
-		Delay: max(2*minPatience, 2*w.usualWrite.Time()) + transfer, MaxDelay: maxPatience, Tries: createAttempts, Most: createAttempts,
-		Settles: func(err error) bool { return errors.Is(err, bucket.ErrPrecondition) },
-	}
-	var open atomic.Int32 // counts the attempts that have not been refused
-	_, err = machine.Hedge(ctx, w.Runtime, hedging, func(ctx context.Context, attempt int) (etag string, err error) {
-		if attempt > 0 {
-			_ = w.Runtime.Sleep(ctx, retryPause(attempt-1)) // the call sees ctx end
-		}
-		ctx, cancel := w.Runtime.WithTimeout(ctx, hedging.Delay<<createAttempts)
+	size, usual := int64(len(o.body)), 2*w.usualWrite.Time()
+	settles := func(err error) bool { return errors.Is(err, bucket.ErrPrecondition) }
+	patient := machine.Hedging{Delay: max(2*minPatience, usual) + timeFor(size), MaxDelay: maxPatience, Tries: createAttempts, Most: createAttempts, Settles: settles}
+	// The first attempt also gets one early copy, which cuts the store's tail and uses up no attempt.
+	early := machine.Hedging{Delay: max(timers.Hedge, usual) + quickTimeFor(size), Most: 2, Settles: settles}
+	var open atomic.Int32 // counts the requests that have not been refused
+	send := func(ctx context.Context, _ int) (etag string, err error) {
+		ctx, cancel := w.Runtime.WithTimeout(ctx, patient.Delay<<createAttempts)
 		defer cancel()
 		began := w.Runtime.Now()
 		open.Add(1)
 		switch etag, err = w.Bucket.Create(ctx, o.key, o.body); {
 		case err == nil:
-			w.usualWrite.Observe(w.Runtime.Now().Sub(began) - transfer)
+			w.usualWrite.Observe(w.Runtime.Now().Sub(began) - quickTimeFor(size))
 		case errors.Is(err, bucket.ErrPrecondition), errors.Is(err, bucket.ErrConflict):
 			open.Add(-1)
 		}
 		return etag, err
+	}
+	_, err = machine.Hedge(ctx, w.Runtime, patient, func(ctx context.Context, attempt int) (string, error) {
+		switch {
+		case attempt > 0:
+			_ = w.Runtime.Sleep(ctx, retryPause(attempt-1)) // the call sees ctx end
+		case early.Delay < patient.Delay/2:
+			return machine.Hedge(ctx, w.Runtime, early, send)
+		}
+		return send(ctx, attempt)
 	})
 	return open.Load() > 0, err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -39,19 +40,19 @@ func (w *worker) read(ctx context.Context, key string, offset, length int64) ([]
 	return data, err
 }
 
-// readHedged asks again, beside the first request, before a lost one would count as a stall. The wait follows
-// the recent reads, so a store that is slow for all of them gets no more.
+// readHedged asks again, beside a first request that is slow or lost. The wait follows the recent reads, so a
+// store that is slow for all of them gets no more.
 func (w *worker) readHedged(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	transfer := timeFor(min(length, 1<<32))
+	transfer := quickTimeFor(length)
 	hedging := machine.Hedging{
-		Delay: max(stallAfter/2+transfer, 2*w.usualRead.Time()), MaxDelay: maxPatience,
+		Delay: max(timers.Hedge, 2*w.usualRead.Time()) + transfer, MaxDelay: maxPatience,
 		Settles: func(err error) bool { return errors.Is(err, model.ErrNoObject) },
 	}
 	return machine.Hedge(ctx, w.Runtime, hedging, func(ctx context.Context, _ int) ([]byte, error) {
 		began := w.Runtime.Now()
 		data, err := w.Objects.GetRange(ctx, key, offset, length)
 		if err == nil {
-			w.usualRead.Observe(w.Runtime.Now().Sub(began))
+			w.usualRead.Observe(w.Runtime.Now().Sub(began) - transfer)
 		}
 		return data, err
 	})

@@ -30,7 +30,7 @@ type worker struct {
 	streamer model.Streamer
 	// gate returns once the job that was opened at an index may write.
 	gate func(ctx context.Context, index uint64) error
-	// usualRead is of the executor's reads, and usualWrite of what uploads take beyond the time for their bytes.
+	// usualRead and usualWrite are what the executor's reads and uploads take beyond the quick time for their bytes.
 	usualRead, usualWrite *machine.Usual
 	// ends is nil but on a leader.
 	ends *ends
