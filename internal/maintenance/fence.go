@@ -35,6 +35,8 @@ type fence struct {
 	term     Term
 	nonce    uint64
 	progress *progress
+	// head is hedged. A swap that loses to its own copy is recognised by the read that follows.
+	head bucket.Store
 	// passed is the index of the latest intent that the head has named.
 	passed atomic.Uint64
 
@@ -46,10 +48,15 @@ type fence struct {
 	attempts uint64
 	patience time.Duration
 	swapped  time.Time
+	// peek, if set, stands for the first read.
+	peek *peek
 }
 
-func newFence(deps Deps, term Term, progress *progress) *fence {
-	return &fence{Deps: deps, term: term, progress: progress, nonce: random(deps.Runtime), turn: deps.Runtime.NewSemaphore(1), patience: minPatience}
+func newFence(w *Runner, term Term, progress *progress) *fence {
+	return &fence{
+		Deps: w.deps, term: term, progress: progress, head: w.head, peek: w.peeked.Swap(nil),
+		nonce: random(w.deps.Runtime), turn: w.deps.Runtime.NewSemaphore(1), patience: minPatience,
+	}
 }
 
 // inspect returns once it has found a head that this leader may swap. It precedes the first intent,
@@ -123,7 +130,11 @@ func (f *fence) call(ctx context.Context) (err error) {
 // read is the only source of an ETag that this leader did not make itself. Taking one without the
 // check would remove the fence.
 func (f *fence) read(ctx context.Context) error {
-	head, etag, err := ReadHead(ctx, f.Bucket)
+	var err error
+	head, etag, peeked := f.peek.result(ctx, f.Runtime)
+	if f.peek = nil; !peeked {
+		head, etag, err = ReadHead(ctx, f.head)
+	}
 	view := f.Replica.View()
 	switch {
 	case errors.Is(err, bucket.ErrNotFound) && (f.etag != "" || view.Jobs().Gated()):
@@ -153,7 +164,7 @@ func (f *fence) swap(ctx context.Context) error {
 		Term: f.term.Term(), Nonce: f.nonce, Attempt: f.attempts, Node: f.Node,
 	}
 	head.Index, _ = view.Jobs().LatestIntent(head.Term, head.Nonce) // whoever waits has committed one
-	etag, err := WriteHead(ctx, f.Bucket, head, f.etag)
+	etag, err := WriteHead(ctx, f.head, head, f.etag)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func newLeader(w *Runner, term Term) *leader {
 		collectRate: firstCollectRate,
 		owned:       make(map[model.ID]bool),
 	}
-	l.fence = newFence(w.deps, term, l.progress)
+	l.fence = newFence(w, term, l.progress)
 	l.gate, l.ends = l.passGate, newEnds(l)
 	l.sweeper.worker, l.checkpointer.worker = &l.worker, &l.worker
 	return l

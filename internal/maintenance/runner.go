@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/hedge"
 )
 
 const (
@@ -27,11 +28,14 @@ type Runner struct {
 	// leading is the progress of its last term.
 	leading atomic.Pointer[progress]
 	trials  trials
+	// head is the way to the head, which remembers from term to term how long its calls take.
+	head   bucket.Store
+	peeked atomic.Pointer[peek]
 }
 
 // NewRunner starts nothing.
 func NewRunner(deps Deps) *Runner {
-	w := &Runner{deps: deps, calls: newCalls()}
+	w := &Runner{deps: deps, calls: newCalls(), head: hedge.New(deps.Runtime, deps.Bucket)}
 	w.probed.Store(deps.Probed)
 	return w
 }

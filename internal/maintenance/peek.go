@@ -1,0 +1,37 @@
+package maintenance
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+)
+
+// peek is a read of the head that began during an election, so that the winner need not start with one. It is
+// checked like any other read. If the head has changed since, its ETag loses the swap.
+type peek struct {
+	began time.Time
+	// done is closed once the rest is set.
+	done chan struct{}
+	head Head
+	etag string
+	err  error
+}
+
+// Peek reads the head for a term that this node may be about to lead.
+func (w *Runner) Peek(ctx context.Context) {
+	ctx, cancel := w.deps.Runtime.WithTimeout(ctx, minPatience)
+	defer cancel()
+	p := &peek{began: w.deps.Runtime.Now(), done: make(chan struct{})}
+	defer close(p.done)
+	w.peeked.Store(p)
+	p.head, p.etag, p.err = ReadHead(ctx, w.head)
+}
+
+// result finds nothing in a peek that is nil, has failed, or is of an earlier election.
+func (p *peek) result(ctx context.Context, runtime machine.Runtime) (head Head, etag string, found bool) {
+	if p == nil || runtime.Now().Sub(p.began) > minPatience || runtime.Await(ctx, p.done) != nil || p.err != nil {
+		return Head{}, "", false
+	}
+	return p.head, p.etag, true
+}
