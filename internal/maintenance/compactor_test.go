@@ -100,6 +100,31 @@ func TestAPausedCompactionDoesNotUncoverExpiredRows(t *testing.T) {
 	})
 }
 
+// At level 3 the merge may land after the expiry, which then stays pending on its output.
+func TestAPausedCompactionDoesNotUncoverRowsThatExpiredMeanwhile(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.write("raw", point(-2*time.Hour-1, "a", 1), point(-2*time.Hour, "a", 2), point(0, "a", 4))
+		c.write("raw", point(-2*time.Hour-1, "b", 8), point(0, "b", 16))
+		c.write("raw", point(-2*time.Hour, "a", 32)) // of the next hour, so not in the merge
+		freezer := c.newFreezer()
+		compactor := c.compactor("compactor", freezer.before("create"))
+		freezer.await()
+		c.retain("raw", time.Hour)
+		// This leader cannot rewrite, so the merge's inputs stay live.
+		leader := c.elect(using(nil))
+		c.await("raw", 4, 16)
+		freezer.thaw()
+		c.awaitMerge()
+		c.equal("landings", compactor.answers("propose land output"), []error{nil})
+		c.equal("values", c.values("raw"), []int{4, 16})
+		c.equal("rows that the output still holds", c.files("raw")[0].Rows, 5)
+		leader.stop()
+		c.elect()
+		time.Sleep(time.Minute)
+		c.equal("values under a leader that can rewrite", c.values("raw"), []int{4, 16})
+	})
+}
+
 func TestAnotherCompactorTakesOverAfterTheLease(t *testing.T) {
 	for name, test := range map[string]struct {
 		freeze func(*freezer, string) option

@@ -335,3 +335,19 @@ func TestLatenessRisesWithNoLeaderAndWhilePaused(t *testing.T) {
 		c.equal("with a leader", lateness(), []time.Duration{0, 0})
 	})
 }
+
+func TestAParkedRollupIsTriedAtOnceWhenItLosesAnInput(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.write("raw", point(-time.Hour, "a", 1))
+		unreadable := c.add(foreign("raw", -time.Hour, -time.Hour))
+		c.rollUp("raw", "sums", time.Minute)
+		c.elect()
+		time.Sleep(10 * time.Minute)
+		c.equal("parked", jobs.Parked(c.setbacks()[0]), true)
+		_, err := c.commit(nil, []model.File{unreadable})
+		c.check(err)
+		if took := c.await("sums", 1); took > 10*time.Millisecond {
+			t.Errorf("it landed after %v", took)
+		}
+	})
+}

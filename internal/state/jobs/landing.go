@@ -84,6 +84,7 @@ func (s *State) changedFiles(add, remove []model.File, env Env) {
 		}
 	}
 	s.bury(remove, env.Clock)
+	s.hastenRollups(remove)
 }
 
 // InputOf names a file in a job's result.

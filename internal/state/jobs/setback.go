@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -27,8 +29,11 @@ const (
 // growing intervals, so one whose cause passes recovers unattended.
 func Parked(b *logpb.Setback) bool { return b.Attempts >= parkAfter }
 
-// NextAttempt is when failed work is tried again, by Clock.Wall.
+// NextAttempt is when failed work is tried again, by Clock.Wall. That is at once if it has no term.
 func NextAttempt(b *logpb.Setback) int64 {
+	if b.Term == 0 {
+		return b.At
+	}
 	return plus(b.At, int64(min(firstBackoff<<min(b.Attempts-1, 16), maxBackoff)))
 }
 
@@ -91,6 +96,22 @@ func (s *State) clearSetbacks(job *logpb.Job, clock Clock) {
 func (s *State) forgetSetbacks(kind Kind, table, into string) {
 	if len(s.setbacks) > 0 {
 		s.setbacks = without(s.setbacks, func(b *logpb.Setback) bool { return b.Job.Kind == kind && b.Job.Table == table && b.Job.Into == into })
+	}
+}
+
+// hastenRollups ends the back-off of the failed rollups that have lost an input, which may have been the cause.
+// They keep their count of attempts. A new input cures nothing, and under steady writes none would ever back off.
+func (s *State) hastenRollups(removed []model.File) {
+	if s.early {
+		return
+	}
+	for i, b := range s.setbacks {
+		wasInput := func(f model.File) bool { return f.Table == b.Job.Table && f.Span.Overlaps(SpanOf(b.Job)) }
+		if b.Job.Kind == Rollup && b.Term != 0 && slices.ContainsFunc(removed, wasInput) {
+			s.setbacks = slices.Clone(s.setbacks)
+			s.setbacks[i] = proto.CloneOf(b)
+			s.setbacks[i].Term = 0
+		}
 	}
 }
 
