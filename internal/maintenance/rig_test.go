@@ -62,6 +62,7 @@ func scenarioAt(t *testing.T, at level.Level, play func(c *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		c := &cluster{t: t, ctx: ctx, replica: replica.New(), store: bucket.NewMemory(time.Now), term: 1}
+		defer time.Sleep(time.Minute) // for the hedged copies of slow calls, which nothing waits for
 		defer c.running.Wait()
 		defer cancel()
 		c.replica.Restore(statetest.GenesisAt(at))
