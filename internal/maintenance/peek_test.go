@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-func (c *cluster) awaitHead(term uint64) time.Duration {
-	return c.until("the head", 5*time.Second, func() bool {
+func (c *cluster) awaitHead(term uint64) {
+	c.until("the head", 5*time.Second, func() bool {
 		head, _, _ := ReadHead(c.ctx, c.store)
 		return head.Term == term
 	})
