@@ -2,14 +2,10 @@ package lead
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 )
-
-// jitterHalfLife is how fast a follower forgets a leader's pauses.
-const jitterHalfLife = 5 * time.Minute
 
 // Election decides when a follower gives up on its leader, and when it stands.
 //
@@ -20,8 +16,8 @@ const jitterHalfLife = 5 * time.Minute
 type Election struct {
 	// heard is when the leader last spoke.
 	heard time.Duration
-	// jitter is the longest recent silence of a leader that proved to be alive, as of jitterAt.
-	jitter, jitterAt time.Duration
+	// paused is set if this writer has itself been held up since.
+	paused bool
 
 	vacancy
 }
@@ -36,31 +32,18 @@ type vacancy struct {
 	allies int
 }
 
-// Heard reports a word from the leader, and returns the silence that it ends.
-func (e *Election) Heard(now time.Duration) (silence time.Duration) {
-	silence, e.heard, e.vacancy = now-e.heard, now, vacancy{}
-	return silence
-}
+// Heard reports a word from the leader.
+func (e *Election) Heard(now time.Duration) { e.heard, e.paused, e.vacancy = now, false, vacancy{} }
 
-// Survived reports a silence after which the leader proved to be alive, so that the next one like it
-// costs no election. One far beyond the patience was a real fault, and teaches nothing.
-func (e *Election) Survived(now, silence time.Duration) {
-	if patience := e.Patience(now); 2*silence > patience && silence < 3*patience/2 {
-		e.jitter, e.jitterAt = silence, now
+// gone reports whether the leader has been silent for longer than it asks for. What has held this writer up
+// may hold the leader a little longer. Where every candidate is starved of CPU, the leader is probably no
+// worse, and gets all the time that there is.
+func (e *Election) gone(now, trip, asked time.Duration, allStarved func() bool) bool {
+	if e.paused || asked == 0 { // Builds of levels 1 and 2 ask for nothing, and beat less often.
+		asked = max(asked, timers.ShortPause)
 	}
-}
-
-// Patience is how long a leader may be silent: twice the jitter that is still remembered.
-func (e *Election) Patience(now time.Duration) time.Duration {
-	jitter := time.Duration(float64(e.jitter) * math.Exp2(-ratio(now-e.jitterAt, jitterHalfLife)))
-	return min(max(timers.MinSilence, 2*jitter), timers.MaxSilence)
-}
-
-// Gone reports whether the leader has been silent for too long. Where every candidate is starved of
-// CPU, the leader is probably no worse, and gets all the time that there is.
-func (e *Election) Gone(now, trip time.Duration, allStarved func() bool) bool {
 	silence := now - e.heard
-	return silence >= timers.MaxSilence || silence >= max(trip, e.Patience(now)) && !allStarved()
+	return silence >= timers.MaxSilence || silence >= max(trip, asked) && !allStarved()
 }
 
 // Voted gives a vote, for this writer or another, time to be counted. Writers that disagree on their

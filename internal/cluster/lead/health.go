@@ -63,8 +63,8 @@ func (m *Meter) Tick(s Sample) {
 		return
 	}
 	weight, wait := 1-math.Exp(-ratio(s.Elapsed, recent)), ratio(s.DiskWait, timers.SlowDisk)
-	if !s.Computing || s.Elapsed > timers.MinSilence {
-		m.lostTime += weight * (ratio(max(0, s.Elapsed-2*timers.Tick), s.Elapsed) - m.lostTime)
+	if !s.Computing || s.Elapsed > timers.ShortPause {
+		m.lostTime += weight * (ratio(max(0, s.Elapsed-timers.Hiccup), s.Elapsed) - m.lostTime)
 	}
 	m.diskWait += weight * (min(wait/sickWait, maxPeak) - m.diskWait)
 	m.stalled = wait >= max(1, disk.margin*m.slowWrite) || s.DiskWait >= timers.DeadDisk

@@ -248,16 +248,52 @@ func TestALeaderThatGaveUpStandsLateAndThenAsBefore(t *testing.T) {
 	}
 }
 
-func TestPatienceLearnsFromNearMissesOnly(t *testing.T) {
+func TestPatienceLearnsFromAMajoritysNearMissesOnly(t *testing.T) {
+	// after returns the patience that a leader of five asks for, once so many followers have been silent for so long.
+	after := func(silent int, length time.Duration) time.Duration {
+		var s silences
+		o := &Observation{Now: time.Second, Voters: roster.Voters{New: []uint64{1, 2, 3, 4, 5}}, Self: Writer{ID: 1}}
+		for id := range uint64(4) {
+			o.Peers = append(o.Peers, Writer{ID: id + 2})
+		}
+		for end := o.Now + length; o.Now <= end; o.Now += timers.Tick {
+			for i := range o.Peers {
+				if i >= silent || o.Now == time.Second || o.Now == end {
+					o.Peers[i].Answered = o.Now - timers.Tick
+				}
+			}
+			s.length += timers.Tick
+			s.review(o, timers.Tick)
+		}
+		return s.patience(o.Now - timers.Tick)
+	}
+	for name, c := range map[string][2]time.Duration{
+		"a real fault":         {after(4, 5*time.Second), timers.MinSilence},
+		"a minority's silence": {after(2, 120*ms), timers.MinSilence},
+		"a majority's silence": {after(3, 120*ms), 240 * ms},
+		"one lost heartbeat":   {after(4, 2*timers.Heartbeat), timers.MinSilence},
+	} {
+		if c[0] != c[1] {
+			t.Errorf("after %s its patience is %v, want %v", name, c[0], c[1])
+		}
+	}
+}
+
+func TestAFollowerWaitsForAsLongAsItsLeaderAsks(t *testing.T) {
 	var e Election
-	never := func() bool { return false }
-	if e.Survived(0, 5*time.Second); !e.Gone(timers.MinSilence, 0, never) {
-		t.Fatal("a real fault taught patience")
+	waits := func(asked, want time.Duration) {
+		t.Helper()
+		if never := func() bool { return false }; e.gone(want-ms, 0, asked, never) || !e.gone(want, 0, asked, never) {
+			t.Errorf("asked for %v, it does not wait %v", asked, want)
+		}
 	}
-	if e.Survived(0, 120*ms); e.Gone(230*ms, 0, never) || !e.Gone(240*ms, 0, never) {
-		t.Fatalf("its patience is %v after a silence of 120 ms", e.Patience(0))
-	}
-	if always := func() bool { return true }; e.Gone(timers.MaxSilence-ms, 0, always) || !e.Gone(timers.MaxSilence, 0, always) {
+	waits(timers.MinSilence, timers.MinSilence)
+	waits(240*ms, 240*ms)
+	waits(time.Hour, timers.MaxSilence)
+	waits(0, timers.ShortPause)
+	e.paused = true
+	waits(timers.MinSilence, timers.ShortPause)
+	if always := func() bool { return true }; e.gone(timers.MaxSilence-ms, 0, 0, always) || !e.gone(timers.MaxSilence, 0, 0, always) {
 		t.Fatal("among starved writers it does not wait the longest")
 	}
 }

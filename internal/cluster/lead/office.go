@@ -115,6 +115,7 @@ func (p *Policy) steer(o *Observation) []Action {
 
 func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
 	t := p.office
+	p.silences.review(o, t.began)
 	t.results = results{Health: p.Present, stalled: p.stalled, usualCall: p.usualCall, noBucket: p.BucketInDoubt(), behind: t.behind}
 	t.results.stuck, t.commit = t.commit == o.Commit && !o.Working, o.Commit
 	t.results.unheard = t.results.stuck && o.Unheard

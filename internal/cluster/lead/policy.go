@@ -3,7 +3,7 @@
 // Every writer measures the same things in the same way (Meter), and tells the others in its pulse. A
 // Policy takes those pulses and returns actions. A term ends for one of three reasons:
 //
-//   - Gone: the followers no longer hear the leader (election.go).
+//   - Gone: the followers no longer hear the leader (election.go), for as long as it has asked (silences.go).
 //   - No results: the leader fails at something, and another writer is seen to do better (failings.go).
 //   - Asked: by an operator, or because the process is stopping.
 //
@@ -33,6 +33,8 @@ type Writer struct {
 	Led uint64
 	// Away is the round trip to it.
 	Away time.Duration
+	// Answered is when it last answered a heartbeat.
+	Answered time.Duration
 }
 
 // Observation is what a writer sees at one moment.
@@ -107,8 +109,9 @@ type Action struct {
 type Policy struct {
 	Meter
 	Election
-	memory  memory
-	padding padding
+	silences silences
+	memory   memory
+	padding  padding
 	// office is nil unless this writer leads.
 	office *office
 
@@ -120,6 +123,15 @@ type Policy struct {
 	chores  Chores
 	// pass is this follower's last, while its leader is behind.
 	pass Pass
+}
+
+// Tick takes a sample.
+func (p *Policy) Tick(s Sample) {
+	p.Meter.Tick(s)
+	p.paused = p.paused || s.Elapsed > timers.Hiccup
+	if p.silences.length += s.Elapsed; p.office == nil { // The last silence of a term may be what ended it.
+		p.silences.end(p.now)
+	}
 }
 
 // Decide must be called at each tick, and after each event while Urgent holds.
@@ -141,7 +153,7 @@ func (p *Policy) Decide(o *Observation) []Action {
 		return p.lead(o, elapsed)
 	case o.Leader == 0:
 		return p.seekLead(o)
-	case p.Gone(o.Now, p.trip, func() bool { return allStarved(p.rank(o)) }):
+	case p.gone(o.Now, p.trip, time.Duration(leader.GetPatience()), func() bool { return allStarved(p.rank(o)) }):
 		return []Action{{Verb: GiveUp}}
 	}
 	return p.padding.next(o, p.trip, leader.GetLinksInDoubt(), p.memory.bar(o.Now, false) == noSaves)
@@ -164,6 +176,7 @@ func (p *Policy) Report(pulse *peerpb.Pulse) {
 	pulse.Health, pulse.DiskInDoubt, pulse.BucketInDoubt = peerpb.NewHealth(p.Peak()), !p.wrote, p.BucketInDoubt()
 	pulse.RoundTrip, pulse.Crossing = int64(p.trip), int64(p.padding.crossing)
 	pulse.Failures, pulse.Barred = uint32(p.memory.mild), uint32(p.memory.bar(p.now, p.padding.quick()))
+	pulse.Patience = int64(p.silences.patience(p.now))
 	pulse.Maintains, pulse.Pass = p.pass != Pass{}, p.pass.proto()
 	if t := p.office; t != nil {
 		pulse.Behind, pulse.LinksInDoubt = t.behind, t.results.batchWait >= timers.SlowLinks+p.trip

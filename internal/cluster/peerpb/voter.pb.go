@@ -311,6 +311,8 @@ type Pulse struct {
 	Pass      *Pass `protobuf:"bytes,41,opt,name=pass,proto3" json:"pass,omitempty"`
 	// The nanoseconds in which a majority answers the sender.
 	RoundTrip int64 `protobuf:"varint,44,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	// The nanoseconds for which the sender may be silent while it leads. Builds of levels 1 and 2 send none.
+	Patience int64 `protobuf:"varint,50,opt,name=patience,proto3" json:"patience,omitempty"`
 	// How often the sender has lately given way for a mild failing, and the least harm of which it may
 	// relieve a leader: 1 for no maintenance, 2 for no saves.
 	Failures uint32 `protobuf:"varint,45,opt,name=failures,proto3" json:"failures,omitempty"`
@@ -573,6 +575,13 @@ func (x *Pulse) GetPass() *Pass {
 func (x *Pulse) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
+	}
+	return 0
+}
+
+func (x *Pulse) GetPatience() int64 {
+	if x != nil {
+		return x.Patience
 	}
 	return 0
 }
@@ -1126,7 +1135,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\x8e\v\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\xaa\v\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
@@ -1161,6 +1170,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04pass\x18) \x01(\v2\x15.keelson.peer.v1.PassR\x04pass\x12\x1d\n" +
 	"\n" +
 	"round_trip\x18, \x01(\x03R\troundTrip\x12\x1a\n" +
+	"\bpatience\x182 \x01(\x03R\bpatience\x12\x1a\n" +
 	"\bfailures\x18- \x01(\rR\bfailures\x12\x16\n" +
 	"\x06barred\x18. \x01(\rR\x06barred\x12\x1b\n" +
 	"\tyour_boot\x18\x10 \x01(\x06R\byourBoot\x128\n" +

@@ -13,9 +13,9 @@ const ms = time.Millisecond
 // How often things are done.
 const (
 	// Tick is how often a writer looks at its clock.
-	Tick = 10 * ms
+	Tick = 5 * ms
 	// Heartbeat is how often a leader shows that it is there.
-	Heartbeat = 20 * ms
+	Heartbeat = 10 * ms
 	// Pulse is how often a writer reports to the others, and confirms its staleness.
 	Pulse = 50 * ms
 	// Clock is how often a leader puts the time into the log. So there is always something to save.
@@ -32,11 +32,14 @@ const (
 
 // When a peer is gone.
 const (
-	// A follower waits between these for a silent leader, by the jitter that it has seen.
-	MinSilence = 100 * ms
+	// A follower waits between these for a silent leader, by the jitter that the leader has seen.
+	MinSilence = 40 * ms
 	MaxSilence = 1500 * ms
 	// LateLeader is the round trip to a leader at which its followers no longer listen to it.
 	LateLeader = 4 * time.Second
+	// A process that runs again within Hiccup has not paused. A busy machine may hold one up for ShortPause.
+	Hiccup     = 20 * ms
+	ShortPause = 100 * ms
 	// Presence is how long a peer's last word counts.
 	Presence = 500 * ms
 	// QuorumCheck is how often a leader makes sure that a majority still answers.

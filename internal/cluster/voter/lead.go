@@ -26,7 +26,8 @@ func (c *Core) observation() *lead.Observation {
 	for _, p := range c.peers.all {
 		if c.quorums.Has(p.ID) || p.ID == c.lead {
 			o.Peers = append(o.Peers, lead.Writer{
-				ID: p.ID, Pulse: p.pulse, Present: p.present(), Live: p.live(), Current: c.caughtUp(p), Led: p.abandoned, Away: p.away,
+				ID: p.ID, Pulse: p.pulse, Present: p.present(), Live: p.live(), Current: c.caughtUp(p), Led: p.abandoned,
+				Away: p.away, Answered: p.answered,
 			})
 		}
 	}
@@ -101,11 +102,7 @@ func (c *Core) heardLeader(m *raftpb.Message) {
 	if m.GetTerm() < c.raft.BasicStatus().GetTerm() {
 		return
 	}
-	// One lost heartbeat is no silence worth learning from.
-	if silence := c.Lead.Heard(c.awake); c.lead == m.GetFrom() && silence > 2*timers.Heartbeat+timers.Tick+c.Lead.RoundTrip() {
-		c.Lead.Survived(c.awake, silence)
-		c.Logger.Info("the leader was silent", "for", silence, "patience", c.Lead.Patience(c.awake))
-	}
+	c.Lead.Heard(c.awake)
 	c.reason = lead.ReasonSilence
 }
 

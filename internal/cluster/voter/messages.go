@@ -49,6 +49,9 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 		}
 		c.heardLeader(m)
 		c.step(c.withinAcknowledged(m))
+	case raftpb.MsgHeartbeatResp:
+		from.answered = c.awake
+		c.step(m)
 	case raftpb.MsgApp:
 		if c.heardLeader(m); !c.keepsSaved(from, m) {
 			c.step(m)

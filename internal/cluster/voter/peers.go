@@ -24,6 +24,8 @@ type peer struct {
 	boot       uint64
 	met, heard time.Duration
 	connected  bool
+	// answered is when it last answered a heartbeat.
+	answered time.Duration
 	// givenUp is set from when this node gave up on it as a leader until it is heard again.
 	givenUp bool
 	// pulse is the newest from that process.
@@ -153,9 +155,6 @@ func (c *Core) admit(from Sender) *peer {
 	default:
 		*p = peer{Member: from.Member, now: &c.awake, boot: from.Boot, met: c.awake}
 		c.peers.pulseSoon()
-	}
-	if p.givenUp {
-		c.Lead.Survived(c.awake, c.awake-p.heard)
 	}
 	p.Address, p.connected, p.heard, p.givenUp = from.Address, true, c.awake, false
 	return p
