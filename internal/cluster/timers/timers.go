@@ -93,7 +93,7 @@ const (
 // Trust in disks.
 const (
 	// Straggler is how long a leader waits for a strong quorum before it turns to the ledger too.
-	Straggler = 20 * ms
+	Straggler = 15 * ms
 	// LedgerGap is the time between two writes of the ledger once a bare majority has lasted. BusyLedger
 	// is how long the store may turn them away before it counts as failing.
 	LedgerGap  = 200 * ms
