@@ -63,6 +63,7 @@ func (w *writer) runErrand(ctx context.Context, e errand) (errandResult, error) 
 			if _, before := asked.Swap(m.ID, true); !before {
 				if r, err = w.sendErrand(ctx, m, e); err != nil {
 					w.helpers.failed(m.ID)
+					asked.Delete(m.ID) // It may be the only one, while this writer's own call hangs.
 				}
 				return r, err
 			}
