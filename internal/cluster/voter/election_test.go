@@ -216,7 +216,7 @@ func TestPatienceFitsTheJitterSeen(t *testing.T) {
 	need.Long(t)
 	withEachBucket(t, writers(3), func(_ *testing.T, s *sim.Script, ledger time.Duration) {
 		leader, followers := s.Writers()
-		for _, stall := range []time.Duration{60 * ms, 100 * ms, 180 * ms, 300 * ms} { // The last three would cost an election each.
+		for _, stall := range []time.Duration{20 * ms, 35 * ms, 60 * ms, 100 * ms, 180 * ms, 300 * ms} { // The last four would cost an election each.
 			leader.Pause()
 			s.HoldTerm(stall)
 			leader.Resume()
@@ -224,7 +224,7 @@ func TestPatienceFitsTheJitterSeen(t *testing.T) {
 		}
 		s.Run(20 * time.Minute)
 		leader.PowerOff()
-		s.Commit(followers[0]).Succeeds(130*ms + ledger)
+		s.Commit(followers[0]).Succeeds(70*ms + ledger)
 	})
 }
 
@@ -238,8 +238,27 @@ func TestARealFaultTeachesNoPatience(t *testing.T) {
 
 		leader, followers := s.Writers()
 		leader.PowerOff()
-		s.Commit(followers[0]).Succeeds(130*ms + ledger)
+		s.Commit(followers[0]).Succeeds(70*ms + ledger)
 	})
+}
+
+func TestOnlyALeadersOwnPausesLengthenTheWaitForIt(t *testing.T) {
+	s, _, _ := start(t, writers(5))
+	pause := func(n *sim.Node, d time.Duration) {
+		n.Pause()
+		s.Run(d)
+		n.Resume()
+		s.Run(time.Second)
+	}
+	for _, d := range []time.Duration{35 * ms, 60 * ms, 100 * ms, 180 * ms, 900 * ms} {
+		pause(s.Leader(), d)
+	}
+	leader, followers := s.Writers()
+	for _, follower := range followers {
+		pause(follower, 90*ms)
+	}
+	leader.PowerOff()
+	s.Commit(followers[0]).Succeeds(70 * ms)
 }
 
 func TestASickWriterLeavesTheElectionToAHealthyOne(t *testing.T) {
