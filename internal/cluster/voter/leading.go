@@ -1,8 +1,10 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
@@ -44,6 +46,31 @@ func (c *Core) beginTerm() {
 	c.Logger.Info("leading", "term", c.term(), "reason", c.reason)
 	c.Lead.Begin(c.awake, c.term())
 	c.reason = lead.ReasonStepDown
+}
+
+// openTerm carries out the Ready in which this node has won. Raft would send the term's empty entry alone,
+// and nothing more until that is acknowledged: a round of syncs, and in a bare majority a trip to the bucket.
+// So the clock and the waiting changes go with it. That is the append which Raft itself would send next, if
+// the first were lost.
+func (c *Core) openTerm(won raft.Ready) {
+	empty := c.last.Index
+	if c.quorums.Quorum(c.live) {
+		c.keepTime()
+	}
+	if c.refusal() == nil {
+		c.place()
+	}
+	next := c.raft.Ready()
+	c.observe(next)
+	if payload(next.Entries) <= c.Batches.MessageBytes {
+		for _, m := range won.Messages {
+			if m.GetType() == raftpb.MsgApp && m.GetTerm() == c.term() && m.GetIndex()+uint64(len(m.GetEntries())) == empty {
+				m.Entries = slices.Concat(m.GetEntries(), next.Entries)
+			}
+		}
+	}
+	c.carryOut(won)
+	c.carryOut(next)
 }
 
 func (c *Core) endTerm() {
