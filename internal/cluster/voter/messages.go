@@ -3,6 +3,7 @@ package voter
 import (
 	"bytes"
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -120,6 +121,23 @@ func (c *Core) withinAcknowledged(m *raftpb.Message) *raftpb.Message {
 	return &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Context: m.GetContext(), Commit: &limit}
 }
 
+// sentAppend is the last append that a peer was sent: the entries after one index, and up to another.
+type sentAppend struct {
+	term, after, upTo, commit uint64
+	at                        time.Duration
+}
+
+// advance reports whether an append is worth sending. Each answer to a heartbeat has Raft ask again for
+// what is not yet acknowledged, and each confirmed read is a heartbeat too.
+func (last *sentAppend) advance(now time.Duration, m *raftpb.Message) bool {
+	next := sentAppend{m.GetTerm(), m.GetIndex(), m.GetIndex() + uint64(len(m.GetEntries())), m.GetCommit(), now}
+	if next.term == last.term && next.after >= last.after && next.upTo == last.upTo && next.commit == last.commit && now < last.at+timers.Heartbeat {
+		return false
+	}
+	*last = next
+	return true
+}
+
 func (c *Core) sendRaft(m *raftpb.Message) {
 	to := c.peers.byID[m.GetTo()]
 	if to == nil {
@@ -131,6 +149,9 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 			c.acknowledged = trust.Newest(c.acknowledged, model.Position{Index: m.GetIndex(), Term: m.GetTerm()})
 		}
 	case raftpb.MsgApp:
+		if !to.lastAppend.advance(c.awake, m) {
+			return
+		}
 		// Until a peer has answered, Raft repeats its first append at every heartbeat. On a narrow link
 		// the copies of a long one would queue for minutes.
 		if payload(m.GetEntries()) >= longMessage {

@@ -39,6 +39,7 @@ type peer struct {
 	arrivingUntil time.Duration
 	// loadingUntil is in the future while this node, as its leader, tells it to fetch a snapshot.
 	loadingUntil time.Duration
+	lastAppend   sentAppend
 	// longAfter is the entry behind which it was last sent a long append, and longSent is when.
 	longAfter model.Position
 	longSent  time.Duration
