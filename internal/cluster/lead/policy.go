@@ -171,12 +171,15 @@ func (p *Policy) Late(away time.Duration) bool {
 	return away >= timers.LateLeader && p.trip < timers.MaxRoundTrip
 }
 
+// Patience returns how long this writer may be silent while it leads.
+func (p *Policy) Patience() time.Duration { return p.silences.patience(p.now) }
+
 // Report adds to a pulse what the other writers' policies need to know.
 func (p *Policy) Report(pulse *peerpb.Pulse) {
 	pulse.Health, pulse.DiskInDoubt, pulse.BucketInDoubt = peerpb.NewHealth(p.Peak()), !p.wrote, p.BucketInDoubt()
 	pulse.RoundTrip, pulse.Crossing = int64(p.trip), int64(p.padding.crossing)
 	pulse.Failures, pulse.Barred = uint32(p.memory.mild), uint32(p.memory.bar(p.now, p.padding.quick()))
-	pulse.Patience = int64(p.silences.patience(p.now))
+	pulse.Patience = int64(p.Patience())
 	pulse.Maintains, pulse.Pass = p.pass != Pass{}, p.pass.proto()
 	if t := p.office; t != nil {
 		pulse.Behind, pulse.LinksInDoubt = t.behind, t.results.batchWait >= timers.SlowLinks+p.trip

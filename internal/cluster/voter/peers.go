@@ -80,6 +80,8 @@ type peers struct {
 	all       []*peer
 	byID      map[uint64]*peer
 	nextPulse time.Duration
+	// patience is what the last pulse asked of them.
+	patience time.Duration
 	// These bound the latest unbroken run of pulses in which peers would not have this process.
 	firstObjection, lastObjection time.Duration
 }

@@ -16,6 +16,10 @@ func (c *Core) sendPulses() {
 		return
 	}
 	c.peers.nextPulse = c.awake + timers.Pulse
+	if patience := c.Lead.Patience(); patience > c.peers.patience && c.peers.patience != 0 {
+		c.Logger.Info("no majority answered for a moment, so followers will wait longer for this writer", "patience", patience.Round(time.Millisecond))
+	}
+	c.peers.patience = c.Lead.Patience()
 	c.peers.forgetStrangers(c.roster)
 	for _, p := range c.peers.all {
 		if _, retired := c.roster.Retirement(p.ID); !retired || p.present() {

@@ -54,7 +54,7 @@ var basicPlants = []plant{
 		{"cluster/voter/time.go", "Wall: c.majorityClock(), Bucket: c.bucketClock,", "Wall: c.wall, Bucket: c.wall,"},
 	}},
 	{"a follower that never gives up on its leader", Lead, nil, []edit{
-		{"cluster/lead/policy.go", "case p.Gone(", "case false && p.Gone("},
+		{"cluster/lead/policy.go", "case p.gone(", "case false && p.gone("},
 	}},
 	{"a staleness that misses a suspension", Reads, nil, []edit{
 		{"state/replica/freshness.go", "max(to.Sub(from), to.Round(0).Sub(from.Round(0)))", "to.Sub(from)"},
