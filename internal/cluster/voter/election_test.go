@@ -250,7 +250,7 @@ func TestOnlyALeadersOwnPausesLengthenTheWaitForIt(t *testing.T) {
 		n.Resume()
 		s.Run(time.Second)
 	}
-	for _, d := range []time.Duration{35 * ms, 60 * ms, 100 * ms, 180 * ms, 900 * ms} {
+	for _, d := range []time.Duration{60 * ms, 100 * ms, 140 * ms, 900 * ms} { // The fifth writer then leads.
 		pause(s.Leader(), d)
 	}
 	leader, followers := s.Writers()
