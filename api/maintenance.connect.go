@@ -5,11 +5,12 @@
 package api
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -53,6 +54,9 @@ const (
 	// MaintenanceServiceDropTableProcedure is the fully-qualified name of the MaintenanceService's
 	// DropTable RPC.
 	MaintenanceServiceDropTableProcedure = "/keelson.v1.MaintenanceService/DropTable"
+	// MaintenanceServiceDropLostFileProcedure is the fully-qualified name of the MaintenanceService's
+	// DropLostFile RPC.
+	MaintenanceServiceDropLostFileProcedure = "/keelson.v1.MaintenanceService/DropLostFile"
 	// MaintenanceServiceGetReadableProcedure is the fully-qualified name of the MaintenanceService's
 	// GetReadable RPC.
 	MaintenanceServiceGetReadableProcedure = "/keelson.v1.MaintenanceService/GetReadable"
@@ -109,6 +113,8 @@ type MaintenanceServiceClient interface {
 	Reopen(context.Context, *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error)
 	// DropTable deletes all of a table's rows, its retention and the rollup that fills it.
 	DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error)
+	// DropLostFile takes a file whose object is gone out of the catalog. No rollup shrinks by it.
+	DropLostFile(context.Context, *connect.Request[DropLostFileRequest]) (*connect.Response[OrderResponse], error)
 	// GetReadable says whether the answering node's database can read a table. A node that cannot asks the
 	// writers before it refuses a rollup.
 	GetReadable(context.Context, *connect.Request[GetReadableRequest]) (*connect.Response[GetReadableResponse], error)
@@ -184,6 +190,12 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			httpClient,
 			baseURL+MaintenanceServiceDropTableProcedure,
 			connect.WithSchema(maintenanceServiceMethods.ByName("DropTable")),
+			connect.WithClientOptions(opts...),
+		),
+		dropLostFile: connect.NewClient[DropLostFileRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceDropLostFileProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("DropLostFile")),
 			connect.WithClientOptions(opts...),
 		),
 		getReadable: connect.NewClient[GetReadableRequest, GetReadableResponse](
@@ -270,6 +282,7 @@ type maintenanceServiceClient struct {
 	listDeletes  *connect.Client[ListDeletesRequest, ListDeletesResponse]
 	reopen       *connect.Client[ReopenRequest, ReopenResponse]
 	dropTable    *connect.Client[DropTableRequest, DropTableResponse]
+	dropLostFile *connect.Client[DropLostFileRequest, OrderResponse]
 	getReadable  *connect.Client[GetReadableRequest, GetReadableResponse]
 	listRuns     *connect.Client[ListRunsRequest, ListRunsResponse]
 	listPolicies *connect.Client[ListPoliciesRequest, ListPoliciesResponse]
@@ -317,6 +330,11 @@ func (c *maintenanceServiceClient) Reopen(ctx context.Context, req *connect.Requ
 // DropTable calls keelson.v1.MaintenanceService.DropTable.
 func (c *maintenanceServiceClient) DropTable(ctx context.Context, req *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error) {
 	return c.dropTable.CallUnary(ctx, req)
+}
+
+// DropLostFile calls keelson.v1.MaintenanceService.DropLostFile.
+func (c *maintenanceServiceClient) DropLostFile(ctx context.Context, req *connect.Request[DropLostFileRequest]) (*connect.Response[OrderResponse], error) {
+	return c.dropLostFile.CallUnary(ctx, req)
 }
 
 // GetReadable calls keelson.v1.MaintenanceService.GetReadable.
@@ -397,6 +415,8 @@ type MaintenanceServiceHandler interface {
 	Reopen(context.Context, *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error)
 	// DropTable deletes all of a table's rows, its retention and the rollup that fills it.
 	DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error)
+	// DropLostFile takes a file whose object is gone out of the catalog. No rollup shrinks by it.
+	DropLostFile(context.Context, *connect.Request[DropLostFileRequest]) (*connect.Response[OrderResponse], error)
 	// GetReadable says whether the answering node's database can read a table. A node that cannot asks the
 	// writers before it refuses a rollup.
 	GetReadable(context.Context, *connect.Request[GetReadableRequest]) (*connect.Response[GetReadableResponse], error)
@@ -468,6 +488,12 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 		MaintenanceServiceDropTableProcedure,
 		svc.DropTable,
 		connect.WithSchema(maintenanceServiceMethods.ByName("DropTable")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceDropLostFileHandler := connect.NewUnaryHandler(
+		MaintenanceServiceDropLostFileProcedure,
+		svc.DropLostFile,
+		connect.WithSchema(maintenanceServiceMethods.ByName("DropLostFile")),
 		connect.WithHandlerOptions(opts...),
 	)
 	maintenanceServiceGetReadableHandler := connect.NewUnaryHandler(
@@ -558,6 +584,8 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 			maintenanceServiceReopenHandler.ServeHTTP(w, r)
 		case MaintenanceServiceDropTableProcedure:
 			maintenanceServiceDropTableHandler.ServeHTTP(w, r)
+		case MaintenanceServiceDropLostFileProcedure:
+			maintenanceServiceDropLostFileHandler.ServeHTTP(w, r)
 		case MaintenanceServiceGetReadableProcedure:
 			maintenanceServiceGetReadableHandler.ServeHTTP(w, r)
 		case MaintenanceServiceListRunsProcedure:
@@ -617,6 +645,10 @@ func (UnimplementedMaintenanceServiceHandler) Reopen(context.Context, *connect.R
 
 func (UnimplementedMaintenanceServiceHandler) DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.DropTable is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) DropLostFile(context.Context, *connect.Request[DropLostFileRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.DropLostFile is not implemented"))
 }
 
 func (UnimplementedMaintenanceServiceHandler) GetReadable(context.Context, *connect.Request[GetReadableRequest]) (*connect.Response[GetReadableResponse], error) {

@@ -1252,6 +1252,68 @@ func (x *ReopenResponse) GetRollups() []*Impact {
 	return nil
 }
 
+type DropLostFileRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As it was listed.
+	File *File `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	// Drops it even though the bucket has its object, which is then deleted.
+	Damaged       bool `protobuf:"varint,3,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropLostFileRequest) Reset() {
+	*x = DropLostFileRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropLostFileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropLostFileRequest) ProtoMessage() {}
+
+func (x *DropLostFileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropLostFileRequest.ProtoReflect.Descriptor instead.
+func (*DropLostFileRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DropLostFileRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *DropLostFileRequest) GetFile() *File {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *DropLostFileRequest) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
 type DropTableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1264,7 +1326,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1338,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1351,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DropTableRequest) GetId() string {
@@ -1324,7 +1386,7 @@ type DropTableResponse struct {
 
 func (x *DropTableResponse) Reset() {
 	*x = DropTableResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1398,7 @@ func (x *DropTableResponse) String() string {
 func (*DropTableResponse) ProtoMessage() {}
 
 func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1411,7 @@ func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableResponse.ProtoReflect.Descriptor instead.
 func (*DropTableResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DropTableResponse) GetIndex() uint64 {
@@ -1399,7 +1461,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1473,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1486,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Run) GetKind() string {
@@ -1545,7 +1607,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1619,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1632,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListRunsRequest) GetTable() string {
@@ -1606,7 +1668,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1680,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1693,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -1685,7 +1747,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1759,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1772,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Policy) GetKind() string {
@@ -1822,7 +1884,7 @@ type Stripe struct {
 
 func (x *Stripe) Reset() {
 	*x = Stripe{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1896,7 @@ func (x *Stripe) String() string {
 func (*Stripe) ProtoMessage() {}
 
 func (x *Stripe) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1909,7 @@ func (x *Stripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stripe.ProtoReflect.Descriptor instead.
 func (*Stripe) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Stripe) GetTable() string {
@@ -1873,7 +1935,7 @@ type ListPoliciesRequest struct {
 
 func (x *ListPoliciesRequest) Reset() {
 	*x = ListPoliciesRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1947,7 @@ func (x *ListPoliciesRequest) String() string {
 func (*ListPoliciesRequest) ProtoMessage() {}
 
 func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1960,7 @@ func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListPoliciesRequest) GetTable() string {
@@ -1921,7 +1983,7 @@ type ListPoliciesResponse struct {
 
 func (x *ListPoliciesResponse) Reset() {
 	*x = ListPoliciesResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +1995,7 @@ func (x *ListPoliciesResponse) String() string {
 func (*ListPoliciesResponse) ProtoMessage() {}
 
 func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2008,7 @@ func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListPoliciesResponse) GetPolicies() []*Policy {
@@ -1992,7 +2054,7 @@ type PolicyRequest struct {
 
 func (x *PolicyRequest) Reset() {
 	*x = PolicyRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2066,7 @@ func (x *PolicyRequest) String() string {
 func (*PolicyRequest) ProtoMessage() {}
 
 func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2079,7 @@ func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyRequest.ProtoReflect.Descriptor instead.
 func (*PolicyRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PolicyRequest) GetId() string {
@@ -2064,7 +2126,7 @@ type OrderResponse struct {
 
 func (x *OrderResponse) Reset() {
 	*x = OrderResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2138,7 @@ func (x *OrderResponse) String() string {
 func (*OrderResponse) ProtoMessage() {}
 
 func (x *OrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2151,7 @@ func (x *OrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderResponse.ProtoReflect.Descriptor instead.
 func (*OrderResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OrderResponse) GetIndex() uint64 {
@@ -2127,7 +2189,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2201,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2214,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{28}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Job) GetId() string {
@@ -2262,7 +2324,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2336,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2349,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{29}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListJobsRequest) GetTable() string {
@@ -2315,7 +2377,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2389,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2402,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{30}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2403,7 +2465,7 @@ type RetryJobRequest struct {
 
 func (x *RetryJobRequest) Reset() {
 	*x = RetryJobRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2477,7 @@ func (x *RetryJobRequest) String() string {
 func (*RetryJobRequest) ProtoMessage() {}
 
 func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2490,7 @@ func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryJobRequest.ProtoReflect.Descriptor instead.
 func (*RetryJobRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{31}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RetryJobRequest) GetId() string {
@@ -2454,7 +2516,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2528,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2541,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{32}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SweepRequest) GetId() string {
@@ -2500,7 +2562,7 @@ type ConfirmClockRequest struct {
 
 func (x *ConfirmClockRequest) Reset() {
 	*x = ConfirmClockRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2574,7 @@ func (x *ConfirmClockRequest) String() string {
 func (*ConfirmClockRequest) ProtoMessage() {}
 
 func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2587,7 @@ func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmClockRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmClockRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{33}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ConfirmClockRequest) GetId() string {
@@ -2557,7 +2619,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2631,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2644,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{34}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Order) GetIndex() uint64 {
@@ -2629,7 +2691,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2703,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2716,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{35}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListOrdersRequest) GetTable() string {
@@ -2674,7 +2736,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2748,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2761,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{36}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -2821,7 +2883,11 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x0eReopenResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\x12,\n" +
-	"\arollups\x18\x03 \x03(\v2\x12.keelson.v1.ImpactR\arollups\"Q\n" +
+	"\arollups\x18\x03 \x03(\v2\x12.keelson.v1.ImpactR\arollups\"e\n" +
+	"\x13DropLostFileRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
+	"\x04file\x18\x02 \x01(\v2\x10.keelson.v1.FileR\x04file\x12\x18\n" +
+	"\adamaged\x18\x03 \x01(\bR\adamaged\"Q\n" +
 	"\x10DropTableRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x17\n" +
@@ -2944,8 +3010,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"e\n" +
 	"\x12ListOrdersResponse\x12)\n" +
 	"\x06orders\x18\x01 \x03(\v2\x11.keelson.v1.OrderR\x06orders\x12$\n" +
-	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\xf8\n" +
-	"\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\xc4\v\n" +
 	"\x12MaintenanceService\x12Q\n" +
 	"\fSetRetention\x12\x1f.keelson.v1.SetRetentionRequest\x1a .keelson.v1.SetRetentionResponse\x12H\n" +
 	"\tSetRollup\x12\x1c.keelson.v1.SetRollupRequest\x1a\x1d.keelson.v1.SetRollupResponse\x12D\n" +
@@ -2953,7 +3018,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x06Delete\x12\x19.keelson.v1.DeleteRequest\x1a\x1a.keelson.v1.DeleteResponse\x12N\n" +
 	"\vListDeletes\x12\x1e.keelson.v1.ListDeletesRequest\x1a\x1f.keelson.v1.ListDeletesResponse\x12?\n" +
 	"\x06Reopen\x12\x19.keelson.v1.ReopenRequest\x1a\x1a.keelson.v1.ReopenResponse\x12H\n" +
-	"\tDropTable\x12\x1c.keelson.v1.DropTableRequest\x1a\x1d.keelson.v1.DropTableResponse\x12N\n" +
+	"\tDropTable\x12\x1c.keelson.v1.DropTableRequest\x1a\x1d.keelson.v1.DropTableResponse\x12J\n" +
+	"\fDropLostFile\x12\x1f.keelson.v1.DropLostFileRequest\x1a\x19.keelson.v1.OrderResponse\x12N\n" +
 	"\vGetReadable\x12\x1e.keelson.v1.GetReadableRequest\x1a\x1f.keelson.v1.GetReadableResponse\x12E\n" +
 	"\bListRuns\x12\x1b.keelson.v1.ListRunsRequest\x1a\x1c.keelson.v1.ListRunsResponse\x12Q\n" +
 	"\fListPolicies\x12\x1f.keelson.v1.ListPoliciesRequest\x1a .keelson.v1.ListPoliciesResponse\x12C\n" +
@@ -2980,7 +3046,7 @@ func file_keelson_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_maintenance_proto_rawDescData
 }
 
-var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),   // 0: keelson.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),  // 1: keelson.v1.SetRetentionResponse
@@ -2999,129 +3065,134 @@ var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*Removal)(nil),               // 14: keelson.v1.Removal
 	(*ReopenRequest)(nil),         // 15: keelson.v1.ReopenRequest
 	(*ReopenResponse)(nil),        // 16: keelson.v1.ReopenResponse
-	(*DropTableRequest)(nil),      // 17: keelson.v1.DropTableRequest
-	(*DropTableResponse)(nil),     // 18: keelson.v1.DropTableResponse
-	(*Run)(nil),                   // 19: keelson.v1.Run
-	(*ListRunsRequest)(nil),       // 20: keelson.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),      // 21: keelson.v1.ListRunsResponse
-	(*Policy)(nil),                // 22: keelson.v1.Policy
-	(*Stripe)(nil),                // 23: keelson.v1.Stripe
-	(*ListPoliciesRequest)(nil),   // 24: keelson.v1.ListPoliciesRequest
-	(*ListPoliciesResponse)(nil),  // 25: keelson.v1.ListPoliciesResponse
-	(*PolicyRequest)(nil),         // 26: keelson.v1.PolicyRequest
-	(*OrderResponse)(nil),         // 27: keelson.v1.OrderResponse
-	(*Job)(nil),                   // 28: keelson.v1.Job
-	(*ListJobsRequest)(nil),       // 29: keelson.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 30: keelson.v1.ListJobsResponse
-	(*RetryJobRequest)(nil),       // 31: keelson.v1.RetryJobRequest
-	(*SweepRequest)(nil),          // 32: keelson.v1.SweepRequest
-	(*ConfirmClockRequest)(nil),   // 33: keelson.v1.ConfirmClockRequest
-	(*Order)(nil),                 // 34: keelson.v1.Order
-	(*ListOrdersRequest)(nil),     // 35: keelson.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),    // 36: keelson.v1.ListOrdersResponse
-	nil,                           // 37: keelson.v1.DeleteRequest.TagsEntry
-	nil,                           // 38: keelson.v1.ListPoliciesResponse.OriginsEntry
-	(*durationpb.Duration)(nil),   // 39: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 40: google.protobuf.Timestamp
-	(*Read)(nil),                  // 41: keelson.v1.Read
-	(*Striping)(nil),              // 42: keelson.v1.Striping
+	(*DropLostFileRequest)(nil),   // 17: keelson.v1.DropLostFileRequest
+	(*DropTableRequest)(nil),      // 18: keelson.v1.DropTableRequest
+	(*DropTableResponse)(nil),     // 19: keelson.v1.DropTableResponse
+	(*Run)(nil),                   // 20: keelson.v1.Run
+	(*ListRunsRequest)(nil),       // 21: keelson.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),      // 22: keelson.v1.ListRunsResponse
+	(*Policy)(nil),                // 23: keelson.v1.Policy
+	(*Stripe)(nil),                // 24: keelson.v1.Stripe
+	(*ListPoliciesRequest)(nil),   // 25: keelson.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil),  // 26: keelson.v1.ListPoliciesResponse
+	(*PolicyRequest)(nil),         // 27: keelson.v1.PolicyRequest
+	(*OrderResponse)(nil),         // 28: keelson.v1.OrderResponse
+	(*Job)(nil),                   // 29: keelson.v1.Job
+	(*ListJobsRequest)(nil),       // 30: keelson.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 31: keelson.v1.ListJobsResponse
+	(*RetryJobRequest)(nil),       // 32: keelson.v1.RetryJobRequest
+	(*SweepRequest)(nil),          // 33: keelson.v1.SweepRequest
+	(*ConfirmClockRequest)(nil),   // 34: keelson.v1.ConfirmClockRequest
+	(*Order)(nil),                 // 35: keelson.v1.Order
+	(*ListOrdersRequest)(nil),     // 36: keelson.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),    // 37: keelson.v1.ListOrdersResponse
+	nil,                           // 38: keelson.v1.DeleteRequest.TagsEntry
+	nil,                           // 39: keelson.v1.ListPoliciesResponse.OriginsEntry
+	(*durationpb.Duration)(nil),   // 40: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 41: google.protobuf.Timestamp
+	(*Read)(nil),                  // 42: keelson.v1.Read
+	(*File)(nil),                  // 43: keelson.v1.File
+	(*Striping)(nil),              // 44: keelson.v1.Striping
 }
 var file_keelson_v1_maintenance_proto_depIdxs = []int32{
-	39, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
+	40, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.SetRetentionResponse.impact:type_name -> keelson.v1.Impact
 	3,  // 2: keelson.v1.Impact.match:type_name -> keelson.v1.Match
-	39, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
-	39, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
-	40, // 5: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
-	40, // 6: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
-	40, // 7: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
-	40, // 8: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
-	37, // 9: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
+	40, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
+	40, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
+	41, // 5: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
+	41, // 6: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
+	41, // 7: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
+	41, // 8: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
+	38, // 9: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
 	2,  // 10: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
 	2,  // 11: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
 	13, // 12: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
-	41, // 13: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
+	42, // 13: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
 	14, // 14: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
-	40, // 15: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
-	40, // 16: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
-	40, // 17: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
-	40, // 18: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
+	41, // 15: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
+	41, // 16: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
+	41, // 17: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
+	41, // 18: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
 	2,  // 19: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
 	2,  // 20: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
-	2,  // 21: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
-	40, // 22: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
-	40, // 23: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
-	40, // 24: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
-	42, // 25: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
-	19, // 26: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
-	41, // 27: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
-	39, // 28: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
-	39, // 29: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
-	39, // 30: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
-	39, // 31: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
-	40, // 32: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
-	40, // 33: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
-	39, // 34: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
-	22, // 35: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
-	41, // 36: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
-	23, // 37: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
-	38, // 38: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
-	40, // 39: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
-	40, // 40: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
-	40, // 41: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
-	40, // 42: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
-	39, // 43: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
-	28, // 44: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
-	39, // 45: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
-	39, // 46: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
-	41, // 47: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
-	40, // 48: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	40, // 49: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
-	34, // 50: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
-	41, // 51: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
-	0,  // 52: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
-	4,  // 53: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
-	8,  // 54: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
-	9,  // 55: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	11, // 56: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
-	15, // 57: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
-	17, // 58: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
-	6,  // 59: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
-	20, // 60: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	24, // 61: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	26, // 62: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	26, // 63: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	26, // 64: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	29, // 65: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	31, // 66: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	32, // 67: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	32, // 68: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	33, // 69: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	35, // 70: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 71: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	5,  // 72: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	27, // 73: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
-	10, // 74: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	12, // 75: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
-	16, // 76: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
-	18, // 77: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
-	7,  // 78: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
-	21, // 79: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	25, // 80: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	27, // 81: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	27, // 82: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	27, // 83: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	30, // 84: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	27, // 85: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	27, // 86: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	27, // 87: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	27, // 88: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	36, // 89: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	71, // [71:90] is the sub-list for method output_type
-	52, // [52:71] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	43, // 21: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
+	2,  // 22: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
+	41, // 23: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
+	41, // 24: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
+	41, // 25: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
+	44, // 26: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
+	20, // 27: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
+	42, // 28: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
+	40, // 29: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
+	40, // 30: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
+	40, // 31: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
+	40, // 32: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
+	41, // 33: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
+	41, // 34: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
+	40, // 35: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
+	23, // 36: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
+	42, // 37: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	24, // 38: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
+	39, // 39: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
+	41, // 40: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	41, // 41: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	41, // 42: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	41, // 43: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	40, // 44: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
+	29, // 45: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	40, // 46: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	40, // 47: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	42, // 48: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	41, // 49: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	41, // 50: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	35, // 51: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	42, // 52: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	0,  // 53: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
+	4,  // 54: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
+	8,  // 55: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
+	9,  // 56: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	11, // 57: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
+	15, // 58: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
+	18, // 59: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
+	17, // 60: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
+	6,  // 61: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
+	21, // 62: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	25, // 63: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	27, // 64: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	27, // 65: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	27, // 66: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	30, // 67: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	32, // 68: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	33, // 69: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	33, // 70: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	34, // 71: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	36, // 72: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 73: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	5,  // 74: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	28, // 75: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
+	10, // 76: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	12, // 77: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
+	16, // 78: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
+	19, // 79: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
+	28, // 80: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
+	7,  // 81: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
+	22, // 82: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	26, // 83: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	28, // 84: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	28, // 85: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	28, // 86: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	31, // 87: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	28, // 88: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	28, // 89: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	28, // 90: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	28, // 91: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	37, // 92: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	73, // [73:93] is the sub-list for method output_type
+	53, // [53:73] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_maintenance_proto_init() }
@@ -3133,14 +3204,14 @@ func file_keelson_v1_maintenance_proto_init() {
 	file_keelson_v1_maintenance_proto_msgTypes[0].OneofWrappers = []any{}
 	file_keelson_v1_maintenance_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelson_v1_maintenance_proto_msgTypes[9].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[26].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_maintenance_proto_rawDesc), len(file_keelson_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

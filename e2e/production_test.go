@@ -78,8 +78,9 @@ func TestTheBucketPoliciesForbidWhatARoleDoesNotNeed(t *testing.T) {
 // policy is as much of an IAM policy as the shipped ones use.
 type policy struct {
 	Statement []struct {
-		Effect           string
-		Action, Resource []string
+		Effect                        string
+		Action, Resource, NotResource []string
+		Condition                     struct{ Null map[string]string }
 	}
 }
 
@@ -98,29 +99,30 @@ func (p policy) check(r fault.Request) error {
 	case len(r.Deletes) > 0:
 		var errs []error
 		for _, key := range r.Deletes {
-			errs = append(errs, p.allows("s3:DeleteObject", objects+key))
+			errs = append(errs, p.allows("s3:DeleteObject", objects+key, r))
 		}
 		return errors.Join(errs...)
 	case r.Method == http.MethodPut && r.IfMatch == "" && r.IfNoneMatch == "":
 		return fmt.Errorf("the bucket's policy denies the write of %s, which has no condition", r.Key)
 	case r.Method == http.MethodPut:
-		return p.allows("s3:PutObject", objects+r.Key)
+		return p.allows("s3:PutObject", objects+r.Key, r)
 	case r.Method == http.MethodGet && r.Key == "":
-		return p.allows("s3:ListBucket", bucket)
+		return p.allows("s3:ListBucket", bucket, r)
 	case r.Method == http.MethodGet:
-		return p.allows("s3:GetObject", objects+r.Key)
+		return p.allows("s3:GetObject", objects+r.Key, r)
 	}
 	return fmt.Errorf("no policy foresees %s %s", r.Method, r.Key)
 }
 
-func (p policy) allows(action, resource string) error {
+func (p policy) allows(action, resource string, r fault.Request) error {
 	names := func(pattern string) bool {
 		prefix, wild := strings.CutSuffix(pattern, "*")
 		return resource == pattern || (wild && strings.HasPrefix(resource, prefix))
 	}
 	effects := map[string]bool{}
 	for _, s := range p.Statement {
-		if slices.Contains(s.Action, action) && slices.ContainsFunc(s.Resource, names) {
+		named := slices.ContainsFunc(s.Resource, names) || s.NotResource != nil && !slices.ContainsFunc(s.NotResource, names)
+		if slices.Contains(s.Action, action) && named && (s.Condition.Null["s3:if-none-match"] == "" || r.IfNoneMatch == "") {
 			effects[s.Effect] = true
 		}
 	}
@@ -128,6 +130,12 @@ func (p policy) allows(action, resource string) error {
 		return fmt.Errorf("%s on %s is not allowed", action, resource)
 	}
 	return nil
+}
+
+func TestACompactorMayReplaceNoFile(t *testing.T) {
+	if readPolicy(t, model.Compactor).check(fault.Request{Method: http.MethodPut, Key: "data/wind/file", IfMatch: `"etag"`}) == nil {
+		t.Error("its policy allows that")
+	}
 }
 
 func TestCredentialsAreRenewedAndRevokedWithNoRestart(t *testing.T) {

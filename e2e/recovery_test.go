@@ -190,3 +190,27 @@ func TestAuditNamesWhatIsWrong(t *testing.T) {
 		t.Errorf("the JSON is %s", out)
 	}
 }
+
+func TestRunbookDropAFileWhoseObjectIsLost(t *testing.T) {
+	t.Parallel()
+	c, hour := start(t, local.Config{Writers: 1}), hoursAgo(2)
+	lost, kept := readings(hour, 5), readings(hour.Add(10*time.Second), 5)
+	c.write("wind", lost)
+	c.write("wind", kept)
+	c.keelson("policy", "rollup", "wind", "--into", "wind_1m", "--window", "1m")
+	rolledUp := func(ctx context.Context) error {
+		return holdsExactly(ctx, c.client(), "wind_1m", time.Minute, slices.Concat(lost, kept))
+	}
+	c.eventually("the minute lands", rolledUp)
+
+	key := c.files("wind")[0].Key
+	c.try("drop-file", "wind", key).expect(t, 1, "is in the bucket")
+	c.check(c.objects().Delete(c.ctx(), []string{key}))
+	c.keelson("drop-file", "wind", key)
+	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, kept))
+	c.try("history").expect(t, 0, "drop the lost file")
+	if err := c.postLines(c.ctx(), c.leader(), lineProtocol("wind", lost)); err == nil || !strings.Contains(err.Error(), "frozen") {
+		t.Errorf("a write under the rollup got %v", err)
+	}
+	c.check(rolledUp(c.ctx()))
+}

@@ -62,3 +62,15 @@ one by one, and Connect sees plain ones.
 
 All of this costs a commit nothing that `BenchmarkCommit` can see: 18.5 to 21.5 µs before and 17.9 to 20.2 after, in four alternating runs. A first
 comparison, one build after the other, showed 25 against 40. That was the machine's other work.
+
+## Watches of quiet tables
+
+Every watch woke on every commit. Now each waits for its own table, and the replica tells it up to which index nothing happened, so it need not
+keep up with the history to stay within it. `BenchmarkSaveBesideWatches`, µs for a save on five shared cores, one run each:
+
+| Watches of other tables | 0 | 1,000 | 10,000 | 100,000 |
+|---|---|---|---|---|
+| Before | 8 | 67 | 163 | 16,300 |
+| After | 9 | 10 | 11 | 41 |
+
+What is left is each watch's check, once a second, that its node is not cut off.

@@ -46,6 +46,7 @@ type commands struct {
 	Backups  backupsCommand  `cmd:"" group:"Recover" help:"List and release the backups whose objects are held."`
 	Restore  restoreCommand  `cmd:"" group:"Recover" help:"Begin again from a checkpoint or a backup, after losing the majority."`
 	TakeBack takeBackCommand `cmd:"" group:"Recover" help:"Add the rows that were written after the state which was restored."`
+	DropFile dropFileCommand `cmd:"" group:"Recover" help:"Take a file whose object is lost out of the catalog."`
 	Audit    auditCommand    `cmd:"" group:"Recover" help:"Compare the catalog with the bucket, and the replicas with each other."`
 
 	Bench benchCommand `cmd:"" group:"Check" help:"Measure service gaps, latency and scale, checking every answer."`

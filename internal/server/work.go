@@ -130,6 +130,8 @@ func describeOrder(order *logpb.Order) string {
 		return "delete: " + describeDelete(action.Delete)
 	case *logpb.Order_Reopen:
 		return "reopen: " + describeSpan(jobs.SpanOf(action.Reopen))
+	case *logpb.Order_Lost:
+		return "drop the lost file " + model.ID(action.Lost.Id).String()
 	case *logpb.Order_Drop:
 		return "drop the table"
 	case *logpb.Order_ConfirmClock:

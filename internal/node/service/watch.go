@@ -30,6 +30,7 @@ func (s *Service) Watch(ctx context.Context, table string, afterIndex uint64, ha
 	began, recheck := time.Now(), time.Tick(time.Second)
 	for first := true; s.stopping.Err() == nil; first = false {
 		changed := s.replica.Changed()
+		quiet, from := s.replica.AwaitChange(table)
 		events, through, err := s.replica.WatchWithin(table, afterIndex, hasRoom)
 		if err == nil && len(events) == 0 {
 			err = s.checkFollowing(began)
@@ -37,19 +38,24 @@ func (s *Service) Watch(ctx context.Context, table string, afterIndex uint64, ha
 		if err == nil && (first || len(events) > 0) {
 			err = send(events)
 		}
-		if err != nil {
+		caughtUp := through >= from
+		if caughtUp {
+			changed = quiet.Broken
+		}
+		if err == nil && (caughtUp || through == afterIndex) {
+			select {
+			case <-changed:
+			case <-recheck:
+			case <-s.stopping.Done():
+			case <-ctx.Done():
+				err = context.Cause(ctx)
+			}
+		}
+		if unchanged := s.replica.EndWait(quiet); caughtUp {
+			through = max(through, unchanged)
+		}
+		if afterIndex = through; err != nil {
 			return err
-		}
-		moved := through > afterIndex
-		if afterIndex = through; moved && through < s.replica.Position().Index {
-			continue
-		}
-		select {
-		case <-changed:
-		case <-recheck:
-		case <-s.stopping.Done():
-		case <-ctx.Done():
-			return context.Cause(ctx)
 		}
 	}
 	return errStopping

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 	"github.com/tidewell-grid/keelson/model"
@@ -44,7 +45,22 @@ func (e Edits) Size(table string) (files, bytes int) {
 	return files, bytes
 }
 
+// Tables yields the table of each edit.
+func (e Edits) Tables() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		e.all(func(_ byte, record packed.Record) bool { return yield(tableOf(record.Key)) })
+	}
+}
+
 func (e Edits) each(table string, visit func(kind byte, record packed.Record)) {
+	for kind, record := range e.all {
+		if string(tableOf(record.Key)) == table {
+			visit(kind, record)
+		}
+	}
+}
+
+func (e Edits) all(yield func(kind byte, record packed.Record) bool) {
 	for len(e) > 0 {
 		kind, lengths := e[0], e[1:editHeader]
 		e = e[editHeader:]
@@ -53,8 +69,8 @@ func (e Edits) each(table string, visit func(kind byte, record packed.Record)) {
 			length := binary.LittleEndian.Uint16(lengths[2*i:])
 			*field, e = e[:length], e[length:]
 		}
-		if string(tableOf(record.Key)) == table {
-			visit(kind, record)
+		if !yield(kind, record) {
+			return
 		}
 	}
 }

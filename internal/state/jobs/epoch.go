@@ -28,6 +28,20 @@ func (s *State) Repeat(apply func()) {
 	apply()
 }
 
+// planLoss does for one file what a restore does for all whose objects are gone.
+func planLoss(table string, lost *logpb.JobResult_Input, files Lister) (plan, error) {
+	for file := range files.Files(model.Selection{Table: table, Span: model.Span{Min: lost.GetMinTime(), Max: lost.GetMinTime()}}) {
+		if string(file.ID[:]) == string(lost.GetId()) {
+			return plan{apply: func(s *State, env Env) {
+				env.Catalog.Swap(nil, []model.File{file})
+				s.changedFiles(nil, []model.File{file}, env)
+				s.lose([]model.File{file}, env)
+			}}, nil
+		}
+	}
+	return plan{}, model.Refuse(model.NotFound, "the file is not live in table %q", table)
+}
+
 // lose keeps the rollups from shrinking when files have left the catalog with no delete or expiry.
 func (s *State) lose(lost []model.File, env Env) {
 	if len(lost) == 0 {

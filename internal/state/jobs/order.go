@@ -134,6 +134,8 @@ func (v *View) plan(order *logpb.Order, files Lister, clock Clock) (plan, error)
 		return plan{reaches, func(s *State, env Env) { s.erase(action.Delete, reaches, env) }}, err
 	case *logpb.Order_Reopen:
 		return v.planReopen(order.Table, SpanOf(action.Reopen), files, clock)
+	case *logpb.Order_Lost:
+		return planLoss(order.Table, action.Lost, files)
 	case *logpb.Order_Drop:
 		return v.planDrop(order.Table, action.Drop)
 	case *logpb.Order_StripeTag:

@@ -309,6 +309,7 @@ type Order struct {
 	//	*Order_Reopen
 	//	*Order_Drop
 	//	*Order_StripeTag
+	//	*Order_Lost
 	Action isOrder_Action `protobuf_oneof:"action"`
 	// Which of the table's rollups to clear, pause or resume. It may be left out if there is one.
 	Into string `protobuf:"bytes,15,opt,name=into,proto3" json:"into,omitempty"`
@@ -503,6 +504,15 @@ func (x *Order) GetStripeTag() string {
 	return ""
 }
 
+func (x *Order) GetLost() *JobResult_Input {
+	if x != nil {
+		if x, ok := x.Action.(*Order_Lost); ok {
+			return x.Lost
+		}
+	}
+	return nil
+}
+
 func (x *Order) GetInto() string {
 	if x != nil {
 		return x.Into
@@ -590,6 +600,11 @@ type Order_StripeTag struct {
 	StripeTag string `protobuf:"bytes,18,opt,name=stripe_tag,json=stripeTag,proto3,oneof"`
 }
 
+type Order_Lost struct {
+	// A file whose object is gone.
+	Lost *JobResult_Input `protobuf:"bytes,25,opt,name=lost,proto3,oneof"`
+}
+
 func (*Order_Set) isOrder_Action() {}
 
 func (*Order_Clear) isOrder_Action() {}
@@ -617,6 +632,8 @@ func (*Order_Reopen) isOrder_Action() {}
 func (*Order_Drop) isOrder_Action() {}
 
 func (*Order_StripeTag) isOrder_Action() {}
+
+func (*Order_Lost) isOrder_Action() {}
 
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3324,7 +3341,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xee\x05\n" +
+	"\x06change\"\xa5\x06\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -3345,7 +3362,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06reopen\x18\x10 \x01(\v2\x14.keelson.log.v1.SpanH\x00R\x06reopen\x12\x14\n" +
 	"\x04drop\x18\x11 \x01(\fH\x00R\x04drop\x12\x1f\n" +
 	"\n" +
-	"stripe_tag\x18\x12 \x01(\tH\x00R\tstripeTag\x12\x12\n" +
+	"stripe_tag\x18\x12 \x01(\tH\x00R\tstripeTag\x125\n" +
+	"\x04lost\x18\x19 \x01(\v2\x1f.keelson.log.v1.JobResult.InputH\x00R\x04lost\x12\x12\n" +
 	"\x04into\x18\x0f \x01(\tR\x04into\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02atB\b\n" +
@@ -3677,61 +3695,62 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	34, // 11: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
 	35, // 12: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
 	4,  // 13: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
-	0,  // 14: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	26, // 15: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
-	1,  // 16: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
-	5,  // 17: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
-	7,  // 18: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	27, // 19: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
-	10, // 20: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
-	0,  // 21: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	36, // 22: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
-	5,  // 23: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
-	12, // 24: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	30, // 25: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	30, // 26: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	31, // 27: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	13, // 28: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	30, // 29: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	28, // 30: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	29, // 31: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
-	10, // 32: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,  // 33: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	5,  // 34: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	32, // 35: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	23, // 36: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	10, // 37: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	14, // 38: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	16, // 39: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	17, // 40: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	33, // 41: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	13, // 42: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	34, // 43: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	37, // 44: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	8,  // 45: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	20, // 46: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	6,  // 47: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	7,  // 48: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	22, // 49: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	21, // 50: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	6,  // 51: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	22, // 52: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	22, // 53: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	22, // 54: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	5,  // 55: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	6,  // 56: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	6,  // 57: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	7,  // 58: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	22, // 59: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	22, // 60: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	22, // 61: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	11, // 62: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,  // 63: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	30, // 14: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
+	0,  // 15: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
+	26, // 16: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	1,  // 17: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
+	5,  // 18: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
+	7,  // 19: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
+	27, // 20: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	10, // 21: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
+	0,  // 22: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
+	36, // 23: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	5,  // 24: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
+	12, // 25: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
+	30, // 26: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	30, // 27: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	31, // 28: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	13, // 29: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	30, // 30: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	28, // 31: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	29, // 32: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	10, // 33: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,  // 34: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	5,  // 35: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
+	32, // 36: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	23, // 37: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	10, // 38: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	14, // 39: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	16, // 40: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	17, // 41: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	33, // 42: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	13, // 43: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	34, // 44: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	37, // 45: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	8,  // 46: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	20, // 47: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	6,  // 48: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	7,  // 49: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	22, // 50: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	21, // 51: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	6,  // 52: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	22, // 53: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	22, // 54: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	22, // 55: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	5,  // 56: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	6,  // 57: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	6,  // 58: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	7,  // 59: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	22, // 60: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	22, // 61: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	22, // 62: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	11, // 63: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,  // 64: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -3763,6 +3782,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*Order_Reopen)(nil),
 		(*Order_Drop)(nil),
 		(*Order_StripeTag)(nil),
+		(*Order_Lost)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[5].OneofWrappers = []any{}

@@ -25,10 +25,11 @@ type Replica struct {
 	changed   chan struct{} // nil while nobody waits
 	freshness freshness
 	history   history
+	quiet     map[string]*Quiet
 }
 
 // New returns a replica that has no state until Restore.
-func New() *Replica { return &Replica{} }
+func New() *Replica { return &Replica{quiet: map[string]*Quiet{}} }
 
 // Restore replaces the state, which the caller must no longer use. Watches cannot reach back
 // before it.
@@ -44,6 +45,7 @@ func (r *Replica) Restore(s *state.State) {
 		r.freshness = freshness{}
 	}
 	r.history = history{floor: view.Position().Index}
+	r.wakeAll()
 	r.publish(view)
 }
 
@@ -79,6 +81,7 @@ func (r *Replica) Apply(entries []state.Entry) []state.Outcome {
 		view := r.state.View()
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		r.breakQuiet()
 		r.publish(view)
 	}
 	return outcomes

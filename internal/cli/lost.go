@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+type dropFileCommand struct {
+	Table   string `arg:"" help:"The table."`
+	Key     string `arg:"" help:"The file's key, as audit or a failed query names it."`
+	Damaged bool   `help:"The object is there, but cannot be read. It is deleted."`
+	retriable
+	remote
+}
+
+func (dropFileCommand) Help() string {
+	return "Rollups that count the file's rows keep them, and freeze there. A rollup's own file is made again if its source still has the rows."
+}
+
+func (c *dropFileCommand) Run(ctx context.Context, s *session) error {
+	listing, err := s.List(ctx, model.Selection{Table: c.Table, Span: model.AllTime()}, model.Freshness{Linearizable: true})
+	if err != nil {
+		return explain(err)
+	}
+	i := slices.IndexFunc(listing.Files, func(f model.File) bool { return f.Key == c.Key })
+	if i < 0 {
+		return fmt.Errorf("table %q lists no file %q", c.Table, c.Key)
+	}
+	request := &api.DropLostFileRequest{Id: c.id(), File: api.FilesOf(listing.Files[i : i+1])[0], Damaged: c.Damaged}
+	return order(ctx, s, &c.retriable, s.Maintenance.DropLostFile, request, "Dropped the file and its "+count(listing.Files[i].Rows, "row"))
+}
