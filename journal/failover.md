@@ -6,7 +6,7 @@ With the library's timers, a crash of the leader cost 1,311 ms and a freeze 1,34
 takes 337 and 364 ms under the same load generator. Nearly all of that is waiting. A follower waits out a timeout, and then a
 random part of another, so that two followers seldom stand together. The election itself is two round trips and an fsync.
 
-This is the first design. [lead.md](lead.md) says what has since replaced its named successors, early pre-votes and rules for health.
+This is the first design. [lead.md](lead.md) says what has since replaced its named successors, early pre-votes and rules for health, and [gap.md](gap.md) what has replaced its wait for a silent leader.
 
 ## What replaced the timer
 
