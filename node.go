@@ -113,7 +113,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	// Consensus outlives the server, whose last requests still need it.
 	member, leave := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
-		return n.consensus.Run(member, node.Database{Executor: executor, Objects: n.Objects(), Fenced: n.service.CountFencedWrite})
+		return n.consensus.Run(member, node.Database{Executor: executor, Objects: n.Objects(), Fenced: n.service.CountFencedWrite, Backlog: n.service.SetCompactionBacklog})
 	})
 	group.Go(func() error {
 		defer leave()

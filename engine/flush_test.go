@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -225,5 +227,44 @@ func TestSparseBackfillMakesBoundedFiles(t *testing.T) {
 	n.mustWrite(t, string(text))
 	if count := n.total(t, "m", "f").Count; len(n.files) > filesPerFlush || count != 3*filesPerFlush+2 {
 		t.Fatalf("%d files, %d points", len(n.files), count)
+	}
+}
+
+func TestAWritersFilesAreBoundedUnlessItsClientsWaitForEachOther(t *testing.T) {
+	const seconds = 300
+	// Requests a second that arrive at random, or else one client that waits for each answer.
+	for rate, want := range map[float64][2]int{20: {4, 8}, 100: {4, 5}, 0: {15, 50}} {
+		synctest.Test(t, func(t *testing.T) {
+			var flushes atomic.Int64
+			q, random := newFlushQueue(func(writes []write) {
+				flushes.Add(1)
+				time.Sleep(5 * time.Millisecond)
+				for _, w := range writes {
+					w.done <- nil
+				}
+			}), rand.New(rand.NewPCG(1, 2))
+			save := func() { _ = q.save(write{tables: map[string]*points.Pile{"m": nil}, bytes: requestBytes}) }
+			for end := time.Now().Add(seconds * time.Second); time.Now().Before(end); {
+				if rate == 0 {
+					save()
+					continue
+				}
+				go save()
+				time.Sleep(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
+			}
+			time.Sleep(2 * maxPause)
+			if t.Log(rate, float64(flushes.Load())/seconds); int(flushes.Load()) < want[0]*seconds || int(flushes.Load()) > want[1]*seconds {
+				t.Errorf("%v requests a second made %d files", rate, flushes.Load())
+			}
+		})
+	}
+}
+
+func TestAFlushNamesItsStripes(t *testing.T) {
+	n := newFakeNode()
+	n.policy.StripeTag = "turbine"
+	n.mustWrite(t, "m,turbine=t7 f=1 1\nm f=1 2")
+	if want := (model.Striping{Tag: "turbine", Stripes: model.StripeOf("t7") | model.StripeOf("")}); n.files[0].Striping != want {
+		t.Errorf("got %v, want %v", n.files[0].Striping, want)
 	}
 }

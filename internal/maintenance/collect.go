@@ -20,6 +20,20 @@ const (
 	minCollectRate   = 250
 )
 
+// collectPace yields to ingest, which shares the bucket's limit. Once it has met that limit, it leaves a
+// third of it free, and creeps from there: a limit may rise, but each meeting holds up a second's writes.
+type collectPace struct{ rate, comfortable int }
+
+func newCollectPace() collectPace { return collectPace{firstCollectRate, jobs.MaxCollect} }
+
+func (p *collectPace) throttled() {
+	p.rate, p.comfortable = max(p.rate/2, minCollectRate), max(p.rate*2/3, firstCollectRate/2)
+}
+
+func (p *collectPace) filled() {
+	p.rate = min(max(min(p.rate+p.rate/4, p.comfortable), p.rate+p.rate/200), jobs.MaxCollect)
+}
+
 // collect deletes a second's worth of the objects whose grace has passed, and that no hold keeps.
 func (l *leader) collect(ctx context.Context) time.Duration {
 	start, view := l.Runtime.Now(), l.Replica.View()
@@ -29,20 +43,20 @@ func (l *leader) collect(ctx context.Context) time.Duration {
 	rest := idleRest
 	fronts := view.Jobs().Collectable(clockOf(view))
 	for _, batch := range fronts {
-		full := extend(view, batch, l.collectRate/len(fronts))
+		full := extend(view, batch, l.collectPace.rate/len(fronts))
 		if batch.Below == 0 {
 			continue
 		}
 		job := l.newJob(jobs.Collection, "", model.Span{})
 		jobs.SetBatch(job, batch, view.Level())
 		err := l.do(ctx, job, func(_ context.Context, view *state.View, job *logpb.Job) effects {
-			return effects{result: &logpb.JobResult{}, deletes: doomed(view, jobs.BatchOf(job)), paced: l.collectRate > minCollectRate}
+			return effects{result: &logpb.JobResult{}, deletes: doomed(view, jobs.BatchOf(job)), paced: l.collectPace.rate > minCollectRate}
 		})
 		switch {
 		case errors.Is(err, bucket.ErrThrottled) || errors.Is(err, context.DeadlineExceeded):
-			l.collectRate = max(l.collectRate/2, minCollectRate)
+			l.collectPace.throttled()
 		case err == nil && full:
-			l.collectRate = min(l.collectRate+l.collectRate/4, jobs.MaxCollect)
+			l.collectPace.filled()
 		}
 		rest = max(0, time.Second-l.Runtime.Now().Sub(start))
 	}

@@ -37,10 +37,16 @@ type compactor struct {
 	// watched holds the periods that may have files to merge. None is due before the wall time next.
 	watched map[period]watch
 	next    int64
+	// backlog is the sum of the watches'.
+	backlog int
 }
 
 // watch has the times, by Clock.Wall, of a period's last activity and of the next look at it.
-type watch struct{ active, next int64 }
+type watch struct {
+	active, next int64
+	// backlog counts the files that were ready at the last look, and are not yet claimed.
+	backlog int
+}
 
 // Compact merges files until ctx ends. The replica must hold the claims of this node's earlier runs.
 func (w *Runner) Compact(ctx context.Context, log Log) error {
@@ -94,11 +100,12 @@ func (c *compactor) watchAdded(view *state.View, seen uint64) {
 	}
 	for file := range view.Catalog().AddedAfter(seen) {
 		for i := 0; i < len(widths) && c.owns(file); i++ {
-			p, w := period{file.Table, file.Shard, jobs.Window(file.Span.Min, int64(widths[i]))}, watch{}
-			if p.wide() {
+			p := period{file.Table, file.Shard, jobs.Window(file.Span.Min, int64(widths[i]))}
+			w := c.watched[p]
+			if w.next = 0; p.wide() {
 				w.next = p.span.Max
 			}
-			w.active = max(c.watched[p].active, file.ID.Timestamp().UnixNano(), w.next)
+			w.active = max(w.active, file.ID.Timestamp().UnixNano(), w.next)
 			c.watched[p], c.next = w, min(c.next, w.next)
 		}
 	}
@@ -125,11 +132,13 @@ func (c *compactor) lookAtDue(ctx context.Context, wall int64) {
 			return
 		}
 		w := c.watched[p]
-		busy, files := c.look(ctx, p)
-		if busy {
+		o := offersOf(c.Replica.View(), p, c.owns)
+		if c.setBacklog(&w, c.ready(o)); w.backlog > 0 || o.obstructed {
 			w.active = wall
 		}
-		if quiet := time.Duration(wall - w.active); quiet > watchLife || !busy && files < 2 {
+		c.startMerges(ctx, p, &w)
+		if quiet := time.Duration(wall - w.active); quiet > watchLife || o.files < 2 {
+			c.setBacklog(&w, 0)
 			delete(c.watched, p)
 		} else {
 			w.next = wall + int64(min(max(quiet/8, minLook), maxLook))
@@ -138,22 +147,37 @@ func (c *compactor) lookAtDue(ctx context.Context, wall int64) {
 	}
 }
 
-// look starts the merges that a period is ready for, and reports whether there is work on it.
-func (c *compactor) look(ctx context.Context, p period) (busy bool, files int) {
-	for range mergesPerLook {
-		if c.merges.Acquire(ctx) != nil {
+func (c *compactor) setBacklog(w *watch, files int) {
+	if c.backlog, w.backlog = c.backlog+files-w.backlog, files; c.Backlog != nil {
+		c.Backlog(c.backlog)
+	}
+}
+
+// ready counts the files that the executor would merge, as far as a merge for each stripe goes.
+func (c *compactor) ready(o offers) (files int) {
+	for range model.StripeCount {
+		merge := c.pick(c.Replica.View(), o)
+		if len(merge.Inputs) == 0 {
 			break
 		}
+		files += len(merge.Inputs)
+		o.remove(merge.Inputs)
+	}
+	return files
+}
+
+// startMerges picks each merge only once there is room for it, since another compactor may have come first.
+func (c *compactor) startMerges(ctx context.Context, p period, w *watch) {
+	for i := 0; i < mergesPerLook && w.backlog > 0 && c.merges.Acquire(ctx) == nil; i++ {
 		view := c.Replica.View()
 		o := offersOf(view, p, c.owns)
 		merge := c.pick(view, o)
-		busy, files = busy || o.obstructed || len(merge.Inputs) > 0, o.files
 		if len(merge.Inputs) == 0 || !c.claim(ctx, view, merge, o.stripeTag) {
 			c.merges.Release()
-			break
+			return
 		}
+		c.setBacklog(w, max(w.backlog-len(merge.Inputs), 0))
 	}
-	return busy, files
 }
 
 // pick asks the executor for files to merge.

@@ -201,3 +201,17 @@ func TestADeadClaimHoldsUpOnlyItsOwnSpan(t *testing.T) {
 		})
 	}
 }
+
+func TestNoMergeCrossesAWindowThatHasYetToLand(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		for _, at := range []time.Duration{10 * time.Minute, 10*time.Minute + 1, 11 * time.Minute, 11*time.Minute + 1} {
+			c.write("raw", point(at, "a", 1))
+		}
+		compactor := c.compactor("compactor")
+		time.Sleep(30 * time.Second)
+		c.equal("files while the windows are open", len(c.files("raw")), 2)
+		c.equal("the largest backlog", compactor.backlog.Load(), int64(4))
+		c.until("one file", 15*time.Minute, func() bool { return len(c.files("raw")) == 1 })
+	})
+}

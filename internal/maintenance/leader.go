@@ -31,7 +31,7 @@ type leader struct {
 	blocked atomic.Pointer[logpb.Job]
 
 	// Only the chore of their kind uses these.
-	collectRate  int
+	collectPace  collectPace
 	sweeper      sweeper
 	checkpointer checkpointer
 
@@ -46,7 +46,7 @@ func newLeader(w *Runner, term Term) *leader {
 		runner:      w,
 		term:        term,
 		tasks:       w.deps.Runtime.NewGroup(),
-		collectRate: firstCollectRate,
+		collectPace: newCollectPace(),
 		owned:       make(map[model.ID]bool),
 	}
 	l.fence = newFence(w, term, l.progress)

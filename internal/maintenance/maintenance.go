@@ -47,6 +47,8 @@ type Deps struct {
 	Fenced func()
 	// FoldsAll has even the smallest windows folded, so that a test with little data reaches that path.
 	FoldsAll bool
+	// Backlog, unless it is nil, is told how many files a compactor would merge if it had the room.
+	Backlog func(files int)
 }
 
 // Replica is the node's copy of the state.

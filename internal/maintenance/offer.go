@@ -70,6 +70,17 @@ func offersOf(view *state.View, p period, owns func(model.File) bool) (o offers)
 	return o
 }
 
+func (o *offers) remove(files []model.File) {
+	gone := make(map[model.ID]bool, len(files))
+	for i := range files {
+		gone[files[i].ID] = true
+	}
+	for i := range o.sets {
+		o.sets[i] = slices.DeleteFunc(o.sets[i], func(f model.File) bool { return gone[f.ID] })
+	}
+	o.sets = slices.DeleteFunc(o.sets, func(set []model.File) bool { return len(set) == 0 })
+}
+
 const (
 	// landingTime is allowed for a window to land once it is due.
 	landingTime = 5 * time.Second

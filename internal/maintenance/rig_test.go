@@ -260,6 +260,8 @@ type node struct {
 	// done is closed when the node's maintenance has returned.
 	done   chan struct{}
 	fenced atomic.Int64
+	// backlog is the largest that it has reported.
+	backlog atomic.Int64
 
 	mu       sync.Mutex
 	executor model.Executor
@@ -287,6 +289,7 @@ func (c *cluster) newNode(name string, options ...option) *node {
 	n.runner = NewRunner(Deps{
 		Node: name, Replica: c.replica, Bucket: n, Probed: !n.unprobed, Objects: n, Executor: n.executor, Runtime: machine.System(),
 		Logger: slog.New(slog.DiscardHandler), Fenced: func() { n.fenced.Add(1) },
+		Backlog: func(files int) { n.backlog.Store(max(n.backlog.Load(), int64(files))) },
 	})
 	return n
 }
