@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -127,5 +128,30 @@ func BenchmarkErase(b *testing.B) {
 		n.mustRewrite(b, n.filesOf("m", model.AllTime()))
 		n.files[0].PendingDeletes = []model.Delete{turbine(7, "t7")}
 		timeRewrite(b, n, 60*stripeGateways, model.RewriteTask{Inputs: n.files, OnlyIfHidden: true})
+	})
+}
+
+// BenchmarkLayout asks about ten seconds of the full feed, merged into whole files of 48 MB or into stripes.
+func BenchmarkLayout(b *testing.B) {
+	eachFeed(b, turbines.FullGateways, func(b *testing.B, feed turbines.Feed) {
+		whole, striped := flushedNode(b, feed, 10, postsPerFlush), flushedNode(b, feed, 10, postsPerFlush)
+		for files := range slices.Chunk(whole.filesOf("m", model.AllTime()), 92) {
+			whole.mustRewrite(b, files)
+		}
+		striped.mustMerge(b, model.Merge{Inputs: striped.filesOf("m", model.AllTime()), Files: model.StripeCount}, turbines.TurbineTag)
+		for name, n := range map[string]*fakeNode{"whole": whole, "striped": striped} {
+			for which, tags := range map[string]map[string]string{"all": nil, "turbine": {"turbine": "t7777"}, "site": {"site": "s77"}} {
+				b.Run(name+"/"+which, func(b *testing.B) {
+					n.fetched, n.requests = 0, 0
+					timePerPoint(b, 10*turbines.FullGateways*turbines.PointsPerPost, syscall.RUSAGE_SELF, func() error {
+						n.queries = newQueries(n, n) // with nothing cached
+						_, err := n.query(&api.QueryRequest{Table: "m", Field: feed.Fields[0], Tags: tags})
+						return err
+					})
+					b.ReportMetric(float64(n.fetched)/1e6/float64(b.N), "fetched-MB")
+					b.ReportMetric(float64(n.requests)/float64(b.N), "GETs")
+				})
+			}
+		}
 	})
 }

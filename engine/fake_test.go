@@ -42,7 +42,8 @@ type fakeNode struct {
 	origins map[string]string
 	grains  map[string]time.Duration
 	objects map[string][]byte
-	fetched int64
+	// fetched counts bytes.
+	fetched, requests int64
 }
 
 func newFakeNode() *fakeNode {
@@ -148,7 +149,7 @@ func (n *fakeNode) GetRange(_ context.Context, key string, offset, length int64)
 	if !ok {
 		return nil, model.ErrNoObject
 	}
-	n.fetched += length
+	n.fetched, n.requests = n.fetched+length, n.requests+1
 	return body[offset:min(offset+length, int64(len(body)))], nil
 }
 

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/parquet-go/parquet-go/encoding/rle"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -20,9 +19,13 @@ import (
 // pageRows numbers take 64 KiB, which stay in the processor's cache while they are compressed.
 const pageRows = 8192
 
+// compressor writes Snappy's format, into out if that is long enough.
+type compressor func(out, data []byte) []byte
+
 // encoder writes the column chunks of a row group, and keeps its first error.
 type encoder struct {
 	rows     int
+	compress compressor
 	out      []byte
 	chunk    format.ColumnMetaData
 	optional bool
@@ -42,9 +45,9 @@ var encoders = sync.Pool{New: func() any {
 	return e
 }}
 
-func newEncoder(rows int) *encoder {
+func newEncoder(rows int, compress compressor) *encoder {
 	e := encoders.Get().(*encoder)
-	e.rows, e.out, e.err = rows, e.out[:0], nil
+	e.rows, e.compress, e.out, e.err = rows, compress, e.out[:0], nil
 	return e
 }
 
@@ -115,7 +118,7 @@ func (e *encoder) encodeLevels(first, count int, rows []uint32, from, to int) {
 
 // page gives the page a checksum of its own, since the first two releases know no seal.
 func (e *encoder) page(header format.PageHeader, levels, values []byte) {
-	e.compressed = s2.EncodeSnappyBetter(e.compressed[:cap(e.compressed)], values)
+	e.compressed = e.compress(e.compressed[:cap(e.compressed)], values)
 	header.UncompressedPageSize, header.CompressedPageSize = int32(len(levels)+len(values)), int32(len(levels)+len(e.compressed))
 	header.CRC = int32(crc32.Update(crc32.ChecksumIEEE(levels), crc32.IEEETable, e.compressed))
 	e.header.Reset()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -21,11 +22,12 @@ const magic = "PAR1"
 
 // Writer makes one file. It holds the bytes that have not been taken.
 type Writer struct {
-	columns []column
-	footer  format.FileMetaData
-	held    []byte
-	sealer  sealer
-	span    model.Span
+	columns  []column
+	compress compressor
+	footer   format.FileMetaData
+	held     []byte
+	sealer   sealer
+	span     model.Span
 }
 
 // NewWriter starts a file of a table.
@@ -33,7 +35,7 @@ func NewWriter(table string, schema Schema) (*Writer, error) {
 	if len(schema) > maxColumns {
 		return nil, fmt.Errorf("a file of %d columns must be packed, which needs `keelson upgrade finish`", len(schema))
 	}
-	w := &Writer{columns: schema.sorted(), held: []byte(magic), span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}
+	w := &Writer{columns: schema.sorted(), compress: s2.EncodeSnappyBetter, held: []byte(magic), span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}
 	text, err := json.Marshal(layout{Version: schema.version(), Columns: w.columns, Table: table, Sealed: true})
 	w.footer = format.FileMetaData{
 		Version: 2, CreatedBy: "keelson", KeyValueMetadata: []format.KeyValue{{Key: footerKey, Value: string(text)}},
@@ -60,12 +62,14 @@ func elementOf(name string, node parquet.Node) format.SchemaElement {
 	return element
 }
 
-// Encode returns a file of one row group.
+// Encode returns a file of one row group, which is soon to be merged. So it compresses in two thirds of the
+// time, into about 3% more bytes.
 func Encode(table string, schema Schema, v *points.Vectors) (model.Output, error) {
 	w, err := NewWriter(table, schema)
 	if err != nil {
 		return model.Output{}, err
 	}
+	w.compress = s2.EncodeSnappy
 	if err := w.Write(v); err != nil {
 		return model.Output{}, err
 	}
