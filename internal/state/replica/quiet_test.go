@@ -10,7 +10,9 @@ import (
 
 func TestOnlyAChangeToItsTableEndsAWait(t *testing.T) {
 	log, r := follow(t)
-	add := func(table string) uint64 { return log.Commit([]model.File{log.File(table, "0", model.Span{})}, nil).Index }
+	add := func(table string) uint64 {
+		return log.Commit([]model.File{log.File(table, "0", model.Span{})}, nil).Index
+	}
 	broken := func(q *replica.Quiet) bool {
 		select {
 		case <-q.Broken:
