@@ -5,11 +5,12 @@
 package api
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -41,6 +42,9 @@ const (
 	// ClusterServiceRemoveMemberProcedure is the fully-qualified name of the ClusterService's
 	// RemoveMember RPC.
 	ClusterServiceRemoveMemberProcedure = "/keelson.v1.ClusterService/RemoveMember"
+	// ClusterServiceSetPriorityProcedure is the fully-qualified name of the ClusterService's
+	// SetPriority RPC.
+	ClusterServiceSetPriorityProcedure = "/keelson.v1.ClusterService/SetPriority"
 	// ClusterServiceFinishUpgradeProcedure is the fully-qualified name of the ClusterService's
 	// FinishUpgrade RPC.
 	ClusterServiceFinishUpgradeProcedure = "/keelson.v1.ClusterService/FinishUpgrade"
@@ -54,6 +58,8 @@ type ClusterServiceClient interface {
 	TransferLeadership(context.Context, *connect.Request[TransferLeadershipRequest]) (*connect.Response[TransferLeadershipResponse], error)
 	// RemoveMember removes a member for good.
 	RemoveMember(context.Context, *connect.Request[RemoveMemberRequest]) (*connect.Response[RemoveMemberResponse], error)
+	// SetPriority says how much a writer is wanted as the leader. Among healthy writers, the highest leads.
+	SetPriority(context.Context, *connect.Request[SetPriorityRequest]) (*connect.Response[OrderResponse], error)
 	// FinishUpgrade raises the cluster, for good, to the newest level of the answering writer. It is
 	// refused while a voter is down, or a live member does not support that level. It may be repeated.
 	FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error)
@@ -88,6 +94,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("RemoveMember")),
 			connect.WithClientOptions(opts...),
 		),
+		setPriority: connect.NewClient[SetPriorityRequest, OrderResponse](
+			httpClient,
+			baseURL+ClusterServiceSetPriorityProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("SetPriority")),
+			connect.WithClientOptions(opts...),
+		),
 		finishUpgrade: connect.NewClient[FinishUpgradeRequest, FinishUpgradeResponse](
 			httpClient,
 			baseURL+ClusterServiceFinishUpgradeProcedure,
@@ -102,6 +114,7 @@ type clusterServiceClient struct {
 	getStatus          *connect.Client[GetStatusRequest, GetStatusResponse]
 	transferLeadership *connect.Client[TransferLeadershipRequest, TransferLeadershipResponse]
 	removeMember       *connect.Client[RemoveMemberRequest, RemoveMemberResponse]
+	setPriority        *connect.Client[SetPriorityRequest, OrderResponse]
 	finishUpgrade      *connect.Client[FinishUpgradeRequest, FinishUpgradeResponse]
 }
 
@@ -120,6 +133,11 @@ func (c *clusterServiceClient) RemoveMember(ctx context.Context, req *connect.Re
 	return c.removeMember.CallUnary(ctx, req)
 }
 
+// SetPriority calls keelson.v1.ClusterService.SetPriority.
+func (c *clusterServiceClient) SetPriority(ctx context.Context, req *connect.Request[SetPriorityRequest]) (*connect.Response[OrderResponse], error) {
+	return c.setPriority.CallUnary(ctx, req)
+}
+
 // FinishUpgrade calls keelson.v1.ClusterService.FinishUpgrade.
 func (c *clusterServiceClient) FinishUpgrade(ctx context.Context, req *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error) {
 	return c.finishUpgrade.CallUnary(ctx, req)
@@ -133,6 +151,8 @@ type ClusterServiceHandler interface {
 	TransferLeadership(context.Context, *connect.Request[TransferLeadershipRequest]) (*connect.Response[TransferLeadershipResponse], error)
 	// RemoveMember removes a member for good.
 	RemoveMember(context.Context, *connect.Request[RemoveMemberRequest]) (*connect.Response[RemoveMemberResponse], error)
+	// SetPriority says how much a writer is wanted as the leader. Among healthy writers, the highest leads.
+	SetPriority(context.Context, *connect.Request[SetPriorityRequest]) (*connect.Response[OrderResponse], error)
 	// FinishUpgrade raises the cluster, for good, to the newest level of the answering writer. It is
 	// refused while a voter is down, or a live member does not support that level. It may be repeated.
 	FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error)
@@ -163,6 +183,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("RemoveMember")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceSetPriorityHandler := connect.NewUnaryHandler(
+		ClusterServiceSetPriorityProcedure,
+		svc.SetPriority,
+		connect.WithSchema(clusterServiceMethods.ByName("SetPriority")),
+		connect.WithHandlerOptions(opts...),
+	)
 	clusterServiceFinishUpgradeHandler := connect.NewUnaryHandler(
 		ClusterServiceFinishUpgradeProcedure,
 		svc.FinishUpgrade,
@@ -177,6 +203,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceTransferLeadershipHandler.ServeHTTP(w, r)
 		case ClusterServiceRemoveMemberProcedure:
 			clusterServiceRemoveMemberHandler.ServeHTTP(w, r)
+		case ClusterServiceSetPriorityProcedure:
+			clusterServiceSetPriorityHandler.ServeHTTP(w, r)
 		case ClusterServiceFinishUpgradeProcedure:
 			clusterServiceFinishUpgradeHandler.ServeHTTP(w, r)
 		default:
@@ -198,6 +226,10 @@ func (UnimplementedClusterServiceHandler) TransferLeadership(context.Context, *c
 
 func (UnimplementedClusterServiceHandler) RemoveMember(context.Context, *connect.Request[RemoveMemberRequest]) (*connect.Response[RemoveMemberResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.ClusterService.RemoveMember is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) SetPriority(context.Context, *connect.Request[SetPriorityRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.ClusterService.SetPriority is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error) {

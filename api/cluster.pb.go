@@ -34,7 +34,9 @@ type Member struct {
 	Report *Report `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	// Whether the other voters could save changes without it. A bare majority needs the bucket too.
 	// Always true of a non-voter.
-	SafeToStop    bool `protobuf:"varint,6,opt,name=safe_to_stop,json=safeToStop,proto3" json:"safe_to_stop,omitempty"`
+	SafeToStop bool `protobuf:"varint,6,opt,name=safe_to_stop,json=safeToStop,proto3" json:"safe_to_stop,omitempty"`
+	// Of a writer.
+	Priority      *uint32 `protobuf:"varint,7,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *Member) GetSafeToStop() bool {
 		return x.SafeToStop
 	}
 	return false
+}
+
+func (x *Member) GetPriority() uint32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
 }
 
 type Report struct {
@@ -1000,6 +1009,68 @@ func (x *TransferLeadershipResponse) GetTerm() uint64 {
 	return 0
 }
 
+type SetPriorityRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A ULID, the same on each retry.
+	Id   string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The default is 1. With 0, the writer leads only if no other is healthy.
+	Priority      uint32 `protobuf:"varint,3,opt,name=priority,proto3" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPriorityRequest) Reset() {
+	*x = SetPriorityRequest{}
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPriorityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPriorityRequest) ProtoMessage() {}
+
+func (x *SetPriorityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPriorityRequest.ProtoReflect.Descriptor instead.
+func (*SetPriorityRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SetPriorityRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SetPriorityRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetPriorityRequest) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
 type RemoveMemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1009,7 +1080,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1092,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1105,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -1053,7 +1124,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1136,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1149,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveMemberResponse) GetIndex() uint64 {
@@ -1096,7 +1167,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1179,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1192,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type FinishUpgradeResponse struct {
@@ -1135,7 +1206,7 @@ type FinishUpgradeResponse struct {
 
 func (x *FinishUpgradeResponse) Reset() {
 	*x = FinishUpgradeResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1218,7 @@ func (x *FinishUpgradeResponse) String() string {
 func (*FinishUpgradeResponse) ProtoMessage() {}
 
 func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1231,7 @@ func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FinishUpgradeResponse) GetLevel() uint32 {
@@ -1188,7 +1259,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1271,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1284,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -1235,7 +1306,7 @@ var File_keelson_v1_cluster_proto protoreflect.FileDescriptor
 const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18keelson/v1/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ckeelson/v1/maintenance.proto\"\xae\x01\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ckeelson/v1/maintenance.proto\"\xdc\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -1243,7 +1314,9 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12*\n" +
 	"\x06report\x18\x05 \x01(\v2\x12.keelson.v1.ReportR\x06report\x12 \n" +
 	"\fsafe_to_stop\x18\x06 \x01(\bR\n" +
-	"safeToStop\"\xc8\x02\n" +
+	"safeToStop\x12\x1f\n" +
+	"\bpriority\x18\a \x01(\rH\x00R\bpriority\x88\x01\x01B\v\n" +
+	"\t_priority\"\xc8\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x123\n" +
 	"\asilence\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asilence\x12#\n" +
@@ -1315,7 +1388,11 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\tR\x02to\"H\n" +
 	"\x1aTransferLeadershipResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\")\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"T\n" +
+	"\x12SetPriorityRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
+	"\bpriority\x18\x03 \x01(\rR\bpriority\")\n" +
 	"\x13RemoveMemberRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\",\n" +
 	"\x14RemoveMemberResponse\x12\x14\n" +
@@ -1326,11 +1403,12 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"M\n" +
 	"\aUpgrade\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12,\n" +
-	"\amembers\x18\x02 \x03(\v2\x12.keelson.v1.MemberR\amembers2\xe8\x02\n" +
+	"\amembers\x18\x02 \x03(\v2\x12.keelson.v1.MemberR\amembers2\xb2\x03\n" +
 	"\x0eClusterService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12c\n" +
 	"\x12TransferLeadership\x12%.keelson.v1.TransferLeadershipRequest\x1a&.keelson.v1.TransferLeadershipResponse\x12Q\n" +
-	"\fRemoveMember\x12\x1f.keelson.v1.RemoveMemberRequest\x1a .keelson.v1.RemoveMemberResponse\x12T\n" +
+	"\fRemoveMember\x12\x1f.keelson.v1.RemoveMemberRequest\x1a .keelson.v1.RemoveMemberResponse\x12H\n" +
+	"\vSetPriority\x12\x1e.keelson.v1.SetPriorityRequest\x1a\x19.keelson.v1.OrderResponse\x12T\n" +
 	"\rFinishUpgrade\x12 .keelson.v1.FinishUpgradeRequest\x1a!.keelson.v1.FinishUpgradeResponseB&Z$github.com/tidewell-grid/keelson/apib\x06proto3"
 
 var (
@@ -1345,7 +1423,7 @@ func file_keelson_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_cluster_proto_rawDescData
 }
 
-var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_keelson_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                     // 0: keelson.v1.Member
 	(*Report)(nil),                     // 1: keelson.v1.Report
@@ -1359,52 +1437,56 @@ var file_keelson_v1_cluster_proto_goTypes = []any{
 	(*LostMember)(nil),                 // 9: keelson.v1.LostMember
 	(*TransferLeadershipRequest)(nil),  // 10: keelson.v1.TransferLeadershipRequest
 	(*TransferLeadershipResponse)(nil), // 11: keelson.v1.TransferLeadershipResponse
-	(*RemoveMemberRequest)(nil),        // 12: keelson.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),       // 13: keelson.v1.RemoveMemberResponse
-	(*FinishUpgradeRequest)(nil),       // 14: keelson.v1.FinishUpgradeRequest
-	(*FinishUpgradeResponse)(nil),      // 15: keelson.v1.FinishUpgradeResponse
-	(*Upgrade)(nil),                    // 16: keelson.v1.Upgrade
-	(*durationpb.Duration)(nil),        // 17: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 18: google.protobuf.Timestamp
-	(*Policy)(nil),                     // 19: keelson.v1.Policy
-	(*ListJobsResponse)(nil),           // 20: keelson.v1.ListJobsResponse
-	(*Run)(nil),                        // 21: keelson.v1.Run
+	(*SetPriorityRequest)(nil),         // 12: keelson.v1.SetPriorityRequest
+	(*RemoveMemberRequest)(nil),        // 13: keelson.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),       // 14: keelson.v1.RemoveMemberResponse
+	(*FinishUpgradeRequest)(nil),       // 15: keelson.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),      // 16: keelson.v1.FinishUpgradeResponse
+	(*Upgrade)(nil),                    // 17: keelson.v1.Upgrade
+	(*durationpb.Duration)(nil),        // 18: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 19: google.protobuf.Timestamp
+	(*Policy)(nil),                     // 20: keelson.v1.Policy
+	(*ListJobsResponse)(nil),           // 21: keelson.v1.ListJobsResponse
+	(*Run)(nil),                        // 22: keelson.v1.Run
+	(*OrderResponse)(nil),              // 23: keelson.v1.OrderResponse
 }
 var file_keelson_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: keelson.v1.Member.report:type_name -> keelson.v1.Report
-	17, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
-	17, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
+	18, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
+	18, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
 	4,  // 3: keelson.v1.Report.health:type_name -> keelson.v1.Health
 	3,  // 4: keelson.v1.Report.build:type_name -> keelson.v1.Build
 	2,  // 5: keelson.v1.Report.settings:type_name -> keelson.v1.Settings
-	17, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
-	17, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
-	18, // 8: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
-	18, // 9: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
+	18, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
+	18, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
+	19, // 8: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
+	19, // 9: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
 	0,  // 10: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
 	6,  // 11: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
-	17, // 12: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
+	18, // 12: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
 	5,  // 13: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	19, // 14: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
-	20, // 15: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
-	21, // 16: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
-	18, // 17: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
+	20, // 14: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
+	21, // 15: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
+	22, // 16: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
+	19, // 17: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
 	2,  // 18: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
-	18, // 19: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
+	19, // 19: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
 	9,  // 20: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
-	18, // 21: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	18, // 22: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
+	19, // 21: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	19, // 22: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
 	0,  // 23: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
 	7,  // 24: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
 	10, // 25: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
-	12, // 26: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
-	14, // 27: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
-	8,  // 28: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	11, // 29: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
-	13, // 30: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
-	15, // 31: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
-	28, // [28:32] is the sub-list for method output_type
-	24, // [24:28] is the sub-list for method input_type
+	13, // 26: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
+	12, // 27: keelson.v1.ClusterService.SetPriority:input_type -> keelson.v1.SetPriorityRequest
+	15, // 28: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
+	8,  // 29: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	11, // 30: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
+	14, // 31: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
+	23, // 32: keelson.v1.ClusterService.SetPriority:output_type -> keelson.v1.OrderResponse
+	16, // 33: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
+	29, // [29:34] is the sub-list for method output_type
+	24, // [24:29] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -1416,6 +1498,7 @@ func file_keelson_v1_cluster_proto_init() {
 		return
 	}
 	file_keelson_v1_maintenance_proto_init()
+	file_keelson_v1_cluster_proto_msgTypes[0].OneofWrappers = []any{}
 	file_keelson_v1_cluster_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1423,7 +1506,7 @@ func file_keelson_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_cluster_proto_rawDesc), len(file_keelson_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

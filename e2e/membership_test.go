@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -213,4 +214,26 @@ func TestReadersJoinDuringAnElection(t *testing.T) {
 		c.awaitVoters(c.Nodes(model.Writer)...)
 	}
 	l.checkSaved()
+}
+
+func TestTheHealthyWriterWithTheHighestPriorityLeads(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 5})
+	first := c.leader()
+	others := c.writersBut(first)
+	leads := func(n *local.Node) {
+		c.eventually(n.Name+" leads", func(context.Context) error { return c.try("status", "--url", n.URL()).is(0, n.Name+", term") })
+	}
+	c.try("member", "priority", "nobody", "2").expect(t, 1, "no writer is named")
+	c.keelson("member", "priority", others[0].Name, "3")
+	leads(others[0])
+	c.try("status").expect(t, 0, ": priority")
+
+	for _, n := range []*local.Node{others[0], first, others[1], others[2]} {
+		c.keelson("member", "priority", n.Name, "0")
+	}
+	leads(others[3])
+	others[3].Kill()
+	c.eventually("a writer of priority 0 leads", func(context.Context) error { return c.try("job", "release-sweep").is(0) })
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -19,6 +20,7 @@ const statusInterval = 200 * time.Millisecond
 type memberCommand struct {
 	List       memberList       `cmd:"" default:"1" help:"List every member."`
 	SafeToStop memberSafeToStop `cmd:"" help:"Exit with 0 if the other voters could save changes without a member, and 3 if not. A bare majority also needs the bucket."`
+	Priority   memberPriority   `cmd:"" help:"Say how much a writer is wanted as the leader. Among healthy writers, the highest leads."`
 	Replace    memberReplace    `cmd:"" help:"Replace a writer with a new one that you have started."`
 	Remove     memberRemove     `cmd:"" help:"Remove a member for good, unless the majority needs it."`
 	remote
@@ -67,7 +69,11 @@ func printMembers(out io.Writer, status *api.GetStatusResponse, members []*api.M
 		if bound := stalenessOf(m); bound != model.UnknownStaleness {
 			stale = formatDuration(roughly(bound))
 		}
-		rows.row(m.Name, m.Role, standing(status, m), condition(m.Report), stale, m.Address)
+		seat := standing(status, m)
+		if m.Priority != nil && *m.Priority != roster.DefaultPriority {
+			seat += fmt.Sprintf(", priority %d", *m.Priority)
+		}
+		rows.row(m.Name, m.Role, seat, condition(m.Report), stale, m.Address)
 	}
 	rows.flush()
 }
@@ -146,6 +152,17 @@ func describeVoters(status *api.GetStatusResponse) string {
 		text += "; down: " + strings.Join(down, ", ")
 	}
 	return text
+}
+
+type memberPriority struct {
+	Name     string `arg:"" help:"The writer's name."`
+	Priority uint32 `arg:"" help:"The default is 1. With 0, it leads only if no other writer is healthy."`
+	retriable
+}
+
+func (c *memberPriority) Run(ctx context.Context, s *session) error {
+	request := &api.SetPriorityRequest{Id: c.id(), Name: c.Name, Priority: c.Priority}
+	return order(ctx, s, &c.retriable, s.Cluster.SetPriority, request, fmt.Sprintf("%s has priority %d", c.Name, c.Priority))
 }
 
 type memberRemove struct {

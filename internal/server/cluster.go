@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 )
 
 // GetStatus implements api.ClusterServiceHandler.
@@ -27,6 +28,12 @@ func (s *Server) TransferLeadership(ctx context.Context, req *connect.Request[ap
 	}
 	s.logger.Info("moved the lead", "to", status.Leader, "by", callerName(ctx))
 	return connect.NewResponse(&api.TransferLeadershipResponse{Leader: status.Leader, Term: status.Term}), nil
+}
+
+// SetPriority implements api.ClusterServiceHandler.
+func (s *Server) SetPriority(ctx context.Context, req *connect.Request[api.SetPriorityRequest]) (*connect.Response[api.OrderResponse], error) {
+	priority := &logpb.Priority{Name: strings.TrimSpace(req.Msg.Name), Priority: req.Msg.Priority}
+	return ordered(maintenanceService{s}.order(ctx, req.Msg.Id, &logpb.Order{Action: &logpb.Order_Priority{Priority: priority}}))
 }
 
 // RemoveMember implements api.ClusterServiceHandler.

@@ -76,6 +76,9 @@ func membersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member 
 			Name: m.Name, Role: string(m.Role), Voter: m.Votes(), Address: m.Address,
 			SafeToStop: !m.Votes() || savesWithout(m.ID, voters, reports),
 		}
+		if m.Role == model.Writer {
+			members[i].Priority = new(r.Priority(m.ID))
+		}
 		if report, ok := reports[m.ID]; ok {
 			members[i].Report = reportOf(m.Role, report, furthest)
 			members[i].Report.Build = buildOf(report, m.Role == model.Writer || relayed)

@@ -132,6 +132,8 @@ func describeOrder(order *logpb.Order) string {
 		return "reopen: " + describeSpan(jobs.SpanOf(action.Reopen))
 	case *logpb.Order_Lost:
 		return "drop the lost file " + model.ID(action.Lost.Id).String()
+	case *logpb.Order_Priority:
+		return fmt.Sprintf("set the priority of %s to %d", action.Priority.Name, action.Priority.Priority)
 	case *logpb.Order_Drop:
 		return "drop the table"
 	case *logpb.Order_ConfirmClock:

@@ -58,14 +58,22 @@ func (s *State) env() jobs.Env {
 	return jobs.Env{At: s.position, Level: s.Level(), Clock: jobs.Clock(s.clock), Catalog: jobFiles{s}}
 }
 
-func (s *State) applyJobs(cmd *logpb.JobsCommand, requested bool) error {
-	env := s.env()
+func (s *State) applyJobs(cmd *logpb.JobsCommand, requested bool) (err error) {
+	env, members := s.env(), s.roster
 	env.Requested = requested
-	err := s.jobs.Apply(cmd, env)
-	if wall := cmd.GetOrder().GetConfirmClock(); err == nil && wall != 0 {
+	if priority := cmd.GetOrder().GetPriority(); priority != nil {
+		if members, err = members.WithPriority(priority); err != nil {
+			return err
+		}
+	}
+	if err := s.jobs.Apply(cmd, env); err != nil {
+		return err
+	}
+	s.roster = members
+	if wall := cmd.GetOrder().GetConfirmClock(); wall != 0 {
 		s.confirmClock(wall)
 	}
-	return err
+	return nil
 }
 
 // jobFiles is the catalog as a maintenance command sees it.

@@ -38,6 +38,6 @@ func (s *State) Repeat(apply func()) { s.jobs.Repeat(apply) }
 // Refound gives the first state of an epoch to the writer that founds it. The level stays,
 // since the state was made under it.
 func (s *State) Refound(r roster.Roster) {
-	r.Level = s.roster.Level
+	r.Level, r.Priorities = s.roster.Level, s.roster.Priorities
 	s.roster = r
 }

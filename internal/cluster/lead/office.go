@@ -19,6 +19,7 @@ const (
 	reasonSick = "sick: "
 	// It was asked to go.
 	ReasonTransfer = "transfer"
+	ReasonPriority = "priority"
 	ReasonShutdown = "shutdown"
 	ReasonRemoval  = "removal"
 )
@@ -135,6 +136,8 @@ func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
 		return p.begin(o, to, reasonSick+why.name, !why.mild)
 	case o.Self.GetLeaving() && p.MayHandOver(o.Now): // With nobody to take over, it leads to the end.
 		return p.HandOver(o, func(uint64) bool { return true }, ReasonShutdown)
+	case len(ranked) > 0 && ranked[0].Priority > o.Self.Priority && ranked[0].spotless() && o.Now >= max(t.began, t.resumed)+timers.FirstBar:
+		return p.begin(o, ranked[0], ReasonPriority, false) // The wait keeps a favourite that comes and goes from costing much.
 	}
 	return nil
 }

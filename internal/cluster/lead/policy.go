@@ -31,6 +31,8 @@ type Writer struct {
 	Current bool
 	// Led is the last term that it has stopped leading.
 	Led uint64
+	// Priority is the operator's preference.
+	Priority uint32
 	// Away is the round trip to it.
 	Away time.Duration
 	// Answered is when it last answered a heartbeat.

@@ -32,7 +32,7 @@ func (w Writer) leaderless() bool { return w.Present && w.GetLeader() == 0 }
 //
 // Those that are barred come last. Then comes the cost, in which lagging counts as much as being sick. It
 // is coarse so that noise does not change the order, on which the writers must agree without talking.
-// Any preference among healthy writers belongs next. Last, the one that has not led for longest goes first.
+// Among those that are not sick, the operator's priority comes before the cost. Last, the one that has not led for longest goes first.
 func (p *Policy) rank(o *Observation) (ranked []candidate) {
 	leading, newest := p.office != nil, o.Self.GetLast().Model()
 	for _, w := range append(slices.Clip(o.Peers), o.Self) {
@@ -48,9 +48,22 @@ func (p *Policy) rank(o *Observation) (ranked []candidate) {
 		ranked[i].lagging = leading && !c.Current || !leading && c.leaderless() && trust.Newer(newest, c.GetLast().Model())
 	}
 	slices.SortFunc(ranked, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.barred, b.barred), cmp.Compare(a.cost(), b.cost()), cmp.Compare(a.Led, b.Led), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(cmp.Compare(a.barred, b.barred), cmp.Compare(b.favour(), a.favour()), cmp.Compare(a.cost(), b.cost()), cmp.Compare(a.Led, b.Led), cmp.Compare(a.ID, b.ID))
 	})
 	return ranked
+}
+
+// favour is the priority of a candidate that is neither sick nor lagging, and otherwise below any.
+func (c candidate) favour() int64 {
+	if c.lagging || c.health.Sick() {
+		return -1
+	}
+	return int64(c.Priority)
+}
+
+// spotless reports whether nothing is known against a candidate, so that a preference alone may give it the lead.
+func (c candidate) spotless() bool {
+	return c.cost() == 0 && c.barred == slowService && c.GetFailures() == 0 && !c.GetBucketInDoubt() && !c.GetDiskInDoubt()
 }
 
 func (c candidate) cost() float64 {

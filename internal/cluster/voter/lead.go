@@ -20,14 +20,14 @@ import (
 func (c *Core) observation() *lead.Observation {
 	o := &lead.Observation{
 		Now: c.awake, Term: c.term(), Leader: c.lead, Voters: c.quorums.Voters, Peers: make([]lead.Writer, 0, len(c.peers.all)+1),
-		Self:    lead.Writer{ID: c.Self.ID, Pulse: c.pulse(), Present: true, Led: c.abandoned},
+		Self:    lead.Writer{ID: c.Self.ID, Pulse: c.pulse(), Present: true, Led: c.abandoned, Priority: c.roster.Priority(c.Self.ID)},
 		Waiting: c.lead == raft.None && (c.disk.writing() || c.winning() || trust.Newer(c.floor(), c.last)),
 	}
 	for _, p := range c.peers.all {
 		if c.quorums.Has(p.ID) || p.ID == c.lead {
 			o.Peers = append(o.Peers, lead.Writer{
 				ID: p.ID, Pulse: p.pulse, Present: p.present(), Live: p.live(), Current: c.caughtUp(p), Led: p.abandoned,
-				Away: p.away, Answered: p.answered,
+				Away: p.away, Answered: p.answered, Priority: c.roster.Priority(p.ID),
 			})
 		}
 	}

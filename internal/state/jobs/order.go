@@ -21,7 +21,7 @@ func ValidateOrder(order *logpb.Order) error {
 	switch action := order.GetAction().(type) {
 	case nil:
 		return errUnknownOrder
-	case *logpb.Order_Retry, *logpb.Order_HoldSweep, *logpb.Order_ConfirmClock, *logpb.Order_ReleaseHold:
+	case *logpb.Order_Retry, *logpb.Order_HoldSweep, *logpb.Order_ConfirmClock, *logpb.Order_Priority, *logpb.Order_ReleaseHold:
 		return nil
 	case *logpb.Order_Hold:
 		return validateHold(action.Hold)
@@ -63,7 +63,7 @@ func (s *State) takeOrder(order *logpb.Order, env Env) error {
 		err = s.addHold(action.Hold, order.By, env)
 	case *logpb.Order_ReleaseHold:
 		err = s.releaseHold(action.ReleaseHold, env.Clock)
-	case *logpb.Order_ConfirmClock:
+	case *logpb.Order_ConfirmClock, *logpb.Order_Priority:
 	default:
 		return s.rules().obey(order, env)
 	}

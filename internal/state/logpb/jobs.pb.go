@@ -310,6 +310,7 @@ type Order struct {
 	//	*Order_Drop
 	//	*Order_StripeTag
 	//	*Order_Lost
+	//	*Order_Priority
 	Action isOrder_Action `protobuf_oneof:"action"`
 	// Which of the table's rollups to clear, pause or resume. It may be left out if there is one.
 	Into string `protobuf:"bytes,15,opt,name=into,proto3" json:"into,omitempty"`
@@ -513,6 +514,15 @@ func (x *Order) GetLost() *JobResult_Input {
 	return nil
 }
 
+func (x *Order) GetPriority() *Priority {
+	if x != nil {
+		if x, ok := x.Action.(*Order_Priority); ok {
+			return x.Priority
+		}
+	}
+	return nil
+}
+
 func (x *Order) GetInto() string {
 	if x != nil {
 		return x.Into
@@ -605,6 +615,11 @@ type Order_Lost struct {
 	Lost *JobResult_Input `protobuf:"bytes,25,opt,name=lost,proto3,oneof"`
 }
 
+type Order_Priority struct {
+	// It is recorded here, and package state changes the roster.
+	Priority *Priority `protobuf:"bytes,26,opt,name=priority,proto3,oneof"`
+}
+
 func (*Order_Set) isOrder_Action() {}
 
 func (*Order_Clear) isOrder_Action() {}
@@ -634,6 +649,8 @@ func (*Order_Drop) isOrder_Action() {}
 func (*Order_StripeTag) isOrder_Action() {}
 
 func (*Order_Lost) isOrder_Action() {}
+
+func (*Order_Priority) isOrder_Action() {}
 
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3328,7 +3345,7 @@ var File_keelson_log_v1_jobs_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
-	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\"\xa9\x03\n" +
+	"\x19keelson/log/v1/jobs.proto\x12\x0ekeelson.log.v1\x1a\x1ckeelson/log/v1/objects.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xa9\x03\n" +
 	"\vJobsCommand\x12-\n" +
 	"\x05order\x18\x01 \x01(\v2\x15.keelson.log.v1.OrderH\x00R\x05order\x120\n" +
 	"\x06intent\x18\x02 \x01(\v2\x16.keelson.log.v1.IntentH\x00R\x06intent\x12+\n" +
@@ -3341,7 +3358,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xa5\x06\n" +
+	"\x06change\"\xdd\x06\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -3363,7 +3380,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04drop\x18\x11 \x01(\fH\x00R\x04drop\x12\x1f\n" +
 	"\n" +
 	"stripe_tag\x18\x12 \x01(\tH\x00R\tstripeTag\x125\n" +
-	"\x04lost\x18\x19 \x01(\v2\x1f.keelson.log.v1.JobResult.InputH\x00R\x04lost\x12\x12\n" +
+	"\x04lost\x18\x19 \x01(\v2\x1f.keelson.log.v1.JobResult.InputH\x00R\x04lost\x126\n" +
+	"\bpriority\x18\x1a \x01(\v2\x18.keelson.log.v1.PriorityH\x00R\bpriority\x12\x12\n" +
 	"\x04into\x18\x0f \x01(\tR\x04into\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02atB\b\n" +
@@ -3677,8 +3695,9 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*JobsState_Queue)(nil),   // 33: keelson.log.v1.JobsState.Queue
 	(*Hold)(nil),              // 34: keelson.log.v1.Hold
 	(*SweptPrefix)(nil),       // 35: keelson.log.v1.SweptPrefix
-	(*Collection)(nil),        // 36: keelson.log.v1.Collection
-	(*Requeued)(nil),          // 37: keelson.log.v1.Requeued
+	(*Priority)(nil),          // 36: keelson.log.v1.Priority
+	(*Collection)(nil),        // 37: keelson.log.v1.Collection
+	(*Requeued)(nil),          // 38: keelson.log.v1.Requeued
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	3,  // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
@@ -3696,61 +3715,62 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	35, // 12: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
 	4,  // 13: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
 	30, // 14: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	0,  // 15: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	26, // 16: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
-	1,  // 17: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
-	5,  // 18: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
-	7,  // 19: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	27, // 20: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
-	10, // 21: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
-	0,  // 22: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	36, // 23: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
-	5,  // 24: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
-	12, // 25: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	30, // 26: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	30, // 27: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	31, // 28: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	13, // 29: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	30, // 30: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	28, // 31: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	29, // 32: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
-	10, // 33: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,  // 34: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	5,  // 35: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	32, // 36: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	23, // 37: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	10, // 38: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	14, // 39: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	16, // 40: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	17, // 41: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	33, // 42: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	13, // 43: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	34, // 44: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	37, // 45: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	8,  // 46: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	20, // 47: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	6,  // 48: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	7,  // 49: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	22, // 50: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	21, // 51: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	6,  // 52: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	22, // 53: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	22, // 54: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	22, // 55: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	5,  // 56: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	6,  // 57: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	6,  // 58: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	7,  // 59: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	22, // 60: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	22, // 61: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	22, // 62: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	11, // 63: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,  // 64: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	36, // 15: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	0,  // 16: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
+	26, // 17: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	1,  // 18: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
+	5,  // 19: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
+	7,  // 20: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
+	27, // 21: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	10, // 22: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
+	0,  // 23: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
+	37, // 24: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	5,  // 25: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
+	12, // 26: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
+	30, // 27: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	30, // 28: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	31, // 29: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	13, // 30: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	30, // 31: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	28, // 32: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	29, // 33: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	10, // 34: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,  // 35: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	5,  // 36: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
+	32, // 37: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	23, // 38: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	10, // 39: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	14, // 40: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	16, // 41: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	17, // 42: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	33, // 43: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	13, // 44: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	34, // 45: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	38, // 46: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	8,  // 47: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	20, // 48: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	6,  // 49: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	7,  // 50: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	22, // 51: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	21, // 52: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	6,  // 53: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	22, // 54: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	22, // 55: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	22, // 56: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	5,  // 57: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	6,  // 58: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	6,  // 59: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	7,  // 60: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	22, // 61: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	22, // 62: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	22, // 63: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	11, // 64: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,  // 65: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -3759,6 +3779,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 		return
 	}
 	file_keelson_log_v1_objects_proto_init()
+	file_keelson_log_v1_roster_proto_init()
 	file_keelson_log_v1_jobs_proto_msgTypes[0].OneofWrappers = []any{
 		(*JobsCommand_Order)(nil),
 		(*JobsCommand_Intent)(nil),
@@ -3783,6 +3804,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*Order_Drop)(nil),
 		(*Order_StripeTag)(nil),
 		(*Order_Lost)(nil),
+		(*Order_Priority)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[5].OneofWrappers = []any{}

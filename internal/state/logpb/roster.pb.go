@@ -265,6 +265,7 @@ type Roster struct {
 	// From level 3.
 	Events        []*MemberEvent `protobuf:"bytes,11,rep,name=events,proto3" json:"events,omitempty"`
 	Lost          []*MemberEvent `protobuf:"bytes,12,rep,name=lost,proto3" json:"lost,omitempty"`
+	Priorities    []*Priority    `protobuf:"bytes,13,rep,name=priorities,proto3" json:"priorities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +384,66 @@ func (x *Roster) GetLost() []*MemberEvent {
 	return nil
 }
 
+func (x *Roster) GetPriorities() []*Priority {
+	if x != nil {
+		return x.Priorities
+	}
+	return nil
+}
+
+// Priority says how much an operator wants a writer to lead.
+type Priority struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Priority      uint32                 `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Priority) Reset() {
+	*x = Priority{}
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Priority) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Priority) ProtoMessage() {}
+
+func (x *Priority) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Priority.ProtoReflect.Descriptor instead.
+func (*Priority) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Priority) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Priority) GetPriority() uint32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
 type MemberEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -396,7 +457,7 @@ type MemberEvent struct {
 
 func (x *MemberEvent) Reset() {
 	*x = MemberEvent{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +469,7 @@ func (x *MemberEvent) String() string {
 func (*MemberEvent) ProtoMessage() {}
 
 func (x *MemberEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +482,7 @@ func (x *MemberEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberEvent.ProtoReflect.Descriptor instead.
 func (*MemberEvent) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{4}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MemberEvent) GetIndex() uint64 {
@@ -470,7 +531,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +543,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +556,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{5}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settings) GetHorizon() int64 {
@@ -523,7 +584,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +596,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +609,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{6}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Swap) GetPromote() uint64 {
@@ -574,7 +635,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +647,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[7]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +660,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{7}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{8}
 }
 
 // Enrol adds and removes readers and compactors, which stand outside Raft's configuration.
@@ -615,7 +676,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +688,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[8]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +701,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{8}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Enrol) GetAdd() []*Member {
@@ -683,7 +744,7 @@ type RosterCommand struct {
 
 func (x *RosterCommand) Reset() {
 	*x = RosterCommand{}
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +756,7 @@ func (x *RosterCommand) String() string {
 func (*RosterCommand) ProtoMessage() {}
 
 func (x *RosterCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_roster_proto_msgTypes[9]
+	mi := &file_keelson_log_v1_roster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +769,7 @@ func (x *RosterCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterCommand.ProtoReflect.Descriptor instead.
 func (*RosterCommand) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{9}
+	return file_keelson_log_v1_roster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RosterCommand) GetChange() isRosterCommand_Change {
@@ -868,7 +929,7 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x05after\x18\x14 \x01(\x03R\x05after\"5\n" +
 	"\aRetired\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
-	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xc0\x03\n" +
+	"\breplaced\x18\x02 \x01(\bR\breplaced\"\xfa\x03\n" +
 	"\x06Roster\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -882,7 +943,13 @@ const file_keelson_log_v1_roster_proto_rawDesc = "" +
 	"\x06raised\x18\n" +
 	" \x01(\x04R\x06raised\x123\n" +
 	"\x06events\x18\v \x03(\v2\x1b.keelson.log.v1.MemberEventR\x06events\x12/\n" +
-	"\x04lost\x18\f \x03(\v2\x1b.keelson.log.v1.MemberEventR\x04lost\"o\n" +
+	"\x04lost\x18\f \x03(\v2\x1b.keelson.log.v1.MemberEventR\x04lost\x128\n" +
+	"\n" +
+	"priorities\x18\r \x03(\v2\x18.keelson.log.v1.PriorityR\n" +
+	"priorities\":\n" +
+	"\bPriority\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bpriority\x18\x02 \x01(\rR\bpriority\"o\n" +
 	"\vMemberEvent\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +
@@ -923,37 +990,39 @@ func file_keelson_log_v1_roster_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_roster_proto_rawDescData
 }
 
-var file_keelson_log_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_keelson_log_v1_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_keelson_log_v1_roster_proto_goTypes = []any{
 	(*Member)(nil),        // 0: keelson.log.v1.Member
 	(*Term)(nil),          // 1: keelson.log.v1.Term
 	(*Retired)(nil),       // 2: keelson.log.v1.Retired
 	(*Roster)(nil),        // 3: keelson.log.v1.Roster
-	(*MemberEvent)(nil),   // 4: keelson.log.v1.MemberEvent
-	(*Settings)(nil),      // 5: keelson.log.v1.Settings
-	(*Swap)(nil),          // 6: keelson.log.v1.Swap
-	(*Settle)(nil),        // 7: keelson.log.v1.Settle
-	(*Enrol)(nil),         // 8: keelson.log.v1.Enrol
-	(*RosterCommand)(nil), // 9: keelson.log.v1.RosterCommand
+	(*Priority)(nil),      // 4: keelson.log.v1.Priority
+	(*MemberEvent)(nil),   // 5: keelson.log.v1.MemberEvent
+	(*Settings)(nil),      // 6: keelson.log.v1.Settings
+	(*Swap)(nil),          // 7: keelson.log.v1.Swap
+	(*Settle)(nil),        // 8: keelson.log.v1.Settle
+	(*Enrol)(nil),         // 9: keelson.log.v1.Enrol
+	(*RosterCommand)(nil), // 10: keelson.log.v1.RosterCommand
 }
 var file_keelson_log_v1_roster_proto_depIdxs = []int32{
 	0,  // 0: keelson.log.v1.Roster.members:type_name -> keelson.log.v1.Member
 	1,  // 1: keelson.log.v1.Roster.terms:type_name -> keelson.log.v1.Term
 	2,  // 2: keelson.log.v1.Roster.retired:type_name -> keelson.log.v1.Retired
-	4,  // 3: keelson.log.v1.Roster.events:type_name -> keelson.log.v1.MemberEvent
-	4,  // 4: keelson.log.v1.Roster.lost:type_name -> keelson.log.v1.MemberEvent
-	0,  // 5: keelson.log.v1.Enrol.add:type_name -> keelson.log.v1.Member
-	0,  // 6: keelson.log.v1.RosterCommand.admit:type_name -> keelson.log.v1.Member
-	6,  // 7: keelson.log.v1.RosterCommand.swap:type_name -> keelson.log.v1.Swap
-	7,  // 8: keelson.log.v1.RosterCommand.settle:type_name -> keelson.log.v1.Settle
-	0,  // 9: keelson.log.v1.RosterCommand.move:type_name -> keelson.log.v1.Member
-	1,  // 10: keelson.log.v1.RosterCommand.term:type_name -> keelson.log.v1.Term
-	8,  // 11: keelson.log.v1.RosterCommand.enrol:type_name -> keelson.log.v1.Enrol
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 3: keelson.log.v1.Roster.events:type_name -> keelson.log.v1.MemberEvent
+	5,  // 4: keelson.log.v1.Roster.lost:type_name -> keelson.log.v1.MemberEvent
+	4,  // 5: keelson.log.v1.Roster.priorities:type_name -> keelson.log.v1.Priority
+	0,  // 6: keelson.log.v1.Enrol.add:type_name -> keelson.log.v1.Member
+	0,  // 7: keelson.log.v1.RosterCommand.admit:type_name -> keelson.log.v1.Member
+	7,  // 8: keelson.log.v1.RosterCommand.swap:type_name -> keelson.log.v1.Swap
+	8,  // 9: keelson.log.v1.RosterCommand.settle:type_name -> keelson.log.v1.Settle
+	0,  // 10: keelson.log.v1.RosterCommand.move:type_name -> keelson.log.v1.Member
+	1,  // 11: keelson.log.v1.RosterCommand.term:type_name -> keelson.log.v1.Term
+	9,  // 12: keelson.log.v1.RosterCommand.enrol:type_name -> keelson.log.v1.Enrol
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_roster_proto_init() }
@@ -961,7 +1030,7 @@ func file_keelson_log_v1_roster_proto_init() {
 	if File_keelson_log_v1_roster_proto != nil {
 		return
 	}
-	file_keelson_log_v1_roster_proto_msgTypes[9].OneofWrappers = []any{
+	file_keelson_log_v1_roster_proto_msgTypes[10].OneofWrappers = []any{
 		(*RosterCommand_Admit)(nil),
 		(*RosterCommand_Dismiss)(nil),
 		(*RosterCommand_Swap)(nil),
@@ -977,7 +1046,7 @@ func file_keelson_log_v1_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_roster_proto_rawDesc), len(file_keelson_log_v1_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -108,6 +109,8 @@ type Roster struct {
 	Retired []Retired
 	// Events holds the newest changes of the writers, and Lost the learners that none has replaced. See Note.
 	Events, Lost []Event
+	// Priorities holds those that are not the default.
+	Priorities []*logpb.Priority
 }
 
 // Found returns the roster of a new cluster, at the newest level, in which the founder alone votes.
