@@ -1,0 +1,65 @@
+# The model of points
+
+The second release went wrong in silence in some thirty ways, with every test green. Its tests asked whether jobs ran and landed once.
+None asked whether a saved point was in the answer. [Package meaning](../internal/lab/history/meaning) asks only that, and
+[package history](../internal/lab/history) plays random histories against it. [Promises](../docs/promises.md#the-model-of-points) has the commands.
+
+## Choices
+
+**Duties, not a second implementation.** A model that froze and dirtied windows as the product does would share its mistakes, and could not
+follow a job that lands at any time. This one gives each point a duty in each table: owed, forgone, excused, outdated, free or barred. It is told which orders
+were accepted, and looks at every table after every step. Expiry is observed, not predicted: a point *may* go once it is past the cutoff, and
+must have gone once the cluster has settled. Its first draft was written before level 3's code. It was then fitted to that code where the design is silent,
+chiefly in that a cleared rollup with no rows may be forgotten. So it is less independent there.
+
+**A refusal is allowed, but not everywhere.** A product that refuses all would pass. So a write or a delete must be taken wherever no retention
+or loss has ever been near. That is how it sees one bad line losing its batch.
+
+**Each point is a power of two.** Within each 12 s, which every window divides, a row's sum then names the very points that it counts. A count that
+differs from the sum's bits is a point counted twice. Comparing totals would need the exact set, which the model rightly does not know.
+
+**Fake time, real code, no Raft.** The server, the engine, the leader and a compactor run in a `testing/synctest` bubble, over pipes, on a log that commits at once.
+A history takes about 0.5 s of a core. The simulator's runtime would replay exactly, but the engine and `net/http` are outside its seams.
+So a seed fixes the steps and not the goroutines. The failures that were replayed all came back, one of them 12 times in 12. Shrinking leaves
+sleeps that only move the clock.
+
+**Steps are text,** so a failure pastes into `testdata/` as its own regression test.
+
+## Does it find bugs?
+
+Against the second release's rules and engine (e8ef0fb, with the harness adapted), 15 short histories each fail as they should: late points, a backfill,
+a widened rollup, a second rollup, a mixed table, a restore that rewrites, three lost deletes, starved deletes, a row that expires early, both faults of the
+clock, an abandoned write and a bad line. Level 2 on today's build shows only four of them, since the new API and scheduler keep clear of the rest.
+
+`plants_test.go` puts 35 bugs into today's code. Random histories found 32 within 400 seeds, and 30 of those within 50. The slowest were a rewrite whose output
+has seen every delete (396) and a delete that cuts a frozen window (153). One plant, the backup that holds nothing, is made by asking for no hold.
+
+Three were missed. A thaw that looks only at its own table needed a new check, that a row which is made again is whole; seed 317 then found it. Clearing
+before a cut window has landed needed a draw that aims at it; seed 369. **The raise that forgets a cleared rollup's frozen windows is still not found in 500
+seeds,** and only `raise-under-a-cleared-rollup` catches it. The seeds are those of the day, and only six plants were run again after the draws changed.
+
+## What it found in level 3, before release
+
+| Fault | History in `testdata/` |
+|---|---|
+| `wholeUntil` passed a point before a rollup's start, if that was still on its way to the source | `whole-before-its-start` |
+| A new rollup made a row from a half-expired window, and called it whole | `new-rollup-of-a-half-expired-window` |
+| A delete was called erased while an upload that was never committed held its rows | `erased-while-an-orphan-holds-it` |
+| The same, for the objects of a history that a restore had lost | `erased-while-a-lost-history-holds-it` |
+| The same, when the clocks were behind, or had been ahead | `erased-by-clocks-that-are-behind`, `erased-after-clocks-that-were-ahead` |
+| After a loss, only the lowest tier was said to keep a deleted point | |
+
+No history lost a saved point or shrank a rollup. Every find was a claim that was too strong, and four came from the one check that reads the bucket
+itself. The first 1,600 histories, without that check, found only the first row: a clean search says little about what the model does not ask.
+
+## Wrong guesses
+
+- One `wholeUntil` a table was not enough. It stops at the first window that lacks points for good, and then nothing later is judged. The player asks again beyond each.
+- Three of the short histories passed on the code whose bug they were meant to show. Two were rewritten. The third, a wide file that outstays its retention, was
+  dropped: settling waits up to three minutes, which is longer than any file here is wide.
+- Two stalls are by design, and `ListJobs` shows both. A parked job waits after its cause has gone, and destructive time lags after an old backup is restored.
+  The player does what an operator would: it retries the job, and confirms the clock.
+
+## Out of its reach
+
+Limits of size and memory, types other than floats, the bucket's manners, checkpoints, watches, the guard, and the sweep's ownership. Each has tests of its own.
