@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
 )
 
@@ -108,7 +109,10 @@ func (p *player) switchPolicy(method string, to meaning.Status) func(words) erro
 	return func(w words) error {
 		request, tell := fields{"table": w[0], "kind": "retention"}, p.model.SwitchRetention
 		if len(w) > 1 {
-			request["kind"], request["into"], tell = "rollup", w[1], p.model.SwitchRollup
+			request["kind"], tell = "rollup", p.model.SwitchRollup
+		}
+		if len(w) > 1 && p.node.Level() >= int(level.Three) { // Before that a table has one rollup, and no order names it.
+			request["into"] = w[1]
 		}
 		err := p.order(method, request)
 		if err == nil {
