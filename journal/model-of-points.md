@@ -35,8 +35,9 @@ clock, an abandoned write and a bad line. Level 2 on today's build shows only fo
 has seen every delete (396) and a delete that cuts a frozen window (153). One plant, the backup that holds nothing, is made by asking for no hold.
 
 Three were missed. A thaw that looks only at its own table needed a new check, that a row which is made again is whole; seed 317 then found it. Clearing
-before a cut window has landed needed a draw that aims at it; seed 369. **The raise that forgets a cleared rollup's frozen windows is still not found in 500
-seeds,** and only `raise-under-a-cleared-rollup` catches it. The seeds are those of the day, and only six plants were run again after the draws changed.
+before a cut window has landed needed a draw that aims at it; seed 369. The third, a raise that forgets a cleared rollup's frozen windows, showed a hole in the player: it named
+the target in each pause and clear, which old levels refuse, and a refusal is allowed. So no history had ever cleared a rollup before a raise. Now `raise-under-a-cleared-rollup` catches that
+plant, and the first 124 histories with the hole closed found the last two faults below. The seeds are those of the day, and only six plants were run again after the draws changed.
 
 ## What it found in level 3, before release
 
@@ -48,8 +49,10 @@ seeds,** and only `raise-under-a-cleared-rollup` catches it. The seeds are those
 | The same, for the objects of a history that a restore had lost | `erased-while-a-lost-history-holds-it` |
 | The same, when the clocks were behind, or had been ahead | `erased-by-clocks-that-are-behind`, `erased-after-clocks-that-were-ahead` |
 | After a loss, only the lowest tier was said to keep a deleted point | |
+| After a raise, a rollup that had been cleared lacked later points, and was called whole | |
+| After a raise, a delete did not pass through a cleared and empty middle tier | |
 
-No history lost a saved point or shrank a rollup. Every find was a claim that was too strong, and four came from the one check that reads the bucket
+No history lost a raw point or shrank a rollup. All but the last two were claims that were too strong, and four came from the one check that reads the bucket
 itself. The first 1,600 histories, without that check, found only the first row: a clean search says little about what the model does not ask.
 
 ## Wrong guesses
