@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/lab/turbines"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
@@ -56,10 +59,14 @@ type farmTally struct {
 	caughtUp                   samples   // from the end of a pause, for the windows that were due in it
 }
 
-func newFarm(ctx context.Context, r *run) (*farm, error) {
+func (r *run) feedOf(table string) turbines.Feed {
 	shapes := turbines.Shapes()
 	shape := shapes[slices.IndexFunc(shapes, func(s turbines.Shape) bool { return s.Name == r.Feed })]
-	f := &farm{run: r, feed: turbines.Feed{Shape: shape, Table: r.prefix + "_farm", Seed: r.Seed, Gateways: r.Gateways}}
+	return turbines.Feed{Shape: shape, Table: r.prefix + "_" + table, Seed: r.Seed, Gateways: r.Gateways}
+}
+
+func newFarm(ctx context.Context, r *run) (*farm, error) {
+	f := &farm{run: r, feed: r.feedOf("farm")}
 	source := f.feed.Table
 	for i, width := range r.Window {
 		t := tier{source, fmt.Sprint(f.feed.Table, "_", i+1), width}
@@ -77,6 +84,17 @@ func newFarm(ctx context.Context, r *run) (*farm, error) {
 func (r *run) setRollup(ctx context.Context, t tier) error {
 	return r.order(ctx, "set the rollup of "+t.source, func(ctx context.Context, writer *keelsonNode, id model.ID) error {
 		return writer.SetRollup(ctx, id, t.source, t.table, t.width, rollupDelay)
+	})
+}
+
+func (r *run) pauseRollup(ctx context.Context, table string, paused bool) error {
+	return r.order(ctx, "pause or resume the rollup of "+table, func(ctx context.Context, writer *keelsonNode, id model.ID) error {
+		call := writer.maintenance.ResumePolicy
+		if paused {
+			call = writer.maintenance.PausePolicy
+		}
+		_, err := call(ctx, connect.NewRequest(&api.PolicyRequest{Id: id.String(), Table: table, Kind: "rollup"}))
+		return finalIfRefused(err)
 	})
 }
 

@@ -8,9 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
-
-	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -124,14 +121,12 @@ func (f *farm) costs(ctx context.Context) func(row *Row, points int64) {
 	if !ok || err != nil {
 		return func(*Row, int64) {}
 	}
-	var followers, compactors []Process
+	compactors := cluster.processesOf(model.Compactor)
+	var followers []Process
 	for _, writer := range f.writers {
 		if writer != leader {
 			followers = append(followers, writer.Process())
 		}
-	}
-	for _, compactor := range cluster.processes.Nodes(model.Compactor) {
-		compactors = append(compactors, Process{PID: compactor.PID()})
 	}
 	began, leading, ingest, compaction := time.Now(), cpuOf(leader.Process()), cpuOf(followers...), cpuOf(compactors...)
 	return func(row *Row, points int64) {
@@ -185,24 +180,15 @@ func (f *farm) moveLead(ctx context.Context, at time.Time) error {
 // backlog pauses the first rollup for a stretch's windows, and times them from its resumption.
 func (f *farm) backlog(ctx context.Context, row *Row) error {
 	t, width := f.tally.Load(), f.tiers[0].width
-	policy := func(id model.ID) *connect.Request[api.PolicyRequest] {
-		return connect.NewRequest(&api.PolicyRequest{Id: id.String(), Table: f.feed.Table, Kind: "rollup"})
-	}
 	// No window may be on its way when the pause begins.
 	first := f.nextDue().Add(width)
 	machine.Sleep(ctx, time.Until(first)-width/4)
 	f.paused.Lock()
-	err := f.order(ctx, "pause the rollup", func(ctx context.Context, writer *keelsonNode, id model.ID) error {
-		_, err := writer.maintenance.PausePolicy(ctx, policy(id))
-		return finalIfRefused(err)
-	})
+	err := f.pauseRollup(ctx, f.feed.Table, true)
 	machine.Sleep(ctx, time.Until(first)+time.Duration(f.Windows)*width-width/4)
 	f.resumed = time.Now()
 	t.whole[0].reset()
-	err = errors.Join(err, f.order(ctx, "resume the rollup", func(ctx context.Context, writer *keelsonNode, id model.ID) error {
-		_, err := writer.maintenance.ResumePolicy(ctx, policy(id))
-		return finalIfRefused(err)
-	}))
+	err = errors.Join(err, f.pauseRollup(ctx, f.feed.Table, false))
 	f.paused.Unlock()
 	for err == nil && t.caughtUp.count() < f.Windows && machine.Sleep(ctx, 100*time.Millisecond) {
 	}

@@ -139,7 +139,7 @@ type erasure struct {
 }
 
 func (r *run) erase(ctx context.Context, table string, turbine int, until int64) (e erasure, err error) {
-	e = erasure{table: table, span: model.Span{Min: 0, Max: until}}
+	e = erasure{table: table, span: model.Span{Min: model.AllTime().Min, Max: until}}
 	if e.before, _, err = r.files(ctx, table, e.span, 0); err != nil {
 		return e, err
 	}
@@ -169,9 +169,7 @@ func (r *run) awaitErased(ctx context.Context, e erasure, trials *changeTrials) 
 		pending = slices.ContainsFunc(files, func(f model.File) bool { return len(f.PendingDeletes) > 0 })
 	}
 	trials.erased.add(time.Since(e.saved))
-	for _, file := range e.before {
-		trials.stored += file.Bytes
-	}
+	trials.stored += bytesOf(e.before)
 	return r.callAny(ctx, r.writers, func(ctx context.Context, writer *keelsonNode) error {
 		reply, err := writer.maintenance.ListRuns(ctx, connect.NewRequest(&api.ListRunsRequest{Table: e.table, AfterIndex: e.index}))
 		if err != nil {

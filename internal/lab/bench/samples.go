@@ -19,6 +19,14 @@ func (s *samples) add(d time.Duration) {
 	s.values = append(s.values, d)
 }
 
+// time adds how long a function took.
+func (s *samples) time(do func() error) error {
+	began := time.Now()
+	err := do()
+	s.add(time.Since(began))
+	return err
+}
+
 func (s *samples) reset() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

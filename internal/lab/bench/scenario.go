@@ -40,6 +40,9 @@ var allScenarios = []scenario{
 	farmScenario("erase", "maintenance", repeatedly((*farm).eraseTurbine)),
 	farmScenario("backlog", "maintenance", (*farm).backlog),
 	farmScenario("handover", "maintenance", (*farm).handOver),
+	{name: "tables", group: "maintenance", run: (*run).tables, alone: true},
+	{name: "small-files", group: "maintenance", run: (*run).smallFiles, alone: true},
+	{name: "stored", group: "maintenance", run: (*run).stored, alone: true},
 
 	farmScenario("endure", "", (*farm).endure),
 	{name: "pauses", run: (*run).pauses},
