@@ -25,7 +25,7 @@ func (s *State) Raise(env Env) {
 	s.tables.freeze()
 	s.setbacks = without(s.setbacks, func(b *logpb.Setback) bool { return b.Job.Kind == Rollup })
 	// Each step needs the one before it done for all tables, since it follows their chains.
-	for _, step := range []func(*level2Table, Env){s.convertGrain, s.convertTarget, s.convertFrozen, s.convertDeletes} {
+	for _, step := range []func(*level2Table, Env){s.convertGrain, s.convertTarget, s.convertEmptyTarget, s.guessWindows, s.alignFrozen, s.convertDeletes} {
 		for _, t := range old {
 			step(t, env)
 		}
@@ -46,31 +46,41 @@ func (s *State) convertTarget(t *level2Table, env Env) {
 	if t.source == "" {
 		return
 	}
-	policy := &logpb.Policy{Kind: Rollup, Into: t.Name, Window: t.grain, Index: env.At.Index, At: env.Clock.Wall}
-	cleared := s.Table(t.Name).Rollup == nil && holdsRollups(env.Catalog, t.Name)
-	if cleared && !holdsRaw(env.Catalog, t.Name) && s.checkChain(t.source, policy) == nil {
-		s.link(t.source, policy).Cleared = true
-	} else if s.mixes(t.Name, env.Catalog) {
+	if linked := holdsRollups(env.Catalog, t.Name) && s.linkCleared(t, env); !linked && s.mixes(t.Name, env.Catalog) {
 		s.mixed = append(s.mixed, t.Name)
 	}
 }
 
-// convertFrozen decides the windows of each rollup of a table.
-func (s *State) convertFrozen(t *level2Table, env Env) {
-	for r := range s.RollupsOf(t.Name) {
-		if r.Cleared {
-			s.guessWindows(r, env)
-		} else {
-			s.alignFrozen(t, env)
-		}
+// convertEmptyTarget does the same for one whose rows have all gone, since a delete reaches the rollups
+// above it only through it. Raise forgets it again if there are none.
+func (s *State) convertEmptyTarget(t *level2Table, env Env) {
+	if t.source != "" && !hasFiles(env.Catalog, t.Name, model.AllTime()) {
+		s.linkCleared(t, env)
 	}
+}
+
+func (s *State) linkCleared(t *level2Table, env Env) bool {
+	policy := &logpb.Policy{Kind: Rollup, Into: t.Name, Window: t.grain, Index: env.At.Index, At: env.Clock.Wall}
+	if s.Table(t.Name).Rollup != nil || holdsRaw(env.Catalog, t.Name) || s.checkChain(t.source, policy) != nil {
+		return false
+	}
+	s.link(t.source, policy).Cleared = true
+	return true
 }
 
 // guessWindows stands in for the windows that the old rules forgot when a rollup was cleared. They are
 // dirty where the source has all of its rows. Elsewhere they are frozen, and may lack what came since.
-func (s *State) guessWindows(r *Tier, env Env) {
-	extent, _ := env.Catalog.Extent(r.Into)
-	since := model.Span{Min: extent.Min, Max: math.MaxInt64}
+func (s *State) guessWindows(t *level2Table, env Env) {
+	r := s.Table(t.Name).Rollup
+	if r == nil || !r.Cleared {
+		return
+	}
+	since := model.Span{Min: math.MaxInt64, Max: math.MaxInt64}
+	for _, tier := range slices.AppendSeq([]*Tier{r}, s.above(t.Name)) {
+		if extent, found := env.Catalog.Extent(tier.Into); found {
+			since.Min = min(since.Min, extent.Min)
+		}
+	}
 	for expired := range s.Table(r.Source).expired.within(model.AllTime()) {
 		s.edit(r.Into).Rollup.frozen.add(r.align(expired.Span))
 		if expired.Overlaps(since) {
@@ -84,6 +94,9 @@ func (s *State) guessWindows(r *Tier, env Env) {
 // freeze one that waited for the rollup below it, and they counted the files that were added to frozen
 // windows without saying where. Unless all of those files are still there, it could be anywhere.
 func (s *State) alignFrozen(t *level2Table, env Env) {
+	if t.Rollup == nil {
+		return
+	}
 	r := s.edit(t.Rollup.Into).Rollup
 	r.frozen = timeline{}
 	var found uint64
