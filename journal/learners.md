@@ -8,7 +8,7 @@ readers and 2,000 changes/s the leader used 4 cores and wrote 26 MiB/s, against 
 
 ## The two designs
 
-**Library learners** are the tag `baseline` (63e505a). They were removed in 51be33e.
+**Library learners** are commit 63e505a. They were removed in 51be33e.
 
 **The pulled log.** Readers and compactors stay committed members, added and removed in batches by ordinary entries. Each loads a
 checkpoint from the bucket and subscribes to a follower. The follower keeps only a place in its log for each, and tells the other

@@ -2,7 +2,7 @@
 
 The second release went wrong in silence in some thirty ways, with every test green. Its tests asked whether jobs ran and landed once.
 None asked whether a saved point was in the answer. [Package meaning](../internal/lab/history/meaning) asks only that, and
-[package history](../internal/lab/history) plays random histories against it. [Promises](../docs/promises.md#the-model-of-points) has the commands.
+[package history](../internal/lab/history) plays random histories against it. [Testing](../docs/testing.md#the-model-of-points) has the commands.
 
 ## Choices
 

@@ -1,0 +1,74 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, the choice, and what failed. An entry describes its own time, and names
+commits. For today's product, read [the docs](../README.md#documentation). "The design" is [the requirements](../docs/promises.md#the-requirements).
+
+## Consensus and disks
+
+- [Learners, pre-vote, joint consensus and transfer](raft-mechanisms.md)
+- [Readers outside Raft's configuration](learners.md)
+- [Joining the right cluster](joining.md)
+- [One old disk in a bare majority](old-disks.md)
+- [Worse damage halts, and the only copy stays](only-copy.md)
+- [The log store](log-store.md)
+- [Levels](levels.md)
+- [Identity](identity.md)
+
+## The lead and the service gap
+
+- [The baseline, and how to measure against it](baseline.md)
+- [Failing over in tens of milliseconds](failover.md)
+- [The lead is held by results](lead.md)
+- [The size of the code that decides the lead](lead-size.md)
+- [One policy for the lead](lead-policy.md)
+- [Slow stores, links and names](slow-worlds.md)
+- [The save gap at the customer's size](gap.md)
+- [The client's retries](client-retries.md)
+
+## The catalog
+
+- [The catalog's layout](catalog-layout.md)
+- [Remembering ids](id-memory.md)
+- [What a replica pays for a change](apply-speed.md)
+- [The memory that requests and replies hold](replies.md)
+- [Time, and the settings that destroy data](time.md)
+
+## Maintenance
+
+- [The fence](fence.md)
+- [The takeover](takeover.md)
+- [Rollup windows](rollup-windows.md)
+- [Frozen windows, and what a file has seen](rollup-records.md)
+- [Deletes, expiry and collection](deletes.md)
+- [The scheduler of maintenance](scheduler.md)
+- [What the commands ask, and what they claim](guard-rails.md)
+
+## The bucket and recovery
+
+- [The local bucket and the S3 client](local-bucket.md)
+- [Is the store fit?](store-check.md)
+- [Whose object is it?](ownership.md)
+- [Checkpoints in the bucket](checkpoints.md)
+- [Holding a backup's objects](holds.md)
+- [Restoring a cluster](restore.md)
+
+## The engine
+
+- [The engine's files](file-layout.md)
+- [A point written twice](duplicates.md)
+- [Partial writes, and writes that come late](partial-writes.md)
+- [The engine at 2 million points/s](rollup-speed.md)
+
+## Checking
+
+- [Model checking the fence and the evidence rule](model-checking.md)
+- [The simulator](simulator.md)
+- [The lasting phase](lasting.md)
+- [Planted bugs](planted-bugs.md)
+- [The model of points](model-of-points.md)
+- [Checking the promises on real processes](chaos.md)
+- [Testing on real processes](real-processes.md)
+- [The independent promise check](promise-check.md)
+- [On separate machines](separate-machines.md)
+- [A review of maintenance, state, engine and server](review.md)
+- [The review of the code](code-review.md)
