@@ -32,7 +32,7 @@ type Options struct {
 	Points int `help:"Points a second to write through the engine, with queries, rollups and retention." json:"points"`
 	Files  int `default:"100000" help:"Files to load into the catalog first." json:"files"`
 
-	Maintenance `embed:"" json:"-"`
+	Maintenance `embed:""`
 
 	Duration time.Duration `default:"10s" help:"How long each stretch of load is measured." json:"-"`
 	Trials   int           `default:"3" help:"How often each fault or join is tried." json:"trials"`

@@ -36,6 +36,8 @@ type farm struct {
 	books *books
 
 	tally atomic.Pointer[farmTally]
+	// unchecked counts the windows that were given up on. Each is timed as if it had been whole then.
+	unchecked atomic.Int64
 	// resending has one post in a hundred sent twice.
 	resending atomic.Bool
 	// paused is held while the first rollup is paused, and resumed is when that ended.
@@ -53,10 +55,10 @@ func dueOf(window model.Span) time.Time { return time.Unix(0, window.Max+1).Add(
 
 // farmTally holds what became of the posts and the windows that fell due during one stretch.
 type farmTally struct {
-	saved, retried, neverWhole atomic.Int64
-	write                      samples
-	whole                      []samples // by tier, from when a window was due
-	caughtUp                   samples   // from the end of a pause, for the windows that were due in it
+	saved, retried atomic.Int64
+	write          samples
+	whole          []samples // by tier, from when a window was due
+	caughtUp       samples   // from the end of a pause, for the windows that were due in it
 }
 
 func (r *run) feedOf(table string) turbines.Feed {
@@ -221,20 +223,20 @@ func (f *farm) followIn(ctx context.Context, tier int, want *sums) {
 	f.paused.RUnlock()
 	t := f.tally.Load()
 	whole, err := f.awaitWhole(ctx, table, want)
+	if err == nil {
+		err = f.check(ctx, table, want)
+	}
 	if ctx.Err() != nil {
 		return
+	}
+	if err != nil {
+		f.unchecked.Add(1)
+		f.tell("%v", err)
 	}
 	switch {
 	case resumed.After(due):
 		t.caughtUp.add(whole.Sub(resumed))
 	case want.span.Min >= f.feed.Start || tier > 0: // The first window is short.
 		t.whole[tier].add(whole.Sub(due))
-	}
-	if err == nil {
-		err = f.check(ctx, table, want)
-	}
-	if err != nil && ctx.Err() == nil {
-		t.neverWhole.Add(1)
-		f.tell("%v", err)
 	}
 }

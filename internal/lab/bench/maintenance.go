@@ -14,13 +14,13 @@ import (
 
 // Maintenance is the size of the scenarios that measure it.
 type Maintenance struct {
-	Feed     string          `default:"A" enum:"A,B,C" help:"The farm's series: A has 14,000 of ten fields, B 140,000 of one, and C 1.96 million."`
-	Gateways int             `default:"140" help:"The farm's gateways. Each posts 14,000 points a second."`
-	Window   []time.Duration `default:"1m" help:"Widths of the farm's chain of rollups, as in 1m,1h,24h."`
-	Windows  int             `default:"3" help:"Windows of the first width that each stretch on the farm lasts."`
-	Keep     time.Duration   `default:"10m" help:"Retention of the farm's raw points."`
-	Tables   int             `default:"1000" help:"Tables with small windows, and small files to erase from."`
-	Patience time.Duration   `default:"5m" help:"How long maintenance is waited for."`
+	Feed     string          `default:"A" enum:"A,B,C" help:"The farm's series: A has 14,000 of ten fields, B 140,000 of one, and C 1.96 million." json:"feed"`
+	Gateways int             `default:"140" help:"The farm's gateways. Each posts 14,000 points a second." json:"gateways"`
+	Window   []time.Duration `default:"1m" help:"Widths of the farm's chain of rollups, as in 1m,1h,24h." json:"-"`
+	Windows  int             `default:"3" help:"Windows of the first width that each stretch on the farm lasts." json:"windows"`
+	Keep     time.Duration   `default:"10m" help:"Retention of the farm's raw points." json:"-"`
+	Tables   int             `default:"1000" help:"Tables with small windows, and small files to erase from." json:"tables"`
+	Patience time.Duration   `default:"5m" help:"How long maintenance is waited for." json:"-"`
 }
 
 func (m Maintenance) validate() error {
@@ -41,6 +41,7 @@ func (m Maintenance) validate() error {
 }
 
 // farmScenario is one that runs while the farm does. Those that follow each other share the farm.
+// One in no group is repeated for the run's duration.
 func farmScenario(name, group string, do func(*farm, context.Context, *Row) error) scenario {
 	return scenario{name: name, group: group, farm: true, run: func(r *run, ctx context.Context) error {
 		if err := r.startFarm(ctx); err != nil {
@@ -104,7 +105,9 @@ func (f *farm) stretch(ctx context.Context, l *load, name string, do func(*farm,
 	for i := 1; i < len(f.tiers); i++ {
 		row.spread(fmt.Sprint("tier", i+1, "_whole"), &t.whole[i])
 	}
-	row.trouble("never_whole", t.neverWhole.Load())
+	unchecked := f.unchecked.Swap(0)
+	f.report.Unchecked += int(unchecked)
+	row.trouble("never_whole", unchecked)
 	row.add("points_per_s", float64(saved)/s.length.Seconds())
 	row.ms("write_p99", t.write.p99())
 	row.trouble("writes_retried", t.retried.Load())
@@ -114,7 +117,7 @@ func (f *farm) stretch(ctx context.Context, l *load, name string, do func(*farm,
 }
 
 // costs returns a function that adds what the nodes have spent since, if they run on this machine.
-// Ingest is all that the followers spent, on their share of the points.
+// The followers are charged with all that they spent, for their share of the points.
 func (f *farm) costs(ctx context.Context) func(row *Row, points int64) {
 	cluster, ok := f.cluster.(*localCluster)
 	leader, _, err := f.leader(ctx)
@@ -132,8 +135,8 @@ func (f *farm) costs(ctx context.Context) func(row *Row, points int64) {
 	return func(row *Row, points int64) {
 		if len(followers) > 0 && points > 0 {
 			share := float64(points) * float64(len(followers)) / float64(len(f.writers))
-			row.add("ingest_per_point_ns", float64(cpuOf(followers...)-ingest)/share)
-			row.add("compaction_per_point_ns", float64(cpuOf(compactors...)-compaction)/float64(points))
+			row.add("follower_per_point_ns", float64(cpuOf(followers...)-ingest)/share)
+			row.add("compactor_per_point_ns", float64(cpuOf(compactors...)-compaction)/float64(points))
 		}
 		if used := usageOf(leader.Process()); used != nil {
 			row.add("leader_cores", (used.cpu-leading).Seconds()/time.Since(began).Seconds())

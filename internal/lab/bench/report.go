@@ -19,7 +19,8 @@ type Report struct {
 	Checked  int      `json:"checked"`
 	Wrong    int      `json:"wrong"`
 	Examples []string `json:"wrong_examples,omitempty"`
-	// Unchecked counts the listings that a change with no known outcome kept from being judged.
+	// Unchecked counts the listings that a change with no known outcome kept from being judged, and the
+	// windows that were not whole in time.
 	Unchecked int    `json:"unchecked"`
 	Error     string `json:"error,omitempty"`
 }

@@ -140,10 +140,6 @@ func (s *sums) answer(q question) map[group]summary {
 
 // judge gives a verdict on each row of an answer, and on each that it lacks.
 func (s *sums) judge(v *verdicts, table string, q question, rows []*api.Row) {
-	// A release before groupBy ignores it.
-	if len(rows) == 1 && len(rows[0].Tags) == 0 {
-		q.byTurbine, q.bySensor = false, false
-	}
 	want := s.answer(q)
 	explain := func(g group, got any) string {
 		return fmt.Sprintf("%s of %v in %s in %v is %v; the saved points make %+v in hundredths", s.shape.Fields[q.field], g, table, s.span, got, want[g])

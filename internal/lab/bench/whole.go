@@ -2,9 +2,11 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -103,6 +105,10 @@ func (r *run) check(ctx context.Context, table string, want *sums) error {
 	}
 	for _, q := range questions {
 		answer, err := r.query(ctx, q.request(table, want))
+		if refusal, ok := errors.AsType[*model.Refusal](err); ok && strings.Contains(refusal.Message, "this version does not know") {
+			q.byTurbine, q.bySensor = false, false // A release before groupBy can give only totals.
+			answer, err = r.query(ctx, q.request(table, want))
+		}
 		if err != nil {
 			return fmt.Errorf("check %s in %v: %w", table, want.span, err)
 		}
