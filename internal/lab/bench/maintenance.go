@@ -91,7 +91,8 @@ func (f *farm) stretch(ctx context.Context, l *load, name string, do func(*farm,
 	s, err := l.observe(ctx, func() error {
 		costs = f.costs(ctx)
 		err := do(f, ctx, &row)
-		for err == nil && t.whole[0].count() < f.Windows && machine.Sleep(ctx, 100*time.Millisecond) {
+		if err == nil {
+			f.awaitWindows(ctx, &t.whole[0])
 		}
 		saved = t.saved.Load()
 		costs(&row, saved)
@@ -114,6 +115,12 @@ func (f *farm) stretch(ctx context.Context, l *load, name string, do func(*farm,
 	row.add("machine_cores", s.machine)
 	f.publish(s.row(row))
 	return nil
+}
+
+func (f *farm) awaitWindows(ctx context.Context, timed *samples) {
+	for timed.count() < f.Windows && ctx.Err() == nil {
+		machine.Sleep(ctx, 100*time.Millisecond)
+	}
 }
 
 // costs returns a function that adds what the nodes have spent since, if they run on this machine.
@@ -193,7 +200,8 @@ func (f *farm) backlog(ctx context.Context, row *Row) error {
 	t.whole[0].reset()
 	err = errors.Join(err, f.pauseRollup(ctx, f.feed.Table, false))
 	f.paused.Unlock()
-	for err == nil && t.caughtUp.count() < f.Windows && machine.Sleep(ctx, 100*time.Millisecond) {
+	if err == nil {
+		f.awaitWindows(ctx, &t.caughtUp)
 	}
 	row.add("backlog_seconds", float64(f.Windows)*width.Seconds())
 	row.ms("caught_up", t.caughtUp.worst())
