@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -38,7 +39,7 @@ type toyFold struct {
 	standsFor map[model.ID][]model.File
 }
 
-func (f *toyFold) Size() int64 { return f.size }
+func (f *toyFold) Size() int64 { return max(1, f.size) }
 
 func (f *toyFold) GetRange(_ context.Context, key string, _, _ int64) ([]byte, error) {
 	f.mu.Lock()
@@ -214,6 +215,19 @@ func TestAWindowWhoseFoldIsGivenUpIsMadeLikeAnyOther(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANewLeaderMakesTheWindowThatIsDueInOnePass(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		c.stripe("raw")
+		c.feed(time.Minute)
+		var memory atomic.Int64
+		leader := c.elect(using(foldingToy{streamingToy: streamingToy{during: func(_ []model.File, budget model.Budget) { memory.Add(budget.Memory) }}}))
+		c.awaitSum(60)
+		c.equal("reads", len(leader.answers("range data/raw")), 60)
+		c.equal("the memory of all calls", memory.Load(), plan.FoldMemory)
+	})
 }
 
 func TestAJobThatWasGatedEarlyIsSealedByTheNextLeader(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 // checked like any other read. If the head has changed since, its ETag loses the swap.
 type peek struct {
 	began time.Time
-	// done is closed once the rest is set.
-	done chan struct{}
+	// done is raised once the rest is set. Only one term waits for it, once.
+	done machine.Signal
 	head Head
 	etag string
 	err  error
@@ -22,15 +22,15 @@ type peek struct {
 func (w *Runner) Peek(ctx context.Context) {
 	ctx, cancel := w.deps.Runtime.WithTimeout(ctx, minPatience)
 	defer cancel()
-	p := &peek{began: w.deps.Runtime.Now(), done: make(chan struct{})}
-	defer close(p.done)
+	p := &peek{began: w.deps.Runtime.Now(), done: w.deps.Runtime.NewSignal()}
+	defer p.done.Raise()
 	w.peeked.Store(p)
 	p.head, p.etag, p.err = ReadHead(ctx, w.head)
 }
 
 // result finds nothing in a peek that is nil, has failed, or is of an earlier election.
 func (p *peek) result(ctx context.Context, runtime machine.Runtime) (head Head, etag string, found bool) {
-	if p == nil || runtime.Now().Sub(p.began) > minPatience || runtime.Await(ctx, p.done) != nil || p.err != nil {
+	if p == nil || runtime.Now().Sub(p.began) > minPatience || p.done.Wait(ctx) != nil || p.err != nil {
 		return Head{}, "", false
 	}
 	return p.head, p.etag, true

@@ -71,7 +71,7 @@ func (f *folded) giveUp() {
 func (s *folds) tend(work *jobs.View, wall int64) {
 	s.all = slices.DeleteFunc(s.all, func(f *folded) bool {
 		r := work.Table(f.lane).Rollup
-		if r.Active() && r.Index == f.cause && wall-f.due < max(r.Window, int64(leastLinger)) {
+		if r.Active() && r.Index == f.cause && wall-f.due <= max(r.Window, int64(leastLinger)) {
 			return false
 		}
 		f.giveUp()
@@ -104,8 +104,9 @@ func (s *folds) tend(work *jobs.View, wall int64) {
 	}
 }
 
-// beginFolds chooses among the windows that are still open. It takes none that has been made before, even in
-// part: a fold's job takes every stripe, and no stripe may land twice for the same inputs.
+// beginFolds chooses among the windows that are still open, and the last that has closed: a new leader thus has
+// the memory to make it in one pass. It takes none that has been made before, even in part, since a fold's job
+// takes every stripe, and no stripe may land twice for the same inputs.
 func (r *rollupTurn) beginFolds() {
 	s, seen := &r.folds, 0
 	if s.Begin == nil || !r.modern() {
@@ -169,8 +170,11 @@ func (r *rollupTurn) isDue(window model.Span, wall int64) bool {
 
 func (r *rollupTurn) jobOf(f *folded) *Job {
 	job := &Job{Record: r.view.Jobs().NewRollupJob(r.rollup, f.window, model.Striping{}), Fold: f.fold, NotBefore: r.now + time.Duration(f.due-r.wall())}
-	size, _ := f.fold.Size()
-	job.setBudget(r.rollup.Into, 0, int(min(1+size/partMemory, maxOutputs)))
+	parts := maxOutputs // until its size is known
+	if size, _ := f.fold.Size(); size > 0 {
+		parts = int(min(1+size/partMemory, maxOutputs))
+	}
+	job.setBudget(r.rollup.Into, 0, parts)
 	job.Budget.Splittable = true
 	job.ended = func(outcome Outcome, _ time.Duration) {
 		if outcome == TooLarge || outcome == Failed {

@@ -88,11 +88,12 @@ func (v *View) NextDue(r *Tier, wall int64) (int64, bool) {
 	return schedule.at(max(next.Min, open.Min), math.MinInt64), found
 }
 
-// Filling yields, in order, the dirty windows that have begun and not closed, with when each will.
+// Filling yields, in order, the dirty windows that have begun, from the last one that has closed on, with when
+// each closes.
 func (v *View) Filling(r *Tier, wall int64) iter.Seq2[model.Span, int64] {
 	return func(yield func(model.Span, int64) bool) {
 		schedule := v.scheduleOf(r)
-		for open := (model.Span{Min: plus(schedule.through(wall), 1), Max: wall}); open.Min <= open.Max; {
+		for open := (model.Span{Min: Window(schedule.through(wall), r.Window).Min, Max: wall}); open.Min <= open.Max; {
 			next, found := r.dirty.first(open)
 			window := Window(max(next.Min, open.Min), r.Window)
 			if !found || !yield(window, schedule.at(window.Min, math.MinInt64)) || window.Max == math.MaxInt64 {
