@@ -71,7 +71,8 @@ func (h *history) run(length, step time.Duration, bytes uint64) {
 		if h.written += bytes; bytes > 0 {
 			h.add(model.Span{Min: h.Now.Add(-time.Second).UnixNano(), Max: h.Now.UnixNano()}, bytes, 0)
 		}
-		for h.Now.UnixNano()%int64(5*time.Second) == 0 && h.merge() {
+		for more := h.Now.UnixNano()%int64(5*time.Second) == 0; more; {
+			more = h.merge()
 		}
 	}
 }

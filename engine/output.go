@@ -41,17 +41,16 @@ func (o *output) spill() error {
 	return err
 }
 
-// finish returns the number of rows written.
-func (o *output) finish() (uint64, error) {
+func (o *output) finish() error {
 	rest, err := o.file.Finish()
 	if err != nil || rest.Rows == 0 {
-		return 0, err
+		return err
 	}
 	if err := o.leaveCore(); err != nil {
-		return 0, err
+		return err
 	}
 	rest.Stripes = o.stripes
-	return rest.Rows, o.begun.Finish(rest)
+	return o.begun.Finish(rest)
 }
 
 func (o *output) leaveCore() (err error) {

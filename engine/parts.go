@@ -102,7 +102,7 @@ func (p *parts) output(i int) (*output, error) {
 
 func (p *parts) finish() error {
 	for _, out := range slices.DeleteFunc(p.outputs, func(out *output) bool { return out == nil }) {
-		if _, err := out.finish(); err != nil {
+		if err := out.finish(); err != nil {
 			return err
 		}
 	}

@@ -127,10 +127,7 @@ var spareVectors = sync.Pool{New: func() any { return new(points.Vectors) }}
 func (o *rollupOutput) finish() error {
 	var finishes errgroup.Group
 	for _, part := range o.parts {
-		finishes.Go(func() error {
-			_, err := part.finish()
-			return err
-		})
+		finishes.Go(part.finish)
 	}
 	return finishes.Wait()
 }

@@ -22,7 +22,7 @@ retention may be set afterwards, so it is retention that hides and trims the exp
 catalog takes no file.
 
 A fixed flush interval is wrong at both ends: 100 ms over 20 tables and 5 writers is 1,000 files/s, and it makes a lone `curl` wait.
-A flush starts at once on an idle writer, and earns a pause of 20 ms for each table that it holds.
+A flush starts at once on an idle writer, and earns a pause of 20 ms for each table that it holds. [A later entry](write-speed.md) lengthens that.
 
 ## Compression
 
