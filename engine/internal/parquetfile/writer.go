@@ -63,7 +63,7 @@ func elementOf(name string, node parquet.Node) format.SchemaElement {
 }
 
 // Encode returns a file of one row group, which is soon to be merged. So it compresses in two thirds of the
-// time, into about 3% more bytes.
+// time, into about 2% more bytes.
 func Encode(table string, schema Schema, v *points.Vectors) (model.Output, error) {
 	w, err := NewWriter(table, schema)
 	if err != nil {
