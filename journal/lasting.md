@@ -69,3 +69,19 @@ The first sweep was of 28,800 seeds at c5127af, and 139 failed.
 | 3,641 and others | An old copy of a founder's disk took itself for a sole voter, skipped the write of its new term, and so answered no pre-vote, for good | Only a writer that is about to stand skips it |
 | 2,894 and others | A restarted writer waited 30 s for a dead peer to read the records | It goes on trying itself |
 | 19,872 | A learner's request started its wait anew at each writer | The learner has a limit of its own |
+| 1,150,949, in a later sweep | A deposed leader called a writer removed that it had never seen join | An absence counts only once a majority has confirmed the leader's state |
+
+## Where it stands
+
+Each run had `-timed`. No seed of the last three lost data or broke P1, P2, P3, P5 or P6; the one wrong answer is the removal above.
+
+| Commit | Seeds | Failed | Of those, in the lasting phase |
+|---|---|---|---|
+| 374fc51 | 100,000 | 370 | about 110 |
+| a978eb7 | 200,000 | 255 | 207, of about 20,000 that have it |
+| acad327, with shorter timers | 50,000 | 115 | 105 |
+
+So the aim of 200,000 clean seeds is missed, and the phase's time limits stay behind a flag. At a978eb7 most failures are a rollup that is late
+behind handovers, on slow disks (55), a slow bucket (33) or a full link (24). In 35 seeds nothing was saved for over 10 s. In 35 others a bucket
+that throttled every writer ended a term. The shorter timers made two kinds far more common: no save on a full link (51 in 50,000) and
+elections on one core (21).

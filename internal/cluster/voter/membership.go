@@ -111,7 +111,9 @@ func (c *Core) serveRemove(r *requests.Request) bool {
 	case !c.rosterIdle() || c.quorums.Joint():
 		return false
 	case !member:
-		if !c.changes.lasts(c.roster.Reconfigured) {
+		// A leader that has been deposed may never have seen it join, so its absence must be confirmed.
+		_, retired := c.roster.Retirement(r.Op.GetRemove())
+		if !c.changes.lasts(c.roster.Reconfigured) || !retired && c.staleness() >= c.awake-r.Since {
 			return false
 		}
 		r.Conclude(c.applied, nil)

@@ -7,7 +7,7 @@ var essentialPlants = []plant{
 			"for _, r := range w.responses { if r.GetTo() != c.Self.ID && r.GetType() == raftpb.MsgAppResp { c.sendRaft(r) } }\n"},
 	}},
 	{"skipping the seal", Once, nil, []edit{
-		{"maintenance/output.go", "return w.seal(ctx, key)", "return nil"},
+		{"maintenance/output.go", "return w.seal(ctx, key)", "return false, nil"},
 	}},
 	{"skipping the term check on landing", Once, nil, []edit{
 		{"state/jobs/landing.go", "checkTerm(job.Term, env)", "error(nil)"},

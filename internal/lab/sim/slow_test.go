@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // These scripts test package node on stores and links that are slow.
@@ -135,4 +137,19 @@ func TestASilentHelperHoldsUpNoRestart(t *testing.T) {
 	s.Run(time.Second)
 	follower.BucketDown = false
 	s.Await("it is cleared", 3*time.Second, func() bool { return follower.writer.cleared })
+}
+
+func TestADeposedLeaderCallsNoMemberRemovedThatItHasNeverSeen(t *testing.T) {
+	s := Start(t, Config{Writers: 3})
+	old := s.Leader()
+	old.Pause()
+	s.Isolate(old)
+	s.AwaitSuccessor(old, leadWithin)
+	joined := s.Add(model.Writer)
+	s.Isolate(old)
+	s.Await("it is a member", leadWithin, func() bool { _, member := s.View().Roster().Member(joined.ID()); return member })
+	removal := s.Ask(old, &peerpb.Op{Remove: joined.ID()})
+	if old.Resume(); removal.Wait().Err == nil {
+		t.Fatal("it said that the writer is gone")
+	}
 }
