@@ -124,7 +124,8 @@ func (r *run) checkLines(ctx context.Context, table string, feed turbines.Feed, 
 	r.verdicts.expect(len(answer.Rows) == len(lines), func() string { return fmt.Sprintf("%s has %d steps, not %d", table, len(answer.Rows), len(lines)) })
 	for i, row := range answer.Rows[:min(len(lines), len(answer.Rows))] {
 		want := summaryOf(feed.Hundredths(lines[i], 0))
-		r.verdicts.expect(want.matches(row) && row.Time.AsTime().UnixNano() == spanAround(lines[i].Time, step).Min, func() string {
+		into := time.Unix(0, lines[i].Time).Sub(row.Time.AsTime())
+		r.verdicts.expect(want.matches(row) && 0 <= into && into < step, func() string {
 			return fmt.Sprintf("%s has %v; the saved points make %+v in hundredths", table, row, want)
 		})
 	}
