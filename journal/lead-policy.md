@@ -24,7 +24,7 @@ Each patch only ever made moving harder, so the next find was a leader that stay
 | Change | What it gains by itself |
 |---|---|
 | **The leader must match the trial.** A follower rehearses; the leader then runs the same rehearsal, on a bucket wrapper that can change nothing. | The five patches of the first row go. No fixed time limit is left, so retention runs in 8 s on a bucket that takes 0.5 s (never, before), and a store that answers early moves the lead 0 times (5). |
-| **The bucket is a race.** While the leader's calls fail, all call at one pace, and a follower needs 1.2 s of getting through in all. If they are alike, a dozen successes against none is rare at any rate of throttling. | A cut-off leader among throttled writers: windows land within 3 s (over 25). |
+| **The bucket is a race.** While the leader's calls fail, all call at one pace, and a follower needs 1.2 s of getting through in all. If they are alike, a dozen successes against none is rare at any rate of throttling. | A cut-off leader among throttled writers: windows land within 3 to 6 s (over 25). |
 | **The ledger's wait is no strain.** | A slow ledger: 0 terms (8). One write a second to a key: 0 terms (7). |
 | **Waits follow the round trip** that pulses measure: turns, ballots, the check for a majority, handovers and every confirmation. | Links of 0.8 s: gaps of 3.5 to 3.9 s, one term for each crash (over 25 s, 29 terms). |
 | **Padding starts at 4 KiB**, and grows only while it crosses within 50 ms. | Narrow uplinks for all: 0 terms (2 to 20). Admission by backlog landed at the same time, so the gain is shared. |
@@ -46,6 +46,7 @@ The figures are single runs on real processes, but for the last five rows, which
   been curing that by accident. A match now abandons the silent call.
 - **The gate in every run** loads the key that the leader needs most. **The gate once**, on both sides, made the leader's whole match hang on one unlikely event
   under throttling, where the follower had been chosen for its luck: 205 needless terms in 100,000 seeds. The leader now skips it for a job.
+- **A pass that names only the kind and table.** A follower whose job landed meanwhile passed with nothing to do, and the leader was held to the next: 1 needless term in 360 runs.
 - **The race, with hedging that backs off.** Five lost requests then make a drought of 3.4 s. The witness's copies now come at a steady pace.
 - **The race, with reads between the writes.** A follower's one lucky write then counted for 0.75 s, and a bucket that throttled 90% for all moved the lead.
 - **The race at four calls a second**, to spare the bucket. That is five calls to decide by, and by our estimate a needless term every few minutes. It runs at ten,
@@ -59,15 +60,15 @@ The figures are single runs on real processes, but for the last five rows, which
 
 ## Size: a miss
 
-The aim was 700 lines, counted as in [lead-size.md](lead-size.md), with stalls and trials.
+The aim was 700 lines, counted as in [lead-size.md](lead-size.md), with stalls and trials. The count includes later work on learned patience.
 
 | | Second release | Now |
 |---|---|---|
-| `cluster/lead` | 278 | 742 |
-| The voter's part | 305, in 32 methods | 171, in 15 |
-| Trials | 410 | 246 |
-| Stalls | 198 | 200 |
-| All | 1,191 | 1,359 |
+| `cluster/lead` | 278 | 792 |
+| The voter's part | 305, in 32 methods | 168, in 15 |
+| Trials | 410 | 252 |
+| Stalls | 198 | 201 |
+| All | 1,191 | 1,413 |
 
 Trials shrank as hoped, and another 60 lines of them became the scheduler's `prepareAgain`. The policy grew. Some of that is the price of being pure: observations and
 actions are types, where the voter used to reach for its own fields. The rest is what the old rule lacked: round trips, graded padding, the pace of calls, and three more

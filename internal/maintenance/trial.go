@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -44,15 +45,19 @@ type undone struct {
 	job  *logpb.Job
 }
 
-// undoneWork lists the latest failure of each kind of work on each table, the latest first; then the
+// exactly names the work of one job, whatever the attempt. A follower whose job has landed meanwhile passes
+// with nothing to do, and the leader must not be held to another.
+func (u undone) exactly() string {
+	if u.job == nil {
+		return u.name
+	}
+	return fmt.Sprint(u.name, " ", u.job.MinTime, " ", u.job.Cause)
+}
+
+// undoneWork lists the failures, the latest first; then the
 // deletes that wait for files which the leader cannot read.
 func undoneWork(view *state.View) (found []undone) {
-	add := func(job *logpb.Job) {
-		name := jobs.KindName(job.Kind) + " " + job.Table
-		if !slices.ContainsFunc(found, func(u undone) bool { return u.name == name }) {
-			found = append(found, undone{name, job})
-		}
-	}
+	add := func(job *logpb.Job) { found = append(found, undone{jobs.KindName(job.Kind) + " " + job.Table, job}) }
 	for _, setback := range slices.SortedStableFunc(failures(view), func(a, b *logpb.Setback) int { return cmp.Compare(b.Job.Index, a.Job.Index) }) {
 		add(setback.Job)
 	}
@@ -96,7 +101,12 @@ func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
 	if !gateIsOpen(t.head, view) {
 		work = slices.Insert(work, 0, undone{name: theGate})
 	}
+	seen := map[string]bool{}
 	for _, u := range work {
+		if seen[u.name] { // The latest of each kind on each table stands for the others.
+			continue
+		}
+		seen[u.name] = true
 		rest, index := t.rests[u.name], u.job.GetIndex()
 		if u.job == nil || rest.index != index {
 			rest.length = minTrialRest / 2
@@ -131,7 +141,7 @@ func (w *Runner) try(ctx context.Context, u undone) (lead.Pass, error) {
 			return lead.Pass{}, nil
 		}
 	}
-	pass := lead.Pass{Work: u.name}
+	pass := lead.Pass{Work: u.exactly()}
 	for began := r.Runtime.Now(); pass.Succeeded < passingRuns && (pass.Succeeded < 2 || pass.Failed > 0 || pass.Took < trialTime); {
 		switch err := r.run(ctx, u.job); {
 		case err == nil:
@@ -150,7 +160,7 @@ func (w *Runner) try(ctx context.Context, u undone) (lead.Pass, error) {
 // follower of an earlier release does not name the work, and is taken to mean the first.
 func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err error) {
 	work := append(undoneWork(w.deps.Replica.View()), undone{name: theGate})
-	i := slices.IndexFunc(work, func(u undone) bool { return u.name == pass.Work || pass.Work == "" })
+	i := slices.IndexFunc(work, func(u undone) bool { return u.exactly() == pass.Work || pass.Work == "" })
 	if i < 0 {
 		return true, nil // It has got on with it.
 	}

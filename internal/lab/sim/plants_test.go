@@ -101,7 +101,7 @@ var releasedBugs = []plant{
 		{"maintenance/takeover.go", "	sealing.Wait()\n", "l.tasks.Go(sealing.Wait)\n"},
 	}},
 	{"a leader whose disk hangs leads on among slow disks", Lead, []string{"AHungLeaderAmongSlowDisksGivesWay"}, []edit{
-		{"cluster/lead/health.go", "Disk: max(wait, m.diskWait)", "Disk: min(max(wait, m.diskWait), maxPeak)"},
+		{"cluster/lead/health.go", "Disk: max(wait, m.diskWait)", "Disk: min(max(wait, m.diskWait), maxPeak/2)"},
 	}},
 	{"a leader whose disk hangs leads on", Lead, []string{"AHungLeaderWithOneBadLinkGivesWay"}, []edit{
 		{"cluster/lead/office.go", "case why != nil:", `case why != nil && why.name != "disk" && t.results.Disk < 9:`},
