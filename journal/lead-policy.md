@@ -46,7 +46,8 @@ The figures are single runs on real processes, but for the last five rows, which
   been curing that by accident. A match now abandons the silent call.
 - **The gate in every run** loads the key that the leader needs most. **The gate once**, on both sides, made the leader's whole match hang on one unlikely event
   under throttling, where the follower had been chosen for its luck: 205 needless terms in 100,000 seeds. The leader now skips it for a job.
-- **A pass that names only the kind and table.** A follower whose job landed meanwhile passed with nothing to do, and the leader was held to the next: 1 needless term in 360 runs.
+- **Every pass counts alike.** Three lucky runs, or eight of eleven, held the leader to as much as eight of eight did, and the test of luck failed 7 runs in 100. We first
+  blamed passes of jobs that had landed meanwhile; naming the very job was right, and changed nothing. A weak pass now gives the leader more runs and more time, which leaves 1 in 150.
 - **The race, with hedging that backs off.** Five lost requests then make a drought of 3.4 s. The witness's copies now come at a steady pace.
 - **The race, with reads between the writes.** A follower's one lucky write then counted for 0.75 s, and a bucket that throttled 90% for all moved the lead.
 - **The race at four calls a second**, to spare the bucket. That is five calls to decide by, and by our estimate a needless term every few minutes. It runs at ten,
@@ -66,9 +67,9 @@ The aim was 700 lines, counted as in [lead-size.md](lead-size.md), with stalls a
 |---|---|---|
 | `cluster/lead` | 278 | 792 |
 | The voter's part | 305, in 32 methods | 168, in 15 |
-| Trials | 410 | 252 |
+| Trials | 410 | 260 |
 | Stalls | 198 | 201 |
-| All | 1,191 | 1,413 |
+| All | 1,191 | 1,421 |
 
 Trials shrank as hoped, and another 60 lines of them became the scheduler's `prepareAgain`. The policy grew. Some of that is the price of being pure: observations and
 actions are types, where the voter used to reach for its own fields. The rest is what the old rule lacked: round trips, graded padding, the pace of calls, and three more

@@ -18,7 +18,7 @@ import (
 )
 
 // A trial asks whether another writer would get done what the leader does not. A follower rehearses the
-// work several times. If that goes well, the leader rehearses the same work in the same way, twice as often,
+// work several times. If that goes well, the leader rehearses the same work in the same way, over twice as often,
 // and must succeed nearly as often. So nothing moves for a fault that all share, that
 // has ended, or that no rehearsal shows, and no limit has to guess how fast the bucket should be.
 const (
@@ -28,6 +28,8 @@ const (
 	trialTime   = time.Second
 	// allowance is how many fewer successes the leader needs.
 	allowance = 2
+	// maxDoubt bounds the extra time that the leader gets against a weak pass.
+	maxDoubt = 3 * time.Second
 	// failedRunPause keeps a fault of a moment from failing all of the leader's runs.
 	failedRunPause = 40 * time.Millisecond
 
@@ -164,10 +166,12 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 	if i < 0 {
 		return true, nil // It has got on with it.
 	}
-	r, patience := w.newRehearsal(), max(trialTime, 2*pass.Took)
+	// The fewer or the more mixed the follower's runs, the more of its pass may be luck.
+	r, runs := w.newRehearsal(), max(passingRuns, pass.Succeeded+2*pass.Failed)
+	patience := max(trialTime, min(2*pass.Took*time.Duration(runs)/time.Duration(max(1, pass.Succeeded)), 2*pass.Took+maxDoubt))
 	r.gated = pass.Work != "" // The gate has a trial of its own.
-	owed, deadline := max(1, pass.Succeeded-pass.Failed-allowance), r.Runtime.Now().Add(patience)
-	for tries := 2 * max(passingRuns, pass.Succeeded+pass.Failed); owed > 0 && tries >= owed && r.Runtime.Now().Before(deadline); tries-- {
+	owed, deadline := max(1, pass.Succeeded-2*pass.Failed-allowance), r.Runtime.Now().Add(patience)
+	for tries := 5 * runs / 2; owed > 0 && tries >= owed && r.Runtime.Now().Before(deadline); tries-- {
 		attempt, cancel := r.Runtime.WithTimeout(ctx, patience/2) // One call that hangs must not decide it.
 		err := r.run(attempt, work[i].job)
 		if cancel(); err == nil {
