@@ -139,6 +139,37 @@ func post(gateway, second, value int) (text string) {
 	return text
 }
 
+var wholeTask = model.RollupTask{Window: time.Minute, Span: model.AllTime()}
+
+func finishUnseen(t *testing.T, n *fakeNode, fold model.Fold) {
+	task := wholeTask
+	task.Inputs = n.files
+	if err := fold.Finish(t.Context(), n, task, new(model.Outputs)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestARepairWithLittleMemoryCountsEachPointOnce(t *testing.T) {
+	for _, series := range []int{1, 5} {
+		n := newFakeNode()
+		for value := range 3 {
+			for start := 0; start < 100; start += 10 + 20*value { // Each file ends where the next begins.
+				var text string
+				for i := range series * (11 + 20*value) {
+					text += fmt.Sprintf("m,s=%d f=%d %d\n", i%series, value, min(start+i/series, 100))
+				}
+				(&flusher{n, n, quarterOfCores()}).flush([]write{parsed(t, text)})
+			}
+		}
+		for _, memory := range []int64{300, 3000, 10_000} {
+			n.queries.small, n.queries.large = memory, memory
+			if row := n.total(t, "m", "f"); row.Count != uint64(101*series) || row.Min != 2 {
+				t.Errorf("%d series in %d bytes: %v", series, memory, row)
+			}
+		}
+	}
+}
+
 func TestAFoldReadsOnlyWhatItMust(t *testing.T) {
 	for name, c := range map[string]struct {
 		happen     func(*fakeNode, model.Fold)
@@ -154,13 +185,32 @@ func TestAFoldReadsOnlyWhatItMust(t *testing.T) {
 				n.files[i].PendingDeletes = []model.Delete{turbine(500, "t7-0")}
 			}
 		}, 3900, 3900, 10},
+		"a point that is erased and sent again": {func(n *fakeNode, fold model.Fold) {
+			for i := range n.files {
+				n.files[i].PendingDeletes = []model.Delete{turbine(500, "t7-0")}
+			}
+			finishUnseen(t, n, fold)
+			n.mustWrite(t, "m,turbine=t7-0 kw=1 307")
+		}, 3901, 3901, 1 + 11},
+		"an erasure that is taken back": {func(n *fakeNode, fold model.Fold) {
+			n.files[7].PendingDeletes = []model.Delete{turbine(500, "t7-0")}
+			finishUnseen(t, n, fold)
+			n.files[7].PendingDeletes = nil
+		}, 4000, 4000, 200},
+		"the loss of a merge's second output": {func(n *fakeNode, fold model.Fold) {
+			inputs := n.filesOf("m", model.Span{Max: 99})
+			n.mustRewrite(t, inputs[:10])
+			n.mustRewrite(t, inputs[10:])
+			fold.Replace(inputs, n.files[180:])
+			n.files = n.files[:181]
+		}, 3800, 3800, 181},
 		"a merge": {func(n *fakeNode, fold model.Fold) {
 			inputs := n.filesOf("m", model.Span{Max: 400})
 			n.mustRewrite(t, inputs)
 			fold.Replace(inputs, n.files[len(n.files)-1:])
 		}, 4000, 4000, 0},
 	} {
-		n, task := gateways(t), model.RollupTask{Window: time.Minute, Span: model.AllTime()}
+		n, task := gateways(t), wholeTask
 		var reads atomic.Int64
 		counted := counting(n, &reads)
 		fold := n.executor.BeginFold(task)

@@ -57,13 +57,8 @@ func (t *Tally) settle(ctx context.Context, reader reading.Reader) error {
 	if d.cells == 0 {
 		return nil
 	}
-	var differing []uint32
 	for field, cells := range d.byField {
-		d.byField[field] = distinct(cells, func(into *cell, other cell) {
-			if into.rank++; into.kind != other.kind || into.bits != other.bits {
-				differing = append(differing, into.slot)
-			}
-		})
+		d.byField[field] = distinct(cells, func(into *cell, _ cell) { into.rank++ })
 	}
 	request, sources := t.requestFor(counted, d.places)
 	unread := t.read(ctx, reader, request, sources, func(g *group) error {
@@ -77,9 +72,6 @@ func (t *Tally) settle(ctx context.Context, reader reading.Reader) error {
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, slot := range differing {
-		t.spoil(slot)
-	}
 	for field, cells := range d.byField {
 		cells = slices.DeleteFunc(cells, func(c cell) bool {
 			if unread != nil {
