@@ -58,6 +58,7 @@ commits. For today's product, read [the docs](../README.md#documentation). "The 
 - [A point written twice](duplicates.md)
 - [Partial writes, and writes that come late](partial-writes.md)
 - [The engine at 2 million points/s](rollup-speed.md)
+- [Summing on vectors](kernel.md)
 - [How fast points can be written and merged](write-speed.md)
 
 ## Checking

@@ -1,5 +1,7 @@
 # The engine at 2 million points/s
 
+This is the first design. [Vectors](kernel.md) have replaced its scan.
+
 A one-minute window is 120 million points, and the leader alone must roll it up in under a minute without starving its Raft loop.
 
 ## Partial sums were not needed

@@ -64,7 +64,7 @@ func (g *Group) into(v *points.Vectors, c column) pageSink {
 	case timeRole:
 		return func(_ int, p *page) { v.Times = p.appendDeltas(v.Times) }
 	case versionRole:
-		return func(_ int, p *page) { v.Versions = append(v.Versions, cast[uint64](p.appendDeltas(nil))...) }
+		return func(_ int, p *page) { v.Versions = cast[uint64](p.appendDeltas(cast[int64](v.Versions))) }
 	case tagRole:
 		return intoTag(v.AddTag(c.Name), v.Changes)
 	case seriesRole:
@@ -146,6 +146,6 @@ func intoColumn(c *points.Column, noTexts bool) pageSink {
 
 // cast views numbers as others. Like the library, it takes the machine to be little-endian.
 func cast[To, From byte | int32 | uint32 | int64 | uint64](s []From) []To {
-	size := len(s) * int(unsafe.Sizeof(From(0)))
-	return unsafe.Slice((*To)(unsafe.Pointer(unsafe.SliceData(s))), size/int(unsafe.Sizeof(To(0))))
+	from, to := int(unsafe.Sizeof(From(0))), int(unsafe.Sizeof(To(0)))
+	return unsafe.Slice((*To)(unsafe.Pointer(unsafe.SliceData(s))), cap(s)*from/to)[:len(s)*from/to]
 }

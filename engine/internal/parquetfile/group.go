@@ -13,9 +13,14 @@ type Projection struct {
 	Field string
 	// NoCells picks none, and NoTexts leaves out what the Texts say.
 	NoCells, NoTexts bool
+	// NoVersions is for a reader that compares no two copies of a point.
+	NoVersions bool
 }
 
 func (p Projection) wants(c column) bool {
+	if c.Role == versionRole {
+		return !p.NoVersions
+	}
 	return !c.holdsCells() || !p.NoCells && (c == cellsColumn || p.Field == "" || c.Name == p.Field)
 }
 

@@ -61,7 +61,8 @@ func (r *repair) sweep(ctx context.Context, reader reading.Reader, sources []*So
 	}
 	sources = slices.DeleteFunc(slices.Clone(sources), func(s *Source) bool { return !s.Cohorts.overlap(&cohorts) })
 	request := reading.Request{Selection: r.Selection}
-	request.Span, r.held, r.cells, r.final = r.span, map[string][]cell{}, 0, r.span.Min
+	request.Span, request.NoVersions = r.span, false
+	r.held, r.cells, r.final = map[string][]cell{}, 0, r.span.Min
 	err := r.read(ctx, reader, request, sources, func(g *group) error {
 		for i := range g.Columns {
 			r.take(g, i, sources[g.File].File.Index)

@@ -117,7 +117,7 @@ func (p *place) overlaps(o *place) bool {
 
 // New returns an empty tally.
 func New(config Config, totals Totals) *Tally {
-	config.NoTexts = true // Any two have the same summary.
+	config.NoTexts, config.NoVersions = true, true // Any two texts have the same summary, and only a repair ranks copies.
 	t := &Tally{Config: config, secret: config.Share.secret, totals: totals, tags: map[string]bool{}}
 	if config.Share.Splits == 0 {
 		t.secret = newSecret()
