@@ -111,18 +111,20 @@ func (r *run) replay(ctx context.Context, feed turbines.Feed, seconds int) error
 	return posts.Wait()
 }
 
-// settled returns a table's files once none of the old ones is left, and they have stopped changing.
+// settled returns a table's files once nine tenths of the old ones' bytes have been merged, and they have
+// stopped changing.
 func (r *run) settled(ctx context.Context, table string, old []model.File, quiet time.Duration) (files []model.File, err error) {
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
 	defer cancel()
-	isOld := func(f model.File) bool { return len(old) > 1 && f.Index <= old[len(old)-1].Index }
-	old = slices.SortedFunc(slices.Values(old), func(a, b model.File) int { return int(a.Index) - int(b.Index) })
+	isNew := func(f model.File) bool {
+		return len(old) == 1 || !slices.ContainsFunc(old, func(o model.File) bool { return o.ID == f.ID })
+	}
 	for changed := time.Now(); time.Since(changed) < quiet; machine.Sleep(ctx, quiet/20) {
 		last := files
 		if files, _, err = r.files(ctx, table, model.AllTime(), 0); err != nil {
 			return nil, fmt.Errorf("the files of %s have not settled: %w", table, err)
 		}
-		if !slices.EqualFunc(files, last, sameFile) || !slices.ContainsFunc(files, func(f model.File) bool { return !isOld(f) }) {
+		if left := slices.DeleteFunc(slices.Clone(files), isNew); !slices.EqualFunc(files, last, sameFile) || bytesOf(left) > bytesOf(old)/10 {
 			changed = time.Now()
 		}
 	}
