@@ -133,6 +133,8 @@ func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
 	default:
 		if e.drops {
 			p.model.ClearRollupsOf(e.table)
+		} else {
+			p.model.Seal(e.table, e.span)
 		}
 		p.Reached["a restore repeats a delete"] = true
 		return e.tell(p.model)

@@ -25,6 +25,8 @@ type Reach struct {
 	Remade []model.Span
 	// Kept holds the windows that go on counting deleted rows, as the caller chose.
 	Kept []model.Span
+	// seals is set if a rollup's windows must freeze, or its source would bring the rows back.
+	seals bool
 }
 
 func validateDelete(d *logpb.RowDelete) error {
@@ -66,8 +68,8 @@ func (v *View) planDelete(table string, d *logpb.RowDelete, files Lister) ([]Rea
 	if r := v.Table(table).Rollup; r == nil || v.IsMixed(table) && d.Shard != nil && *d.Shard != model.RollupShard {
 		p.reaches = []Reach{{Table: table, Hidden: p.over(span, d.Shard)}}
 		err = p.climb(table, span, d.Shard == nil)
-	} else if err = p.checkNoneBelow(r, span); err == nil {
-		err = p.reach(r, span, d.Shard == nil || *d.Shard == model.RollupShard)
+	} else {
+		err = p.begin(r, span)
 	}
 	if err != nil {
 		return nil, err
@@ -78,6 +80,21 @@ func (v *View) planDelete(table string, d *logpb.RowDelete, files Lister) ([]Rea
 // over returns the delete's predicate for one table.
 func (p *deletePlan) over(span model.Span, shard *string) *logpb.RowDelete {
 	return &logpb.RowDelete{Id: p.delete.Id, MinTime: span.Min, MaxTime: span.Max, Shard: shard, Tags: p.delete.Tags}
+}
+
+// begin plans a delete that names a rollup. A restore may repeat one whose source has got its rows back. It then
+// freezes the windows, as the going of those rows did, unless that would lose points which they have yet to count.
+func (p *deletePlan) begin(r *Tier, span model.Span) error {
+	rowsBelow := p.checkNoneBelow(r, span)
+	waits := func(below *Tier) bool { return below.dirty.overlaps(r.align(span)) }
+	if rowsBelow != nil && (!p.restoring || slices.ContainsFunc(slices.Collect(p.chain(r.Into)), waits)) {
+		return rowsBelow
+	}
+	if err := p.reach(r, span, p.delete.Shard == nil || *p.delete.Shard == model.RollupShard); err != nil {
+		return err
+	}
+	p.reaches[0].seals = rowsBelow != nil
+	return nil
 }
 
 // checkNoneBelow refuses to delete a rollup's rows while a later revision could bring them back.
@@ -185,6 +202,9 @@ func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env Env) {
 	d.Index, d.At = env.At.Index, env.Clock.Wall
 	erasure := &logpb.Erasure{Table: reaches[0].Table, Delete: proto.CloneOf(d)}
 	for _, reach := range reaches {
+		if reach.seals {
+			s.freeze(s.Table(reach.Table).Rollup, SpanOf(d), env)
+		}
 		if reach.Hidden != nil {
 			s.hide(reach.Table, reach.Hidden, env)
 		}

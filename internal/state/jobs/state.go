@@ -112,7 +112,7 @@ type View struct {
 	early bool
 	old   directory[level2Table]
 
-	// restoring lifts the limits on pending deletes. It is never stored.
+	// restoring is set during Repeat. It is never stored.
 	restoring bool
 	// erasures holds the users' deletes that have not finished, and erased the latest that have.
 	erasures []*logpb.Erasure

@@ -77,6 +77,24 @@ func (m *Model) Keep(name string) {
 	})
 }
 
+// Seal comes before a delete that a restore repeats. If that names a rollup whose source has its rows back,
+// the windows may freeze as if those had gone.
+func (m *Model) Seal(name string, span Span) {
+	t := m.table(name)
+	for _, below := range m.downward(t)[1:] {
+		for p, s := range below.points {
+			if s.shown && t.row(p.Time).overlaps(span) {
+				t.sealed = append(t.sealed, span)
+				return
+			}
+		}
+	}
+}
+
+func (m *Model) isSealed(t *table, p Point) bool {
+	return slices.ContainsFunc(m.downward(t), func(below *table) bool { return slices.ContainsFunc(below.sealed, t.row(p.Time).overlaps) })
+}
+
 // Doubt is for a delete that a restore says it could not repeat in full. It may or may not hold.
 func (m *Model) Doubt(name string, span Span, picks func(series string) bool) {
 	for _, t := range m.upward(m.table(name)) {

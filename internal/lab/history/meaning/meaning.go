@@ -113,6 +113,8 @@ type table struct {
 	reached Time
 	// lost holds the spans of the files that restores have lost.
 	lost []Span
+	// sealed holds the spans in which a restore has frozen the rollup, to repeat a delete.
+	sealed []Span
 }
 
 func (t *table) raw() bool { return t.Window == 0 }
@@ -161,7 +163,7 @@ func (m *Model) Clone() *Model {
 	clone := &Model{tables: map[string]*table{}, lenient: m.lenient}
 	for name, t := range m.tables {
 		copied := *t
-		copied.points, copied.lost = maps.Clone(t.points), slices.Clone(t.lost)
+		copied.points, copied.lost, copied.sealed = maps.Clone(t.points), slices.Clone(t.lost), slices.Clone(t.sealed)
 		clone.tables[name] = &copied
 	}
 	return clone
@@ -268,7 +270,7 @@ func (m *Model) worn(t *table, span Span) bool {
 	for _, member := range family {
 		near := Span{member.row(span.From).From, member.row(span.To - 1).To}
 		if slices.ContainsFunc(family, func(other *table) bool {
-			return near.From < other.reached || slices.ContainsFunc(other.lost, near.overlaps)
+			return near.From < other.reached || slices.ContainsFunc(other.lost, near.overlaps) || slices.ContainsFunc(other.sealed, near.overlaps)
 		}) {
 			return true
 		}

@@ -213,6 +213,10 @@ func (m *Model) Reopen(name string, span Span) error {
 	}
 	for _, t := range m.upward(m.table(name))[1:] {
 		t.change(func(p Point, s *standing) {
+			// Only a restore leaves a point deleted from a rollup and not from its source.
+			if s.cause == deleted && t.row(p.Time).overlaps(span) && m.source(t).points[p].duty != barred && m.isSealed(t, p) {
+				s.duty = free
+			}
 			if below := m.source(t).points[p]; s.duty != barred && t.row(p.Time).overlaps(span) && (below.duty == free || below.duty == barred || !below.shown && below.duty != owed) {
 				s.duty = free
 			}
