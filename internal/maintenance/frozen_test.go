@@ -22,7 +22,9 @@ func TestRetentionInAChainWaitsForTheRollupThatFeedsIt(t *testing.T) {
 		c.equal("an hour that is not whole", c.values("hours"), []int{})
 		c.equal("what it has yet to read", c.values("minutes"), []int{1})
 		c.await("hours", 3)
-		time.Sleep(30 * time.Minute)
+		time.Sleep(29 * time.Minute)
+		c.equal("an hour that the cutoff has yet to pass", c.values("minutes"), []int{1, 2})
+		time.Sleep(time.Minute)
 		c.await("minutes")
 	})
 }

@@ -91,6 +91,47 @@ func TestAFrozenWindowKeepsItsRollup(t *testing.T) {
 	})
 }
 
+// Level 2 takes the late point, and the delete does not reach the rollup.
+func TestAFrozenWindowKeepsItsRollupAtLevel2(t *testing.T) {
+	scenarioAt(t, level.Two, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Hour)
+		c.write("raw", point(-3*time.Hour, "a", 1))
+		c.write("raw", point(-2*time.Hour-time.Minute, "b", 2))
+		c.write("raw", point(-time.Hour, "b", 4))
+		c.retain("raw", 90*time.Minute)
+		c.elect()
+		c.await("raw", 4)
+
+		c.equal("frozen", c.view().Jobs().FrozenRollups("raw", instant(at(-2*time.Hour-time.Minute))), []string{"sums"})
+		c.equal("frozen", c.view().Jobs().FrozenRollups("raw", instant(at(-time.Hour))), []string{})
+		c.delete("raw", model.AllTime(), "b")
+		c.await("raw")
+		c.await("sums", 3)
+
+		c.retain("raw", 24*time.Hour)
+		c.write("raw", point(-10*time.Hour, "a", 8), point(-3*time.Hour, "a", 16))
+		c.await("sums", 8, 3)
+	})
+}
+
+func TestAWindowThatTheCutoffDividesKeepsItsRowsAndItsSum(t *testing.T) {
+	atEachLevel(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Hour)
+		c.write("raw", point(-14*time.Hour, "a", 1))
+		c.write("raw", point(-13*time.Hour, "a", 2))
+		c.write("raw", point(-13*time.Hour+50*time.Minute, "a", 4))
+		c.retain("raw", 12*time.Hour+30*time.Minute)
+		c.elect()
+		c.await("sums", 1, 6)
+		c.await("raw", 2, 4)
+		c.write("raw", point(-13*time.Hour+55*time.Minute, "late", 8))
+		c.await("sums", 1, 14)
+		time.Sleep(30 * time.Minute)
+		c.await("raw")
+		c.equal("sums", c.values("sums"), []int{1, 14})
+	})
+}
+
 func TestAWindowThatChangesDuringItsRollupIsRevised(t *testing.T) {
 	atEachLevel(t, func(c *cluster) {
 		c.dueWindow()
@@ -107,11 +148,14 @@ func TestAWindowThatChangesDuringItsRollupIsRevised(t *testing.T) {
 }
 
 func TestARollupOfAChangedPolicyDoesNotLand(t *testing.T) {
-	scenarioAt(t, level.Two, func(c *cluster) {
+	atEachLevel(t, func(c *cluster) {
 		c.dueWindow()
 		freezer := c.newFreezer()
 		c.elect(freezer.before("create data/sums"))
 		freezer.await()
+		if c.view().Level() >= level.Three { // where a second rollup does not replace the first
+			c.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
+		}
 		c.rollUp("raw", "hours", time.Hour)
 		freezer.thaw()
 		c.await("hours", 3)
