@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -169,6 +170,7 @@ func (s *queries) read(ctx context.Context, l listed, answer answerer) error {
 func collectReadable(listing iter.Seq[model.File], selection *reading.Selection) (files []*model.File, err error) {
 	for file := range listing {
 		switch {
+		case allHidden(&file):
 		case !owns(file):
 			return nil, model.Refuse(ForeignFile, "the query's range holds %s, which the built-in engine did not write and cannot read", file.Key)
 		case !selection.MayPick(&file):
@@ -179,6 +181,14 @@ func collectReadable(listing iter.Seq[model.File], selection *reading.Selection)
 		}
 	}
 	return files, nil
+}
+
+// allHidden reports whether one delete or expiry has taken every row of a file, whoever wrote it.
+func allHidden(file *model.File) bool {
+	covers := func(span model.Span) bool { return span.Covers(file.Span) }
+	return slices.ContainsFunc(file.Expired, covers) || slices.ContainsFunc(file.PendingDeletes, func(d model.Delete) bool {
+		return len(d.Tags) == 0 && d.Striping.All() && covers(d.Span)
+	})
 }
 
 // aged adds the time spent reading to a listing's staleness, so that the label is true of the answer.
