@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
+	"github.com/tidewell-grid/keelson/internal/level"
 )
 
 func (p *player) order(method string, request fields) error {

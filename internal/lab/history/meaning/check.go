@@ -131,7 +131,7 @@ func (m *Model) blocked(t *table) bool {
 // mayLack reports whether a window may rightly never be called whole.
 func (m *Model) mayLack(t *table, row Span) bool {
 	return t.raw() || slices.ContainsFunc(m.downward(t), func(below *table) bool {
-		return !below.raw() && row.From < below.From || (len(below.lost) > 0 || below.interrupted) && m.worn(t, row)
+		return !below.raw() && row.From < max(below.From, below.missed) || (len(below.lost) > 0 || below.interrupted) && m.worn(t, row)
 	})
 }
 

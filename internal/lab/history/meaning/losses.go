@@ -71,7 +71,8 @@ func (m *Model) Lose(name string, span Span, shows []Point) {
 func (m *Model) Keep(name string) {
 	t := m.table(name)
 	t.change(func(p Point, s *standing) {
-		if s.duty == outdated && m.worn(t, p.instant()) {
+		lost := func(below *table) bool { return slices.ContainsFunc(below.lost, t.row(p.Time).overlaps) }
+		if s.duty == outdated && s.cause == deleted && slices.ContainsFunc(m.downward(t), lost) {
 			s.duty = free
 		}
 	})

@@ -103,9 +103,10 @@ type table struct {
 	// The zero Rollup is a raw table's.
 	Rollup
 	filling Status
-	// interrupted is set once the rollup has been cleared, has run under an old level's rules, or has begun
-	// after rows had expired.
+	// interrupted is set once the rollup has been cleared, or has run under an old level's rules.
 	interrupted bool
+	// missed is the time before which rows of its family may have expired when the rollup began.
+	missed Time
 
 	keep     time.Duration
 	expiring Status
@@ -214,7 +215,7 @@ func (m *Model) Rows(name string) (rows []Span) {
 
 func (m *Model) table(name string) *table {
 	if m.tables[name] == nil {
-		m.tables[name] = &table{name: name, points: map[Point]standing{}, reached: Always}
+		m.tables[name] = &table{name: name, points: map[Point]standing{}, reached: Always, missed: Always}
 	}
 	return m.tables[name]
 }

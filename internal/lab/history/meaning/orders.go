@@ -1,6 +1,7 @@
 package meaning
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,7 +52,7 @@ func (m *Model) redefine(t *table, r Rollup) {
 	t.Rollup, t.filling = r, Cleared
 	for _, member := range m.upward(t) {
 		clear(member.points)
-		member.interrupted = member.interrupted || m.everExpired(member)
+		member.missed = m.reached(member)
 		if source := m.source(member); source != nil {
 			for p, below := range source.points {
 				member.inherit(p, below)
@@ -60,18 +61,21 @@ func (m *Model) redefine(t *table, r Rollup) {
 	}
 }
 
-// everExpired reports whether retention has ever run on a table of a family.
-func (m *Model) everExpired(t *table) bool {
-	return slices.ContainsFunc(m.family(t), func(member *table) bool { return member.reached > Always })
+// reached returns the latest cutoff that retention has ever had in a family.
+func (m *Model) reached(t *table) Time {
+	return slices.MaxFunc(m.family(t), func(a, b *table) int { return cmp.Compare(a.reached, b.reached) }).reached
 }
 
 // restart makes a vacant rollup, and those above, owe what the source has where no row has ever gone.
+// Elsewhere they may go without it, but are not whole then.
 func (m *Model) restart(t *table) {
 	for _, member := range m.upward(t) {
 		member.excuse(excused, func(Point) bool { return true })
 		for p, below := range m.source(member).points {
-			if !m.worn(t, p.instant()) {
+			if !m.worn(t, p.instant()) || below.duty == free {
 				member.inherit(p, below)
+			} else if s := member.points[p]; s.duty == excused && (below.duty == forgone || below.duty == owed && below.shown) {
+				member.points[p] = standing{duty: forgone, shown: s.shown}
 			}
 		}
 	}
