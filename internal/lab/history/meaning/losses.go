@@ -125,6 +125,9 @@ func (m *Model) Raise() {
 			if s.duty == outdated && worn(p) {
 				s.duty = free
 			}
+			if s.duty == outdated && s.cause == deleted && m.halted(t, Cleared) {
+				s.cause = deletedEarly
+			}
 			if s.duty == excused {
 				s.cause = "" // The old rules may have made its row from a part.
 			}

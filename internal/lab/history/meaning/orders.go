@@ -15,6 +15,8 @@ const (
 	expired     = "expired"
 	lost        = "lost"
 	dropped     = "dropped"
+	// An old level's delete does not reach a cleared rollup, which drops the point only if it counts the window again.
+	deletedEarly = "deleted at an old level"
 )
 
 // Write saves a point. Every rollup above owes it from then on, whatever its status.
