@@ -77,7 +77,8 @@ minute spreads twice as thin. The rest is seven short passes over each row, whic
 
 ## Queries
 
-- **Waiting holds no core.** A hundred queries on a bucket of 100 ms are answered in 0.5 s, by real processes. Memory, not cores, now admits a query: each
+- **Waiting holds no core.** A hundred queries on a bucket of 100 ms are answered in 0.5 s, by real processes. With 64 clients and 40 ms, a reader went from 45 queries a second to 407,
+  and 1,118 from its cache, on three cores that the clients and the bucket shared. Memory, not cores, now admits a query: each
   starts with 3 MiB, and starts again with 192 if that is too little. Admitting all at the larger size would have allowed five at once.
 - **Deletes are looked up by dictionary entry.** 300 pending erasures add 2 to 16% to a query (`BenchmarkQuery`). They used to multiply it by 24.
 - **The cache holds ranges as they were asked for.** That is enough, since a dashboard repeats its reads. An hour of one turbine in a file for each stripe is 1 GET
