@@ -71,6 +71,10 @@ posts, and a compacted file one stripe of ten seconds. DuckDB ignores overwrites
 Only the first meets its aim. On the files of one post for which the aims were set, DuckDB took 108, 166 and 430, or about six times our 19, 25 and 62, though
 those were separate runs. Larger files and stripes helped it more than us.
 
+By the clock it is worse. On separate machines of eight cores, with 19 s of a real cluster's files, `keelson bench stored` at c30ddf2 gave 1.9 and 2.0 times
+DuckDB on A, and 2.5 on flushed B. The likely cause, which was not confirmed, is that fronts and sums are updated by one core at a time: that is 5 of A's 17 ns,
+and caps a job near 200 million points a second. Giving each field, or each range of slots, a turn of its own would lift it.
+
 What is left above the floor: Snappy is 40% of A and B, and both programs pay it. B at six times would leave 5 ns for all else, where it takes 12 to 18.
 Only another encoding changes that, and each one tried costs bytes or readers. In C about a third is making 2 million slots and writing them out, which a whole
 minute spreads twice as thin. The rest is seven short passes over each row, which could be fused or written for SIMD.
