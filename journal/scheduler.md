@@ -74,5 +74,5 @@ the engine 9% and checkpoints 8%. So the scheduler is no longer what keeps small
 
 ## What is left
 
-A finished output is held whole until it is uploaded, so the executor bounds its size. The wake at a window's end waits for the next tick of the
-replicated clock, which is up to 250 ms. The budget covers what the executor says it uses, and not the calls that were abandoned.
+A finished output is held whole until it is uploaded, so the executor bounds its size.
+The budget covers what the executor says it uses, and not the calls that were abandoned.
