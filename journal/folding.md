@@ -71,13 +71,22 @@ What lies between has not been profiled. At the due time the leader still lists 
 ## What failed
 
 - **Folding only open windows.** After a transfer at the due time, C took 8 s for a window of 10 s. The window had closed, so it got an ordinary job with a quarter
-  of a fold's memory. Its sums do not fit in that, so it has to be split by stripes, and each part reads the flushed files again. The last closed window is now folded too.
+  of a fold's memory. Its sums do not fit in that, so it has to be split by stripes, and each part reads the flushed files again. The last closed window is now folded too. That cause was
+  read from the code, and the transfer has not been timed again here.
 
 ## Small windows
 
 One writer, a local bucket with no delay and six busy cores made one window of each of 10,000 tables at 3,200 a second, with 0.06 entries and 1.2 ms of processor time each.
 The S3 client is the largest share, at over a fifth, and collecting garbage next. Nothing here was aimed at that. The earlier 290 to 400 a second were on three cores,
 with ingest and up to 100,000 tables, and were not run again.
+
+## Backlog and expiry
+
+Each was run once with `--realistic`, with the whole cluster on three cores of a busy machine.
+
+- 40 s of backlog from 14 gateways landed in 2.4 s, and fresh windows meanwhile in 204 ms at worst. An hour at the full rate was not run.
+- 3 million files expired in 120 s with no election. Saves took 27 ms, and 98 at p99. A calm run a few minutes later, on a less busy machine, took 25 and 48.
+  So the median is within a fifth of calm, and the p99 was not shown to be.
 
 ## Not built: saved sums
 
