@@ -90,6 +90,11 @@ var plants = map[string]map[string]func(script){
 	},
 	"no window": {
 		"nothing lands": func(o script) { o["last runs"].Runs = nil },
+		"only other stripes land": func(o script) {
+			for i := range o["last runs"].Runs {
+				o["last runs"].Runs[i].Striping = Striping{Tag: "series", Stripes: ^StripeOf(0)}
+			}
+		},
 	},
 	"left undone": {
 		"an expired file stays":  func(o script) { o["last expiring"].Objects[0].Newest = 20 * s },

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -51,26 +52,42 @@ func runsLandOnce(h *history, v *Verdict) {
 	}
 }
 
-// noWindowIsSkipped looks for a rollup of each saved write that came after the write.
+// noWindowIsSkipped looks for a rollup of each series of each saved write that came after the write.
 func noWindowIsSkipped(h *history, v *Verdict) {
 	for _, last := range h.succeeded(record.Runs) {
 		if !last.Final || last.Size > 0 || last.Table == h.Archive {
 			continue
 		}
-		inputs := map[record.Time]uint64{}
+		runs := map[record.Time][]record.Run{}
 		for _, r := range last.Runs {
 			for at := r.WindowStart; r.Kind == "rollup" && at.Before(r.WindowEnd); at = at.Add(record.Window) {
-				inputs[at.Sub(h.Origin)] = max(inputs[at.Sub(h.Origin)], r.InputIndex)
+				runs[at.Sub(h.Origin)] = append(runs[at.Sub(h.Origin)], r)
 			}
 		}
 		for _, op := range h.succeeded(record.Write) {
 			window := op.Block.From.Truncate(record.Window)
 			deleted := slices.ContainsFunc(h.points[slot{op.Table, op.Block.From}], func(op *record.Op) bool { return op.Kind == record.Delete })
 			if op.Table == last.Table && !deleted {
-				v.observe(inputs[window] > h.frontier.before(op.Sent), op, "the window at %v last landed for input %d", window, inputs[window])
+				input := leastInput(runs[window], op.Block)
+				v.observe(input > h.frontier.before(op.Sent), op, "a series of the window at %v last landed for input %d", window, input)
 			}
 		}
 	}
+}
+
+// leastInput returns the input up to which a window's runs have made every series of a block.
+func leastInput(runs []record.Run, block record.Block) uint64 {
+	least := uint64(math.MaxUint64)
+	for series := block.First; series <= block.Last; series++ {
+		var last uint64
+		for _, r := range runs {
+			if r.Striping.Holds(series) {
+				last = max(last, r.InputIndex)
+			}
+		}
+		least = min(least, last)
+	}
+	return least
 }
 
 func leadersLandRuns(h *history, v *Verdict) {

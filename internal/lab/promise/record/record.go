@@ -2,7 +2,9 @@
 package record
 
 import (
+	"hash/crc32"
 	"net/http"
+	"strconv"
 	"time"
 )
 
@@ -303,6 +305,14 @@ type Run struct {
 type Striping struct {
 	Tag     string
 	Stripes uint64 `json:",string"`
+}
+
+// Holds reports whether the share has a series.
+func (s Striping) Holds(series int) bool { return s.Stripes == 0 || s.Stripes&StripeOf(series) != 0 }
+
+// StripeOf returns the bit of a series' stripe. Stored files depend on this hash, so it never changes.
+func StripeOf(series int) uint64 {
+	return 1 << (uint64(crc32.ChecksumIEEE([]byte(strconv.Itoa(series)))) * 0x9E3779B97F4A7C15 >> 58)
 }
 
 // NodeStatus is the part of GetStatus that the checks use.
