@@ -161,7 +161,7 @@ func (s *State) startRollup(table string, policy *logpb.Policy, env Env) {
 	}
 	for above := range s.above(policy.Into) {
 		above = s.edit(above.Into).Rollup
-		above.frozen, above.short = timeline{}, timeline{}
+		above.frozen, above.short, above.lapsed = timeline{}, timeline{}, timeline{}
 	}
 	r := s.link(table, policy)
 	s.markData(r, model.AllTime(), env)

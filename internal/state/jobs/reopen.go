@@ -39,6 +39,7 @@ func (v *View) planReopen(table string, span model.Span, files Lister, clock Clo
 			r.frozen.cut(windows)
 			if whole, _ := split(span, r.Window); whole.Min <= whole.Max {
 				r.short.cut(whole)
+				r.lapsed.cut(whole)
 			}
 			s.markData(r, windows, env)
 			s.inheritShort(r, windows)

@@ -145,7 +145,7 @@ func (s *State) landRetention(job *logpb.Job, result *logpb.JobResult, env Env) 
 	s.noteExpiry(job.Table, expired)
 	s.freezeAbove(job.Table, expired, env)
 	if r := s.Table(job.Table).Rollup; r != nil {
-		r.short.cut(expired)
+		r.lapse(expired)
 	}
 	s.recordRun(job, env, &logpb.Run{MinTime: span.Min, MaxTime: span.Max, InputIndex: job.Index, Files: uint64(len(remove)), Bytes: totalBytes(remove)})
 	s.forgetRewrites(job.Table, env)

@@ -96,6 +96,9 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env Env) err
 		}
 		s.hide(r.Into, revision, env)
 	}
+	if len(add) > 0 {
+		s.relapse(r, HullOf(add))
+	}
 	changed := more || len(add)+len(remove) > 0
 	for _, made := range s.settle(r, job, result.ReadIndex) {
 		if changed {

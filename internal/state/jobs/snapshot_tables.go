@@ -40,7 +40,7 @@ func (t *Table) proto() *logpb.TableRecord {
 		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin, Progress: t.progress[:],
 	}
 	if r := t.Rollup; r != nil {
-		stored.Rollup = &logpb.RollupRecord{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, Dirty: r.dirty.proto(), Frozen: r.frozen.proto(), Short: r.short.proto()}
+		stored.Rollup = &logpb.RollupRecord{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, Dirty: r.dirty.proto(), Frozen: r.frozen.proto(), Short: r.short.proto(), Lapsed: r.lapsed.proto()}
 	}
 	return stored
 }
@@ -91,6 +91,7 @@ func (t *Table) load(stored *logpb.TableRecord) {
 		t.Rollup.dirty.load(r.Dirty)
 		t.Rollup.frozen.load(r.Frozen)
 		t.Rollup.short.load(r.Short)
+		t.Rollup.lapsed.load(r.Lapsed)
 	}
 }
 

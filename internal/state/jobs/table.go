@@ -65,7 +65,7 @@ func (s *State) edit(name string) *Table {
 		t.expired.shared = true
 		if t.Rollup != nil {
 			t.Rollup = new(*t.Rollup)
-			t.Rollup.dirty.shared, t.Rollup.frozen.shared, t.Rollup.short.shared = true, true, true
+			t.Rollup.dirty.shared, t.Rollup.frozen.shared, t.Rollup.short.shared, t.Rollup.lapsed.shared = true, true, true, true
 		}
 		return t
 	})

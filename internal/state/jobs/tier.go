@@ -29,6 +29,8 @@ type Tier struct {
 	// short holds the windows that lack saved points for good: points before the start, or that came or
 	// went while the rollup was cleared, or that a restore lost. No answer calls them whole.
 	short timeline
+	// lapsed holds the short windows that the target's own retention has taken. They are short again once they have rows.
+	lapsed timeline
 }
 
 // Active reports whether the rollup's due windows are to be made. It is false of nil.
@@ -192,6 +194,22 @@ func (s *State) markData(r *Tier, span model.Span, env Env) {
 func (s *State) markShort(r *Tier, span model.Span) {
 	for _, r := range slices.AppendSeq([]*Tier{r}, s.above(r.Into)) {
 		s.edit(r.Into).Rollup.short.add(r.align(span))
+	}
+}
+
+// lapse sets aside the short windows of a span that has expired in a rollup's target.
+func (r *Tier) lapse(span model.Span) {
+	for _, short := range r.short.cut(span) {
+		r.lapsed.add(short.Span)
+	}
+}
+
+// relapse makes short again the lapsed windows of a span that has got rows.
+func (s *State) relapse(r *Tier, span model.Span) {
+	if span = r.align(span); r.lapsed.overlaps(span) {
+		for _, lapsed := range s.edit(r.Into).Rollup.lapsed.cut(span) {
+			s.markShort(r, lapsed.Span)
+		}
 	}
 }
 

@@ -2450,13 +2450,15 @@ func (x *TableRecord) GetProgress() []int64 {
 
 // RollupRecord is kept by the rollup's target.
 type RollupRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Policy        *Policy                `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
-	Source        string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	Cleared       bool                   `protobuf:"varint,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
-	Dirty         []*Stretch             `protobuf:"bytes,4,rep,name=dirty,proto3" json:"dirty,omitempty"`
-	Frozen        []*Stretch             `protobuf:"bytes,5,rep,name=frozen,proto3" json:"frozen,omitempty"`
-	Short         []*Stretch             `protobuf:"bytes,6,rep,name=short,proto3" json:"short,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Policy  *Policy                `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	Source  string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Cleared bool                   `protobuf:"varint,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	Dirty   []*Stretch             `protobuf:"bytes,4,rep,name=dirty,proto3" json:"dirty,omitempty"`
+	Frozen  []*Stretch             `protobuf:"bytes,5,rep,name=frozen,proto3" json:"frozen,omitempty"`
+	Short   []*Stretch             `protobuf:"bytes,6,rep,name=short,proto3" json:"short,omitempty"`
+	// Short windows whose rows the target's own retention has taken.
+	Lapsed        []*Stretch `protobuf:"bytes,7,rep,name=lapsed,proto3" json:"lapsed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2529,6 +2531,13 @@ func (x *RollupRecord) GetFrozen() []*Stretch {
 func (x *RollupRecord) GetShort() []*Stretch {
 	if x != nil {
 		return x.Short
+	}
+	return nil
+}
+
+func (x *RollupRecord) GetLapsed() []*Stretch {
+	if x != nil {
+		return x.Lapsed
 	}
 	return nil
 }
@@ -3606,14 +3615,15 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
 	"stripe_tag\x18\a \x01(\tR\tstripeTag\x12\x16\n" +
 	"\x06origin\x18\b \x01(\tR\x06origin\x12\x1a\n" +
-	"\bprogress\x18\x1e \x03(\x03R\bprogress\"\xff\x01\n" +
+	"\bprogress\x18\x1e \x03(\x03R\bprogress\"\xb0\x02\n" +
 	"\fRollupRecord\x12.\n" +
 	"\x06policy\x18\x01 \x01(\v2\x16.keelson.log.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
 	"\acleared\x18\x03 \x01(\bR\acleared\x12-\n" +
 	"\x05dirty\x18\x04 \x03(\v2\x17.keelson.log.v1.StretchR\x05dirty\x12/\n" +
 	"\x06frozen\x18\x05 \x03(\v2\x17.keelson.log.v1.StretchR\x06frozen\x12-\n" +
-	"\x05short\x18\x06 \x03(\v2\x17.keelson.log.v1.StretchR\x05short\"\xb5\x01\n" +
+	"\x05short\x18\x06 \x03(\v2\x17.keelson.log.v1.StretchR\x05short\x12/\n" +
+	"\x06lapsed\x18\a \x03(\v2\x17.keelson.log.v1.StretchR\x06lapsed\"\xb5\x01\n" +
 	"\aStretch\x12\x19\n" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x12\x14\n" +
@@ -3757,20 +3767,21 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	22, // 54: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
 	22, // 55: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
 	22, // 56: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	5,  // 57: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	6,  // 58: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	6,  // 59: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	7,  // 60: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	22, // 61: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	22, // 62: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	22, // 63: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	11, // 64: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,  // 65: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	22, // 57: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	5,  // 58: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	6,  // 59: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	6,  // 60: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	7,  // 61: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	22, // 62: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	22, // 63: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	22, // 64: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	11, // 65: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,  // 66: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
