@@ -67,8 +67,14 @@ func (s *State) lose(lost []model.File, env Env) {
 // made again from what the source has left. If that is not all, the same goes for the rollups above.
 func (s *State) repair(r *Tier, damagedBelow timeline, lost map[string]timeline, env Env) {
 	table := r.Into
+	var damaged timeline
 	for below := range damagedBelow.within(model.AllTime()) {
 		span := r.align(below.Span)
+		for waiting := range r.dirty.within(span) {
+			if waiting.isOwed() { // An earlier loss may have taken its rows.
+				damaged.add(Clip(waiting.Span, span))
+			}
+		}
 		s.forfeit(r, span)
 		for file := range s.Table(table).visible(env.Catalog, table, span) {
 			s.freeze(r, Clip(r.align(file.Span), span), env)
@@ -76,7 +82,6 @@ func (s *State) repair(r *Tier, damagedBelow timeline, lost map[string]timeline,
 	}
 	r = s.edit(table).Rollup
 	gone := lost[table]
-	var damaged timeline
 	for own := range gone.within(model.AllTime()) {
 		span := r.align(own.Span)
 		if r.Cleared {

@@ -76,7 +76,7 @@ func (m *Model) restart(t *table) {
 		for p, below := range m.source(member).points {
 			if !m.worn(t, p.instant()) || below.duty == free {
 				member.inherit(p, below)
-			} else if s := member.points[p]; s.duty == excused && (below.duty == forgone || below.duty == owed && below.shown) {
+			} else if s := member.points[p]; s.duty == excused && member.row(p.Time).To > member.reached && (below.duty == forgone || below.duty == owed && below.shown) {
 				member.points[p] = standing{duty: forgone, shown: s.shown}
 			}
 		}
