@@ -62,6 +62,18 @@ records all that waits, so that costs latency and no throughput.
 That is the price of a quarter of the versions. A 429, 503 or 409 from the ledger is no failure until it has lasted 2 s, which is what lets a
 store that takes one write a second work.
 
+The performance page kept the figures from before the pace for a while, which is how the docs came to give 100, 110 and 150 ms for one save. They were, in three runs at `9d09664`:
+
+| Writers up | Median save | p99 | Save gap after a crash: median; worst |
+|---|---|---|---|
+| 5 of 5, 4 of 5 | 17–18 ms | 23 | 49–51; 54, with five up |
+| 3 of 5 | 96–119 | 363–499 | |
+| 3 of 3 | 17 | 22–23 | 131–189; 393 |
+| 2 of 3 | 96–121 | 357–479 | |
+
+A bare majority then made 23 writes a second to the bucket. At `a26590c`, on an overloaded machine, it made 14 and a save took 171 and 173 ms. The "8" and "10.5" writes a second
+that the page gave for a healthy cluster were both right: they measured again as 8.4 with three writers and 10.9 with five.
+
 ## Admission
 
 65,536 changes could queue. On a link that carries half of what is offered, each was saved after its client had left: no success for 26 s.
