@@ -61,3 +61,20 @@ and showed that applying a change took 7.6 µs: on 68 processes, 33 cores at 64,
 that keep no ids, and paced feeds followed. With 60 readers, the top rate under 50 ms went from 2,000 a second (16,000
 read 76 ms) to 16,000, 24,000 and 24,000 in three runs. Without the pacing, in the runs between those, it was none, 2,000
 and 16,000.
+
+## Beside a later build
+
+The baseline, commit `66877fd` and tuned etcd ran in turn, three times. Each cell holds the three runs.
+
+```sh
+keelson bench --writers 5 --readers 60 --compactors 3 --small-readers --rate 300 --burst 3000 --files 1000000 --trials 4 --pause 300ms [--binary OLD]
+```
+
+| | Baseline | `66877fd` | Tuned etcd, 4 learners, 10,000 files |
+|---|---|---|---|
+| Save gap after a crash, median of 4 | 1,381; 1,498; 1,416 | 64; 47; 50 | 346; 321; 353 |
+| After a freeze | 1,589; 1,570; 1,626 | 172; 109; 120 | 428; 311; 363 |
+| After a transfer | 47; 31; 37 | 18; 9.4; 9.9 | 13; 9.1; 6.7 |
+| Visible p99 on the worst reader, 10 s with one burst | 1,007; 735; 455 | 475; 88; 86 | 22; 8.6; 8.6 |
+| Leader's cores | 4.2; 5.0; 5.0 | 0.97; 0.77; 0.81 | 1.3; 1.0; 1.0 |
+| Cold reader, median of 4 | 1,241; 788; 438 | 369; 531; 275 | |
