@@ -18,6 +18,8 @@ type Election struct {
 	heard time.Duration
 	// paused is set if this writer has itself been held up since.
 	paused bool
+	// deposed is the last short silence that has cost a live leader its term.
+	deposed jitter
 
 	vacancy
 }
@@ -35,6 +37,10 @@ type vacancy struct {
 // Heard reports a word from the leader.
 func (e *Election) Heard(now time.Duration) { e.heard, e.paused, e.vacancy = now, false, vacancy{} }
 
+// Deposed reports a silence that cost a leader its term, after which it proved to be alive. Leading may
+// bring such pauses on, so its successors are given as long. Otherwise each would have to lose a term first.
+func (e *Election) Deposed(now, silence time.Duration) { e.deposed.learn(now, silence) }
+
 // gone reports whether the leader has been silent for longer than it asks for. What has held this writer up
 // may hold the leader a little longer. Where every candidate is starved of CPU, the leader is probably no
 // worse, and gets all the time that there is.
@@ -43,7 +49,7 @@ func (e *Election) gone(now, trip, asked time.Duration, allStarved func() bool) 
 		asked = max(asked, timers.ShortPause)
 	}
 	silence := now - e.heard
-	return silence >= timers.MaxSilence || silence >= max(trip, asked) && !allStarved()
+	return silence >= timers.MaxSilence || silence >= max(trip, asked, e.deposed.patience(now)) && !allStarved()
 }
 
 // Voted gives a vote, for this writer or another, time to be counted. Writers that disagree on their

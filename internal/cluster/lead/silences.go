@@ -14,10 +14,9 @@ const jitterHalfLife = 5 * time.Minute
 //
 // It times the stretches in which no majority answered its heartbeats, whether the cause was a pause of
 // its own or the links. Only those could cost an election. One follower's silences are far more frequent,
-// and teach nothing. Each writer learns for itself, so one that pauses does not slow the failover of the next.
+// and teach nothing. Each writer learns for itself, so its near misses do not slow the failover of the next.
 type silences struct {
-	// jitter is the longest recent one, as of jitterAt.
-	jitter, jitterAt time.Duration
+	jitter
 	// The present one began at since, or is not timed if that is zero. Its length includes pauses.
 	since, length time.Duration
 }
@@ -31,17 +30,26 @@ func (s *silences) review(o *Observation, began time.Duration) {
 	}
 }
 
-// end learns from the present silence, so that the next one like it costs no election. One far beyond the
-// patience was a real fault, and teaches nothing.
 func (s *silences) end(now time.Duration) {
-	if patience := s.patience(now); s.since != 0 && 2*s.length > patience && s.length < 3*max(patience, timers.ShortPause)/2 {
-		s.jitter, s.jitterAt = s.length, now
+	if s.since != 0 {
+		s.learn(now, s.length)
 	}
 	s.since, s.length = 0, 0
 }
 
+// jitter is the longest recent silence of a leader that was alive, as of some time.
+type jitter struct{ longest, at time.Duration }
+
+// learn takes a silence, so that the next one like it costs no election. One far beyond the patience was a
+// real fault, and teaches nothing.
+func (j *jitter) learn(now, silence time.Duration) {
+	if patience := j.patience(now); 2*silence > patience && silence < 3*max(patience, timers.ShortPause)/2 {
+		*j = jitter{silence, now}
+	}
+}
+
 // patience is twice the jitter that is still remembered.
-func (s *silences) patience(now time.Duration) time.Duration {
-	jitter := time.Duration(float64(s.jitter) * math.Exp2(-ratio(now-s.jitterAt, jitterHalfLife)))
-	return min(max(timers.MinSilence, 2*jitter), timers.MaxSilence)
+func (j *jitter) patience(now time.Duration) time.Duration {
+	remembered := time.Duration(float64(j.longest) * math.Exp2(-ratio(now-j.at, jitterHalfLife)))
+	return min(max(timers.MinSilence, 2*remembered), timers.MaxSilence)
 }

@@ -58,7 +58,7 @@ func (c *Core) act(actions []lead.Action) bool {
 		switch a.Verb {
 		case lead.GiveUp:
 			if p := c.peers.byID[c.lead]; p != nil {
-				p.givenUp = true
+				p.givenUp, p.givenUpIn = true, c.term()
 			}
 			c.forgetLeader(lead.ReasonSilence)
 		case lead.Stand:

@@ -27,7 +27,8 @@ type peer struct {
 	// answered is when it last answered a heartbeat.
 	answered time.Duration
 	// givenUp is set from when this node gave up on it as a leader until it is heard again.
-	givenUp bool
+	givenUp   bool
+	givenUpIn uint64
 	// pulse is the newest from that process.
 	pulse *peerpb.Pulse
 	// abandoned is the last term that it has stopped leading.
@@ -158,6 +159,9 @@ func (c *Core) admit(from Sender) *peer {
 	default:
 		*p = peer{Member: from.Member, now: &c.awake, boot: from.Boot, met: c.awake}
 		c.peers.pulseSoon()
+	}
+	if p.givenUp && p.givenUpIn < c.term() {
+		c.Lead.Deposed(c.awake, c.awake-p.heard)
 	}
 	p.Address, p.connected, p.heard, p.givenUp = from.Address, true, c.awake, false
 	return p
