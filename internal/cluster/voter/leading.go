@@ -53,6 +53,10 @@ func (c *Core) beginTerm() {
 // So the clock and the waiting changes go with it. That is the append which Raft itself would send next, if
 // the first were lost.
 func (c *Core) openTerm(won raft.Ready) {
+	if !c.near() {
+		c.carryOut(won)
+		return
+	}
 	empty := c.last.Index
 	if c.quorums.Quorum(c.live) {
 		c.keepTime()
@@ -72,6 +76,10 @@ func (c *Core) openTerm(won raft.Ready) {
 	c.carryOut(won)
 	c.carryOut(next)
 }
+
+// near reports whether a majority answers at once. Otherwise the links may be full, and whatever is sent
+// early or often would delay the commit that everything else waits for.
+func (c *Core) near() bool { return c.Lead.RoundTrip() < timers.MinSilence }
 
 func (c *Core) endTerm() {
 	c.Logger.Info("no longer leading", "term", c.term())

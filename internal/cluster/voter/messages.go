@@ -148,6 +148,12 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 		if !m.GetReject() {
 			c.acknowledged = trust.Newest(c.acknowledged, model.Position{Index: m.GetIndex(), Term: m.GetTerm()})
 		}
+	case raftpb.MsgHeartbeat:
+		// Followers that wait longer need only every other one. One with a context confirms a read.
+		if len(m.GetContext()) == 0 && c.awake < to.beat+3*timers.Heartbeat/2 && (!c.near() || c.peers.patience >= 2*timers.MinSilence) {
+			return
+		}
+		to.beat = c.awake
 	case raftpb.MsgApp:
 		if !to.lastAppend.advance(c.awake, m) {
 			return

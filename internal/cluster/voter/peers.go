@@ -24,8 +24,8 @@ type peer struct {
 	boot       uint64
 	met, heard time.Duration
 	connected  bool
-	// answered is when it last answered a heartbeat.
-	answered time.Duration
+	// beat is when it was last sent a heartbeat, and answered is when it last answered one.
+	beat, answered time.Duration
 	// givenUp is set from when this node gave up on it as a leader until it is heard again.
 	givenUp   bool
 	givenUpIn uint64
