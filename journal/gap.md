@@ -74,7 +74,14 @@ What it costs:
 - A writer that has paused for 40 to 150 ms is waited for twice as long when it next leads, and that halves in five minutes. Loading 10 million files at full
   speed taught one leader 290 ms, and its two freezes in the next minute took 280 where the others took 83. That is the worst case in the tables.
 - A fixed 40 would not be calm on this rig: in under a minute at the customer's size, no majority answered for 37 ms once and for 67 ms once.
-- Pauses of over 40 ms that no shorter ones announce cost one election for each writer, where those under 100 used to cost none.
+- Pauses of over 40 ms that no shorter ones announce cost one election, where those under 100 used to cost none.
+
+**What 50,000 seeds found**, after 1,200 had passed. At first each writer learned only for itself, so that an earlier leader's pauses would cost the next nothing.
+But on one core it is leading that brings the pauses on, and each writer in turn lost a term: 21 failures, where 200,000 seeds had had none. Calm wins, so followers now also
+give the successors of a deposed, live leader twice its silence. A failover soon after such a pause is slower than the first.
+
+On a full link, 51 seeds saved nothing for 10 s, where 10 in 200,000 had. In the worst, no new leader got its first entry through. So when a majority takes 40 ms to answer, the empty entry
+goes alone as before, no change goes to a candidate, and every other heartbeat is left out. The three were taken back together, and we do not know the share of each.
 
 ## The first append, and the test that it broke
 
