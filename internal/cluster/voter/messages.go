@@ -16,8 +16,12 @@ import (
 // Raft is given three messages that no peer sent as they are. Each is argued where it is made: in
 // enterTerm, in withinAcknowledged and in Fetched.
 
-// longMessage is the size from which an append is not sent twice at once.
-const longMessage = 64 << 10
+const (
+	// longMessage is the size from which an append is not sent twice at once.
+	longMessage = 64 << 10
+	// repeatedMessage is the size from which it is not sent again at every heartbeat.
+	repeatedMessage = 1 << 10
+)
 
 // mayReceive is the allow-list of Raft messages. The library would also take a proposal from an old
 // term, an order to hand over, or a message with no term as its own.
@@ -159,13 +163,16 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 			return
 		}
 		// Until a peer has answered, Raft repeats its first append at every heartbeat. On a narrow link
-		// the copies of a long one would queue for minutes.
-		if payload(m.GetEntries()) >= longMessage {
+		// the copies of a long one would queue for minutes. Those of a shorter one come ever less often.
+		if size := payload(m.GetEntries()); size >= repeatedMessage {
 			after := model.Position{Index: m.GetIndex(), Term: m.GetTerm()}
-			if after == to.longAfter && (c.awake < to.longSent+timers.Presence || to.pulse.GetReceiving()) {
+			if after != to.longAfter {
+				to.longAfter, to.longFirst = after, c.awake
+			} else if wait := to.longSent - to.longFirst + 2*timers.Heartbeat; c.awake < to.longSent+min(wait, timers.Presence) ||
+				size >= longMessage && (c.awake < to.longSent+timers.Presence || to.pulse.GetReceiving()) {
 				return
 			}
-			to.longAfter, to.longSent = after, c.awake
+			to.longSent = c.awake
 		}
 	case raftpb.MsgTimeoutNow:
 		m.Context, m.Index = handoverNote(c.Lead.Reason()), new(c.last.Index)

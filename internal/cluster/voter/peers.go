@@ -41,9 +41,9 @@ type peer struct {
 	// loadingUntil is in the future while this node, as its leader, tells it to fetch a snapshot.
 	loadingUntil time.Duration
 	lastAppend   sentAppend
-	// longAfter is the entry behind which it was last sent a long append, and longSent is when.
-	longAfter model.Position
-	longSent  time.Duration
+	// longAfter is the entry behind which it was last sent a long append, first at longFirst and last at longSent.
+	longAfter           model.Position
+	longFirst, longSent time.Duration
 
 	// padding is the time in the last padding from it.
 	padding int64
