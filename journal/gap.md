@@ -80,8 +80,17 @@ What it costs:
 But on one core it is leading that brings the pauses on, and each writer in turn lost a term: 21 failures, where 200,000 seeds had had none. Calm wins, so followers now also
 give the successors of a deposed, live leader twice its silence. A failover soon after such a pause is slower than the first.
 
-On a full link, 51 seeds saved nothing for 10 s, where 10 in 200,000 had. In the worst, no new leader got its first entry through. So when a majority takes 40 ms to answer, the empty entry
-goes alone as before, no change goes to a candidate, and every other heartbeat is left out. The three were taken back together, and we do not know the share of each.
+On a full link, 51 seeds saved nothing for 10 s, where 10 in 200,000 had. We blamed the timers, and were wrong. With that hardship forced on 70 seeds:
+
+| | Failures |
+|---|---|
+| Before any of this (`731a920`) | 1 |
+| Where a majority takes 40 ms to answer: the empty entry alone, no change to a candidate, every other heartbeat | 8 |
+| The same, with the old heartbeat and wait | 7 |
+| The same as the second, and an unanswered append of 1 KiB is repeated ever less often | 1 |
+
+Until a follower has answered, Raft repeats its first append at every heartbeat, and only those of 64 KiB were held back. The copies of shorter ones filled the link.
+We have not separated which of our changes made them more, nor tried the last row without the second.
 
 ## The first append, and the test that it broke
 

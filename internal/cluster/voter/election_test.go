@@ -242,7 +242,7 @@ func TestARealFaultTeachesNoPatience(t *testing.T) {
 	})
 }
 
-func TestOnlyALeadersOwnPausesLengthenTheWaitForIt(t *testing.T) {
+func TestOnlyAMajoritysSilencesLengthenTheWait(t *testing.T) {
 	s, _, _ := start(t, writers(5))
 	pause := func(n *sim.Node, d time.Duration) {
 		n.Pause()
@@ -250,15 +250,21 @@ func TestOnlyALeadersOwnPausesLengthenTheWaitForIt(t *testing.T) {
 		n.Resume()
 		s.Run(time.Second)
 	}
-	for _, d := range []time.Duration{60 * ms, 100 * ms, 140 * ms, 900 * ms} { // The fifth writer then leads.
-		pause(s.Leader(), d)
-	}
 	leader, followers := s.Writers()
 	for _, follower := range followers {
 		pause(follower, 90*ms)
 	}
 	leader.PowerOff()
 	s.Commit(followers[0]).Succeeds(70 * ms)
+
+	leader.Start()
+	s.Run(time.Second)
+	pause(s.Leader(), 90*ms) // It loses its term, and its successor does not.
+	successor := s.Leader()
+	successor.Pause()
+	s.HoldTerm(90 * ms)
+	successor.Resume()
+	s.HoldTerm(time.Second)
 }
 
 func TestASickWriterLeavesTheElectionToAHealthyOne(t *testing.T) {

@@ -132,7 +132,7 @@ var releasedBugs = []plant{
 		{"maintenance/rollup.go", `return nil, fmt.Errorf("%s cannot read file %s", w.Node, file.Key)`, "_ = fmt.Sprint(); continue"},
 	}},
 	{"a large change is sent again at each heartbeat", Lead, []string{"ALargeChangeCrossesANarrowLinkOnce"}, []edit{
-		{"cluster/voter/messages.go", "payload(m.GetEntries()) >= longMessage", "false"},
+		{"cluster/voter/messages.go", "size >= repeatedMessage {", "false {"},
 	}},
 	{"a large change topples its leader", Lead, []string{"ALargeChangeOnNarrowLinksIsAnsweredAndCostsNoTerm"}, []edit{
 		{"cluster/voter/lead.go", "p.pulse.GetReceiving() || ", ""},
