@@ -90,6 +90,7 @@ On a full link, 51 seeds saved nothing for 10 s, where 10 in 200,000 had. We bla
 | The same as the second, and an unanswered append of 1 KiB is repeated ever less often | 1 |
 
 Until a follower has answered, Raft repeats its first append at every heartbeat, and only those of 64 KiB were held back. The copies of shorter ones filled the link.
+Over 200 seeds the last row failed 5, one of them with no save for 26 s and the rest with a late rollup. The long sweep has not been repeated.
 We have not separated which of our changes made them more, nor tried the last row without the second.
 
 ## The first append, and the test that it broke
