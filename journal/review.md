@@ -60,3 +60,29 @@ Marking it short stops `wholeUntil` there for a query of all time, as `--from` a
 
 **Taking back undid a correction.** It gave a fresh file a version above all that a merged file carries. A large file is not merged with small ones, so once
 the correction's own object had gone, the old value won. The report now has each object's index from the newest checkpoint. No history takes back.
+
+# A second review, after the data path was rewritten
+
+Reading the folds, the kernel's proof, the readers' cache, flushes and merges into stripes, and the quiet watches found nothing. The search did:
+5,993 fresh histories (34 core-minutes) gave five failures, none before the 1,544th. Runs of a few hundred seeds had all been clean, and say little.
+
+| Failure | Whose | Fix |
+|---|---|---|
+| **A row that lacked points was called whole.** A window was short, the rollup's own retention took it and forgot that, the retention was lengthened, and a late point made it again. | The product's | Such a window is set aside as lapsed, and is short again once it has rows. |
+| **An upper tier shrank.** A middle tier lost a file, and the raw table lost the same window before that was made again. One restore that lost both was right; two were not. `drop-file` takes the same path. | The product's | A window that is still owed counts as damaged when its source loses rows, so the tiers above freeze. |
+| **A dropped table's foreign file refused the queries** of the table's next use, until it was removed. | The product's | A query passes over a file whose every row is hidden. |
+| A new tier over a window that keeps a deleted point counted it too. | The model's | It inherits what its source may do. |
+| A delete at level 1 did not reach a cleared rollup, whose window then froze. It was not called whole. | The old rules' | The model excuses that one case, and the manual says to repeat the delete. |
+
+For the lapsed window there were two other choices. Freezing it as it expires needs no new record, but a top tier with a retention would then refuse
+every backfill from before a middle tier's start. Working it out again from the source's expired spans cannot tell it from a window that has thawed.
+
+**A restore now repeats a delete that named a rollup whose raw rows are back.** Deleting from the raw table instead would have reached sibling
+rollups, and could take the very rows that the operator restored for. So it hides the rollup's rows and freezes those windows, as the expiry had.
+If one is still to be made, freezing would lose the other series, so it names the delete and leaves it. A drop that waits for an owed window stays
+named too: forcing it would leave deleted rows in the rollup for good, where repeating it a moment later loses nothing.
+
+**Excuses that were too wide.** A rollup that began after any retention had run never had to become whole wherever retention reached later; now only
+where it had reached by then. `Keep` freed every outdated point near any expiry; now only deleted ones in the rows of a lost file. A rollup that is
+set again while empty could call a window whole without points that its source shows. The first attempt at that forgot the rollup's own retention,
+and raised 4 false alarms in 600 seeds. The check for skipped windows took a run of any stripe for a run of all.
