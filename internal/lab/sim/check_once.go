@@ -79,7 +79,7 @@ func (c *Cluster) checkMaintenance(before, after *state.View, command *logpb.Job
 	if halt := after.Jobs().Halt(); halt != "" {
 		c.violate(Saved, "the cluster has halted: %s", halt)
 	}
-	c.checkEdits(after)
+	c.checkEdits()
 
 	for _, intended := range command.GetIntent().GetJobs() {
 		job := after.Jobs().Job(intended.GetId())
@@ -147,7 +147,7 @@ func (c *Cluster) checkLanding(view *state.View, job *logpb.Job, result *logpb.J
 }
 
 // checkEdits demands an object for each file that the last entry added.
-func (c *Cluster) checkEdits(view *state.View) {
+func (c *Cluster) checkEdits() {
 	edits := c.history.state.Edits()
 	if len(edits) == 0 {
 		return
