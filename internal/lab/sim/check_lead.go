@@ -16,7 +16,7 @@ const (
 	leadWithin = 10 * time.Second
 	// answerWithin is how long a running node may keep a request without an answer.
 	answerWithin = 15 * time.Second
-	// Where links have been shared, the copies of a long change cross one after another. It may then take longAnswerWithin.
+	// While links are shared, the copies of a long change cross one after another. It may then take longAnswerWithin.
 	longChange       = 64 << 10
 	longAnswerWithin = 31 * time.Second
 )
@@ -24,6 +24,7 @@ const (
 // question is a request that a process has yet to answer.
 type question struct {
 	to       *process
+	asked    time.Duration
 	waited   time.Duration
 	long     bool
 	answered bool
@@ -31,7 +32,7 @@ type question struct {
 
 // expectAnswer wraps done. The answer takes a moment to reach the client.
 func (c *Cluster) expectAnswer(p *process, op *peerpb.Op, done requests.Done) requests.Done {
-	q := &question{to: p, long: len(op.GetCommand()) >= longChange}
+	q := &question{to: p, asked: c.now, long: len(op.GetCommand()) >= longChange}
 	c.waiting = append(c.waiting, q)
 	return func(at model.Position, err error) {
 		q.answered = true
@@ -47,7 +48,7 @@ func (c *Cluster) checkAnswered() {
 			continue
 		}
 		limit := answerWithin
-		if q.long && c.shared {
+		if q.long && c.queuedUntil > q.asked {
 			limit = longAnswerWithin
 		}
 		if q.waited += auditInterval; q.waited > limit {

@@ -42,6 +42,8 @@ type scenario struct {
 	manners             Manners
 	// thorough runs also wait for what takes long: vanished readers to expire, orphans to be swept.
 	thorough bool
+	// searched is when the search for orphans began.
+	searched time.Duration
 
 	// ruled is set once the policies are, and calm once the faults have stopped.
 	ruled, calm bool

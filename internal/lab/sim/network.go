@@ -26,8 +26,8 @@ type Network struct {
 	Intercept func(from, to *Node, m proto.Message) (drop bool)
 
 	links [maxNodes][maxNodes]*link
-	// shared is set once any links have had a bottleneck.
-	shared bool
+	// queuedUntil is when the last packet that entered a bottleneck will have crossed it.
+	queuedUntil time.Duration
 }
 
 // link is one direction between two machines.
@@ -63,7 +63,6 @@ func (b *bottleneck) enter(now time.Duration, size int) time.Duration {
 
 // Share sends all that some nodes send to some others through one link of so many bytes a second.
 func (c *Cluster) Share(senders, receivers []*Node, bytesPerSecond int) {
-	c.shared = true
 	shared := &bottleneck{bytesPerSecond: bytesPerSecond}
 	for _, from := range senders {
 		for _, to := range receivers {

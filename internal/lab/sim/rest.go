@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -29,6 +30,7 @@ func (s *scenario) demandRest() {
 		n.process.freeHung()
 	}
 	var unfinished string
+	s.searched = 0
 	mark, written := s.history.last(), jobs.Through(s.trueTime().Add(window).UnixNano())
 	if !s.Until(settleWithin, 250*time.Millisecond, func() bool {
 		if s.reviveAll(); s.View().Clock().Lag() > time.Second {
@@ -92,14 +94,16 @@ func (s *scenario) unfinishedWork(written model.Span) string {
 	return ""
 }
 
+// findOrphan spares only the files that left the catalog after its first call, and those for their grace
+// and a moment. Compaction may still be at a backlog, so there may always be some.
 func (s *scenario) findOrphan() string {
+	s.searched = cmp.Or(s.searched, s.now)
 	for object, err := range bucket.Objects(context.Background(), s.store, "") {
 		object = must(object, err)
 		buried, file := s.data.buried[object.Key]
 		reserved := slices.ContainsFunc(s.View().Jobs().Open(), func(job *logpb.Job) bool { return slices.Contains(job.GetOutputs(), object.Key) })
-		ours := strings.HasPrefix(object.Key, s.folder())
-		// Compaction may still be at a backlog. A file that it has just removed is in its grace, or is being collected.
-		dead := !file || buried != 0 && s.now-time.Duration(buried) > s.Settings.Grace+2*time.Second
+		ours := file || strings.HasPrefix(object.Key, s.folder())
+		dead := !file || buried != 0 && time.Duration(buried) <= max(s.searched, s.now-s.Settings.Grace-2*time.Second)
 		if object.Size > 0 && ours && !reserved && dead {
 			return object.Key + " is no file's, and is still in the bucket"
 		}
