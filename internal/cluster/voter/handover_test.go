@@ -35,12 +35,11 @@ func TestChangesWaitOutATransfer(t *testing.T) {
 	equal(t, "its reason", s.LastTerm().Reason, "transfer")
 }
 
-// The other two are then a bare majority, in which a change waits out one write of the ledger and needs the next.
 func TestALeaderHandsOverBeforeItStops(t *testing.T) {
-	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, ledger time.Duration) {
+	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, _ time.Duration) {
 		leader, followers := s.Writers()
 		leader.Terminate()
-		commitThroughout(s, followers, 40*ms, max(promptly, 2*ledger/3+10*ms))
+		commitThroughout(s, followers, 40*ms, promptly)
 		equal(t, "it is up", leader.Up(), false)
 		equal(t, "the reason", s.LastTerm().Reason, "shutdown")
 	})
