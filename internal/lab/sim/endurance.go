@@ -23,7 +23,8 @@ const (
 	// starvedWithin is how long a starved writer may lead beside a healthy one.
 	starvedWithin = 20 * time.Second
 	// mostLedgerWrites bounds the writes of the ledger in a second. Each is a version on a versioned bucket.
-	mostLedgerWrites = 10
+	// Each new term after the first has a credit of its own, up to cappedLedgerWrites.
+	mostLedgerWrites, ledgerCredit, cappedLedgerWrites = 6, 40, 10
 )
 
 // timesEndurance holds the phase to its limits of time and terms. It is off because the rule for the lead
@@ -72,7 +73,7 @@ func (s *scenario) demandEndurance() {
 		broken = "the lead moved too often"
 	case seen.starvedLead > starvedWithin && o.name == noHardship.name:
 		broken = "a starved writer led on"
-	case ledgerRate > mostLedgerWrites:
+	case ledgerRate > min(cappedLedgerWrites, mostLedgerWrites+ledgerCredit*float64(max(terms, 1)-1)/enduranceTime.Seconds()):
 		broken = fmt.Sprintf("the ledger was written %.0f times a second", ledgerRate)
 	default:
 		return
