@@ -74,6 +74,9 @@ Reading the folds, the kernel's proof, the readers' cache, flushes and merges in
 | A new tier over a window that keeps a deleted point counted it too. | The model's | It inherits what its source may do. |
 | A delete at level 1 did not reach a cleared rollup, whose window then froze. It was not called whole. | The old rules' | The model excuses that one case, and the manual says to repeat the delete. |
 
+A second search found one more at its 3,500th seed: a rollup that began at level 2 over a half-expired window was called whole after the raise,
+which now marks such windows as a new rollup does.
+
 For the lapsed window there were two other choices. Freezing it as it expires needs no new record, but a top tier with a retention would then refuse
 every backfill from before a middle tier's start. Working it out again from the source's expired spans cannot tell it from a window that has thawed.
 

@@ -25,7 +25,7 @@ func (s *State) Raise(env Env) {
 	s.tables.freeze()
 	s.setbacks = without(s.setbacks, func(b *logpb.Setback) bool { return b.Job.Kind == Rollup })
 	// Each step needs the one before it done for all tables, since it follows their chains.
-	for _, step := range []func(*level2Table, Env){s.convertGrain, s.convertTarget, s.convertEmptyTarget, s.guessWindows, s.alignFrozen, s.convertDeletes} {
+	for _, step := range []func(*level2Table, Env){s.convertGrain, s.convertTarget, s.convertEmptyTarget, s.guessWindows, s.alignFrozen, s.guessMissed, s.convertDeletes} {
 		for _, t := range old {
 			step(t, env)
 		}
@@ -116,6 +116,20 @@ func (s *State) alignFrozen(t *level2Table, env Env) {
 	if found < t.Uncounted {
 		for frozen := range t.frozen.within(model.AllTime()) {
 			s.markShort(r, frozen.Span)
+		}
+	}
+}
+
+// guessMissed marks what a rollup lacks because it began after rows of its source had expired. The old rules
+// froze every later expiry, and kept no record of those.
+func (s *State) guessMissed(t *level2Table, env Env) {
+	if t.Rollup == nil {
+		return
+	}
+	r := s.Table(t.Rollup.Into).Rollup
+	for expired := range t.expired.within(model.AllTime()) {
+		for _, missed := range slices.Collect(r.frozen.gaps(expired.Span, r.Window)) {
+			s.missExpired(r, missed, env)
 		}
 	}
 }
