@@ -41,6 +41,7 @@ commits. For today's product, read [the docs](../README.md#documentation). "The 
 - [Frozen windows, and what a file has seen](rollup-records.md)
 - [Deletes, expiry and collection](deletes.md)
 - [The scheduler of maintenance](scheduler.md)
+- [Measuring maintenance](measuring-maintenance.md)
 - [Folding windows as their files land](folding.md)
 - [What the commands ask, and what they claim](guard-rails.md)
 
