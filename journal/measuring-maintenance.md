@@ -18,10 +18,11 @@ customer's feed 31 to 53 s. `keelson bench maintenance` sends that feed. [The fi
 
 | Commit | Finding | Then |
 |---|---|---|
-| `731a920` | A move of the lead made 10 s of C take 7.7 and 8.2 s. A new leader split the window to fit 128 MiB, and read every flush again for each part. | `c30ddf2` makes it in one pass; 4.4 and 4.6 s at `b46e463`. |
+| `731a920` | A move of the lead made 10 s of C take 7.7 and 8.2 s. A new leader split the window to fit 128 MiB, and read every flush again for each part. | `c30ddf2` makes it in one pass; 4.4 and 4.6 s at `b46e463`, and 8.3 s for a minute. |
 | `b46e463` | A late point on C takes 3 to 5.5 s in a window that is under 30 s old. At `731a920`, in an older window, it took 0.9 s. | Open. The guess: until compaction, every flush holds the point's stripe. |
-| `b46e463` | The engine is 1.4 to 3.3 times DuckDB, not 3 to 6. On 8 cores A takes 57 core-ns a point, where the floor is 6. | Open. The guess: sums are applied in order, under one lock. |
+| `b46e463` | The engine is 1.2 to 3.3 times DuckDB, not 3 to 6. On 8 cores A takes 57 core-ns a point, where the floor is 6. | Open. The guess: sums are applied in order, under one lock. |
 | `b46e463` | A wider window that ends with a narrow one lands 0.9 to 7.5 s after it is due, while erasures and late points go on. | Open. |
+| `b46e463` | Five minutes of backlog on A took 30 s, so an hour would take six minutes. | Open. |
 
 ## Wrong guesses
 
