@@ -75,3 +75,9 @@ Trials shrank as hoped, and another 60 lines of them became the scheduler's `pre
 actions are types, where the voter used to reach for its own fields. The rest is what the old rule lacked: round trips, graded padding, the pace of calls, and three more
 rows in the table. There are fewer *kinds* of mechanism, one comparison and one memory, but not fewer lines. One back-off is still outside that memory: the gap after a
 handover that was called off, which is about leaving time for changes and remembers no writer.
+
+## Votes on slow disks
+
+With syncs of 400 ms on a busy machine, a real cluster took seven terms where its test allows six. Two leaders were deposed within 90 ms of winning:
+a voter's sync had ended, its ballot of 60 ms had run out, and the last vote was still on another disk. A ballot now lasts at least as long as the
+voter's own sync took. On an idle machine the test had taken two terms in eight runs of eight, so only the log of the failure shows the cause.

@@ -29,6 +29,8 @@ type vacancy struct {
 	// opens is when the first candidate stands, and ballot is the time that the last vote was given,
 	// besides that for its travel.
 	opens, ballot, travel time.Duration
+	// voted is when that vote was cast.
+	voted time.Duration
 	// again is when this writer asks again, and allies is what stand was told when it last asked.
 	again  time.Duration
 	allies int
@@ -56,7 +58,7 @@ func (e *Election) gone(now, trip, asked time.Duration, allStarved func() bool) 
 // ranks could split every vote in step, so from the second vote on each also waits a random time.
 func (e *Election) Voted(now, trip time.Duration, random uint64) {
 	e.ballot = min(max(timers.MinBallot, 2*e.ballot), timers.MaxBallot)
-	e.travel = 2 * trip
+	e.voted, e.travel = now, 2*trip
 	e.opens = now + e.ballot + e.travel
 	if e.ballot > timers.MinBallot {
 		e.opens += time.Duration(random % uint64(e.ballot/2))
@@ -64,7 +66,14 @@ func (e *Election) Voted(now, trip time.Duration, random uint64) {
 }
 
 // Synced reports that the vote has reached the disk. Only now is it sent, so a slow disk has not used up its ballot.
-func (e *Election) Synced(now time.Duration) { e.opens = max(e.opens, now+e.ballot+e.travel) }
+// The other votes may be on disks as slow that began later, so the ballot lasts at least as long as this sync took.
+func (e *Election) Synced(now time.Duration) {
+	ballot := e.ballot
+	if e.voted != 0 {
+		ballot = max(ballot, min(now-e.voted, timers.MaxBallot))
+	}
+	e.opens = max(e.opens, now+ballot+e.travel)
+}
 
 // stand reports whether a writer with no leader should now ask for votes. allies grows with the
 // peers that have no leader either. A peer that still had one ignored the last request, so each new ally
