@@ -55,7 +55,7 @@ func (s *State) commit(encoded encodedChange) error {
 }
 
 func (s *State) env() jobs.Env {
-	return jobs.Env{At: s.position, Level: s.Level(), Clock: jobs.Clock(s.clock), Catalog: jobFiles{s}}
+	return jobs.Env{At: s.position, Level: s.Level(), Clock: jobs.Clock(s.clock), Catalog: jobFiles{s}, Restored: s.roster.Epoch > 1}
 }
 
 func (s *State) applyJobs(cmd *logpb.JobsCommand, requested bool) (err error) {

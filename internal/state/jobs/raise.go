@@ -88,6 +88,9 @@ func (s *State) guessWindows(t *level2Table, env Env) {
 		}
 	}
 	s.markData(r, model.AllTime(), env)
+	if extent, found := env.Catalog.Extent(t.Name); found && env.Restored { // A restore may have lost raw rows anywhere.
+		s.freeze(r, Clip(r.align(extent), Through(Window(env.Clock.Wall, r.Window).Min-1)), env)
+	}
 }
 
 // alignFrozen freezes whole windows where the old rules froze any that a span touched. They could also

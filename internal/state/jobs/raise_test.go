@@ -156,3 +156,13 @@ func TestARollupThatWasOpenAtTheFinishCannotLand(t *testing.T) {
 	p.must(p.end(job, nil))
 	p.equal("due", p.due("minutes"), []model.Span{minute(hour, 1)})
 }
+
+func TestARollupThatWasClearedAfterARestoreIsNotMadeAgainFromWhatIsLeft(t *testing.T) {
+	p, hour := rolledUpAtLevel2(t)
+	p.restore(p.files("raw", hour)...)
+	p.clearRollup("raw")
+	p.raise()
+	p.must(p.rollUp("raw", "minutes", time.Minute))
+	p.land("minutes")
+	p.equal("files", len(p.files("minutes", hour)), 1)
+}

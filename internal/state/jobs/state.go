@@ -101,6 +101,8 @@ type Env struct {
 	Level   level.Level
 	Clock   Clock
 	Catalog Catalog
+	// Restored is set if the cluster has ever been restored.
+	Restored bool
 	// Requested is set if any node may have sent the command. Otherwise the leader made it.
 	Requested bool
 }
