@@ -23,6 +23,12 @@ const (
 	repeatedMessage = 1 << 10
 )
 
+// repeated is the entry behind which a peer was last sent an append, and when that was first and last sent.
+type repeated struct {
+	after       model.Position
+	first, last time.Duration
+}
+
 // mayReceive is the allow-list of Raft messages. The library would also take a proposal from an old
 // term, an order to hand over, or a message with no term as its own.
 func mayReceive(m *raftpb.Message) bool {
@@ -166,13 +172,16 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 		// the copies of a long one would queue for minutes. Those of a shorter one come ever less often.
 		if size := payload(m.GetEntries()); size >= repeatedMessage {
 			after := model.Position{Index: m.GetIndex(), Term: m.GetTerm()}
-			if after != to.longAfter {
-				to.longAfter, to.longFirst = after, c.awake
-			} else if wait := to.longSent - to.longFirst + 2*timers.Heartbeat; c.awake < to.longSent+min(wait, timers.Presence) ||
-				size >= longMessage && (c.awake < to.longSent+timers.Presence || to.pulse.GetReceiving()) {
+			sent, wait := &to.shorter, min(to.shorter.last-to.shorter.first+2*timers.Heartbeat, timers.Presence)
+			if size >= longMessage {
+				sent, wait = &to.long, timers.Presence
+			}
+			if after != sent.after {
+				sent.after, sent.first = after, c.awake
+			} else if c.awake < sent.last+wait || size >= longMessage && to.pulse.GetReceiving() {
 				return
 			}
-			to.longSent = c.awake
+			sent.last = c.awake
 		}
 	case raftpb.MsgTimeoutNow:
 		m.Context, m.Index = handoverNote(c.Lead.Reason()), new(c.last.Index)

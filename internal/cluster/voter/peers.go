@@ -41,9 +41,8 @@ type peer struct {
 	// loadingUntil is in the future while this node, as its leader, tells it to fetch a snapshot.
 	loadingUntil time.Duration
 	lastAppend   sentAppend
-	// longAfter is the entry behind which it was last sent a long append, first at longFirst and last at longSent.
-	longAfter           model.Position
-	longFirst, longSent time.Duration
+	// Long and shorter appends are remembered apart, so that one kind cannot make a copy of the other look new.
+	long, shorter repeated
 
 	// padding is the time in the last padding from it.
 	padding int64
