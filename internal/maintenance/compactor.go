@@ -48,7 +48,7 @@ type watch struct {
 	backlog int
 }
 
-// Compact merges files until ctx ends. The replica must hold the claims of this node's earlier runs.
+// Compact merges files until ctx ends.
 func (w *Runner) Compact(ctx context.Context, log Log) error {
 	if err := w.Probe(ctx); err != nil {
 		return err
@@ -69,17 +69,23 @@ func (w *Runner) Compact(ctx context.Context, log Log) error {
 
 func (c *compactor) run(ctx context.Context, view *state.View) {
 	defer c.tasks.Wait()
-	for _, job := range view.Jobs().Open() {
-		if job.Kind == jobs.Compaction && job.Node == c.Node { // from before a restart
-			c.tasks.Go(func() { c.abandon(ctx, job, nil) })
-		}
-	}
 	for seen := uint64(0); ; view = c.Replica.View() {
+		c.settleStrays(ctx, view)
 		c.watchAdded(view, seen)
 		c.lookAtDue(ctx, view.Clock().Wall)
 		seen = view.Position().Index
 		if c.Runtime.Sleep(ctx, minLook) != nil {
 			return
+		}
+	}
+}
+
+// settleStrays gives up this node's claims that no task has: those from before a restart, and those whose
+// opening or end got no answer. Each would hold up the deletes on its files until its lease ran out.
+func (c *compactor) settleStrays(ctx context.Context, view *state.View) {
+	for _, job := range view.Jobs().Open() {
+		if job.Kind == jobs.Compaction && job.Node == c.Node {
+			c.settle(ctx, c.tasks, view, job)
 		}
 	}
 }
@@ -211,8 +217,10 @@ func (c *compactor) claim(ctx context.Context, view *state.View, merge model.Mer
 	if err != nil {
 		return false
 	}
+	c.own(job.Id)
 	c.tasks.Go(func() {
 		defer c.merges.Release()
+		defer c.disown(job.Id)
 		_ = c.finish(ctx, job, c.prepareMerge(ctx, claimed, view.Position().Index, job, task)) // the period is looked at again
 	})
 	return true

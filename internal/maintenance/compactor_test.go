@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -176,6 +177,24 @@ func TestARestartedCompactorGivesUpItsClaims(t *testing.T) {
 		c.compactor("compactor")
 		c.until("the merge", 5*time.Second, func() bool { return len(c.files("raw")) == 1 })
 	})
+}
+
+func TestACompactorGivesUpAClaimThatGotNoAnswer(t *testing.T) {
+	for name, fault := range map[string]option{
+		"its opening": on("propose", once(func(_ context.Context, call func() error) error { return cmp.Or(call(), context.DeadlineExceeded) })),
+		"its end":     on("propose land output", once(failWith(context.DeadlineExceeded))),
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.write("raw", point(0, "a", 1))
+				c.write("raw", point(1, "a", 2))
+				c.elect()
+				c.compactor("compactor", fault)
+				c.until("the merge", 5*time.Second, func() bool { return len(c.files("raw")) == 1 })
+				c.equal("values", c.values("raw"), []int{1, 2})
+			})
+		})
+	}
 }
 
 func TestADeadClaimHoldsUpOnlyItsOwnSpan(t *testing.T) {

@@ -3,7 +3,6 @@ package maintenance
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,10 +33,6 @@ type leader struct {
 	collectPace  collectPace
 	sweeper      sweeper
 	checkpointer checkpointer
-
-	mu sync.Mutex // never held across a call that blocks
-	// owned holds the ids of the jobs that a task is responsible for, and whether each has stalled.
-	owned map[model.ID]bool
 }
 
 func newLeader(w *Runner, term Term) *leader {
@@ -47,7 +42,6 @@ func newLeader(w *Runner, term Term) *leader {
 		term:        term,
 		tasks:       w.deps.Runtime.NewGroup(),
 		collectPace: newCollectPace(),
-		owned:       make(map[model.ID]bool),
 	}
 	l.fence = newFence(w, term, l.progress)
 	l.gate, l.ends = l.passGate, newEnds(l)
@@ -149,34 +143,4 @@ func (l *leader) passGate(ctx context.Context, index uint64) error {
 // obstacles returns the jobs that a chore's next one must not collide with.
 func (l *leader) obstacles(view *state.View, kind jobs.Kind, table string) []*logpb.Job {
 	return view.Jobs().Obstacles(kind, table, l.term.Term(), clockOf(view))
-}
-
-func (l *leader) own(id []byte) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.owned[model.ID(id)] = false
-}
-
-func (l *leader) disown(id []byte) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	delete(l.owned, model.ID(id))
-}
-
-func (l *leader) isOwned(id []byte) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	_, owned := l.owned[model.ID(id)]
-	return owned
-}
-
-// markStalled reports whether an owned job had not stalled before.
-func (l *leader) markStalled(id []byte) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	stalled, owned := l.owned[model.ID(id)]
-	if owned {
-		l.owned[model.ID(id)] = true
-	}
-	return owned && !stalled
 }

@@ -83,17 +83,9 @@ func (l *leader) settleStrays(ctx context.Context) {
 		return // the news has not reached ctx yet, and the open jobs may be a successor's
 	}
 	for _, job := range view.Jobs().Open() {
-		if job.LeaseEnd > view.Clock().Now || l.isOwned(job.Id) || sealBacksOff(view, job) {
-			continue
+		if job.LeaseEnd <= view.Clock().Now {
+			l.settle(ctx, l.tasks, view, job)
 		}
-		l.own(job.Id)
-		l.tasks.Go(func() {
-			defer l.disown(job.Id)
-			if l.Replica.View().Jobs().Job(job.Id) != nil { // its owner may have ended it meanwhile
-				l.abandon(ctx, job, nil)
-				_ = l.Runtime.Sleep(ctx, firstRetry) // spaces the attempts while the log refuses them
-			}
-		})
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 // worker is what leaders and compactors have in common: the steps of a job after its gate.
 type worker struct {
 	Deps
+	*owners
 	log       Log
 	progress  *progress
 	calls     *calls
@@ -40,7 +41,7 @@ type worker struct {
 
 func newWorker(deps Deps, log Log, calls *calls) worker {
 	return worker{
-		Deps: deps, log: log, progress: newProgress(deps.Runtime),
+		Deps: deps, owners: &owners{owned: map[model.ID]bool{}}, log: log, progress: newProgress(deps.Runtime),
 		usualRead: new(machine.Usual), usualWrite: new(machine.Usual), calls: calls, callLimit: workLimit, streamer: model.StreamerOf(deps.Executor),
 		gate: func(context.Context, uint64) error { return nil },
 	}
@@ -151,6 +152,21 @@ func (w *worker) abandon(ctx context.Context, job *logpb.Job, failure error) {
 		return
 	}
 	w.close(ctx, job, failure, w.withContent(ctx, taken)...)
+}
+
+// settle abandons an open job in a task of its own, unless a task has the job already.
+func (w *worker) settle(ctx context.Context, tasks machine.Group, view *state.View, job *logpb.Job) {
+	if w.isOwned(job.Id) || sealBacksOff(view, job) {
+		return
+	}
+	w.own(job.Id)
+	tasks.Go(func() {
+		defer w.disown(job.Id)
+		if w.Replica.View().Jobs().Job(job.Id) != nil { // its owner may have ended it meanwhile
+			w.abandon(ctx, job, nil)
+			_ = w.Runtime.Sleep(ctx, firstRetry) // spaces the attempts while the log refuses them
+		}
+	})
 }
 
 // setBack records a failure of a job that stays open, because it may still write.
