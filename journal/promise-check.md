@@ -57,7 +57,7 @@ On two clusters that shared four cores, `keelson chaos --duration 200s` with see
 promise. The worst gaps in saves were 2.5 s and 2.6 s. Seeds 3 and 4 ran likewise under the rule that trusts no single disk, and
 broke none, with 1.4 s and 1.9 s.
 
-The rest of this page, but for [its last section](#the-check-at-9d09664), is about the first `verify`.
+The rest of this page, but for the checks [at 9d09664](#the-check-at-9d09664) and [at 270ddbf](#the-check-at-270ddbf), is about the first `verify`.
 
 ## How it decides
 
@@ -222,3 +222,63 @@ rule 1's times for a handover. These were tried by hand:
    Open at 766aa2f.
 8. **Line protocol is not refused within 2 s** by a bare majority whose bucket is frozen, if it still has a leader. It waits 15 s for its upload,
    and then says that nothing was written. Open at 766aa2f.
+
+## The check at 270ddbf
+
+The promises are P1 to P6 of `docs/promises.md`, and that a rollup is as whole as it says. Later commits are not covered.
+
+**On separate machines, with TLS.** Five writers, 8 readers and 2 compactors bore `verify remote` for 350 s. The faults were:
+
+- power loss on one writer, on two, on three, twice on all five, and on half of the learners; one writer came back with an empty disk;
+- a split of two from three, a one-way split, and a three-way split with no majority;
+- two kills of the leader, a freeze of 12 s that caught its successor too, pauses of 2 s, and two writers paused for 13 s;
+- three disks held to 20 operations a second, and 1 Mbit/s between two writers and the other three.
+
+None of 229,485 operations broke a promise, in 13 terms. The longest gap with a majority was 0.68 s; a majority counts as up from 2 s after
+its processes start. With none, 1,691 answers were timed, and all were refusals in time. The three checks of the bucket's log, and that of
+spared nodes, had no observations; `chaos` makes those. No run on real processes had wrong clocks, an upgrade, a restore or a wrong credential.
+
+**`keelson chaos`**, each run alone on eight cores:
+
+| Scenario | Writers | Runs | Worst gap in saves | Broken |
+|---|---|---|---|---|
+| `random`, 300 s | 3 and 5 | 5 | 1.4 s | 1 run, by the rig (finding 9) |
+| `stale-leader` | 3, 5 and 7 | 3 | 1.4 s | 0 |
+| `overload`, 80 s | 3, 5 and 7 | 3 | 0.3 s | 0 |
+| `reader-churn` | 3 and 5 | 2 | 0.2 s | 1 run, by the rig (finding 9) |
+
+**The simulator** ran 100,520 seeds with `-timed`, and 334 failed. None lost a change or gave a wrong answer.
+
+| Seeds | Failure |
+|---|---|
+| 103 | A rollup was late |
+| 98 | A long append was sent five times within a second (finding 10) |
+| 97 | The ledger was written just over the bound of 6 times a second, and 7 at most (see below) |
+| 18 | Nothing was saved for 10 s; 13 of them on long or full links |
+| 13 | The lead moved too often, or throttling that all shared ended a term |
+| 4 | A change was neither saved nor refused in time: seeds 32202177, 33100856, 33302376 and 34502340. Not examined |
+| 1 | An old disk in an old term, which is the checker's fault (finding 11) |
+
+9. **`chaos` can give a node a port that is taken.** These machines hand out 16384 to 32767 to outgoing connections, and the rig draws from
+   that range. A reader could not listen, which was reported under P6; no other check failed.
+   With Linux's usual range, the same two seeds broke nothing. The rig is unchanged.
+10. **A new fault: long appends are repeated.** Two earlier sweeps had none. We believe that ef91c1d brought it: an append of 1 KiB now
+    replaces the record of the last long one. Open at 270ddbf.
+11. **`checkRestartTerm` can read a term that is a step old.** In seed 32900491 Raft was in term 3 from the moment that the writer was cleared.
+    The pulse that set off the check left before the next `Flush`, and `Core.Leader` still said 2. Open.
+
+### Were the changed tests as strict?
+
+Reading the first append, the forwarding to a candidate, lifelines, the ledger's pace, hedged writes, the leap, the padding and the clock
+found no schedule that loses a change, applies a refused one or gives a wrong read. It missed finding 10.
+
+| Test | Verdict |
+|---|---|
+| `observer.Fetched` | Sound: a leader holds every saved entry of its own and earlier terms. |
+| `findOrphan` | Was looser: a run could end before any spared file had gone. All that is dead at its first call must go again. |
+| `checkAnswered` | Gave 31 s for the rest of any run that had ever shared a link. Now only if a shared link carried something while the change waited. **That is still looser than 15 s.** |
+| The ledger's rate | 6 a second again, with a credit for each further term, in place of 10. It was set from 125 seeds, and 97 of about 12,500 exceed it, nearly all in one term. We left it failing. |
+| `ALeaderHandsOverBeforeItStops` | 30 ms again, in place of 40. |
+| Traffic under throttling | **Looser, and not restored.** Its first committed form allowed 2.5 times the idle rate, and fails: 105 requests became 422. |
+| `PatienceFitsTheJitterSeen` | **Looser in one way:** the leader first learns from pauses of 20 and 35 ms, since a first one of 60 ms now costs a term. Its limit fell from 130 to 70 ms. |
+| The chains of timers | As strict. One follows a wait that was replaced, and three are new. |
