@@ -93,3 +93,12 @@ machine. No promise was broken.
 
 Up to `cf5f0fd` there were 139 runs with 18,812 faults, and 29 of them failed for the bugs and mistakes above. The load is light, about
 110 changes a second, so this says little of faults at full ingest. The rarest bug took 15,000 faults to show; rarer ones may remain.
+
+## A claim that got no answer
+
+A stall of the machine's disk, of about 4 s, met the fault tests at `dca7bda`. Three clusters then kept a delete pending for over a minute, with no problem named.
+Each status showed a compaction still open, and each compactor's stack showed no task for it. A compactor gave up its stray claims only when it started. If
+the opening or the end of a claim got no answer, the claim stood for its lease of 2 minutes, and so did every delete on its files. The logs do not show which of the two it was.
+
+The first guess was a lost wake-up in the planner, which was new. The planner was right to wait. The compactor now looks for claims of its own that no task has
+at every look, with the code that the leader uses for its strays. A shorter lease was not tried: it would also cut off long merges.

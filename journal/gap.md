@@ -117,3 +117,8 @@ Together, the record was skipped, and the test waited for it. With the sketch, a
   waits 300 ms so that a slow sync moves no lead. To meet 75, the leader must apply from memory what the others hold.
 - **A pre-vote during the last sync** gained 3 ms in a sketch, within the noise.
 - **One trip to the bucket among three writers** needs the next term reserved in the ledger beforehand, and a model first.
+
+## One memory for two kinds of append
+
+`ef91c1d` spaced the copies of appends of 1 KiB and more, and remembered them in the place that long appends used. A shorter append then made the next copy of a
+long one look new. 98 of 100,520 seeds failed for it. With a memory for each kind, the 48 of them that were replayed pass. The sweep has not been repeated.
