@@ -86,6 +86,9 @@ func (s *Server) authorize(right func(*http.Request) model.Right, next http.Hand
 		holder, err := s.authenticate(proof)
 		if err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Keelson: any user name, and a token as the password"`)
+			if proof.Header.Get("Authorization") == "" {
+				w.Header().Set("Connection", "close") // or a busy client would never show its renewed certificate
+			}
 		} else {
 			err = demand(holder, right(r), r.URL.EscapedPath())
 		}

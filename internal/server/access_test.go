@@ -145,6 +145,26 @@ func TestRevokingReachesAnOpenConnection(t *testing.T) {
 	s.expectRefusal(err, model.Unauthenticated)
 }
 
+func TestAConnectionWithAWithdrawnCertificateIsNotKept(t *testing.T) {
+	s := startSecured(t)
+	credentials, err := identity.Load(filepath.Join(s.dir, "reader"))
+	s.check(err)
+	s.check(os.WriteFile(filepath.Join(s.dir, "writer", identity.RevokedFile), []byte("reader\n"), 0o600))
+	pooled := newWriters(credentials).client
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		res, err := pooled.Do(s.request("/metrics", nil))
+		s.check(err)
+		res.Body.Close()
+		if res.StatusCode == http.StatusUnauthorized {
+			if !res.Close {
+				t.Error("the connection is kept, so a renewed certificate would never be shown")
+			}
+			return
+		}
+	}
+	t.Error("the certificate is still accepted")
+}
+
 func TestAClientThatForgotTLSIsTold(t *testing.T) {
 	s := startSecured(t)
 	for url, cause := range map[string]string{strings.TrimPrefix(s.url, "https://"): "speaks only TLS", s.url: "certificate"} {
