@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 	"github.com/tidewell-grid/keelson/model"
@@ -26,17 +27,22 @@ func (e Edits) with(kind byte, r packed.Record) Edits {
 	return append(append(append(e, r.Key...), r.Label...), r.Value...)
 }
 
-// Of returns the edits of one table.
+// Of returns the net effect on one table: a file that was added and then removed is in neither list.
 func (e Edits) Of(table string) (add, remove []model.File) {
+	places := map[model.ID]int{}
 	e.each(table, func(kind byte, record packed.Record) {
 		var r row
-		if r.read(&record); kind == added {
-			add = append(add, r.file(table))
+		r.read(&record)
+		file := r.file(table)
+		if kind == added {
+			places[file.ID], add = len(add), append(add, file)
+		} else if place, isNew := places[file.ID]; isNew {
+			add[place] = model.File{}
 		} else {
-			remove = append(remove, r.file(table))
+			remove = append(remove, file)
 		}
 	})
-	return add, remove
+	return slices.DeleteFunc(add, func(f model.File) bool { return f.Key == "" }), remove
 }
 
 // Size returns the number of a table's edits, and their bytes, without decoding them.

@@ -159,8 +159,19 @@ type Hidden struct {
 // Begin starts on the next entry of the log.
 func (s *State) Begin() { s.hidden = nil }
 
-// Hidden returns what has been hidden since Begin.
-func (s *State) Hidden() []Hidden { return s.hidden }
+// Hidden returns what has been hidden since Begin. An entry may land many jobs, and a later one may hide rows
+// of an earlier one's output, so outputs are annotated only now.
+func (s *State) Hidden() (hidden []Hidden) {
+	for _, one := range s.hidden {
+		if f := one.Output; f != nil {
+			if s.Table(f.Table).Annotate(f); len(f.PendingDeletes)+len(f.Expired) == 0 {
+				continue
+			}
+		}
+		hidden = append(hidden, one)
+	}
+	return hidden
+}
 
 func (s *State) noteDelete(table string, d *PendingDelete) {
 	s.hidden = append(s.hidden, Hidden{Table: table, Delete: new(d.Delete), Span: d.Span})
@@ -168,10 +179,7 @@ func (s *State) noteDelete(table string, d *PendingDelete) {
 
 func (s *State) noteOutputs(outputs []model.File) {
 	for _, f := range outputs {
-		if f.AsOf == 0 {
-			continue
-		}
-		if s.Table(f.Table).Annotate(&f); len(f.PendingDeletes)+len(f.Expired) > 0 {
+		if f.AsOf != 0 {
 			s.hidden = append(s.hidden, Hidden{Table: f.Table, Output: new(f), Span: f.Span})
 		}
 	}

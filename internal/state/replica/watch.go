@@ -68,6 +68,7 @@ func (e entry) size(table string) (count, bytes int) {
 	return count, bytes
 }
 
+// event is the net effect of the entry, which may have landed many jobs.
 func (e entry) event(table string) model.Event {
 	event := model.Event{Index: e.index}
 	event.Add, event.Remove = e.edits.Of(table)
@@ -77,8 +78,9 @@ func (e entry) event(table string) model.Event {
 		case note.Delete != nil:
 			event.Deletes = append(event.Deletes, *note.Delete)
 		case note.Output != nil:
-			added := &event.Add[slices.IndexFunc(event.Add, func(f model.File) bool { return f.ID == note.Output.ID })]
-			added.PendingDeletes, added.Expired = slices.Clone(note.Output.PendingDeletes), slices.Clone(note.Output.Expired)
+			if i := slices.IndexFunc(event.Add, func(f model.File) bool { return f.ID == note.Output.ID }); i >= 0 {
+				event.Add[i].PendingDeletes, event.Add[i].Expired = slices.Clone(note.Output.PendingDeletes), slices.Clone(note.Output.Expired)
+			}
 		default:
 			event.Expired = append(event.Expired, note.Span)
 		}
