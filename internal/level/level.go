@@ -12,7 +12,7 @@
 //
 //  1. Use Newest if it has not been released. Otherwise add a constant, and move Newest to it.
 //  2. Decide by the cluster's level, from View.Level, Roster.Level or jobs.Env.Level, and never by
-//     the build's. Write "if l < level.Three", and keep the old code in a file or package named level2.
+//     the build's. Write "if l < level.Four", and keep old code of any length in a file named for its level.
 //  3. Add a new kind of command, field or enum value to its .proto file, and use it only from its
 //     level on. Package state sees that the released levels lack it, writes a command that uses it in
 //     the newer format, and refuses that until the cluster is there. Before adding a level, record
@@ -32,13 +32,15 @@ const (
 	One Level = 1
 	// Two is the first level that records itself in the log, the snapshots and the bucket.
 	Two Level = 2
-	// Three has today's rules of maintenance and of time, and keeps the cluster's settings in the log.
+	// Three replaces the rules of maintenance and of time, and keeps the cluster's settings in the log.
 	Three Level = 3
+	// Four calls a window whole only on evidence, and orders a change by when it was made.
+	Four Level = 4
 
 	// Oldest is the lowest level that this build supports.
 	Oldest = One
 	// Newest is the highest, and that of a cluster which this build founds.
-	Newest = Three
+	Newest = Four
 )
 
 // FromStored reads a level from a message or an object, in which the first release left none.

@@ -30,6 +30,17 @@ var level1Schema = schema{
 // level2Schema is what level 2 added.
 var level2Schema = schema{"Command": {9}, "Raise": {1}, "RosterCommand": {8}}
 
+// level3Schema is what level 3 added.
+var level3Schema = schema{
+	"Tick": {5, 6}, "Settings": upTo(2), "Term": {6, 20}, "Enrol": {3},
+
+	"JobsCommand": {6}, "Ends": {1}, "Span": upTo(2), "Striping": upTo(2),
+	"Order": {15, 16, 17, 18, 25, 26, 40, 41, 42}, "Policy": {9}, "RowDelete": {12, 13, 14, 15, 16, 17}, "Cut": {0, 1, 2},
+	"Hold": upTo(12), "SweptPrefix": upTo(2), "Priority": upTo(2),
+	"Intent": {4}, "Job": {16, 17, 18, 40}, "Collection": upTo(4), "JobEnd": {40},
+	"JobResult": {16, 17, 18, 40}, "Output": {8}, "Checkpoint": {40}, "Removal": upTo(2), "Pass": upTo(2),
+}
+
 func upTo(last int32) (numbers []int32) {
 	for n := range last {
 		numbers = append(numbers, n+1)
@@ -44,6 +55,8 @@ func introduced(parent protoreflect.Descriptor, number int32) level.Level {
 		return level.One
 	case slices.Contains(level2Schema[name], number):
 		return level.Two
+	case slices.Contains(level3Schema[name], number):
+		return level.Three
 	}
-	return level.Three
+	return level.Four
 }

@@ -31,7 +31,7 @@ func plannerAt(t testing.TB, at level.Level) *planner { return &planner{statetes
 
 // atEachLevel runs a test under the old rules and under the new.
 func atEachLevel(t *testing.T, test func(*testing.T, *planner)) {
-	for _, at := range []level.Level{level.Two, level.Three} {
+	for _, at := range []level.Level{level.Two, level.Three, level.Four} {
 		t.Run(fmt.Sprint("level ", at), func(t *testing.T) { test(t, plannerAt(t, at)) })
 	}
 }
@@ -406,7 +406,7 @@ func TestAViewNeverChangesAndSurvivesStorage(t *testing.T) {
 
 func FuzzLoad(f *testing.F) {
 	between := []byte("--part--")
-	for _, at := range []level.Level{level.Two, level.Three} {
+	for _, at := range []level.Level{level.Two, level.Three, level.Four} {
 		p := plannerAt(f, at)
 		busyState(p, 3)
 		f.Add(bytes.Join(encoded(p.jobs()), between))

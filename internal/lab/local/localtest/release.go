@@ -21,7 +21,9 @@ type Release struct {
 }
 
 // Releases returns them all, oldest first.
-func Releases() []Release { return []Release{{"fdb667862151", level.One}, {"9824077e0a7e", level.Two}} }
+func Releases() []Release {
+	return []Release{{"fdb667862151", level.One}, {"9824077e0a7e", level.Two}, {"e50b777a8800", level.Three}}
+}
 
 // building keeps parallel tests from building one release twice.
 var building sync.Mutex
