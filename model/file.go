@@ -108,8 +108,13 @@ type Change struct {
 	// applied, in Unix nanoseconds. It and Origins need level 3.
 	NotAfter int64
 	// Origins says, by table, where the added rows come from. A table keeps the first origin that it is
-	// given until it is dropped, and refuses a change that names another.
+	// given until it is dropped, and refuses a change that names another. From level 4 an origin may be
+	// narrowed, as "a" is by "a&b": the table keeps the narrower, and takes both.
 	Origins map[string]string
+	// AsOf, unless zero, is the log index as of which the added files were made. A delete or a drop that was
+	// saved after it wins over them: it is pending on them, or if it has finished the change is refused as a
+	// Conflict. It needs level 4, and a change that removes nothing.
+	AsOf uint64
 }
 
 // Position is a place in the log.

@@ -13,7 +13,7 @@ import (
 // make seven allocations a file. Numbers are uvarints, and text follows its length.
 //
 //	command   0, with which no protobuf message starts; the format as a byte; the id; from level 3 on, terms; change
-//	terms     NotAfter, number of origins, each one's table and origin, in order of table
+//	terms     NotAfter, number of origins, each one's table and origin, in order of table; from level 4 on, AsOf
 //	change    number of additions, number of removals, additions, removals
 //	span      minTime as 8 bytes, maxTime - minTime
 //	identity  id, table, span
@@ -28,13 +28,17 @@ const (
 
 func encodeChange(c model.Change) []byte {
 	data := append(append(make([]byte, 0, 48+128*len(c.Add)+64*len(c.Remove)), 0, level1Format), c.ID[:]...)
-	modern := c.NotAfter != 0 || len(c.Origins) > 0 || slices.ContainsFunc(c.Add, func(f model.File) bool { return !f.Striping.All() })
+	modern := c.AsOf != 0 || c.NotAfter != 0 || len(c.Origins) > 0 || slices.ContainsFunc(c.Add, func(f model.File) bool { return !f.Striping.All() })
 	if modern {
 		data[1] = byte(formatOf(level.Three))
 		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(c.NotAfter)), uint64(len(c.Origins)))
 		for _, table := range slices.Sorted(maps.Keys(c.Origins)) {
 			data = appendText(appendText(data, table), c.Origins[table])
 		}
+	}
+	if c.AsOf != 0 {
+		data[1] = byte(formatOf(level.Four))
+		data = binary.AppendUvarint(data, c.AsOf)
 	}
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(len(c.Add))), uint64(len(c.Remove)))
 	for i := range c.Add {
@@ -80,8 +84,10 @@ type encodedChange struct {
 	rest   []byte
 }
 
+var changeFormats = []uint32{level1Format, formatOf(level.Three), formatOf(level.Four)}
+
 func cutChange(data []byte) (c encodedChange, ok bool) {
-	if len(data) < 2+len(c.id) || data[0] != 0 || data[1] != level1Format && uint32(data[1]) != formatOf(level.Three) {
+	if len(data) < 2+len(c.id) || data[0] != 0 || !slices.Contains(changeFormats, uint32(data[1])) {
 		return c, false
 	}
 	return encodedChange{model.ID(data[2:]), uint32(data[1]), data[2+len(c.id):]}, true
@@ -93,6 +99,9 @@ func (d *decoder) change(encoded encodedChange) (c model.Change, ok bool) {
 	*d = decoder{data: encoded.rest, text: string(encoded.rest), files: d.files[:0]}
 	if c.ID = encoded.id; encoded.format != level1Format {
 		c.NotAfter, c.Origins = int64(d.number()), d.origins()
+	}
+	if encoded.format >= formatOf(level.Four) {
+		c.AsOf = d.number()
 	}
 	added, removed := d.count(minFileBytes), d.count(minFileBytes)
 	d.files = slices.Grow(d.files, added+removed)[:added+removed]

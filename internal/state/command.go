@@ -45,6 +45,11 @@ func EncodeCommit(change model.Change) ([]byte, error) {
 	return bounded(encodeChange(change))
 }
 
+// EncodeReserve returns the command that only takes up an index.
+func EncodeReserve(id model.ID) []byte {
+	return mustEncode(&logpb.Command{Id: id[:], Kind: &logpb.Command_Reserve{Reserve: &logpb.Reserve{}}})
+}
+
 // idOf returns the zero id, which is never valid, for bytes of the wrong length.
 func idOf(b []byte) (id model.ID) {
 	if len(b) == len(id) {

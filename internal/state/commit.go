@@ -39,10 +39,13 @@ func (s *State) commit(encoded encodedChange) error {
 		live.PendingDeletes, live.Expired = named.PendingDeletes, named.Expired
 		change.Remove[i] = live
 	}
-	if err := s.jobs.CheckOrigins(change.Origins); err != nil {
+	if err := s.jobs.CheckOrigins(change.Origins, s.Level()); err != nil {
 		return err
 	}
 	if err := s.jobs.Admit(change.Add, change.Remove, s.env()); err != nil {
+		return err
+	}
+	if err := s.backdate(change); err != nil {
 		return err
 	}
 	for i := range change.Add {
@@ -52,6 +55,16 @@ func (s *State) commit(encoded encodedChange) error {
 	s.jobs.RecordOrigins(change.Origins)
 	s.jobs.Record(change.Add, change.Remove, s.env())
 	return nil
+}
+
+func (s *State) backdate(change model.Change) error {
+	switch {
+	case change.AsOf == 0:
+		return nil
+	case change.AsOf >= s.position.Index:
+		return model.Refuse(model.Invalid, "the change is as of index %d, which the log had not reached", change.AsOf)
+	}
+	return s.jobs.Backdate(change.Add, change.AsOf)
 }
 
 func (s *State) env() jobs.Env {

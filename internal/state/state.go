@@ -135,6 +135,7 @@ func (s *State) applyRequest(cmd *logpb.Command) (err error) {
 	switch kind := cmd.Kind.(type) {
 	case *logpb.Command_Mark:
 		s.mark()
+	case *logpb.Command_Reserve:
 	case *logpb.Command_Jobs:
 		err = s.applyJobs(kind.Jobs, true)
 	default:

@@ -56,6 +56,35 @@ func TestATableKeepsItsFirstOrigin(t *testing.T) {
 	}
 }
 
+func TestAnOriginIsNarrowedFromLevelFour(t *testing.T) {
+	for at, want := range map[level.Level][]bool{level.Three: {true, false, true, false, false}, level.Four: {true, true, true, false, true}} {
+		l := statetest.NewAt(t, at)
+		for i, origin := range []string{"prod", "prod&a", "prod", "prod&b", "prod&a"} {
+			change := adding(l, "wind")
+			change.Origins = map[string]string{"wind": origin}
+			if outcome := l.Apply(l.Encode(change)); (outcome.Refusal == nil) != want[i] {
+				t.Errorf("at level %d, change %d was answered %v", at, i, outcome)
+			}
+		}
+	}
+}
+
+func TestAnIndexIsReservedAndNamedOnlyFromLevelFour(t *testing.T) {
+	l := statetest.New(t)
+	reserve := state.EncodeReserve(l.ID())
+	first, again := l.Apply(reserve), l.Apply(reserve)
+	if first.Refusal != nil || again.Index != first.Index {
+		t.Errorf("it was answered %v, and then %v", first, again)
+	}
+	change := adding(l, "wind")
+	change.AsOf = first.Index
+	for _, data := range [][]byte{reserve, l.Encode(change)} {
+		if state.CheckProposal(level.Three, data) == nil || state.CheckProposal(level.Four, data) != nil {
+			t.Error("it may be proposed at level 3, or not at level 4")
+		}
+	}
+}
+
 func TestAChangeCarriesTheStripesOfItsFiles(t *testing.T) {
 	l := statetest.New(t)
 	change := adding(l, "wind")

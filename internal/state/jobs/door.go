@@ -119,6 +119,7 @@ func (s *State) Record(add, remove []model.File, env Env) {
 	s.rules().record(add, remove, env)
 	s.mirror()
 	s.changedFiles(add, remove, env)
+	s.noteOutputs(add)
 }
 
 func (s *State) record(add, remove []model.File, env Env) {

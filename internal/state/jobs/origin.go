@@ -5,14 +5,16 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // CheckOrigins refuses a change that names another origin for a table than the one that it has.
-func (v *View) CheckOrigins(origins map[string]string) error {
+func (v *View) CheckOrigins(origins map[string]string, at level.Level) error {
 	for _, table := range inOrder(origins) {
-		if first := v.Table(table).Origin; first != "" && first != origins[table] {
-			return model.Refuse(model.Precondition, "table %q takes rows from %s, and not from %s", table, first, origins[table])
+		first, named := v.Table(table).Origin, origins[table]
+		if first != "" && first != named && (at < level.Four || !narrows(named, first) && !narrows(first, named)) {
+			return model.Refuse(model.Precondition, "table %q takes rows from %s, and not from %s", table, first, named)
 		}
 	}
 	return nil
@@ -22,9 +24,13 @@ func (v *View) CheckOrigins(origins map[string]string) error {
 // as it does not to the catalog's: reaching it must not stop ingest.
 func (s *State) RecordOrigins(origins map[string]string) {
 	for _, table := range inOrder(origins) {
-		s.edit(strings.Clone(table)).Origin = strings.Clone(origins[table]) // they are slices of the whole change
+		if !narrows(s.Table(table).Origin, origins[table]) {
+			s.edit(strings.Clone(table)).Origin = strings.Clone(origins[table]) // they are slices of the whole change
+		}
 	}
 }
+
+func narrows(origin, wider string) bool { return strings.HasPrefix(origin, wider+"&") }
 
 func inOrder(origins map[string]string) []string {
 	if len(origins) == 0 { // as in nearly every change, which then allocates nothing

@@ -36,6 +36,7 @@ type Command struct {
 	//	*Command_Jobs
 	//	*Command_Mark
 	//	*Command_Raise
+	//	*Command_Reserve
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -137,6 +138,15 @@ func (x *Command) GetRaise() *Raise {
 	return nil
 }
 
+func (x *Command) GetReserve() *Reserve {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Reserve); ok {
+			return x.Reserve
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -161,6 +171,10 @@ type Command_Raise struct {
 	Raise *Raise `protobuf:"bytes,9,opt,name=raise,proto3,oneof"`
 }
 
+type Command_Reserve struct {
+	Reserve *Reserve `protobuf:"bytes,10,opt,name=reserve,proto3,oneof"`
+}
+
 func (*Command_Tick) isCommand_Kind() {}
 
 func (*Command_Roster) isCommand_Kind() {}
@@ -170,6 +184,45 @@ func (*Command_Jobs) isCommand_Kind() {}
 func (*Command_Mark) isCommand_Kind() {}
 
 func (*Command_Raise) isCommand_Kind() {}
+
+func (*Command_Reserve) isCommand_Kind() {}
+
+// Reserve changes nothing. It gives its sender an index that no other has.
+type Reserve struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reserve) Reset() {
+	*x = Reserve{}
+	mi := &file_keelson_log_v1_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reserve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reserve) ProtoMessage() {}
+
+func (x *Reserve) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
+func (*Reserve) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{1}
+}
 
 // Raise finishes an upgrade. It takes no id: a second copy changes nothing.
 type Raise struct {
@@ -181,7 +234,7 @@ type Raise struct {
 
 func (x *Raise) Reset() {
 	*x = Raise{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[1]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +246,7 @@ func (x *Raise) String() string {
 func (*Raise) ProtoMessage() {}
 
 func (x *Raise) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[1]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +259,7 @@ func (x *Raise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raise.ProtoReflect.Descriptor instead.
 func (*Raise) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{1}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Raise) GetLevel() uint32 {
@@ -235,7 +288,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +300,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[2]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +313,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{2}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Tick) GetWall() int64 {
@@ -316,7 +369,7 @@ type Graces struct {
 
 func (x *Graces) Reset() {
 	*x = Graces{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +381,7 @@ func (x *Graces) String() string {
 func (*Graces) ProtoMessage() {}
 
 func (x *Graces) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +394,7 @@ func (x *Graces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graces.ProtoReflect.Descriptor instead.
 func (*Graces) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Graces) GetTerm() uint64 {
@@ -371,7 +424,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +436,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +449,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -442,7 +495,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +507,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[5]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +520,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Summary) GetIndex() uint64 {
@@ -557,7 +610,7 @@ type Graces_Countdown struct {
 
 func (x *Graces_Countdown) Reset() {
 	*x = Graces_Countdown{}
-	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +622,7 @@ func (x *Graces_Countdown) String() string {
 func (*Graces_Countdown) ProtoMessage() {}
 
 func (x *Graces_Countdown) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_command_proto_msgTypes[6]
+	mi := &file_keelson_log_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +635,7 @@ func (x *Graces_Countdown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graces_Countdown.ProtoReflect.Descriptor instead.
 func (*Graces_Countdown) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{3, 0}
+	return file_keelson_log_v1_command_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Graces_Countdown) GetBefore() int64 {
@@ -603,7 +656,7 @@ var File_keelson_log_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xae\x02\n" +
+	"\x1ckeelson/log/v1/command.proto\x12\x0ekeelson.log.v1\x1a\x19keelson/log/v1/jobs.proto\x1a\x1bkeelson/log/v1/roster.proto\"\xe3\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12*\n" +
@@ -611,8 +664,11 @@ const file_keelson_log_v1_command_proto_rawDesc = "" +
 	"\x06roster\x18\x06 \x01(\v2\x1d.keelson.log.v1.RosterCommandH\x00R\x06roster\x121\n" +
 	"\x04jobs\x18\a \x01(\v2\x1b.keelson.log.v1.JobsCommandH\x00R\x04jobs\x12*\n" +
 	"\x04mark\x18\b \x01(\v2\x14.keelson.log.v1.MarkH\x00R\x04mark\x12-\n" +
-	"\x05raise\x18\t \x01(\v2\x15.keelson.log.v1.RaiseH\x00R\x05raiseB\x06\n" +
-	"\x04kind\"\x1d\n" +
+	"\x05raise\x18\t \x01(\v2\x15.keelson.log.v1.RaiseH\x00R\x05raise\x123\n" +
+	"\areserve\x18\n" +
+	" \x01(\v2\x17.keelson.log.v1.ReserveH\x00R\areserveB\x06\n" +
+	"\x04kind\"\t\n" +
+	"\aReserve\"\x1d\n" +
 	"\x05Raise\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\"\xb2\x01\n" +
 	"\x04Tick\x12\x12\n" +
@@ -659,37 +715,39 @@ func file_keelson_log_v1_command_proto_rawDescGZIP() []byte {
 	return file_keelson_log_v1_command_proto_rawDescData
 }
 
-var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_keelson_log_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_keelson_log_v1_command_proto_goTypes = []any{
 	(*Command)(nil),          // 0: keelson.log.v1.Command
-	(*Raise)(nil),            // 1: keelson.log.v1.Raise
-	(*Tick)(nil),             // 2: keelson.log.v1.Tick
-	(*Graces)(nil),           // 3: keelson.log.v1.Graces
-	(*Mark)(nil),             // 4: keelson.log.v1.Mark
-	(*Summary)(nil),          // 5: keelson.log.v1.Summary
-	(*Graces_Countdown)(nil), // 6: keelson.log.v1.Graces.Countdown
-	(*RosterCommand)(nil),    // 7: keelson.log.v1.RosterCommand
-	(*JobsCommand)(nil),      // 8: keelson.log.v1.JobsCommand
-	(*Settings)(nil),         // 9: keelson.log.v1.Settings
-	(*Roster)(nil),           // 10: keelson.log.v1.Roster
+	(*Reserve)(nil),          // 1: keelson.log.v1.Reserve
+	(*Raise)(nil),            // 2: keelson.log.v1.Raise
+	(*Tick)(nil),             // 3: keelson.log.v1.Tick
+	(*Graces)(nil),           // 4: keelson.log.v1.Graces
+	(*Mark)(nil),             // 5: keelson.log.v1.Mark
+	(*Summary)(nil),          // 6: keelson.log.v1.Summary
+	(*Graces_Countdown)(nil), // 7: keelson.log.v1.Graces.Countdown
+	(*RosterCommand)(nil),    // 8: keelson.log.v1.RosterCommand
+	(*JobsCommand)(nil),      // 9: keelson.log.v1.JobsCommand
+	(*Settings)(nil),         // 10: keelson.log.v1.Settings
+	(*Roster)(nil),           // 11: keelson.log.v1.Roster
 }
 var file_keelson_log_v1_command_proto_depIdxs = []int32{
-	2,  // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
-	7,  // 1: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
-	8,  // 2: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
-	4,  // 3: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
-	1,  // 4: keelson.log.v1.Command.raise:type_name -> keelson.log.v1.Raise
-	9,  // 5: keelson.log.v1.Tick.settings:type_name -> keelson.log.v1.Settings
-	6,  // 6: keelson.log.v1.Graces.running:type_name -> keelson.log.v1.Graces.Countdown
-	10, // 7: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
-	4,  // 8: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
-	9,  // 9: keelson.log.v1.Summary.settings:type_name -> keelson.log.v1.Settings
-	3,  // 10: keelson.log.v1.Summary.graces:type_name -> keelson.log.v1.Graces
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: keelson.log.v1.Command.tick:type_name -> keelson.log.v1.Tick
+	8,  // 1: keelson.log.v1.Command.roster:type_name -> keelson.log.v1.RosterCommand
+	9,  // 2: keelson.log.v1.Command.jobs:type_name -> keelson.log.v1.JobsCommand
+	5,  // 3: keelson.log.v1.Command.mark:type_name -> keelson.log.v1.Mark
+	2,  // 4: keelson.log.v1.Command.raise:type_name -> keelson.log.v1.Raise
+	1,  // 5: keelson.log.v1.Command.reserve:type_name -> keelson.log.v1.Reserve
+	10, // 6: keelson.log.v1.Tick.settings:type_name -> keelson.log.v1.Settings
+	7,  // 7: keelson.log.v1.Graces.running:type_name -> keelson.log.v1.Graces.Countdown
+	11, // 8: keelson.log.v1.Summary.roster:type_name -> keelson.log.v1.Roster
+	5,  // 9: keelson.log.v1.Summary.marks:type_name -> keelson.log.v1.Mark
+	10, // 10: keelson.log.v1.Summary.settings:type_name -> keelson.log.v1.Settings
+	4,  // 11: keelson.log.v1.Summary.graces:type_name -> keelson.log.v1.Graces
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_command_proto_init() }
@@ -705,15 +763,16 @@ func file_keelson_log_v1_command_proto_init() {
 		(*Command_Jobs)(nil),
 		(*Command_Mark)(nil),
 		(*Command_Raise)(nil),
+		(*Command_Reserve)(nil),
 	}
-	file_keelson_log_v1_command_proto_msgTypes[4].OneofWrappers = []any{}
+	file_keelson_log_v1_command_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_command_proto_rawDesc), len(file_keelson_log_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

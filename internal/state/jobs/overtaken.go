@@ -1,0 +1,71 @@
+package jobs
+
+import (
+	"iter"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A change is made as of one index and saved at a later one. A delete in between has overtaken it, and
+// must win, or a write that was held up would bring erased rows back.
+
+// Backdate makes the files of a change subject to the deletes that have overtaken it. It refuses the change
+// if one of those is no longer pending in a file's table: that delete may have been called finished.
+func (v *View) Backdate(add []model.File, asOf uint64) error {
+	for erasure := range v.erasuresAfter(asOf) {
+		if erasure == nil {
+			return model.Refuse(model.Conflict, "the change is as of index %d, and the deletes since then are no longer all known", asOf)
+		}
+		overtaker := pendingDelete(erasure.Delete)
+		for i := range add {
+			file := add[i]
+			if file.AsOf = asOf; !v.concerns(&overtaker, erasure.Table, &file) {
+				continue
+			}
+			pending := v.Table(file.Table).deletesAfter(overtaker.Index - 1)
+			if len(pending) == 0 || pending[0].Index != overtaker.Index {
+				return model.Refuse(model.Conflict, "the change is as of index %d, and the delete %s of table %q at index %d may take rows of file %s: leave those out, and commit as of a later index",
+					asOf, overtaker.ID, erasure.Table, overtaker.Index, file.ID)
+			}
+			add[i].AsOf = asOf
+		}
+	}
+	return nil
+}
+
+// concerns reports whether a delete from a table may take rows of a file, or what a rollup would make of them.
+func (v *View) concerns(d *PendingDelete, table string, file *model.File) bool {
+	if file.Table == table {
+		return d.Touches(file)
+	}
+	return file.Table == v.Root(table) && v.Table(table).Rollup.align(d.Span).Overlaps(file.Span)
+}
+
+// DeletesAfter returns the users' deletes and drops that were saved after an index, by the table that they name.
+func (v *View) DeletesAfter(index uint64) map[string][]model.Delete {
+	deletes := map[string][]model.Delete{}
+	for erasure := range v.erasuresAfter(index) {
+		if erasure != nil {
+			deletes[erasure.Table] = append(deletes[erasure.Table], pendingDelete(erasure.Delete).Delete)
+		}
+	}
+	return deletes
+}
+
+// erasuresAfter yields the erasures that were ordered after an index, and last nil if some may have been forgotten.
+func (v *View) erasuresAfter(index uint64) iter.Seq[*logpb.Erasure] {
+	return func(yield func(*logpb.Erasure) bool) {
+		for erasure := range v.Erasures() {
+			if erasure.Finished != 0 && erasure.Finished <= index {
+				return
+			}
+			if erasure.Delete.GetIndex() > index && !yield(erasure) {
+				return
+			}
+		}
+		if v.erased.first > 0 {
+			yield(nil)
+		}
+	}
+}
