@@ -84,9 +84,9 @@ func ParseFiles(field string, files []*File) ([]model.File, error) {
 
 // Model converts a file.
 func (f *File) Model() (model.File, error) {
-	file := model.File{Key: f.Key, Table: f.Table, Shard: f.Shard, Rows: f.Rows, Bytes: f.Bytes, Meta: f.Meta, Index: f.Index}
+	file := model.File{Key: f.GetKey(), Table: f.GetTable(), Shard: f.GetShard(), Rows: f.GetRows(), Bytes: f.GetBytes(), Meta: f.GetMeta(), Index: f.GetIndex()}
 	var err error
-	if file.ID, err = ParseID("id", f.Id); err != nil {
+	if file.ID, err = ParseID("id", f.GetId()); err != nil {
 		return model.File{}, err
 	}
 	if file.Span.Min, err = ParseTime("minTime", f.MinTime); err != nil {

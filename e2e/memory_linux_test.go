@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -100,16 +101,33 @@ func TestAFloodOfCompressedBatchesFitsInTwoGibibytes(t *testing.T) {
 		}
 		batch.Changes = append(batch.Changes, api.CommitRequestOf(adding(files...)))
 	}
+	c.flood(node, 100, "application/json", []byte(protojson.Format(batch)))
+}
+
+func TestAFloodOfBatchesOfSmallChangesFitsInTwoGibibytes(t *testing.T) {
+	t.Parallel()
+	c, node := startCapped(t, 2<<30)
+	batch := &api.CommitBatchRequest{}
+	for range 4096 {
+		batch.Changes = append(batch.Changes, api.CommitRequestOf(adding(foreignFile("wind", time.Now()))))
+	}
+	body, err := proto.Marshal(batch)
+	c.check(err)
+	c.flood(node, 600, "application/proto", body)
+}
+
+// flood sends a node copies of a batch, gzipped and all at once. The node must then still save a change.
+func (c cluster) flood(node *local.Node, copies int, contentType string, batch []byte) {
 	var zipped bytes.Buffer
 	zipper := gzip.NewWriter(&zipped)
-	_, _ = zipper.Write([]byte(protojson.Format(batch)))
+	_, _ = zipper.Write(batch)
 	c.check(zipper.Close())
 
 	var sending sync.WaitGroup
-	for range 100 {
+	for range copies {
 		request, err := http.NewRequestWithContext(c.ctx(), http.MethodPost, node.URL()+api.CatalogServiceCommitBatchProcedure, bytes.NewReader(zipped.Bytes()))
 		c.check(err)
-		request.Header = http.Header{"Content-Type": {"application/json"}, "Content-Encoding": {"gzip"}}
+		request.Header = http.Header{"Content-Type": {contentType}, "Content-Encoding": {"gzip"}}
 		sending.Go(func() {
 			if response, err := c.HTTP.Do(request); err == nil {
 				response.Body.Close()
@@ -118,7 +136,7 @@ func TestAFloodOfCompressedBatchesFitsInTwoGibibytes(t *testing.T) {
 	}
 	sending.Wait()
 	if !node.Running() {
-		t.Fatal(node.LogTail())
+		c.t.Fatal(node.LogTail())
 	}
 	_, err := c.client().Commit(c.ctx(), adding(foreignFile("solar", time.Now())))
 	c.check(err)

@@ -76,7 +76,7 @@ func rightOfMethod(r *http.Request) model.Right {
 // authorize turns a request away before its body is read, unless its sender has the right. It ends the
 // context of one that outlasts its credential.
 func (s *Server) authorize(right func(*http.Request) model.Right, next http.Handler) http.Handler {
-	next = s.track(next)
+	next = s.track(right, next)
 	if s.credentials == nil {
 		return next
 	}

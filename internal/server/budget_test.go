@@ -119,7 +119,7 @@ func TestAStalledClientIsDroppedAndAQuietWatchIsNot(t *testing.T) {
 func TestACompressedRequestCountsAtItsFullSize(t *testing.T) {
 	t.Parallel()
 	r := start(t)
-	const room = 200 << 10
+	const room = memoryPerBodyByte * 200 << 10
 	r.requests.held.Add(maxHeldBytes - room)
 	for _, protocol := range []connect.ClientOption{connect.WithProtoJSON(), connect.WithGRPC(), connect.WithGRPCWeb()} {
 		zipping := api.NewCatalogServiceClient(h2c(t, 0), r.url, protocol, connect.WithSendGzip())
@@ -131,6 +131,8 @@ func TestACompressedRequestCountsAtItsFullSize(t *testing.T) {
 			change.Add[i].Meta = make([]byte, model.MaxMetaBytes)
 		}
 		_, err = zipping.Commit(t.Context(), connect.NewRequest(api.CommitRequestOf(change)))
+		r.expectRefusal(err, model.Overloaded)
+		_, err = zipping.Commit(t.Context(), connect.NewRequest(&api.CommitRequest{Id: strings.Repeat("0", room/memoryPerBodyByte)}))
 		r.expectRefusal(err, model.Overloaded)
 
 		stream, err := zipping.Watch(t.Context(), connect.NewRequest(&api.WatchRequest{Table: "wind"}))

@@ -10,7 +10,11 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const maxBatchChanges = 4096
+const (
+	maxBatchChanges = 4096
+	// changeBytes is what a change of a batch holds while it waits: its goroutine, and its place in the queue.
+	changeBytes = 12 << 10
+)
 
 // catalogService implements api.CatalogServiceHandler.
 type catalogService struct{ s *Server }
@@ -24,6 +28,9 @@ func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[ap
 	changes := req.Msg.Changes
 	if len(changes) > maxBatchChanges {
 		return nil, model.Refuse(model.Invalid, "the batch has %d changes, and the most is %d", len(changes), maxBatchChanges)
+	}
+	if err := requestOf(ctx).take(int64(max(len(changes)-1, 0)) * changeBytes); err != nil {
+		return nil, err
 	}
 	results := make([]*api.CommitResult, len(changes))
 	var committing sync.WaitGroup

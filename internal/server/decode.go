@@ -2,9 +2,11 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -13,14 +15,14 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// maxMessages bounds what a request decodes to. An empty file is two bytes on the wire and two
-// hundred in memory, so the limit on bytes alone would allow gigabytes.
-const maxMessages = 500_000
+// A request is decoded before it can be charged, so all that are being decoded in the process share
+// decodingBytes. An ordinary batch is far below freelyDecodedBytes, and never waits.
+const (
+	decodingBytes      = 128 << 20
+	freelyDecodedBytes = 1 << 20
+)
 
-// largeRequestBytes is well above a batch of ordinary changes, which never waits for a core.
-const largeRequestBytes = 256 << 10
-
-var errTooManyMessages = fmt.Errorf("it has over %d nested objects", maxMessages)
+var decoding = semaphore.NewWeighted(decodingBytes)
 
 // unmarshalJSON refuses a field that it does not know: a delete with "tag" for "tags" must not
 // match every row.
@@ -28,36 +30,7 @@ func unmarshalJSON(data []byte, m proto.Message) error {
 	if data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\uFEFF"))); len(data) == 0 {
 		return nil
 	}
-	if bytes.Count(data, []byte("{")) > maxMessages {
-		return errTooManyMessages
-	}
 	return protojson.Unmarshal(data, m)
-}
-
-func unmarshalProto(data []byte, m proto.Message) error {
-	// A message takes at least two bytes, so a short request need not be counted.
-	if len(data) > 2*maxMessages && countMessages(data, m.ProtoReflect().Descriptor()) > maxMessages {
-		return errTooManyMessages
-	}
-	return proto.Unmarshal(data, m)
-}
-
-// countMessages counts the nested messages that come before any malformed byte. No request's schema
-// is recursive, which bounds the depth.
-func countMessages(data []byte, schema protoreflect.MessageDescriptor) (count int) {
-	for len(data) > 0 && count <= maxMessages {
-		number, kind, size := protowire.ConsumeField(data)
-		if size < 0 {
-			break
-		}
-		if field := schema.Fields().ByNumber(number); kind == protowire.BytesType && field != nil && field.Message() != nil {
-			_, _, tagSize := protowire.ConsumeTag(data)
-			nested, _ := protowire.ConsumeBytes(data[tagSize:])
-			count += 1 + countMessages(nested, field.Message())
-		}
-		data = data[size:]
-	}
-	return count
 }
 
 // codec defers a decoding error. Connect would answer it before any interceptor could add the Refused
@@ -66,9 +39,7 @@ type codec struct {
 	name      string
 	marshal   func(proto.Message) ([]byte, error)
 	unmarshal func([]byte, proto.Message) error
-	// decoding has a place for each core. A large request can decode to a hundred times its size, and
-	// is refused only then, so those that are half decoded must be few.
-	decoding chan struct{}
+	survey    func([]byte, protoreflect.MessageDescriptor) extent
 }
 
 const decodeErrorField = protowire.MaxValidNumber
@@ -77,16 +48,30 @@ func (c codec) Name() string                        { return c.name }
 func (c codec) Marshal(message any) ([]byte, error) { return c.marshal(message.(proto.Message)) }
 
 func (c codec) Unmarshal(data []byte, message any) error {
-	if len(data) > largeRequestBytes {
-		c.decoding <- struct{}{}
-		defer func() { <-c.decoding }()
-	}
 	m := message.(proto.Message)
-	if err := c.unmarshal(data, m); err != nil {
+	if err := c.decode(data, m); err != nil {
 		tag := protowire.AppendTag(nil, decodeErrorField, protowire.BytesType)
 		m.ProtoReflect().SetUnknown(protowire.AppendString(tag, fmt.Sprintf("%.300v", err)))
 	}
 	return nil
+}
+
+func (c codec) decode(data []byte, m proto.Message) error {
+	if len(data)*messageBytes/2 <= freelyDecodedBytes { // A message takes two bytes at least.
+		return c.unmarshal(data, m)
+	}
+	extent := c.survey(data, m.ProtoReflect().Descriptor())
+	switch memory := extent.memory(); {
+	case extent.messages > maxMessages:
+		return errTooManyMessages
+	case memory > maxHeldBytes:
+		return errDecodesTooLarge
+	case memory > freelyDecodedBytes:
+		memory = min(memory, decodingBytes)
+		_ = decoding.Acquire(context.Background(), memory) // That context never ends.
+		defer decoding.Release(memory)
+	}
+	return c.unmarshal(data, m)
 }
 
 // checkDecoded refuses a request that did not decode, or that has an option of a later version,

@@ -91,13 +91,17 @@ var founder = roster.Member{ID: 1, Name: "writer-1", Role: model.Writer, Address
 
 func start(t testing.TB) *rig { return startWith(t, roster.Found("test", 1, founder, 1), nil) }
 
-func startWith(t testing.TB, members roster.Roster, credentials *identity.Credentials) *rig {
+func startWith(t testing.TB, members roster.Roster, credentials *identity.Credentials, edits ...func(*Config)) *rig {
 	t.Helper()
 	c := &solo{replica: replica.New(), news: roster.Status{
 		Self: founder, Term: 1, Leader: founder.Name, Leading: true, Near: map[uint64]roster.Report{founder.ID: {Live: true}},
 	}}
 	c.replica.Restore(state.New(members))
-	r := &rig{t: t, solo: c, Server: New(Config{Node: service.New(service.Config{Replica: c.replica, Consensus: c}), Bucket: bucket.NewMemory(time.Now), Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})}
+	cfg := Config{Node: service.New(service.Config{Replica: c.replica, Consensus: c}), Bucket: bucket.NewMemory(time.Now), Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}
+	for _, edit := range edits {
+		edit(&cfg)
+	}
+	r := &rig{t: t, solo: c, Server: New(cfg)}
 	_, err := c.Propose(t.Context(), statetest.Tick(members.Level, time.Now(), 0))
 	r.check(err)
 

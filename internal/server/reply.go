@@ -55,10 +55,16 @@ func (s *Server) boundReply(next http.Handler) http.Handler {
 	})
 }
 
-// hasRoom takes the memory for more bytes of protobuf, if the budget allows. No part counts for over half
-// of it, or a large one would never be sent.
+// hasRoom takes the memory for more bytes of protobuf, if the budget allows. A part counts in full, but needs
+// no more than half of the budget to be free, or a large one would never be sent.
 func (r *reply) hasRoom(bytes int) bool {
-	return r.held.take(min(int64(bytes)*memoryPerByte, maxReplyMemory/2))
+	memory := int64(bytes) * memoryPerByte
+	needed := min(memory, maxReplyMemory/2)
+	if !r.held.take(needed) {
+		return false
+	}
+	r.held.force(memory - needed)
+	return true
 }
 
 // admit counts a reply that is built, unless its handler has. It refuses one that has no room only if the

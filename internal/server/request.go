@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
@@ -17,75 +19,123 @@ import (
 
 const (
 	maxRequestBytes = 32 << 20
-	// Large bodies share a budget, so each must arrive in time.
-	smallBodyBytes   = 4 << 10
+
+	// Requests share a budget from their first byte until they are answered. Reads have their own, so that
+	// the read right cannot keep changes out.
 	maxHeldBytes     = 256 << 20
-	largeBodyTimeout = time.Minute
+	maxHeldReadBytes = 128 << 20
+	// memoryPerBodyByte is what a body takes until it is decoded: Connect reads it into a buffer that doubles.
+	memoryPerBodyByte = 3
+	gzipBytes         = 48 << 10
+
+	// A request that holds more than smallRequestBytes must arrive in time.
+	smallRequestBytes = 16 << 10
+	largeBodyTimeout  = time.Minute
 )
 
 var errTooLarge = model.Refuse(model.Invalid, "the request is larger than %d MiB", maxRequestBytes>>20)
 
-// chargeBody makes a request's body count against a share as it arrives. It undoes gzip itself, where
-// Connect would do so unseen, because what fills the memory is the body that is not compressed.
-func chargeBody(w http.ResponseWriter, r *http.Request, held *share) {
-	var body io.Reader = &timedBody{Reader: r.Body, w: w}
+// request is what one RPC holds of a budget: first its body, and then what that has decoded to.
+type request struct {
+	held share
+	w    http.ResponseWriter
+	// read counts the body's bytes, after gzip.
+	read  int
+	timed bool
+}
+
+type requestKey struct{}
+
+// requestOf returns the request that is being served, or nil if no Server is handling it.
+func requestOf(ctx context.Context) *request {
+	q, _ := ctx.Value(requestKey{}).(*request)
+	return q
+}
+
+// take charges the request for memory that it is about to use.
+func (q *request) take(bytes int64) error {
+	switch {
+	case q == nil:
+	case q.held.taken+bytes > q.held.limit:
+		return errDecodesTooLarge
+	case !q.held.take(bytes):
+		return model.Refuse(model.Overloaded, "this node holds %d MiB of unanswered requests", q.held.limit>>20)
+	}
+	return nil
+}
+
+// decoded charges for a message in place of the body, which is garbage by then. A watch thus holds next to nothing.
+func (q *request) decoded(message any) error {
+	if q == nil {
+		return nil
+	}
+	q.held.release()
+	return q.take(memoryOf(message.(proto.Message).ProtoReflect()))
+}
+
+// takeForBody is take with an error that Connect sends on as it is.
+func (q *request) takeForBody(bytes int64) error {
+	if err := q.take(bytes); err != nil {
+		return api.ErrorOf(err)
+	}
+	if q.held.taken > smallRequestBytes && !q.timed {
+		q.timed = true
+		_ = http.NewResponseController(q.w).SetReadDeadline(time.Now().Add(largeBodyTimeout)) // fails only on a closed connection
+	}
+	return nil
+}
+
+// charge returns r with a body that counts as it arrives. It undoes gzip itself, where Connect would do
+// so unseen, because what fills the memory is the body that is not compressed.
+func (q *request) charge(r *http.Request) *http.Request {
+	var body io.Reader
 	switch {
 	case r.Header.Get("Content-Encoding") == "gzip":
 		r.Header.Del("Content-Encoding")
-		body = &chargedBody{Reader: &unzipped{zipped: body}, held: held}
+		body = chargedBody{&unzipped{zipped: r.Body, request: q}, q}
 	case r.Header.Get("Grpc-Encoding") == "gzip", r.Header.Get("Connect-Content-Encoding") == "gzip":
-		body = &unzippedMessages{stream: body, held: held}
+		body = &unzippedMessages{stream: r.Body, request: q}
 	default:
-		body = &chargedBody{Reader: body, held: held}
+		body = chargedBody{r.Body, q}
 	}
 	r.Body = struct {
 		io.Reader
 		io.Closer
 	}{body, r.Body}
+	return r.WithContext(context.WithValue(r.Context(), requestKey{}, q))
 }
 
-// timedBody gives a body that proves to be large a deadline.
-type timedBody struct {
-	io.Reader
-	w    http.ResponseWriter
-	read int
-}
-
-func (b *timedBody) Read(p []byte) (int, error) {
-	n, err := b.Reader.Read(p)
-	if b.read += n; b.read > smallBodyBytes && b.read-n <= smallBodyBytes {
-		_ = http.NewResponseController(b.w).SetReadDeadline(time.Now().Add(largeBodyTimeout)) // fails only on a closed connection
-	}
-	return n, err
-}
-
-// chargedBody counts what is read, until its request is answered. Its errors are ones that Connect
-// sends on as they are.
+// chargedBody counts what is read.
 type chargedBody struct {
 	io.Reader
-	held *share
+	request *request
 }
 
-func (b *chargedBody) Read(p []byte) (int, error) {
-	n, err := b.Reader.Read(p)
-	switch {
-	case b.held.taken+int64(n) > maxRequestBytes:
+func (b chargedBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p[:min(len(p), pieceBytes)])
+	if b.request.read += n; b.request.read > maxRequestBytes {
 		return 0, api.ErrorOf(errTooLarge)
-	case n > 0 && !b.held.take(int64(n)):
-		return 0, api.ErrorOf(model.Refuse(model.Overloaded, "this node holds %d MiB of unanswered requests", maxHeldBytes>>20))
+	}
+	if n > 0 {
+		if refusal := b.request.takeForBody(int64(n) * memoryPerBodyByte); refusal != nil {
+			return 0, refusal
+		}
 	}
 	return n, err
 }
 
-// unzipped reads gzip. It takes no memory for that until the first bytes have come.
+// unzipped reads gzip.
 type unzipped struct {
-	zipped io.Reader
-	plain  *gzip.Reader
+	zipped  io.Reader
+	request *request
+	plain   *gzip.Reader
 }
 
 func (u *unzipped) Read(p []byte) (n int, err error) {
 	if u.plain == nil {
-		u.plain, err = gzip.NewReader(u.zipped)
+		if err = u.request.takeForBody(gzipBytes); err == nil {
+			u.plain, err = gzip.NewReader(u.zipped)
+		}
 	}
 	if err == nil {
 		n, err = u.plain.Read(p)
@@ -104,9 +154,9 @@ const (
 
 // unzippedMessages is a stream of messages, with the compressed ones made plain.
 type unzippedMessages struct {
-	stream io.Reader
-	held   *share
-	ready  bytes.Buffer
+	stream  io.Reader
+	request *request
+	ready   bytes.Buffer
 }
 
 func (u *unzippedMessages) Read(p []byte) (int, error) {
@@ -116,7 +166,11 @@ func (u *unzippedMessages) Read(p []byte) (int, error) {
 			return 0, err
 		}
 	}
-	return u.ready.Read(p)
+	n, err := u.ready.Read(p)
+	if u.ready.Len() == 0 {
+		u.ready = bytes.Buffer{} // or a watch would keep it
+	}
+	return n, err
 }
 
 func (u *unzippedMessages) next() error {
@@ -126,9 +180,9 @@ func (u *unzippedMessages) next() error {
 	sent := &io.LimitedReader{R: u.stream, N: int64(binary.BigEndian.Uint32(u.ready.Bytes()[1:]))}
 	var message io.Reader = sent
 	if u.ready.Bytes()[0]&compressedFlag != 0 {
-		message = &unzipped{zipped: sent}
+		message = &unzipped{zipped: sent, request: u.request}
 	}
-	length, err := u.ready.ReadFrom(&chargedBody{Reader: message, held: u.held})
+	length, err := u.ready.ReadFrom(chargedBody{message, u.request})
 	if err == nil && sent.N > 0 {
 		err = io.ErrUnexpectedEOF
 	}

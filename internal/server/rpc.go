@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"net/http"
-	"runtime"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -22,13 +21,12 @@ var readLimit = connect.WithReadMaxBytes(maxRequestBytes)
 // HandlerOptions makes a Connect handler behave as Keelson's do: its requests are bounded and read
 // strictly, and its errors pass through api.ErrorOf.
 func HandlerOptions() connect.HandlerOption {
-	decoding := make(chan struct{}, runtime.GOMAXPROCS(0))
 	return connect.WithHandlerOptions(
 		readLimit,
 		connect.WithCompressMinBytes(math.MaxInt), // near clients lose more time to gzip than they save
-		connect.WithCodec(codec{"proto", proto.Marshal, unmarshalProto, decoding}),
-		connect.WithCodec(codec{"json", protojson.Marshal, unmarshalJSON, decoding}),
-		connect.WithCodec(codec{"json; charset=utf-8", protojson.Marshal, unmarshalJSON, decoding}),
+		connect.WithCodec(codec{"proto", proto.Marshal, proto.Unmarshal, surveyProto}),
+		connect.WithCodec(codec{"json", protojson.Marshal, unmarshalJSON, surveyJSON}),
+		connect.WithCodec(codec{"json; charset=utf-8", protojson.Marshal, unmarshalJSON, surveyJSON}),
 		connect.WithInterceptors(refusals{}),
 	)
 }
@@ -42,7 +40,7 @@ func serviceAt(pattern string) (string, bool) {
 }
 
 // guardRPC bounds a request's body and its reply, and refuses with the cause what Connect would reject without one.
-func (s *Server) guardRPC(next http.Handler) http.Handler {
+func (s *Server) guardRPC(right func(*http.Request) model.Right, next http.Handler) http.Handler {
 	next = s.boundReply(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch contentType := r.Header.Get("Content-Type"); {
@@ -52,10 +50,12 @@ func (s *Server) guardRPC(next http.Handler) http.Handler {
 		case r.ContentLength > maxRequestBytes:
 			writeError(w, r, errTooLarge)
 		default:
-			held := share{budget: &s.requests}
-			defer held.release()
-			chargeBody(w, r, &held)
-			next.ServeHTTP(w, r)
+			q := &request{held: share{budget: &s.requests}, w: w}
+			if right(r) == model.ReadRight {
+				q.held.budget = &s.reads
+			}
+			defer q.held.release()
+			next.ServeHTTP(w, q.charge(r))
 		}
 	})
 }
@@ -65,7 +65,7 @@ type refusals struct{}
 
 func (refusals) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (res connect.AnyResponse, err error) {
-		if err = checkDecoded(req.Any()); err == nil {
+		if err = admit(ctx, req.Any()); err == nil {
 			res, err = next(ctx, req)
 		}
 		if err == nil {
@@ -80,7 +80,7 @@ func (refusals) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (refusals) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		if err := next(ctx, checkedConn{conn}); err != nil {
+		if err := next(ctx, checkedConn{conn, ctx}); err != nil {
 			return api.ErrorOf(err)
 		}
 		return nil
@@ -91,11 +91,22 @@ func (refusals) WrapStreamingClient(next connect.StreamingClientFunc) connect.St
 	return next
 }
 
-type checkedConn struct{ connect.StreamingHandlerConn }
+type checkedConn struct {
+	connect.StreamingHandlerConn
+	ctx context.Context
+}
 
 func (c checkedConn) Receive(message any) error {
 	if err := c.StreamingHandlerConn.Receive(message); err != nil {
 		return err
 	}
-	return checkDecoded(message)
+	return admit(c.ctx, message)
+}
+
+// admit refuses a message that is malformed, or for which the node has no room.
+func admit(ctx context.Context, message any) error {
+	if err := checkDecoded(message); err != nil {
+		return err
+	}
+	return requestOf(ctx).decoded(message)
 }

@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -16,6 +19,7 @@ const (
 	maxHeaderBytes = 64 << 10
 	maxStreams     = 8192 // on one connection
 	maxInFlight    = 1 << 16
+	keptForChanges = maxInFlight / 8 // of those, and for GetStatus: watches may keep the rest for days
 	headerTimeout  = 10 * time.Second
 	idleTimeout    = 5 * time.Minute
 	// A client that does not answer pings is dropped, and with it its watches.
@@ -36,7 +40,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) err
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		ErrorLog:          log.New(httpLog{s.logger}, "", 0),
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
@@ -65,6 +69,18 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) err
 	return nil
 }
 
+// httpLog takes what net/http reports. All of it is about a client's connection, except a handler's panic.
+type httpLog struct{ *slog.Logger }
+
+func (l httpLog) Write(line []byte) (int, error) {
+	text, level := strings.TrimSpace(string(line)), slog.LevelDebug
+	if _, what, _ := strings.Cut(text, ": "); strings.HasPrefix(what, "panic serving") {
+		level = slog.LevelError
+	}
+	l.Log(context.Background(), level, text)
+	return len(line), nil
+}
+
 // drain goes by the count of requests, because Shutdown alone also waits seconds for a connection
 // that was opened and never used.
 func (s *Server) drain(httpServer *http.Server) {
@@ -81,15 +97,23 @@ func (s *Server) drain(httpServer *http.Server) {
 }
 
 // track counts and bounds the clients' requests.
-func (s *Server) track(next http.Handler) http.Handler {
+func (s *Server) track(right func(*http.Request) model.Right, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s.node.Stopping() {
 			w.Header().Set("Connection", "close")
 		}
+		limit := int64(maxInFlight)
+		if right(r) == model.ReadRight && r.URL.Path != api.ClusterServiceGetStatusProcedure {
+			limit -= keptForChanges
+		}
 		defer s.inFlight.Add(-1)
-		if s.inFlight.Add(1) > maxInFlight {
+		if s.inFlight.Add(1) > limit {
+			reason := model.Overloaded
+			if _, isRPC := serviceAt(r.Pattern); !isRPC && right(r) == model.IngestRight {
+				reason = model.Unreachable // which is 503. After a 429, some clients of InfluxDB drop their points.
+			}
 			w.Header().Set("Retry-After", "1")
-			writeError(w, r, model.Refuse(model.Overloaded, "this node has %d unanswered requests", maxInFlight))
+			writeError(w, r, model.Refuse(reason, "this node has %d unanswered requests", limit))
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -60,8 +60,8 @@ type Server struct {
 	served   *prometheus.HistogramVec
 	recovery recoveryService
 
-	inFlight          atomic.Int64
-	requests, replies budget
+	inFlight                 atomic.Int64
+	requests, reads, replies budget
 	// building has a place for each core. A list counts against the budget only once it is built, so
 	// those that are half built must be few.
 	building *semaphore.Weighted
@@ -75,7 +75,8 @@ func New(cfg Config) *Server {
 		credentials: cfg.Credentials, logger: cfg.Logger, writers: writers, news: &writerNews{writers: writers},
 		traffic: cfg.Traffic, served: newServed(),
 		mux: http.NewServeMux(), listings: listings{open: map[string]*openListing{}},
-		requests: budget{limit: maxHeldBytes, small: smallBodyBytes},
+		requests: budget{limit: maxHeldBytes, small: smallRequestBytes},
+		reads:    budget{limit: maxHeldReadBytes, small: smallRequestBytes},
 		replies:  budget{limit: maxReplyMemory, small: smallReplyBytes * memoryPerByte},
 		building: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 	}
@@ -104,11 +105,12 @@ func New(cfg Config) *Server {
 
 // Handle serves pattern to callers that have the right. Call it before Serve.
 func (s *Server) Handle(pattern string, right model.Right, handler http.Handler) {
+	needed := func(*http.Request) model.Right { return right }
 	if name, ok := serviceAt(pattern); ok {
 		s.services = append(s.services, name)
-		handler = s.guardRPC(handler)
+		handler = s.guardRPC(needed, handler)
 	}
-	handler = s.authorize(func(*http.Request) model.Right { return right }, handler)
+	handler = s.authorize(needed, handler)
 	s.mux.Handle(pattern, promhttp.InstrumentHandlerDuration(s.served.MustCurryWith(prometheus.Labels{"route": pattern}), handler))
 }
 
@@ -123,5 +125,5 @@ func (s *Server) handleService(path string, handler http.Handler) {
 	if s.relay != nil {
 		handler = s.relay.NameWriters(handler)
 	}
-	s.mux.Handle(path, s.authorize(rightOfMethod, s.guardRPC(handler)))
+	s.mux.Handle(path, s.authorize(rightOfMethod, s.guardRPC(rightOfMethod, handler)))
 }
