@@ -50,6 +50,12 @@ const (
 	// MaintenanceServiceReopenProcedure is the fully-qualified name of the MaintenanceService's Reopen
 	// RPC.
 	MaintenanceServiceReopenProcedure = "/keelson.v1.MaintenanceService/Reopen"
+	// MaintenanceServiceVouchProcedure is the fully-qualified name of the MaintenanceService's Vouch
+	// RPC.
+	MaintenanceServiceVouchProcedure = "/keelson.v1.MaintenanceService/Vouch"
+	// MaintenanceServiceReportLeftProcedure is the fully-qualified name of the MaintenanceService's
+	// ReportLeft RPC.
+	MaintenanceServiceReportLeftProcedure = "/keelson.v1.MaintenanceService/ReportLeft"
 	// MaintenanceServiceDropTableProcedure is the fully-qualified name of the MaintenanceService's
 	// DropTable RPC.
 	MaintenanceServiceDropTableProcedure = "/keelson.v1.MaintenanceService/DropTable"
@@ -110,6 +116,12 @@ type MaintenanceServiceClient interface {
 	// Reopen lets a span whose rollups are frozen be loaded again. Their rows there are replaced by
 	// rollups of what the table holds.
 	Reopen(context.Context, *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error)
+	// Vouch says that a raw table's rollups lack no saved point in a span, where the cluster cannot tell. It
+	// changes no row, and lets wholeUntil pass the windows that the span covers.
+	Vouch(context.Context, *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error)
+	// ReportLeft says that an object with rows of a table in a span was not taken back after a restore. It
+	// changes no row, and stops wholeUntil at the windows that may lack their points.
+	ReportLeft(context.Context, *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error)
 	// DropTable deletes all of a table's rows, its retention and the rollup that fills it.
 	DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error)
 	// DropLostFile takes a file whose object is gone out of the catalog. No rollup shrinks by it.
@@ -183,6 +195,18 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			httpClient,
 			baseURL+MaintenanceServiceReopenProcedure,
 			connect.WithSchema(maintenanceServiceMethods.ByName("Reopen")),
+			connect.WithClientOptions(opts...),
+		),
+		vouch: connect.NewClient[SpanRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceVouchProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("Vouch")),
+			connect.WithClientOptions(opts...),
+		),
+		reportLeft: connect.NewClient[SpanRequest, OrderResponse](
+			httpClient,
+			baseURL+MaintenanceServiceReportLeftProcedure,
+			connect.WithSchema(maintenanceServiceMethods.ByName("ReportLeft")),
 			connect.WithClientOptions(opts...),
 		),
 		dropTable: connect.NewClient[DropTableRequest, DropTableResponse](
@@ -280,6 +304,8 @@ type maintenanceServiceClient struct {
 	delete       *connect.Client[DeleteRequest, DeleteResponse]
 	listDeletes  *connect.Client[ListDeletesRequest, ListDeletesResponse]
 	reopen       *connect.Client[ReopenRequest, ReopenResponse]
+	vouch        *connect.Client[SpanRequest, OrderResponse]
+	reportLeft   *connect.Client[SpanRequest, OrderResponse]
 	dropTable    *connect.Client[DropTableRequest, DropTableResponse]
 	dropLostFile *connect.Client[DropLostFileRequest, OrderResponse]
 	getReadable  *connect.Client[GetReadableRequest, GetReadableResponse]
@@ -324,6 +350,16 @@ func (c *maintenanceServiceClient) ListDeletes(ctx context.Context, req *connect
 // Reopen calls keelson.v1.MaintenanceService.Reopen.
 func (c *maintenanceServiceClient) Reopen(ctx context.Context, req *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error) {
 	return c.reopen.CallUnary(ctx, req)
+}
+
+// Vouch calls keelson.v1.MaintenanceService.Vouch.
+func (c *maintenanceServiceClient) Vouch(ctx context.Context, req *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error) {
+	return c.vouch.CallUnary(ctx, req)
+}
+
+// ReportLeft calls keelson.v1.MaintenanceService.ReportLeft.
+func (c *maintenanceServiceClient) ReportLeft(ctx context.Context, req *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error) {
+	return c.reportLeft.CallUnary(ctx, req)
 }
 
 // DropTable calls keelson.v1.MaintenanceService.DropTable.
@@ -412,6 +448,12 @@ type MaintenanceServiceHandler interface {
 	// Reopen lets a span whose rollups are frozen be loaded again. Their rows there are replaced by
 	// rollups of what the table holds.
 	Reopen(context.Context, *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error)
+	// Vouch says that a raw table's rollups lack no saved point in a span, where the cluster cannot tell. It
+	// changes no row, and lets wholeUntil pass the windows that the span covers.
+	Vouch(context.Context, *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error)
+	// ReportLeft says that an object with rows of a table in a span was not taken back after a restore. It
+	// changes no row, and stops wholeUntil at the windows that may lack their points.
+	ReportLeft(context.Context, *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error)
 	// DropTable deletes all of a table's rows, its retention and the rollup that fills it.
 	DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error)
 	// DropLostFile takes a file whose object is gone out of the catalog. No rollup shrinks by it.
@@ -481,6 +523,18 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 		MaintenanceServiceReopenProcedure,
 		svc.Reopen,
 		connect.WithSchema(maintenanceServiceMethods.ByName("Reopen")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceVouchHandler := connect.NewUnaryHandler(
+		MaintenanceServiceVouchProcedure,
+		svc.Vouch,
+		connect.WithSchema(maintenanceServiceMethods.ByName("Vouch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	maintenanceServiceReportLeftHandler := connect.NewUnaryHandler(
+		MaintenanceServiceReportLeftProcedure,
+		svc.ReportLeft,
+		connect.WithSchema(maintenanceServiceMethods.ByName("ReportLeft")),
 		connect.WithHandlerOptions(opts...),
 	)
 	maintenanceServiceDropTableHandler := connect.NewUnaryHandler(
@@ -581,6 +635,10 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 			maintenanceServiceListDeletesHandler.ServeHTTP(w, r)
 		case MaintenanceServiceReopenProcedure:
 			maintenanceServiceReopenHandler.ServeHTTP(w, r)
+		case MaintenanceServiceVouchProcedure:
+			maintenanceServiceVouchHandler.ServeHTTP(w, r)
+		case MaintenanceServiceReportLeftProcedure:
+			maintenanceServiceReportLeftHandler.ServeHTTP(w, r)
 		case MaintenanceServiceDropTableProcedure:
 			maintenanceServiceDropTableHandler.ServeHTTP(w, r)
 		case MaintenanceServiceDropLostFileProcedure:
@@ -640,6 +698,14 @@ func (UnimplementedMaintenanceServiceHandler) ListDeletes(context.Context, *conn
 
 func (UnimplementedMaintenanceServiceHandler) Reopen(context.Context, *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.Reopen is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) Vouch(context.Context, *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.Vouch is not implemented"))
+}
+
+func (UnimplementedMaintenanceServiceHandler) ReportLeft(context.Context, *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.ReportLeft is not implemented"))
 }
 
 func (UnimplementedMaintenanceServiceHandler) DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error) {

@@ -534,7 +534,9 @@ func (x *GetReadableRequest) GetMinTime() *timestamppb.Timestamp {
 type GetReadableResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It owns a file of the table, or there is none yet.
-	Readable      bool `protobuf:"varint,1,opt,name=readable,proto3" json:"readable,omitempty"`
+	Readable bool `protobuf:"varint,1,opt,name=readable,proto3" json:"readable,omitempty"`
+	// The rollups that it makes carry the tags of the rows that they count. Older builds leave it out.
+	KeepsTags     *bool `protobuf:"varint,2,opt,name=keeps_tags,json=keepsTags,proto3,oneof" json:"keeps_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +574,13 @@ func (*GetReadableResponse) Descriptor() ([]byte, []int) {
 func (x *GetReadableResponse) GetReadable() bool {
 	if x != nil {
 		return x.Readable
+	}
+	return false
+}
+
+func (x *GetReadableResponse) GetKeepsTags() bool {
+	if x != nil && x.KeepsTags != nil {
+		return *x.KeepsTags
 	}
 	return false
 }
@@ -1252,6 +1261,74 @@ func (x *ReopenResponse) GetRollups() []*Impact {
 	return nil
 }
 
+type SpanRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	MinTime       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpanRequest) Reset() {
+	*x = SpanRequest{}
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpanRequest) ProtoMessage() {}
+
+func (x *SpanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpanRequest.ProtoReflect.Descriptor instead.
+func (*SpanRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SpanRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SpanRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *SpanRequest) GetMinTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MinTime
+	}
+	return nil
+}
+
+func (x *SpanRequest) GetMaxTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MaxTime
+	}
+	return nil
+}
+
 type DropLostFileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1265,7 +1342,7 @@ type DropLostFileRequest struct {
 
 func (x *DropLostFileRequest) Reset() {
 	*x = DropLostFileRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1354,7 @@ func (x *DropLostFileRequest) String() string {
 func (*DropLostFileRequest) ProtoMessage() {}
 
 func (x *DropLostFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1367,7 @@ func (x *DropLostFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLostFileRequest.ProtoReflect.Descriptor instead.
 func (*DropLostFileRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DropLostFileRequest) GetId() string {
@@ -1326,7 +1403,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1415,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[18]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1428,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DropTableRequest) GetId() string {
@@ -1386,7 +1463,7 @@ type DropTableResponse struct {
 
 func (x *DropTableResponse) Reset() {
 	*x = DropTableResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1475,7 @@ func (x *DropTableResponse) String() string {
 func (*DropTableResponse) ProtoMessage() {}
 
 func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[19]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1488,7 @@ func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableResponse.ProtoReflect.Descriptor instead.
 func (*DropTableResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropTableResponse) GetIndex() uint64 {
@@ -1461,7 +1538,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1550,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[20]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1563,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{20}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Run) GetKind() string {
@@ -1607,7 +1684,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1696,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[21]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1709,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{21}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListRunsRequest) GetTable() string {
@@ -1668,7 +1745,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1757,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[22]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1770,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{22}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -1747,7 +1824,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1836,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[23]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1849,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{23}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Policy) GetKind() string {
@@ -1884,7 +1961,7 @@ type Stripe struct {
 
 func (x *Stripe) Reset() {
 	*x = Stripe{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1973,7 @@ func (x *Stripe) String() string {
 func (*Stripe) ProtoMessage() {}
 
 func (x *Stripe) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[24]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1986,7 @@ func (x *Stripe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stripe.ProtoReflect.Descriptor instead.
 func (*Stripe) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{24}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Stripe) GetTable() string {
@@ -1935,7 +2012,7 @@ type ListPoliciesRequest struct {
 
 func (x *ListPoliciesRequest) Reset() {
 	*x = ListPoliciesRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2024,7 @@ func (x *ListPoliciesRequest) String() string {
 func (*ListPoliciesRequest) ProtoMessage() {}
 
 func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[25]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2037,7 @@ func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{25}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListPoliciesRequest) GetTable() string {
@@ -1983,7 +2060,7 @@ type ListPoliciesResponse struct {
 
 func (x *ListPoliciesResponse) Reset() {
 	*x = ListPoliciesResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2072,7 @@ func (x *ListPoliciesResponse) String() string {
 func (*ListPoliciesResponse) ProtoMessage() {}
 
 func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[26]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2085,7 @@ func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{26}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListPoliciesResponse) GetPolicies() []*Policy {
@@ -2054,7 +2131,7 @@ type PolicyRequest struct {
 
 func (x *PolicyRequest) Reset() {
 	*x = PolicyRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2143,7 @@ func (x *PolicyRequest) String() string {
 func (*PolicyRequest) ProtoMessage() {}
 
 func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[27]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2156,7 @@ func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyRequest.ProtoReflect.Descriptor instead.
 func (*PolicyRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{27}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PolicyRequest) GetId() string {
@@ -2126,7 +2203,7 @@ type OrderResponse struct {
 
 func (x *OrderResponse) Reset() {
 	*x = OrderResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2215,7 @@ func (x *OrderResponse) String() string {
 func (*OrderResponse) ProtoMessage() {}
 
 func (x *OrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[28]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2228,7 @@ func (x *OrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderResponse.ProtoReflect.Descriptor instead.
 func (*OrderResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{28}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OrderResponse) GetIndex() uint64 {
@@ -2189,7 +2266,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2278,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[29]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2291,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{29}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Job) GetId() string {
@@ -2324,7 +2401,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2413,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[30]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2426,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{30}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListJobsRequest) GetTable() string {
@@ -2377,7 +2454,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2466,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[31]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2479,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{31}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2465,7 +2542,7 @@ type RetryJobRequest struct {
 
 func (x *RetryJobRequest) Reset() {
 	*x = RetryJobRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2554,7 @@ func (x *RetryJobRequest) String() string {
 func (*RetryJobRequest) ProtoMessage() {}
 
 func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[32]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2567,7 @@ func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryJobRequest.ProtoReflect.Descriptor instead.
 func (*RetryJobRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{32}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RetryJobRequest) GetId() string {
@@ -2516,7 +2593,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2605,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[33]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2618,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{33}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SweepRequest) GetId() string {
@@ -2562,7 +2639,7 @@ type ConfirmClockRequest struct {
 
 func (x *ConfirmClockRequest) Reset() {
 	*x = ConfirmClockRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2651,7 @@ func (x *ConfirmClockRequest) String() string {
 func (*ConfirmClockRequest) ProtoMessage() {}
 
 func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[34]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2664,7 @@ func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmClockRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmClockRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{34}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ConfirmClockRequest) GetId() string {
@@ -2619,7 +2696,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2708,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[35]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2721,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{35}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Order) GetIndex() uint64 {
@@ -2691,7 +2768,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2780,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[36]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2793,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{36}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListOrdersRequest) GetTable() string {
@@ -2736,7 +2813,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2825,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_maintenance_proto_msgTypes[37]
+	mi := &file_keelson_v1_maintenance_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2838,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{37}
+	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -2826,9 +2903,12 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"a\n" +
 	"\x12GetReadableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x125\n" +
-	"\bmin_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\"1\n" +
+	"\bmin_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\"d\n" +
 	"\x13GetReadableResponse\x12\x1a\n" +
-	"\breadable\x18\x01 \x01(\bR\breadable\"J\n" +
+	"\breadable\x18\x01 \x01(\bR\breadable\x12\"\n" +
+	"\n" +
+	"keeps_tags\x18\x02 \x01(\bH\x00R\tkeepsTags\x88\x01\x01B\r\n" +
+	"\v_keeps_tags\"J\n" +
 	"\x10SetStripeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x10\n" +
@@ -2883,7 +2963,12 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x0eReopenResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\x12,\n" +
-	"\arollups\x18\x03 \x03(\v2\x12.keelson.v1.ImpactR\arollups\"e\n" +
+	"\arollups\x18\x03 \x03(\v2\x12.keelson.v1.ImpactR\arollups\"\xa1\x01\n" +
+	"\vSpanRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x125\n" +
+	"\bmin_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
+	"\bmax_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"e\n" +
 	"\x13DropLostFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x04file\x18\x02 \x01(\v2\x10.keelson.v1.FileR\x04file\x12\x18\n" +
@@ -3010,14 +3095,17 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"e\n" +
 	"\x12ListOrdersResponse\x12)\n" +
 	"\x06orders\x18\x01 \x03(\v2\x11.keelson.v1.OrderR\x06orders\x12$\n" +
-	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\xc4\v\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\xc3\f\n" +
 	"\x12MaintenanceService\x12Q\n" +
 	"\fSetRetention\x12\x1f.keelson.v1.SetRetentionRequest\x1a .keelson.v1.SetRetentionResponse\x12H\n" +
 	"\tSetRollup\x12\x1c.keelson.v1.SetRollupRequest\x1a\x1d.keelson.v1.SetRollupResponse\x12D\n" +
 	"\tSetStripe\x12\x1c.keelson.v1.SetStripeRequest\x1a\x19.keelson.v1.OrderResponse\x12?\n" +
 	"\x06Delete\x12\x19.keelson.v1.DeleteRequest\x1a\x1a.keelson.v1.DeleteResponse\x12N\n" +
 	"\vListDeletes\x12\x1e.keelson.v1.ListDeletesRequest\x1a\x1f.keelson.v1.ListDeletesResponse\x12?\n" +
-	"\x06Reopen\x12\x19.keelson.v1.ReopenRequest\x1a\x1a.keelson.v1.ReopenResponse\x12H\n" +
+	"\x06Reopen\x12\x19.keelson.v1.ReopenRequest\x1a\x1a.keelson.v1.ReopenResponse\x12;\n" +
+	"\x05Vouch\x12\x17.keelson.v1.SpanRequest\x1a\x19.keelson.v1.OrderResponse\x12@\n" +
+	"\n" +
+	"ReportLeft\x12\x17.keelson.v1.SpanRequest\x1a\x19.keelson.v1.OrderResponse\x12H\n" +
 	"\tDropTable\x12\x1c.keelson.v1.DropTableRequest\x1a\x1d.keelson.v1.DropTableResponse\x12J\n" +
 	"\fDropLostFile\x12\x1f.keelson.v1.DropLostFileRequest\x1a\x19.keelson.v1.OrderResponse\x12N\n" +
 	"\vGetReadable\x12\x1e.keelson.v1.GetReadableRequest\x1a\x1f.keelson.v1.GetReadableResponse\x12E\n" +
@@ -3046,7 +3134,7 @@ func file_keelson_v1_maintenance_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_maintenance_proto_rawDescData
 }
 
-var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_keelson_v1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),   // 0: keelson.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),  // 1: keelson.v1.SetRetentionResponse
@@ -3065,134 +3153,141 @@ var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*Removal)(nil),               // 14: keelson.v1.Removal
 	(*ReopenRequest)(nil),         // 15: keelson.v1.ReopenRequest
 	(*ReopenResponse)(nil),        // 16: keelson.v1.ReopenResponse
-	(*DropLostFileRequest)(nil),   // 17: keelson.v1.DropLostFileRequest
-	(*DropTableRequest)(nil),      // 18: keelson.v1.DropTableRequest
-	(*DropTableResponse)(nil),     // 19: keelson.v1.DropTableResponse
-	(*Run)(nil),                   // 20: keelson.v1.Run
-	(*ListRunsRequest)(nil),       // 21: keelson.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),      // 22: keelson.v1.ListRunsResponse
-	(*Policy)(nil),                // 23: keelson.v1.Policy
-	(*Stripe)(nil),                // 24: keelson.v1.Stripe
-	(*ListPoliciesRequest)(nil),   // 25: keelson.v1.ListPoliciesRequest
-	(*ListPoliciesResponse)(nil),  // 26: keelson.v1.ListPoliciesResponse
-	(*PolicyRequest)(nil),         // 27: keelson.v1.PolicyRequest
-	(*OrderResponse)(nil),         // 28: keelson.v1.OrderResponse
-	(*Job)(nil),                   // 29: keelson.v1.Job
-	(*ListJobsRequest)(nil),       // 30: keelson.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 31: keelson.v1.ListJobsResponse
-	(*RetryJobRequest)(nil),       // 32: keelson.v1.RetryJobRequest
-	(*SweepRequest)(nil),          // 33: keelson.v1.SweepRequest
-	(*ConfirmClockRequest)(nil),   // 34: keelson.v1.ConfirmClockRequest
-	(*Order)(nil),                 // 35: keelson.v1.Order
-	(*ListOrdersRequest)(nil),     // 36: keelson.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),    // 37: keelson.v1.ListOrdersResponse
-	nil,                           // 38: keelson.v1.DeleteRequest.TagsEntry
-	nil,                           // 39: keelson.v1.ListPoliciesResponse.OriginsEntry
-	(*durationpb.Duration)(nil),   // 40: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 41: google.protobuf.Timestamp
-	(*Read)(nil),                  // 42: keelson.v1.Read
-	(*File)(nil),                  // 43: keelson.v1.File
-	(*Striping)(nil),              // 44: keelson.v1.Striping
+	(*SpanRequest)(nil),           // 17: keelson.v1.SpanRequest
+	(*DropLostFileRequest)(nil),   // 18: keelson.v1.DropLostFileRequest
+	(*DropTableRequest)(nil),      // 19: keelson.v1.DropTableRequest
+	(*DropTableResponse)(nil),     // 20: keelson.v1.DropTableResponse
+	(*Run)(nil),                   // 21: keelson.v1.Run
+	(*ListRunsRequest)(nil),       // 22: keelson.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),      // 23: keelson.v1.ListRunsResponse
+	(*Policy)(nil),                // 24: keelson.v1.Policy
+	(*Stripe)(nil),                // 25: keelson.v1.Stripe
+	(*ListPoliciesRequest)(nil),   // 26: keelson.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil),  // 27: keelson.v1.ListPoliciesResponse
+	(*PolicyRequest)(nil),         // 28: keelson.v1.PolicyRequest
+	(*OrderResponse)(nil),         // 29: keelson.v1.OrderResponse
+	(*Job)(nil),                   // 30: keelson.v1.Job
+	(*ListJobsRequest)(nil),       // 31: keelson.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 32: keelson.v1.ListJobsResponse
+	(*RetryJobRequest)(nil),       // 33: keelson.v1.RetryJobRequest
+	(*SweepRequest)(nil),          // 34: keelson.v1.SweepRequest
+	(*ConfirmClockRequest)(nil),   // 35: keelson.v1.ConfirmClockRequest
+	(*Order)(nil),                 // 36: keelson.v1.Order
+	(*ListOrdersRequest)(nil),     // 37: keelson.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),    // 38: keelson.v1.ListOrdersResponse
+	nil,                           // 39: keelson.v1.DeleteRequest.TagsEntry
+	nil,                           // 40: keelson.v1.ListPoliciesResponse.OriginsEntry
+	(*durationpb.Duration)(nil),   // 41: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
+	(*Read)(nil),                  // 43: keelson.v1.Read
+	(*File)(nil),                  // 44: keelson.v1.File
+	(*Striping)(nil),              // 45: keelson.v1.Striping
 }
 var file_keelson_v1_maintenance_proto_depIdxs = []int32{
-	40, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
+	41, // 0: keelson.v1.SetRetentionRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.SetRetentionResponse.impact:type_name -> keelson.v1.Impact
 	3,  // 2: keelson.v1.Impact.match:type_name -> keelson.v1.Match
-	40, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
-	40, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
-	41, // 5: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
-	41, // 6: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
-	41, // 7: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
-	41, // 8: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
-	38, // 9: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
+	41, // 3: keelson.v1.SetRollupRequest.window:type_name -> google.protobuf.Duration
+	41, // 4: keelson.v1.SetRollupRequest.delay:type_name -> google.protobuf.Duration
+	42, // 5: keelson.v1.SetRollupRequest.from:type_name -> google.protobuf.Timestamp
+	42, // 6: keelson.v1.GetReadableRequest.min_time:type_name -> google.protobuf.Timestamp
+	42, // 7: keelson.v1.DeleteRequest.min_time:type_name -> google.protobuf.Timestamp
+	42, // 8: keelson.v1.DeleteRequest.max_time:type_name -> google.protobuf.Timestamp
+	39, // 9: keelson.v1.DeleteRequest.tags:type_name -> keelson.v1.DeleteRequest.TagsEntry
 	2,  // 10: keelson.v1.DeleteResponse.impact:type_name -> keelson.v1.Impact
 	2,  // 11: keelson.v1.DeleteResponse.rollups:type_name -> keelson.v1.Impact
 	13, // 12: keelson.v1.ListDeletesResponse.deletes:type_name -> keelson.v1.Deletion
-	42, // 13: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
+	43, // 13: keelson.v1.ListDeletesResponse.read:type_name -> keelson.v1.Read
 	14, // 14: keelson.v1.Deletion.tables:type_name -> keelson.v1.Removal
-	41, // 15: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
-	41, // 16: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
-	41, // 17: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
-	41, // 18: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
+	42, // 15: keelson.v1.Deletion.saved:type_name -> google.protobuf.Timestamp
+	42, // 16: keelson.v1.Deletion.finished:type_name -> google.protobuf.Timestamp
+	42, // 17: keelson.v1.ReopenRequest.min_time:type_name -> google.protobuf.Timestamp
+	42, // 18: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
 	2,  // 19: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
 	2,  // 20: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
-	43, // 21: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
-	2,  // 22: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
-	41, // 23: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
-	41, // 24: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
-	41, // 25: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
-	44, // 26: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
-	20, // 27: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
-	42, // 28: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
-	40, // 29: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
-	40, // 30: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
-	40, // 31: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
-	40, // 32: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
-	41, // 33: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
-	41, // 34: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
-	40, // 35: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
-	23, // 36: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
-	42, // 37: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
-	24, // 38: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
-	39, // 39: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
-	41, // 40: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
-	41, // 41: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
-	41, // 42: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
-	41, // 43: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
-	40, // 44: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
-	29, // 45: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
-	40, // 46: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
-	40, // 47: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
-	42, // 48: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
-	41, // 49: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
-	41, // 50: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
-	35, // 51: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
-	42, // 52: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
-	0,  // 53: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
-	4,  // 54: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
-	8,  // 55: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
-	9,  // 56: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
-	11, // 57: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
-	15, // 58: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
-	18, // 59: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
-	17, // 60: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
-	6,  // 61: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
-	21, // 62: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	25, // 63: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	27, // 64: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	27, // 65: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	27, // 66: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	30, // 67: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	32, // 68: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	33, // 69: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	33, // 70: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	34, // 71: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	36, // 72: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 73: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	5,  // 74: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	28, // 75: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
-	10, // 76: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	12, // 77: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
-	16, // 78: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
-	19, // 79: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
-	28, // 80: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
-	7,  // 81: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
-	22, // 82: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	26, // 83: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	28, // 84: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	28, // 85: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	28, // 86: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	31, // 87: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	28, // 88: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	28, // 89: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	28, // 90: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	28, // 91: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	37, // 92: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	73, // [73:93] is the sub-list for method output_type
-	53, // [53:73] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	42, // 21: keelson.v1.SpanRequest.min_time:type_name -> google.protobuf.Timestamp
+	42, // 22: keelson.v1.SpanRequest.max_time:type_name -> google.protobuf.Timestamp
+	44, // 23: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
+	2,  // 24: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
+	42, // 25: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
+	42, // 26: keelson.v1.Run.window_end:type_name -> google.protobuf.Timestamp
+	42, // 27: keelson.v1.Run.landed:type_name -> google.protobuf.Timestamp
+	45, // 28: keelson.v1.Run.striping:type_name -> keelson.v1.Striping
+	21, // 29: keelson.v1.ListRunsResponse.runs:type_name -> keelson.v1.Run
+	43, // 30: keelson.v1.ListRunsResponse.read:type_name -> keelson.v1.Read
+	41, // 31: keelson.v1.Policy.keep:type_name -> google.protobuf.Duration
+	41, // 32: keelson.v1.Policy.window:type_name -> google.protobuf.Duration
+	41, // 33: keelson.v1.Policy.delay:type_name -> google.protobuf.Duration
+	41, // 34: keelson.v1.Policy.late:type_name -> google.protobuf.Duration
+	42, // 35: keelson.v1.Policy.from:type_name -> google.protobuf.Timestamp
+	42, // 36: keelson.v1.Policy.whole_until:type_name -> google.protobuf.Timestamp
+	41, // 37: keelson.v1.Policy.idle:type_name -> google.protobuf.Duration
+	24, // 38: keelson.v1.ListPoliciesResponse.policies:type_name -> keelson.v1.Policy
+	43, // 39: keelson.v1.ListPoliciesResponse.read:type_name -> keelson.v1.Read
+	25, // 40: keelson.v1.ListPoliciesResponse.stripes:type_name -> keelson.v1.Stripe
+	40, // 41: keelson.v1.ListPoliciesResponse.origins:type_name -> keelson.v1.ListPoliciesResponse.OriginsEntry
+	42, // 42: keelson.v1.Job.min_time:type_name -> google.protobuf.Timestamp
+	42, // 43: keelson.v1.Job.max_time:type_name -> google.protobuf.Timestamp
+	42, // 44: keelson.v1.Job.since:type_name -> google.protobuf.Timestamp
+	42, // 45: keelson.v1.Job.next_attempt:type_name -> google.protobuf.Timestamp
+	41, // 46: keelson.v1.Job.idle:type_name -> google.protobuf.Duration
+	30, // 47: keelson.v1.ListJobsResponse.jobs:type_name -> keelson.v1.Job
+	41, // 48: keelson.v1.ListJobsResponse.collection_late:type_name -> google.protobuf.Duration
+	41, // 49: keelson.v1.ListJobsResponse.clock_behind:type_name -> google.protobuf.Duration
+	43, // 50: keelson.v1.ListJobsResponse.read:type_name -> keelson.v1.Read
+	42, // 51: keelson.v1.ConfirmClockRequest.time:type_name -> google.protobuf.Timestamp
+	42, // 52: keelson.v1.Order.time:type_name -> google.protobuf.Timestamp
+	36, // 53: keelson.v1.ListOrdersResponse.orders:type_name -> keelson.v1.Order
+	43, // 54: keelson.v1.ListOrdersResponse.read:type_name -> keelson.v1.Read
+	0,  // 55: keelson.v1.MaintenanceService.SetRetention:input_type -> keelson.v1.SetRetentionRequest
+	4,  // 56: keelson.v1.MaintenanceService.SetRollup:input_type -> keelson.v1.SetRollupRequest
+	8,  // 57: keelson.v1.MaintenanceService.SetStripe:input_type -> keelson.v1.SetStripeRequest
+	9,  // 58: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
+	11, // 59: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
+	15, // 60: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
+	17, // 61: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.SpanRequest
+	17, // 62: keelson.v1.MaintenanceService.ReportLeft:input_type -> keelson.v1.SpanRequest
+	19, // 63: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
+	18, // 64: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
+	6,  // 65: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
+	22, // 66: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	26, // 67: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	28, // 68: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	28, // 69: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	28, // 70: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	31, // 71: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	33, // 72: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	34, // 73: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	34, // 74: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	35, // 75: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	37, // 76: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 77: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	5,  // 78: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	29, // 79: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
+	10, // 80: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	12, // 81: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
+	16, // 82: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
+	29, // 83: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
+	29, // 84: keelson.v1.MaintenanceService.ReportLeft:output_type -> keelson.v1.OrderResponse
+	20, // 85: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
+	29, // 86: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
+	7,  // 87: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
+	23, // 88: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	27, // 89: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	29, // 90: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	29, // 91: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	29, // 92: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	32, // 93: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	29, // 94: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	29, // 95: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	29, // 96: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	29, // 97: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	38, // 98: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	77, // [77:99] is the sub-list for method output_type
+	55, // [55:77] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_maintenance_proto_init() }
@@ -3203,15 +3298,16 @@ func file_keelson_v1_maintenance_proto_init() {
 	file_keelson_v1_catalog_proto_init()
 	file_keelson_v1_maintenance_proto_msgTypes[0].OneofWrappers = []any{}
 	file_keelson_v1_maintenance_proto_msgTypes[4].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[7].OneofWrappers = []any{}
 	file_keelson_v1_maintenance_proto_msgTypes[9].OneofWrappers = []any{}
-	file_keelson_v1_maintenance_proto_msgTypes[27].OneofWrappers = []any{}
+	file_keelson_v1_maintenance_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_maintenance_proto_rawDesc), len(file_keelson_v1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -311,6 +311,8 @@ type Order struct {
 	//	*Order_StripeTag
 	//	*Order_Lost
 	//	*Order_Priority
+	//	*Order_Vouch
+	//	*Order_LeftBehind
 	Action isOrder_Action `protobuf_oneof:"action"`
 	// Which of the table's rollups to clear, pause or resume. It may be left out if there is one.
 	Into string `protobuf:"bytes,15,opt,name=into,proto3" json:"into,omitempty"`
@@ -523,6 +525,24 @@ func (x *Order) GetPriority() *Priority {
 	return nil
 }
 
+func (x *Order) GetVouch() *Span {
+	if x != nil {
+		if x, ok := x.Action.(*Order_Vouch); ok {
+			return x.Vouch
+		}
+	}
+	return nil
+}
+
+func (x *Order) GetLeftBehind() *Span {
+	if x != nil {
+		if x, ok := x.Action.(*Order_LeftBehind); ok {
+			return x.LeftBehind
+		}
+	}
+	return nil
+}
+
 func (x *Order) GetInto() string {
 	if x != nil {
 		return x.Into
@@ -620,6 +640,16 @@ type Order_Priority struct {
 	Priority *Priority `protobuf:"bytes,26,opt,name=priority,proto3,oneof"`
 }
 
+type Order_Vouch struct {
+	// The table and its rollups lack no saved point in the span, but by their own retention.
+	Vouch *Span `protobuf:"bytes,50,opt,name=vouch,proto3,oneof"`
+}
+
+type Order_LeftBehind struct {
+	// An object that holds rows of the table in the span was not taken back after a restore.
+	LeftBehind *Span `protobuf:"bytes,51,opt,name=left_behind,json=leftBehind,proto3,oneof"`
+}
+
 func (*Order_Set) isOrder_Action() {}
 
 func (*Order_Clear) isOrder_Action() {}
@@ -651,6 +681,10 @@ func (*Order_StripeTag) isOrder_Action() {}
 func (*Order_Lost) isOrder_Action() {}
 
 func (*Order_Priority) isOrder_Action() {}
+
+func (*Order_Vouch) isOrder_Action() {}
+
+func (*Order_LeftBehind) isOrder_Action() {}
 
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1508,8 +1542,10 @@ type JobResult struct {
 	// Read, and found to hold no hidden row.
 	Unchanged []*JobResult_Input `protobuf:"bytes,16,rep,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// The rows that the outputs leave out, by the delete that hid them.
-	Removed       []*JobResult_Removal `protobuf:"bytes,17,rep,name=removed,proto3" json:"removed,omitempty"`
-	Passes        []*JobResult_Pass    `protobuf:"bytes,18,rep,name=passes,proto3" json:"passes,omitempty"`
+	Removed []*JobResult_Removal `protobuf:"bytes,17,rep,name=removed,proto3" json:"removed,omitempty"`
+	Passes  []*JobResult_Pass    `protobuf:"bytes,18,rep,name=passes,proto3" json:"passes,omitempty"`
+	// Of a rollup: its rows may not carry the tags of the rows that they count.
+	Untagged      bool `protobuf:"varint,50,opt,name=untagged,proto3" json:"untagged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1647,6 +1683,13 @@ func (x *JobResult) GetPasses() []*JobResult_Pass {
 		return x.Passes
 	}
 	return nil
+}
+
+func (x *JobResult) GetUntagged() bool {
+	if x != nil {
+		return x.Untagged
+	}
+	return false
 }
 
 // Checkpoint is a snapshot in the bucket.
@@ -2162,7 +2205,9 @@ type JobsState struct {
 	TableChunks *uint32    `protobuf:"varint,16,opt,name=table_chunks,json=tableChunks,proto3,oneof" json:"table_chunks,omitempty"`
 	Erasures    []*Erasure `protobuf:"bytes,17,rep,name=erasures,proto3" json:"erasures,omitempty"`
 	// The tables that held both raw rows and a rollup's when the cluster reached level 3, and still do.
-	Mixed         []string `protobuf:"bytes,30,rep,name=mixed,proto3" json:"mixed,omitempty"`
+	Mixed []string `protobuf:"bytes,30,rep,name=mixed,proto3" json:"mixed,omitempty"`
+	// From level 4, at which a rollup keeps its whole windows, and not its short ones.
+	KeepsWhole    bool `protobuf:"varint,50,opt,name=keeps_whole,json=keepsWhole,proto3" json:"keeps_whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2295,6 +2340,13 @@ func (x *JobsState) GetMixed() []string {
 	return nil
 }
 
+func (x *JobsState) GetKeepsWhole() bool {
+	if x != nil {
+		return x.KeepsWhole
+	}
+	return false
+}
+
 type TableChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tables        []*TableRecord         `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
@@ -2350,7 +2402,11 @@ type TableRecord struct {
 	StripeTag string                 `protobuf:"bytes,7,opt,name=stripe_tag,json=stripeTag,proto3" json:"stripe_tag,omitempty"`
 	Origin    string                 `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
 	// When each kind of job last landed, by its number.
-	Progress      []int64 `protobuf:"varint,30,rep,packed,name=progress,proto3" json:"progress,omitempty"`
+	Progress []int64 `protobuf:"varint,30,rep,packed,name=progress,proto3" json:"progress,omitempty"`
+	// Where a raw table has lost rows, other than by a delete.
+	Gone []*Stretch `protobuf:"bytes,50,rep,name=gone,proto3" json:"gone,omitempty"`
+	// It has lost none since it was dropped.
+	Dropped       bool `protobuf:"varint,51,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2448,6 +2504,20 @@ func (x *TableRecord) GetProgress() []int64 {
 	return nil
 }
 
+func (x *TableRecord) GetGone() []*Stretch {
+	if x != nil {
+		return x.Gone
+	}
+	return nil
+}
+
+func (x *TableRecord) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
 // RollupRecord is kept by the rollup's target.
 type RollupRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2456,9 +2526,14 @@ type RollupRecord struct {
 	Cleared bool                   `protobuf:"varint,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	Dirty   []*Stretch             `protobuf:"bytes,4,rep,name=dirty,proto3" json:"dirty,omitempty"`
 	Frozen  []*Stretch             `protobuf:"bytes,5,rep,name=frozen,proto3" json:"frozen,omitempty"`
-	Short   []*Stretch             `protobuf:"bytes,6,rep,name=short,proto3" json:"short,omitempty"`
-	// Short windows whose rows the target's own retention has taken.
-	Lapsed        []*Stretch `protobuf:"bytes,7,rep,name=lapsed,proto3" json:"lapsed,omitempty"`
+	// At level 3: the windows that lack points, and those of them that the target's own retention has taken.
+	Short  []*Stretch `protobuf:"bytes,6,rep,name=short,proto3" json:"short,omitempty"`
+	Lapsed []*Stretch `protobuf:"bytes,7,rep,name=lapsed,proto3" json:"lapsed,omitempty"`
+	// From level 4.
+	Whole         []*Stretch `protobuf:"bytes,50,rep,name=whole,proto3" json:"whole,omitempty"`
+	Taken         []*Stretch `protobuf:"bytes,51,rep,name=taken,proto3" json:"taken,omitempty"`
+	Sealed        []*Stretch `protobuf:"bytes,52,rep,name=sealed,proto3" json:"sealed,omitempty"`
+	Untagged      bool       `protobuf:"varint,53,opt,name=untagged,proto3" json:"untagged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2540,6 +2615,34 @@ func (x *RollupRecord) GetLapsed() []*Stretch {
 		return x.Lapsed
 	}
 	return nil
+}
+
+func (x *RollupRecord) GetWhole() []*Stretch {
+	if x != nil {
+		return x.Whole
+	}
+	return nil
+}
+
+func (x *RollupRecord) GetTaken() []*Stretch {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+func (x *RollupRecord) GetSealed() []*Stretch {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+func (x *RollupRecord) GetUntagged() bool {
+	if x != nil {
+		return x.Untagged
+	}
+	return false
 }
 
 type Stretch struct {
@@ -3367,7 +3470,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xdd\x06\n" +
+	"\x06change\"\xc4\a\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -3390,7 +3493,10 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
 	"stripe_tag\x18\x12 \x01(\tH\x00R\tstripeTag\x125\n" +
 	"\x04lost\x18\x19 \x01(\v2\x1f.keelson.log.v1.JobResult.InputH\x00R\x04lost\x126\n" +
-	"\bpriority\x18\x1a \x01(\v2\x18.keelson.log.v1.PriorityH\x00R\bpriority\x12\x12\n" +
+	"\bpriority\x18\x1a \x01(\v2\x18.keelson.log.v1.PriorityH\x00R\bpriority\x12,\n" +
+	"\x05vouch\x182 \x01(\v2\x14.keelson.log.v1.SpanH\x00R\x05vouch\x127\n" +
+	"\vleft_behind\x183 \x01(\v2\x14.keelson.log.v1.SpanH\x00R\n" +
+	"leftBehind\x12\x12\n" +
 	"\x04into\x18\x0f \x01(\tR\x04into\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02atB\b\n" +
@@ -3491,7 +3597,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x19.keelson.log.v1.JobResultR\x06result\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x1a\n" +
 	"\bunsealed\x18\x04 \x01(\bR\bunsealed\x12\x18\n" +
-	"\awritten\x18( \x03(\tR\awritten\"\xae\b\n" +
+	"\awritten\x18( \x03(\tR\awritten\"\xca\b\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x01 \x01(\x04R\treadIndex\x12\x1f\n" +
@@ -3512,7 +3618,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"checkpoint\x12=\n" +
 	"\tunchanged\x18\x10 \x03(\v2\x1f.keelson.log.v1.JobResult.InputR\tunchanged\x12;\n" +
 	"\aremoved\x18\x11 \x03(\v2!.keelson.log.v1.JobResult.RemovalR\aremoved\x126\n" +
-	"\x06passes\x18\x12 \x03(\v2\x1e.keelson.log.v1.JobResult.PassR\x06passes\x1a5\n" +
+	"\x06passes\x18\x12 \x03(\v2\x1e.keelson.log.v1.JobResult.PassR\x06passes\x12\x1a\n" +
+	"\buntagged\x182 \x01(\bR\buntagged\x1a5\n" +
 	"\aRemoval\x12\x16\n" +
 	"\x06delete\x18\x01 \x01(\x04R\x06delete\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x1a8\n" +
@@ -3582,7 +3689,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06passes\x18+ \x03(\v2\x1a.keelson.log.v1.Sweep.PassR\x06passes\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xb8\x05\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xd9\x05\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -3597,14 +3704,16 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\brequeued\x18) \x01(\v2\x18.keelson.log.v1.RequeuedR\brequeued\x12&\n" +
 	"\ftable_chunks\x18\x10 \x01(\rH\x00R\vtableChunks\x88\x01\x01\x123\n" +
 	"\berasures\x18\x11 \x03(\v2\x17.keelson.log.v1.ErasureR\berasures\x12\x14\n" +
-	"\x05mixed\x18\x1e \x03(\tR\x05mixed\x1a/\n" +
+	"\x05mixed\x18\x1e \x03(\tR\x05mixed\x12\x1f\n" +
+	"\vkeeps_whole\x182 \x01(\bR\n" +
+	"keepsWhole\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x0f\n" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xe2\x02\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xa9\x03\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -3615,7 +3724,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
 	"stripe_tag\x18\a \x01(\tR\tstripeTag\x12\x16\n" +
 	"\x06origin\x18\b \x01(\tR\x06origin\x12\x1a\n" +
-	"\bprogress\x18\x1e \x03(\x03R\bprogress\"\xb0\x02\n" +
+	"\bprogress\x18\x1e \x03(\x03R\bprogress\x12+\n" +
+	"\x04gone\x182 \x03(\v2\x17.keelson.log.v1.StretchR\x04gone\x12\x18\n" +
+	"\adropped\x183 \x01(\bR\adropped\"\xdb\x03\n" +
 	"\fRollupRecord\x12.\n" +
 	"\x06policy\x18\x01 \x01(\v2\x16.keelson.log.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
@@ -3623,7 +3734,11 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05dirty\x18\x04 \x03(\v2\x17.keelson.log.v1.StretchR\x05dirty\x12/\n" +
 	"\x06frozen\x18\x05 \x03(\v2\x17.keelson.log.v1.StretchR\x06frozen\x12-\n" +
 	"\x05short\x18\x06 \x03(\v2\x17.keelson.log.v1.StretchR\x05short\x12/\n" +
-	"\x06lapsed\x18\a \x03(\v2\x17.keelson.log.v1.StretchR\x06lapsed\"\xb5\x01\n" +
+	"\x06lapsed\x18\a \x03(\v2\x17.keelson.log.v1.StretchR\x06lapsed\x12-\n" +
+	"\x05whole\x182 \x03(\v2\x17.keelson.log.v1.StretchR\x05whole\x12-\n" +
+	"\x05taken\x183 \x03(\v2\x17.keelson.log.v1.StretchR\x05taken\x12/\n" +
+	"\x06sealed\x184 \x03(\v2\x17.keelson.log.v1.StretchR\x06sealed\x12\x1a\n" +
+	"\buntagged\x185 \x01(\bR\buntagged\"\xb5\x01\n" +
 	"\aStretch\x12\x19\n" +
 	"\bmin_time\x18\x01 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x02 \x01(\x03R\amaxTime\x12\x14\n" +
@@ -3726,62 +3841,68 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	4,  // 13: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
 	30, // 14: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
 	36, // 15: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
-	0,  // 16: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	26, // 17: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
-	1,  // 18: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
-	5,  // 19: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
-	7,  // 20: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	27, // 21: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
-	10, // 22: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
-	0,  // 23: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	37, // 24: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
-	5,  // 25: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
-	12, // 26: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	30, // 27: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	30, // 28: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	31, // 29: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
-	13, // 30: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	30, // 31: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	28, // 32: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	29, // 33: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
-	10, // 34: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
-	0,  // 35: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
-	5,  // 36: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	32, // 37: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	23, // 38: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
-	10, // 39: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
-	14, // 40: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
-	16, // 41: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
-	17, // 42: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	33, // 43: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
-	13, // 44: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	34, // 45: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	38, // 46: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
-	8,  // 47: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	20, // 48: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	6,  // 49: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	7,  // 50: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	22, // 51: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	21, // 52: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	6,  // 53: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	22, // 54: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	22, // 55: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	22, // 56: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	22, // 57: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	5,  // 58: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	6,  // 59: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	6,  // 60: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	7,  // 61: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	22, // 62: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	22, // 63: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	22, // 64: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	11, // 65: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,  // 66: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	4,  // 16: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
+	4,  // 17: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
+	0,  // 18: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
+	26, // 19: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	1,  // 20: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
+	5,  // 21: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
+	7,  // 22: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
+	27, // 23: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	10, // 24: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
+	0,  // 25: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
+	37, // 26: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	5,  // 27: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
+	12, // 28: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
+	30, // 29: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	30, // 30: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	31, // 31: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	13, // 32: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
+	30, // 33: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	28, // 34: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	29, // 35: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	10, // 36: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
+	0,  // 37: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
+	5,  // 38: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
+	32, // 39: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	23, // 40: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	10, // 41: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
+	14, // 42: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
+	16, // 43: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
+	17, // 44: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
+	33, // 45: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	13, // 46: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
+	34, // 47: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	38, // 48: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	8,  // 49: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
+	20, // 50: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	6,  // 51: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	7,  // 52: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	22, // 53: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	21, // 54: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	22, // 55: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	6,  // 56: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	22, // 57: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	22, // 58: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	22, // 59: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	22, // 60: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	22, // 61: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	22, // 62: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	22, // 63: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	5,  // 64: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	6,  // 65: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	6,  // 66: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	7,  // 67: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	22, // 68: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	22, // 69: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	22, // 70: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	11, // 71: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,  // 72: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -3816,6 +3937,8 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*Order_StripeTag)(nil),
 		(*Order_Lost)(nil),
 		(*Order_Priority)(nil),
+		(*Order_Vouch)(nil),
+		(*Order_LeftBehind)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[5].OneofWrappers = []any{}
