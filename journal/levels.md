@@ -87,7 +87,7 @@ In a checkout of 9824077e0a7e, `State.Apply` and `BeginEpoch` were wrapped to wr
 and `server` and 25 seeds of the simulator gave 478 histories. Each was run there four more times, a third of them at level 1, with one command
 in eight mutated, and up to four ticks in five replaced by random orders, commits, jobs and restores. That made 2,390 histories of 893,825 steps.
 This build matched every step. They reach all of the frozen copy but ten statements, most of them limits on size.
-`internal/state/testdata/released` keeps 48 that were picked greedily for coverage.
+`internal/state/testdata/level2` keeps 48 that were picked greedily for coverage.
 
 ### What the first converter missed
 
@@ -105,3 +105,11 @@ Refusing the finish over a mixed table was the other choice. But someone may hav
 forward would have been to delete it. Nor does the finish carry an old delete into frozen windows: its author was told that it would not go there.
 
 To tell raw rows from a rollup's, the finish reads the record of each file in a target. That is the one entry whose time grows with the catalog.
+
+## Level 4
+
+Level 3 was released before its faults were known, so their fixes went into one more level. Its rules are not a frozen copy, as level 2's are:
+most of the code is shared, and each fix has a gate. A forgotten gate would split old and new replicas without a sound, so level 3 was recorded
+first, before any fix, in the same way as level 2. In a checkout of e50b777a8800 the tests of `state`, `jobs`, `maintenance` and `server` and 200
+histories of the model of points gave 728 histories. `internal/state/testdata/level3` keeps 60 that reach every statement which the 728 reach.
+They were not mutated, so a refusal that no test of that release provokes is not covered.

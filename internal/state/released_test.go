@@ -21,10 +21,11 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-var histories = flag.String("histories", "testdata/released", "a folder of histories that the second release has recorded")
+var histories = flag.String("histories", "testdata/level*", "the folders of histories that releases have recorded")
 
-// step is one step of a history at level 1 or 2, as 9824077e0a7e applied it. The first has only the
-// roster, and each other one an entry or a restore. journal/levels.md says how they were recorded.
+// step is one step of a history, as a release applied it: 9824077e0a7e in testdata/level2, and e50b777a8800 in
+// testdata/level3. The first has only the roster, and each other one an entry or a restore. journal/levels.md
+// says how they were recorded.
 type step struct {
 	Roster []byte
 	Entry  state.Entry
@@ -81,7 +82,7 @@ func eachHistory(t *testing.T, test func(*testing.T, *state.State, []step)) {
 		t.Fatalf("no histories: %v", err)
 	}
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
+		t.Run(path, func(t *testing.T) {
 			t.Parallel()
 			s, steps, err := readHistory(path)
 			if err != nil {
@@ -93,7 +94,7 @@ func eachHistory(t *testing.T, test func(*testing.T, *state.State, []step)) {
 }
 
 // If this fails, a change needs a gate: see package level.
-func TestBelowLevel3EachEntryGivesTheBytesOfTheSecondRelease(t *testing.T) {
+func TestAtAReleasedLevelEachEntryGivesTheBytesOfThatRelease(t *testing.T) {
 	eachHistory(t, func(t *testing.T, s *state.State, steps []step) {
 		for i, step := range steps {
 			if outcome := step.apply(s); sumOf(s.View(), outcome) != step.Sum {
@@ -116,7 +117,7 @@ func TestEveryReplicaConvertsAHistoryAlikeAndHidesNoRow(t *testing.T) {
 			step.apply(s)
 		}
 		loaded, before := throughSnapshot(t, s), listing(s.View())
-		raise := step{Entry: state.Entry{Index: s.Position().Index + 1, Term: s.Position().Term, Data: state.EncodeRaise(level.Three)}}
+		raise := step{Entry: state.Entry{Index: s.Position().Index + 1, Term: s.Position().Term, Data: state.EncodeRaise(level.Newest)}}
 		for i, step := range append([]step{raise}, steps[cut+1:]...) {
 			if first, second := step.apply(s), step.apply(loaded); sumOf(s.View(), first) != sumOf(loaded.View(), second) {
 				t.Fatalf("%d steps after the finish, a replica that began from a snapshot differs", i)
