@@ -38,8 +38,27 @@
  *   RESERVE_LAST   a candidate reserves its term only as it wins
  *   PROMPT_CHANGE  a leader changes the voters as soon as it may, and writes a second entry only for that
  * IGNORE_OWED and IGNORE_READS leave out the last two checks, to show what else a weakening breaks.
- * VOTE_ONCE stops a voter from repeating its vote. Every other name under #ifdef weakens the rule.
+ * VOTE_ONCE stops a voter from repeating its vote for another process, ABSTAIN keeps a restarted writer
+ * from voting in the term that it enters, and READ_EVIDENCE makes a read wait for the same evidence as a
+ * commit. The releases have none of these rules, so the rest is checked without them.
+ *
+ * Two kinds of worse damage:
+ *   TWINS     several processes run on copies of one disk, so the writer forgets without any restart
+ *   TOGETHER  several bad disks are rolled back before any is cleared. Commits may then be lost, and
+ *             only oneLeaderPerTerm is checked. A writer for which too few peers vouch leaps past
+ *             every term so far: that is what its large random number stands for. SHORT_BALLOTS
+ *             assumes that no ballot outlasts the restart of another writer.
+ * Every other name under #ifdef weakens the rule.
  */
+
+#ifdef TWINS
+#define NO_RESTART_CHECK
+#define IGNORE_OWED
+#endif
+#ifdef TOGETHER
+#define IGNORE_OWED
+#define IGNORE_READS
+#endif
 
 #ifndef REPLACED
 #define REPLACED 0
@@ -103,6 +122,7 @@ typedef Entry {
 
 typedef BadDisk {
 	unsigned floor : 4;
+	bit doubted;          /* it has been rolled back, and is not cleared */
 	unsigned held : 9;    /* history: every entry that it ever had */
 	unsigned owed : 9     /* history: those of them that were committed when it last restarted */
 }
@@ -117,6 +137,9 @@ byte restarted;      /* 1 + the writer that is gathering answers */
 byte learned;        /* the highest term in those answers */
 byte positionRead;   /* 1 + the position that it read in the ledger */
 byte readTerm;       /* the term of a leader that began a read after a later one committed */
+bit readInLedger;    /* the ledger had no later term when that read began */
+byte vouching;       /* how many of the answers came from trusted writers */
+byte highest;        /* history: the highest term in which anybody has stood */
 byte campaigns, restarts;
 #ifdef COUNT_OLD_VOTES
 byte oldTerm, oldLast; /* the request for votes of an earlier process of writer 0 */
@@ -129,7 +152,7 @@ hidden Writer spare;
 #define isBad (self < BAD)
 #define mine bad[self % BAD]
 #define waiting (restarted == self + 1)
-#define running (!waiting)
+#define running (!waiting && !(isBad && mine.doubted))
 #define myBit (isBad -> only(self) : 0)
 #define myFloor (isBad -> mine.floor : 0)
 #define votersOf(x) entry[w[x].last].voters
@@ -184,6 +207,9 @@ inline voteFor(x) {
 inline stand(t) {
 #ifdef CAMPAIGNS
 	campaigns++;
+#endif
+#ifdef TOGETHER
+	highest = max(highest, t);
 #endif
 	enterTerm(t);
 	me.role = CANDIDATE;
@@ -270,15 +296,27 @@ inline commit() {
 		when(mayCommit(i), proven = proven | only(i); committed = committed | entry[i].log);
 		when(has(proven, i), entry[i].acks = 0; entry[i].acked = 0; entry[i].recorded = 0)
 	}
+#ifndef TOGETHER
 	for (i : 1 .. LAST) {
 		commitsSurvive = entry[i].log == 0 || (proven & (only(i) - 1) & ~entry[i].log) == 0;
 		assert(commitsSurvive)
 	}
+#endif
 }
 
 /* Reads. Only a read that would be stale is followed. */
 
 #define mayBeginRead (readTerm == 0 && me.role == LEADER && has(proven, firstOf(me.term)) && committed >> firstOf(me.term + 1))
+
+/* The ledger is read after that, and its term only rises. */
+inline beginRead() {
+	readTerm = me.term;
+#ifdef READ_EVIDENCE
+	readInLedger = ledgerTerm <= me.term
+#else
+	readInLedger = 1
+#endif
+}
 
 inline confirm() {
 	enterTerm(readTerm);
@@ -286,17 +324,23 @@ inline confirm() {
 	sum = 0;
 	each(i, WRITERS) { sum = sum + w[i].confirmed * weight(i) }
 	each(i, WRITERS) {
-		readsAreFresh = !(w[i].role == LEADER && w[i].term == readTerm && reaches(sum, MAJORITY, votersOf(i)));
+		readsAreFresh = !(w[i].role == LEADER && w[i].term == readTerm && enough(sum, votersOf(i), readInLedger));
 		assert(readsAreFresh)
 	}
 }
 
 /* Restarts. The worst copy that ends in a given entry has that entry's term, and no vote. */
 
-#ifdef RESTARTS
-#define mayRestart (isBad && !restarted && restarts < RESTARTS)
+#ifdef SHORT_BALLOTS
+#define stands(x) (x < WRITERS && x != self && w[x].role == CANDIDATE)
+#define inBallot (stands(0) || stands(1) || stands(2) || stands(3) || stands(4))
 #else
-#define mayRestart (isBad && !restarted)
+#define inBallot false
+#endif
+#ifdef RESTARTS
+#define mayRestart (isBad && !restarted && !inBallot && restarts < RESTARTS)
+#else
+#define mayRestart (isBad && !restarted && !inBallot)
 #endif
 
 inline rollBack(e) {
@@ -310,12 +354,17 @@ inline rollBack(e) {
 	become(FOLLOWER);
 	me.last = e; me.offer = e; me.term = termOf(e); me.vote = NOBODY; me.counted = 0; me.reserved = 0;
 	mine.floor = 0; mine.owed = mine.held & committed;
-#ifndef NO_RESTART_CHECK
+#ifdef TOGETHER
+	mine.doubted = 1
+#elif !defined(NO_RESTART_CHECK)
 	restarted = self + 1
 #endif
 }
 
 inline hear(x) {
+#ifdef TOGETHER
+	when(x >= BAD || !bad[x % BAD].doubted && w[x].last >= bad[x % BAD].floor, vouching++);
+#endif
 	w[x].answer = w[x].last + 1; learned = max(learned, w[x].term)
 }
 
@@ -354,6 +403,13 @@ inline rejoin() {
 #ifndef NO_ADOPTION
 		enterTerm(learned);
 #endif
+#if defined(TOGETHER) && !defined(NO_LEAP)
+		when(VOTERS - vouching >= (positionRead -> STRONG : MAJORITY), enterTerm(highest));
+#endif
+#ifdef ABSTAIN
+		me.vote = ANOTHER;
+#endif
+		mine.doubted = 0; vouching = 0;
 		restarted = 0; learned = 0; positionRead = 0;
 		each(i, WRITERS) { w[i].answer = 0 }
 	:: else
@@ -433,10 +489,11 @@ end:
 		step(running && mayWrite && !promptly, write(me.last + 1, 0))
 		step(running && mayWrite && mayChange, write(me.last + 1, 1))
 #ifndef IGNORE_READS
-		step(running && mayBeginRead, readTerm = me.term)
+		step(running && mayBeginRead, beginRead())
 		step(running && readTerm && me.term <= readTerm && !me.confirmed, confirm())
 #endif
 		step(mayRestart, rollBack(0))
+		step(isBad && mine.doubted && !restarted, restarted = self + 1)
 		step(waiting && !positionRead, readLedger())
 		step(waiting, rejoin())
 #ifdef COUNT_OLD_VOTES

@@ -73,6 +73,28 @@ func TestWhatARestartNeeds(t *testing.T) {
 	})
 }
 
+// A process that never restarts learns nothing from the check at a restart.
+func TestTwoProcessesOnCopiesOfOneDisk(t *testing.T) {
+	const twins = "TWINS VOTE_ONCE READ_EVIDENCE "
+	check(t, "evidence.pml", "-O0", map[string]string{
+		three + twins:                 holds,
+		three + "TWINS VOTE_ONCE":     "readsAreFresh",
+		three + "TWINS READ_EVIDENCE": "oneLeaderPerTerm",
+	})
+	check(t, "evidence.pml", "-O1", map[string]string{"WRITERS=5 TERMS=2 CAMPAIGNS=2 RESTARTS=1 RESERVE_LAST " + twins: holds})
+}
+
+// Two old disks may lose a commit, but the leap keeps them from winning a term again.
+func TestTheLeap(t *testing.T) {
+	const together = "TERMS=2 BAD=2 TOGETHER VOTE_ONCE RESTARTS=3 RESERVE_LAST "
+	check(t, "evidence.pml", "-O1", map[string]string{
+		together + "SHORT_BALLOTS ABSTAIN":         holds,
+		together + "SHORT_BALLOTS ABSTAIN NO_LEAP": "oneLeaderPerTerm",
+		together + "SHORT_BALLOTS":                 "oneLeaderPerTerm",
+		together + "ABSTAIN":                       "oneLeaderPerTerm", // a stated limit
+	})
+}
+
 // Among four, every majority is strong, so only the restart has anything to weaken.
 func TestEvidenceAmongFourAndFive(t *testing.T) {
 	check(t, "evidence.pml", "-O0", map[string]string{

@@ -29,6 +29,8 @@ var errNoHelper = errors.New("no other writer is left to ask")
 // B has the bucket, and cannot get A's vote.
 type errand struct {
 	Write *trust.Stored `json:"write,omitempty"`
+	// Look asks for only the ledger among the records.
+	Look bool `json:"look,omitempty"`
 }
 
 type errandResult struct {
@@ -38,7 +40,7 @@ type errandResult struct {
 
 // limit is how long a peer may take over the errand. A read of the records includes a listing.
 func (e errand) limit() time.Duration {
-	if e.Write != nil {
+	if e.Write != nil || e.Look {
 		return timers.SilentBucket
 	}
 	return timers.SlowestBucket
@@ -84,9 +86,13 @@ func (w *writer) runErrand(ctx context.Context, e errand) (errandResult, error) 
 }
 
 func (w *writer) doErrand(ctx context.Context, e errand) (r errandResult, err error) {
-	if e.Write != nil {
+	switch {
+	case e.Write != nil:
 		r.Stands, err = discovery.WriteLedger(ctx, w.cfg.Runtime, w.records, w.cluster, *e.Write)
-	} else { // Each object gets a few tries of its own, or a bucket that fails now and then would never give all.
+	case e.Look:
+		r.Stands, err = discovery.ReadLedger(ctx, w.records, w.cluster)
+		r.Records.Ledger = r.Stands.Ledger
+	default: // Each object gets a few tries of its own, or a bucket that fails now and then would never give all.
 		r.Records, err = discovery.ReadRecords(ctx, w.cfg.Runtime, w.node.records.Trying(3), w.cluster, w.cfg.Replica.Roster().Writers()...)
 	}
 	return r, err

@@ -213,6 +213,20 @@ func TestSecondProcessOnACopyEnds(t *testing.T) {
 	}
 }
 
+func TestOfTwoCopiesOfASoleWriterOneEnds(t *testing.T) {
+	need.Long(t)
+	c := newCluster(t, 1)
+	sole := c.leader()
+	c.stop(sole)
+	c.copyDir(sole, "copy")
+	c.start(sole, model.Writer)
+	c.save(sole)
+	twin, err := c.open(sole, model.Writer, filepath.Join(c.dir, "copy"))
+	c.must(err)
+	defer twin.stop()
+	c.await("one of them ends", func() bool { return len(twin.ended)+len(c.nodes[sole].ended) > 0 })
+}
+
 func TestDirectoryIsBoundToItsNode(t *testing.T) {
 	c := newCluster(t, 1)
 	dir := filepath.Join(c.dir, "w1")

@@ -3,12 +3,14 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // WriteLedger implements voter.World.
@@ -20,11 +22,22 @@ func (w *writer) WriteLedger(next trust.Stored) {
 	})
 }
 
+// LookAtLedger implements voter.World.
+func (w *writer) LookAtLedger(term uint64) {
+	w.group.Go(func() {
+		result, err := w.runErrand(w.ctx, errand{Look: true})
+		w.tell(func(c *voter.Core) { c.LookedAtLedger(term, result.Records.Ledger.Term, err) })
+	})
+}
+
 // readRecords tells the Core, once, what the bucket knows to have been saved.
 func (w *writer) readRecords(ctx context.Context) error {
 	// The first tries come quickly, so that a bucket which is down is known to be by timers.LastAnswer.
 	for pause := timers.Retry / 2; ; pause = min(pause*5/4, timers.Witness) {
 		result, err := w.runErrand(ctx, errand{})
+		for err == nil && w.alone() && !w.tenured.Load() && w.cfg.Runtime.Sleep(ctx, timers.Tick) == nil {
+			continue // The records would clear it to take part.
+		}
 		w.recordsRead.Store(err == nil)
 		if !w.tell(func(c *voter.Core) { c.RecordsRead(result.Records, err) }) || err == nil || w.cfg.Runtime.Sleep(ctx, pause) != nil {
 			return nil
@@ -35,9 +48,12 @@ func (w *writer) readRecords(ctx context.Context) error {
 // keepWitness calls the bucket at the pace that the lead.Policy sets, and tells it how that goes. Once a
 // second the call is a write of this writer's witness, and otherwise a read of the ledger. A write that
 // fails is repeated, and while the leader is in doubt all calls are writes, as the leader's are.
-func (w *writer) keepWitness(ctx context.Context) error {
+func (w *writer) keepWitness(ctx context.Context, last model.Position) error {
 	store := w.node.records.Steady(timers.Witness / 4) // A few lost requests must not look like a long outage.
-	keeper := discovery.NewKeeper(store, w.cfg.witness(w.cluster, w.self.ID, w.self.Boot))
+	keeper := discovery.Tenure{Keeper: discovery.NewKeeper(store, w.cfg.witness(w.cluster, w.self.ID, w.self.Boot)), Last: last}
+	for w.alone() && w.replaying.Load() && w.cfg.Runtime.Sleep(ctx, timers.Tick) == nil {
+		continue // The rest of the log may add writers.
+	}
 	for wrote := (time.Time{}); ctx.Err() == nil; {
 		began := w.cfg.Runtime.Now()
 		w.tell(func(c *voter.Core) { c.Lead.Calling() })
@@ -45,8 +61,10 @@ func (w *writer) keepWitness(ctx context.Context) error {
 		var err error
 		if began.Sub(wrote) < timers.Witness && !w.chores.Load().Doubted {
 			ledger, err = discovery.ReadLedger(ctx, store, w.cluster)
-		} else if err = keeper.Raise(ctx, w.witnessable()); err == nil {
+		} else if err = w.raiseWitness(ctx, &keeper); err == nil {
 			wrote = w.cfg.Runtime.Now()
+		} else if errors.Is(err, discovery.ErrTwin) {
+			return err
 		}
 		w.bucketFails.Store(err != nil)
 		w.tell(func(c *voter.Core) {
@@ -66,6 +84,17 @@ func (w *writer) keepWitness(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// alone reports whether this is the cluster's sole writer.
+func (w *writer) alone() bool { return len(w.cfg.Replica.Roster().Writers()) == 1 }
+
+func (w *writer) raiseWitness(ctx context.Context, keeper *discovery.Tenure) error {
+	defer func() { w.tenured.Store(keeper.Held()) }()
+	if w.alone() {
+		return keeper.Renew(ctx, w.witnessable(), w.cfg.Runtime.Now())
+	}
+	return keeper.Raise(ctx, w.witnessable())
 }
 
 // witnessable is nothing until the records have been read. Writers that went on from old disks while

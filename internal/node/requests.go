@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/learner"
@@ -45,17 +47,37 @@ func (n *Node) Transfer(ctx context.Context, to string) (uint64, error) {
 	return at.Term, err
 }
 
-// Remove takes a member out of the cluster for good, and returns an index at which it is gone.
+// Remove takes every member of a name out of the cluster for good, and returns an index at which it is gone.
 func (n *Node) Remove(ctx context.Context, name string) (uint64, error) {
 	if err := n.confirm(ctx); err != nil {
 		return 0, err
 	}
-	m, ok := n.cfg.Replica.Roster().Named(name)
+	members := n.cfg.Replica.Roster()
+	first, ok := members.Named(name)
 	if !ok {
 		return 0, model.Refuse(model.NotFound, "no member is named %q", name)
 	}
-	at, err := n.Submit(ctx, &peerpb.Op{Remove: m.ID})
-	return at.Index, err
+	// A writer that has lost its disk is a member twice while it catches up. The voter goes first, since only
+	// that may be refused. But this node's own removal stops it, and so comes last.
+	ids := []uint64{first.ID}
+	for _, m := range members.Members {
+		if m.Name == name && m.ID != first.ID {
+			ids = append(ids, m.ID)
+		}
+	}
+	if first.ID == n.Status().Self.ID {
+		slices.Reverse(ids)
+	}
+	var at model.Position
+	for i, id := range ids {
+		var err error
+		if at, err = n.Submit(ctx, &peerpb.Op{Remove: id}); err != nil && i > 0 {
+			return 0, fmt.Errorf("one member named %q has been removed, and another is left: %s", name, err.Error())
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return at.Index, nil
 }
 
 // Resign hands the lead over, if this node has it, and keeps the node from taking it again. Changes

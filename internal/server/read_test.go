@@ -11,6 +11,8 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -57,6 +59,26 @@ func TestAReadClaimsOnlyWhatWasConfirmed(t *testing.T) {
 			r.expect(http.DefaultClient, r.request("/readyz", nil), http.StatusOK)
 		})
 	}
+}
+
+func TestAHaltedClusterCallsNoReadFresh(t *testing.T) {
+	r := start(t)
+	r.add("wind", 1)
+	halt, err := state.EncodeJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_Halt_{Halt: &logpb.JobsCommand_Halt{Term: 1, Reason: "it has been rolled back"}}})
+	r.check(err)
+	at, err := r.solo.Propose(t.Context(), halt)
+	r.check(err)
+	r.solo.replica.Confirm(at.Index, time.Now())
+
+	c := r.client(client.Config{})
+	listing, err := c.List(t.Context(), everything("wind"), model.Freshness{})
+	if r.check(err); len(listing.Files) != 1 || listing.Read.Linearizable || listing.Read.Staleness != model.UnknownStaleness {
+		t.Errorf("got %d files labeled %+v", len(listing.Files), listing.Read)
+	}
+	_, err = c.List(t.Context(), everything("wind"), model.Freshness{Linearizable: true})
+	r.expectRefusal(err, model.Precondition)
+	_, err = c.List(t.Context(), everything("wind"), model.Freshness{MaxStaleness: new(time.Hour)})
+	r.expectRefusal(err, model.Stale)
 }
 
 func TestMinIndexWaits(t *testing.T) {

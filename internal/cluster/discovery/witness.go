@@ -115,6 +115,8 @@ type Keeper struct {
 	own   Witness
 	// etag is empty when the stored witness must be read first.
 	etag string
+	// written is set once the stored witness has been this process's.
+	written bool
 }
 
 // NewKeeper returns the keeper of a witness.
@@ -122,16 +124,27 @@ func NewKeeper(store bucket.Store, own Witness) *Keeper { return &Keeper{store: 
 
 // Raise records the disk's progress. What was witnessed never falls, since it is the evidence against
 // a disk that has been rolled back.
-func (k *Keeper) Raise(ctx context.Context, now Progress) (err error) {
+func (k *Keeper) Raise(ctx context.Context, now Progress) error {
+	return k.raise(ctx, now, func(Witness) (bool, error) { return true, nil })
+}
+
+// raise asks before it replaces the witness of another process.
+func (k *Keeper) raise(ctx context.Context, now Progress, mayReplace func(Witness) (bool, error)) error {
 	key := witnessKey(k.own.Writer)
 	if k.etag == "" {
-		var stored Witness
-		if stored, k.etag, err = readOwn[Witness](ctx, k.store, key); err != nil {
+		stored, etag, err := readOwn[Witness](ctx, k.store, key)
+		if err != nil {
 			return err
 		}
 		if stored.Cluster == k.own.Cluster {
+			if stored.Boot == k.own.Boot {
+				k.written = true
+			} else if may, err := mayReplace(stored); !may {
+				return err
+			}
 			k.own.raise(stored.Progress)
 		}
+		k.etag = etag
 	}
 	k.own.raise(now)
 	k.own.Count++
@@ -139,6 +152,7 @@ func (k *Keeper) Raise(ctx context.Context, now Progress) (err error) {
 	if errors.Is(err, bucket.ErrThrottled) {
 		return err // The ETag stays. To read it again would give each retry two chances to be throttled.
 	}
+	k.written = k.written || err == nil
 	if k.etag = etag; errors.Is(err, bucket.ErrPrecondition) {
 		return nil // The bucket works, and took another attempt of this writer's. The next raise reads that.
 	}

@@ -115,11 +115,16 @@ func (c *Core) Receive(from Feed, message proto.Message) {
 	case *peerpb.Keepalive: // The writer is receiving a long message from this node.
 		c.Receiving(from)
 	case *peerpb.Gap:
-		c.Logger.Warn("the log no longer continues this node's catalog", "index", c.Replica.Position().Index)
-		c.loading.held = false
-		c.replaceFeed(nil, nil) // A feed subscribes once.
-		c.steer()
+		c.reload("the log no longer continues this node's catalog")
 	}
+}
+
+// reload gives up following the log from the present state.
+func (c *Core) reload(why string) {
+	c.Logger.Warn(why, "index", c.Replica.Position().Index)
+	c.loading.held = false
+	c.replaceFeed(nil, nil) // A feed subscribes once.
+	c.steer()
 }
 
 func (c *Core) apply(m *peerpb.Entries) {

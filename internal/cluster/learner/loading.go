@@ -37,10 +37,11 @@ func (c *Core) load() {
 	}
 }
 
-// Loaded answers a load. A state older than the one being served is of no use.
+// Loaded answers a load. A state older than the one being served is of no use, unless the one being served
+// is of a history that was lost.
 func (c *Core) Loaded(s *state.State, err error) {
 	l := &c.loading
-	if err == nil && c.ready && s.Position().Index < c.Replica.Position().Index {
+	if err == nil && c.ready && s.Position().Index < c.Replica.Position().Index && !c.forkedFrom(s.Position()) {
 		err = fmt.Errorf("it ends at index %d, which this node has passed", s.Position().Index)
 	}
 	l.busy, l.held = false, err == nil

@@ -38,10 +38,11 @@ func (c *Core) receiveNews(m *peerpb.News) {
 	if i < 0 {
 		return
 	}
-	// A writer that is in a later term at no later index has lost entries that this node holds.
-	own := c.Replica.Position()
-	forked := m.GetIndexTerm() > own.Term && m.GetIndex() <= own.Index
-	if bound := time.Duration(m.GetStaleness()); c.loading.held && !forked && bound >= 0 && bound != model.UnknownStaleness {
+	if c.loading.held && c.forkedFrom(model.Position{Index: m.GetIndex(), Term: m.GetIndexTerm()}) {
+		c.reload("the writers have lost changes that this node holds")
+		return
+	}
+	if bound := time.Duration(m.GetStaleness()); c.loading.held && bound >= 0 && bound != model.UnknownStaleness {
 		c.Replica.Confirm(m.GetIndex(), c.asks[i].at.Add(-bound))
 	}
 	c.asks = c.asks[i+1:]
@@ -56,6 +57,13 @@ func (c *Core) receiveNews(m *peerpb.News) {
 	c.steer()
 	c.load()
 	c.sendRequests()
+}
+
+// forkedFrom reports whether the writers have lost entries that this node holds, as they have if they
+// are in a later term at no later index.
+func (c *Core) forkedFrom(theirs model.Position) bool {
+	own := c.Replica.Position()
+	return theirs.Term > own.Term && theirs.Index <= own.Index
 }
 
 // Status returns this node's view of the cluster.

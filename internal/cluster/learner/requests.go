@@ -4,6 +4,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
@@ -15,8 +16,21 @@ const (
 // Submit takes a request for a writer, which sees it to the leader and answers it in time. If the feed
 // closes first, the request is sent again on the next.
 func (c *Core) Submit(op *peerpb.Op, done requests.Done) {
+	if op.GetRead() {
+		done = c.unlessForked(done)
+	}
 	c.requests.Add(&requests.Request{Op: op, Done: done, Since: c.awake})
 	c.sendRequests()
+}
+
+// unlessForked refuses a read whose index this node has passed only in a history that was lost.
+func (c *Core) unlessForked(done requests.Done) requests.Done {
+	return func(at model.Position, err error) {
+		if err == nil && c.forkedFrom(at) {
+			at, err = model.Position{}, model.Refuse(model.Stale, "%s holds changes that the writers have lost", c.Self.Name)
+		}
+		done(at, err)
+	}
 }
 
 // hopeful reports whether a request sent now may reach a leader. Otherwise it is held, where it can

@@ -58,15 +58,15 @@ func (r *Reads) Begin(now time.Duration, asked time.Time) uint64 {
 }
 
 // Confirmed ends a round. It tells fresh when the round was asked, and then answers its reads.
-func (r *Reads) Confirmed(seq, index uint64, fresh func(index uint64, asked time.Time)) {
+func (r *Reads) Confirmed(seq uint64, at model.Position, fresh func(index uint64, asked time.Time)) {
 	i := slices.IndexFunc(r.rounds, func(x round) bool { return x.seq == seq })
 	if i < 0 {
 		return
 	}
-	fresh(index, r.rounds[i].asked)
+	fresh(at.Index, r.rounds[i].asked)
 	r.rounds, r.inFlight = r.rounds[i+1:], r.inFlight && seq != r.seq
 	for len(r.waiting) > 0 && r.waiting[0].after < seq {
-		r.pop().done(model.Position{Index: index}, nil)
+		r.pop().done(at, nil)
 	}
 }
 

@@ -87,7 +87,7 @@ func TestAReadIsServedOnlyByARoundThatBeganAfterIt(t *testing.T) {
 	var r Reads
 	var fresh []uint64
 	confirm := func(seq, index uint64) {
-		r.Confirmed(seq, index, func(index uint64, _ time.Time) { fresh = append(fresh, index) })
+		r.Confirmed(seq, model.Position{Index: index}, func(index uint64, _ time.Time) { fresh = append(fresh, index) })
 	}
 	first := r.Begin(time.Second, time.Time{})
 	r.Add(time.Second, got.done("a"))

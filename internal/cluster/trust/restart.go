@@ -67,7 +67,8 @@ func (r *Records) HighestTerm() uint64 {
 //     for a leader that it has forgotten deposing.
 //   - A floor: no entry that was saved before the restart is newer. It votes for no log behind that.
 //
-// It may cast a forgotten vote a second time. That elects no second leader, by Evidence.
+// It casts no vote in the term that it enters, since it may have cast one. In a term that nobody has named
+// it may cast a forgotten vote a second time. That elects no second leader, by Evidence.
 //
 // One old disk is what is promised. More are survived where any witness shows them: peers that have
 // restarted too are doubted, and at first the floor is the newest log of all.
@@ -78,6 +79,8 @@ func (r *Records) HighestTerm() uint64 {
 type Restart struct {
 	// leap is that number, and leapt is the term that it led to, or zero.
 	leap, leapt uint64
+	// entered is the term in which it was cleared.
+	entered uint64
 
 	cleared, trusted bool
 	// heard is when a majority had answered, or zero, and clearedAt is when the writer was cleared.
@@ -112,6 +115,9 @@ func (r *Restart) Trusted() bool { return r.trusted }
 
 // Vouches reports whether its peers may rely on it, given the term that it tells them.
 func (r *Restart) Vouches(term uint64) bool { return r.trusted && term >= r.leapt }
+
+// MayHaveVoted reports whether an earlier process may have voted in a term.
+func (r *Restart) MayHaveVoted(term uint64) bool { return term <= r.entered }
 
 // Records returns what the bucket held, or nil until that has been read.
 func (r *Restart) Records() *Records { return r.records }
@@ -182,6 +188,7 @@ func (r *Restart) Review(s Situation, self uint64) (by string, term uint64) {
 			term = max(term, s.Term) + r.leap
 			r.leapt = term
 		}
+		r.entered = max(term, s.Term)
 	}
 	r.floor = r.floorOf(s, self)
 	if r.trusted = r.trusted || !Newer(r.floor, s.Last); r.trusted {

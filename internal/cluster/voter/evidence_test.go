@@ -173,9 +173,17 @@ func TestALostVoteElectsNoSecondLeader(t *testing.T) {
 			call(second, forgetful)
 			s.Await("it votes for one", promptly, func() bool { return granted[first] })
 			s.Run(2 * ms)
+			votes := s.Intercept
+			s.Intercept = func(from, to *sim.Node, m proto.Message) bool {
+				if pulse, ok := m.(*peerpb.Pulse); ok { // It would cast no vote in a term that it has been told of.
+					pulse.Term = min(pulse.GetTerm(), term-1)
+				}
+				return votes(from, to, m)
+			}
 			forgetful.RollBack(backup)
 			forgetful.Start()
-			s.Await("it is cleared", promptly, func() bool { return forgetful.Status().Term == term })
+			s.Await("it is cleared", promptly, func() bool { return s.Reached["cleared to take part: peers"] > 0 })
+			s.Intercept = votes
 			forgetful.Deliver(second.Sender(), request)
 			s.Await("it votes for the other", promptly, func() bool { return granted[second] })
 			s.Run(5 * ms)

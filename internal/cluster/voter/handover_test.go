@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -35,14 +36,29 @@ func TestChangesWaitOutATransfer(t *testing.T) {
 	equal(t, "its reason", s.LastTerm().Reason, "transfer")
 }
 
+// The handover itself delays no change by more than a few round trips. After it the rest are soon
+// a bare majority, where a change may wait for the write of the ledger that is under way, and then for its own.
 func TestALeaderHandsOverBeforeItStops(t *testing.T) {
-	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, _ time.Duration) {
-		leader, followers := s.Writers()
-		leader.Terminate()
-		commitThroughout(s, followers, 40*ms, promptly)
-		equal(t, "it is up", leader.Up(), false)
-		equal(t, "the reason", s.LastTerm().Reason, "shutdown")
-	})
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			withEachBucket(t, sim.Config{Writers: 3, Seed: seed}, func(t *testing.T, s *sim.Script, ledger time.Duration) {
+				leader, followers := s.Writers()
+				leader.Terminate()
+				var during []*sim.Reply
+				for !followers[0].Status().Leading && !followers[1].Status().Leading {
+					atMost(t, "the time without a successor", time.Duration(len(during)/2)*ms, promptly)
+					during = append(during, s.Commit(followers[0]), s.Commit(followers[1]))
+					s.Run(ms)
+				}
+				commitThroughout(s, followers, 40*ms, max(promptly, 2*ledger/3+8*ms))
+				for _, reply := range during {
+					reply.Succeeds(promptly)
+				}
+				equal(t, "it is up", leader.Up(), false)
+				equal(t, "the reason", s.LastTerm().Reason, "shutdown")
+			})
+		})
+	}
 }
 
 func TestALostCallToCampaignCostsOneTimeoutAndALateOneNothing(t *testing.T) {

@@ -28,8 +28,11 @@ func errGoneOn(p *peer) error {
 // cluster, and one that holds them stops.
 type history struct {
 	trust.History
-	// shown is the newest entry that a peer has applied.
+	// shown is the newest entry that a peer has applied, or the ledger has named.
 	shown model.Position
+	// inherited is the last that the ledger has named of an earlier term before the records were read, since this
+	// writer's own write may replace it. A later sight proves no loss: a deposed leader's write can land late.
+	inherited model.Position
 	// lost says how the loss showed, and nextHalt is when the cluster is told again.
 	lost     string
 	nextHalt time.Duration
@@ -97,9 +100,17 @@ func (c *Core) keepsSaved(from *peer, m *raftpb.Message) bool {
 	return c.last.Index > c.saved().Index && c.restart.AwaitsRecords(c.awake)
 }
 
+// heedLedger takes each sight of the ledger.
+func (c *Core) heedLedger(saved model.Position) {
+	h := &c.history
+	if h.shown = trust.Newest(h.shown, saved); saved.Term < c.term() && c.restart.Records() == nil {
+		h.inherited = trust.Newest(h.inherited, saved)
+	}
+}
+
 func (c *Core) reviewHistory() {
 	h := &c.history
-	for _, named := range c.restart.Records().Named() {
+	for _, named := range append(c.restart.Records().Named(), h.inherited) {
 		if c.contradicts(named) {
 			h.lost = fmt.Sprintf("the bucket names saved entry %d of term %d, which this log lacks", named.Index, named.Term)
 		}

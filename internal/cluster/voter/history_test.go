@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // Every disk is old in these tests, so the changes are lost. The cluster must halt, and never fork in silence.
@@ -157,4 +160,89 @@ func TestTheOnlyCopyIsKeptWhenTheOthersHaveOutgrownIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Every writer comes back old while the bucket is down, so nothing shows the loss but this reader's own state.
+func TestAReaderThatHoldsLostChangesConfirmsNoRead(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	reader, voters := s.Add(model.Reader), s.Nodes[:3]
+	s.AwaitReady(reader)
+	var backups []sim.Directory
+	for _, n := range voters {
+		backups = append(backups, n.Backup())
+	}
+	offerChanges(s, leader, 10*time.Second)
+	s.Run(promptly)
+	s.ExceedPromises()
+	setBucket(false, s.Nodes...)
+	for i, n := range voters {
+		n.RollBack(backups[i])
+		n.Start()
+	}
+	_, lost := reader.Read()
+	confirmed := false
+	for range 20 * time.Second / (5 * ms) {
+		reader.ReadIndex(func(_ model.Position, err error) {
+			if _, label := reader.Read(); err == nil && label.Term == lost.Term {
+				t.Errorf("it confirmed a read at %+v", label.Position)
+			}
+			confirmed = confirmed || err == nil
+		})
+		if s.Run(5 * ms); confirmed {
+			break
+		}
+	}
+	_, label := reader.Read()
+	equal(t, "it has taken up the new history before that outgrew the lost one", confirmed && label.Index < lost.Index, true)
+}
+
+// Two writers elect one of them while the third is cut off, and both come back on disks from before that.
+// Only the ledger shows the term, and the third, which has missed it, stands for it.
+func TestATermThatOnlyTheLedgerRemembersIsNotWonAgain(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	winner, third, term := f[0], f[1], leader.Status().Term+1
+	led := map[*sim.Node]bool{}
+	s.Watch(func(from, _ *sim.Node, m *raftpb.Message) bool {
+		first := m.GetType() == raftpb.MsgApp && m.GetTerm() == term
+		led[from] = led[from] || first
+		return first || m.GetType() == raftpb.MsgPreVote && from != third
+	})
+	backups := map[*sim.Node]sim.Directory{leader: leader.Backup(), winner: winner.Backup()}
+	s.Isolate(third)
+	call(winner, leader)
+	s.Await("it wins", time.Second, func() bool { return led[winner] })
+
+	s.ExceedPromises()
+	for _, n := range []*sim.Node{leader, winner} {
+		n.RollBack(backups[n])
+		n.Start()
+	}
+	s.Heal()
+	s.Run(3 * time.Second)
+	equal(t, "the third led that term too", led[third], false)
+	s.Intercept = nil
+	s.AwaitReady(s.Nodes...)
+}
+
+// Only the ledger names the lost change. The leader of the old disks needs the ledger itself, and so may
+// be the first to see it again.
+func TestALeaderDoesNotWriteOverTheOnlyTraceOfALoss(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	backups := backUpAll(s.Nodes)
+	followers[0].Crash()
+	s.Commit(leader).Succeeds(promptly)
+
+	s.ExceedPromises()
+	setBucket(false, s.Nodes...)
+	for i, n := range s.Nodes {
+		n.RollBack(backups[i])
+		n.Start()
+	}
+	s.Run(20 * time.Second) // They now look for the records only once a second.
+	leader, followers = s.Writers()
+	followers[0].Crash()
+	s.Commit(leader)
+	s.Run(250 * ms)
+	setBucket(true, s.Nodes...)
+	s.Await("the cluster halts", 10*time.Second, func() bool { return hasHalted(leader) })
 }

@@ -137,6 +137,9 @@ func (c *Core) receiveCandidacy(m *raftpb.Message) {
 		// lost even if it has just spoken again. To ignore the vote would only cost another election.
 		c.enterTerm(m.GetTerm())
 		c.opposed = max(c.opposed, m.GetTerm())
+		if c.votedElsewhere(m) {
+			return
+		}
 	} else if c.disk.term < c.term() {
 		return // Its last vote is not on its disk yet. A pre-vote would unseat a winner, with no vote to follow.
 	}
@@ -144,6 +147,14 @@ func (c *Core) receiveCandidacy(m *raftpb.Message) {
 		c.step(m)
 		c.drain() // The answer is addressed now, to the process that asked.
 	}
+}
+
+// votedElsewhere reports whether Raft could give a term a second winner. It knows of no vote that this disk
+// has forgotten, and it repeats its vote for an id, even to a second process on a copy of that writer's disk.
+func (c *Core) votedElsewhere(m *raftpb.Message) bool {
+	status := c.raft.BasicStatus()
+	repeat := status.GetVote() == m.GetFrom() && c.votedBoot != c.peers.byID[m.GetFrom()].boot
+	return m.GetTerm() == status.GetTerm() && (repeat || c.restart.MayHaveVoted(m.GetTerm()))
 }
 
 // handoverNote tells the successor why it is to lead.

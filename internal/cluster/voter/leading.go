@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -26,6 +27,8 @@ type leading struct {
 	clockIndex uint64
 	// unappliedAt is the last time at which that reading had yet to be applied.
 	unappliedAt time.Duration
+	// reads holds the answers to reads until they have their evidence.
+	reads trust.Reads
 
 	// rosterIndex is the last entry that may change the writers; no other is proposed until it applies.
 	rosterIndex   uint64

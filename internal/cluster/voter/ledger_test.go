@@ -299,6 +299,7 @@ func keepTheOnlyCopy(t *testing.T, shift time.Duration) {
 	s.Run(shift)
 	s.Drop(raftpb.MsgApp, leader, f[2])
 	s.Drop(raftpb.MsgApp, leader, f[3])
+	setBucket(false, f[2:]...) // The ledger would show them the change.
 	s.Run(5 * ms)
 	backups := []sim.Directory{f[0].Backup(), f[1].Backup()}
 	drops := s.Intercept

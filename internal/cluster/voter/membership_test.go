@@ -233,3 +233,15 @@ func TestASnapshotIsAcknowledgedOnlyOnceItIsDurable(t *testing.T) {
 	behind.StallDisk(false)
 	s.Await("it catches up", time.Second, func() bool { return applied(behind) == applied(leader) })
 }
+
+func TestARemovalByNameTakesTheWriterThatIsCatchingUpToo(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	n := followers[0]
+	n.Wipe()
+	s.Drop(raftpb.MsgReadIndexResp, nil, n) // It keeps up, and gets no vote.
+	n.Start()
+	s.Await("it is a member twice", 10*time.Second, func() bool { return len(s.View().Roster().Writers()) == 4 })
+	s.Remove(leader, n.Name).Succeeds(time.Second)
+	_, left := s.View().Roster().Named(n.Name)
+	equal(t, "a member has its name", left, false)
+}

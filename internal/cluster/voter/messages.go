@@ -62,6 +62,7 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 		c.step(c.withinAcknowledged(m))
 	case raftpb.MsgHeartbeatResp:
 		from.answered = c.awake
+		c.answeredHeartbeat(m)
 		c.step(m)
 	case raftpb.MsgApp:
 		if c.heardLeader(m); !c.keepsSaved(from, m) {
@@ -87,6 +88,10 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 	case raftpb.MsgReadIndex:
 		if c.mayConfirmReads() {
 			c.step(m)
+		}
+	case raftpb.MsgReadIndexResp:
+		if m.GetTerm() == c.term() && len(m.GetEntries()) == 1 {
+			c.finishRead(m.GetEntries()[0].GetData(), model.Position{Index: m.GetIndex(), Term: m.GetTerm()})
 		}
 	default:
 		c.step(m)

@@ -27,6 +27,11 @@ func (c *Core) enough(in func(id uint64) bool) bool {
 
 // seekEvidence turns to the ledger for a majority that is not a strong quorum.
 func (c *Core) seekEvidence() {
+	if t := c.leading; t != nil {
+		if t.reads.Release(c.situation(), c.Self.ID); t.reads.Look(c.situation(), c.live) {
+			c.World.LookAtLedger(t.term)
+		}
+	}
 	switch write, overtaken := c.evidence.Next(c.situation(), c.live); {
 	case write != nil:
 		c.World.WriteLedger(*write)
@@ -44,10 +49,14 @@ func (c *Core) LedgerWritten(stands trust.Stored, err error) {
 		c.Logger.Warn("cannot write the ledger, without which a bare majority saves nothing", "error", err)
 	}
 	c.evidence.Wrote(c.awake, stands, err)
+	c.heedLedger(stands.Saved)
 }
 
 // LedgerRead takes the ledger as it was read at any time.
-func (c *Core) LedgerRead(stands trust.Stored) { c.evidence.Saw(stands) }
+func (c *Core) LedgerRead(stands trust.Stored) {
+	c.evidence.Saw(stands)
+	c.heedLedger(stands.Saved)
+}
 
 // RecordsRead takes each attempt to read the ledger and the witnesses, up to the first that succeeds.
 func (c *Core) RecordsRead(records trust.Records, err error) {
@@ -63,6 +72,9 @@ func (c *Core) hear(p *peer) {
 		})
 	}
 }
+
+// Last returns the end of the log.
+func (c *Core) Last() model.Position { return c.last }
 
 // Replaying reports whether a restarted writer is still applying what its own disk calls committed.
 func (c *Core) Replaying() bool { return !c.restart.Cleared() && c.applied.Index < c.hard.GetCommit() }

@@ -169,6 +169,7 @@ var missingRules = []plant{
 	}},
 	{"the ledger gives one term to two candidates", Saved, []string{"ALostVoteElectsNoSecondLeader"}, []edit{
 		{"cluster/trust/evidence.go", ", !leading && e.ledger.Term == r.term:", ":"},
+		{"cluster/trust/restart.go", "return term <= r.entered", "return false"}, // This covers for it.
 	}},
 	{"the ledger records for a term that has passed", Saved, nil, []edit{
 		{"cluster/trust/evidence.go", "case e.ledger.Term > r.term, !leading && e.ledger.Term == r.term:", "case !leading && e.ledger.Term >= r.term:"},
@@ -206,6 +207,15 @@ var missingRules = []plant{
 	}},
 	{"writers that nobody vouches for win a term again", Saved, []string{"AReaderDoesNotJoinTwoHistoriesOfOneTerm"}, []edit{
 		{"cluster/trust/restart.go", "minLeap + boot%leapRange", "0"},
+	}},
+	{"a read needs no evidence", "", []string{"AWriterThatRunsTwiceConfirmsNoStaleRead"}, []edit{
+		{"cluster/trust/reads.go", "strong := s.Quorums.strongMark(", "strong := s.Quorums.majorityMark("},
+	}},
+	{"a vote is repeated for a second process", "", []string{"AWriterThatRunsTwiceWinsNoTermTwice"}, []edit{
+		{"cluster/voter/lead.go", "c.votedBoot != c.peers.byID[m.GetFrom()].boot", "false"},
+	}},
+	{"a restarted writer votes in the term that it enters", "", []string{"ATermThatOnlyTheLedgerRemembersIsNotWonAgain"}, []edit{
+		{"cluster/trust/restart.go", "return term <= r.entered", "return false"},
 	}},
 	{"the newest witness speaks for all", Disks, []string{"OneNewWitnessDoesNotHideWhatTheOthersShow"}, []edit{
 		{"cluster/trust/restart.go", "r.Each...)", "r.Each[:0]...)"},

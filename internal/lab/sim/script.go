@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"os"
 	"slices"
@@ -148,6 +149,19 @@ func (s *Script) Confirm(n *Node) *Reply { return s.reply(n.ReadIndex) }
 // Ask sends any request through a node.
 func (s *Script) Ask(n *Node, op *peerpb.Op) *Reply {
 	return s.reply(func(done requests.Done) { n.Submit(op, done) })
+}
+
+// Remove asks a running node to remove a member by its name, as an operator does.
+func (s *Script) Remove(n *Node, name string) *Reply {
+	return s.reply(func(done requests.Done) {
+		p := n.process
+		p.after(0, func() {
+			p.spawn(func() {
+				index, err := p.member.Remove(context.Background(), name)
+				done(model.Position{Index: index}, err)
+			})
+		})
+	})
 }
 
 // Transfer returns the request that moves the lead to the named writer, or with no name to the best.

@@ -16,7 +16,8 @@ const (
 	minIndexTimeout = 10 * time.Second
 )
 
-// Read returns a view that is as fresh as demanded, and its label.
+// Read returns a view that is as fresh as demanded, and its label. In a halted cluster that is as fresh as this
+// log goes, which is enough to back it up or to audit it. ReadCatalog is for what clients ask.
 //
 // A leader confirms every read with a majority, and any node confirms one that it could not otherwise
 // answer. If that fails, the read is refused only when it demanded more than the node can vouch for,
@@ -25,21 +26,22 @@ func (s *Service) Read(ctx context.Context, fresh model.Freshness) (*state.View,
 	if err := s.awaitIndex(ctx, fresh.MinIndex); err != nil {
 		return nil, model.Read{}, err
 	}
-	view, read := s.replica.Read(time.Now())
+	view, read := s.labeled()
 	if fresh.Linearizable || tooStale(read, fresh) || s.consensus.Status().Leading {
 		asked := time.Now()
 		err := s.confirm(ctx)
 		if err != nil && fresh.Linearizable {
 			return nil, model.Read{}, err
 		}
-		view, read = s.replica.Read(time.Now())
-		if err == nil {
+		if view, read = s.labeled(); err == nil && !isHalted(view) {
 			read.Linearizable, read.Staleness = true, min(read.Staleness, replica.Elapsed(asked, time.Now()))
 		}
 	}
 	switch {
 	case view == nil:
 		return nil, model.Read{}, model.Refuse(model.Stale, "this node has no catalog yet: %s", s.Waiting())
+	case read.Index < fresh.MinIndex:
+		return nil, model.Read{}, model.Refuse(model.Stale, "this node has started again from index %d", read.Index)
 	case !tooStale(read, fresh):
 		return view, read, nil
 	case read.Staleness == model.UnknownStaleness:
@@ -49,7 +51,27 @@ func (s *Service) Read(ctx context.Context, fresh model.Freshness) (*state.View,
 	}
 }
 
-// Select is Read for a selection, which it checks first. The label of a rollup's table says how whole it is.
+// labeled returns the newest view. A halted cluster lacks changes that were saved, so nothing bounds its staleness.
+func (s *Service) labeled() (*state.View, model.Read) {
+	view, read := s.replica.Read(time.Now())
+	if isHalted(view) {
+		read.Staleness = model.UnknownStaleness
+	}
+	return view, read
+}
+
+func isHalted(view *state.View) bool { return view != nil && view.Jobs().Halt() != "" }
+
+// ReadCatalog is Read for a caller to whom linearizable means every change that was ever saved.
+func (s *Service) ReadCatalog(ctx context.Context, fresh model.Freshness) (*state.View, model.Read, error) {
+	view, read, err := s.Read(ctx, fresh)
+	if err == nil && fresh.Linearizable && isHalted(view) {
+		return nil, model.Read{}, model.Refuse(model.Precondition, "the cluster is halted until it is restored, and lacks saved changes: %s", view.Jobs().Halt())
+	}
+	return view, read, err
+}
+
+// Select is ReadCatalog for a selection, which it checks first. The label of a rollup's table says how whole it is.
 func (s *Service) Select(ctx context.Context, selection model.Selection, fresh model.Freshness) (*state.View, model.Read, error) {
 	if err := model.ValidateTable(selection.Table); err != nil {
 		return nil, model.Read{}, err
@@ -57,7 +79,7 @@ func (s *Service) Select(ctx context.Context, selection model.Selection, fresh m
 	if selection.Span.Min > selection.Span.Max {
 		return nil, model.Read{}, model.Refuse(model.Invalid, "the selection's span ends before it starts")
 	}
-	view, read, err := s.Read(ctx, fresh)
+	view, read, err := s.ReadCatalog(ctx, fresh)
 	if err != nil {
 		return nil, model.Read{}, err
 	}

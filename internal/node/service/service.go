@@ -41,6 +41,7 @@ type Service struct {
 	replica   *replica.Replica
 	consensus Consensus
 	metrics   metrics
+	started   time.Time
 
 	objects     model.Objects
 	executor    model.Executor
@@ -53,7 +54,7 @@ type Service struct {
 
 // New returns the service of a node.
 func New(cfg Config) *Service {
-	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, metrics: newMetrics(), objects: cfg.Objects, inspections: semaphore.NewWeighted(maxInspections)}
+	s := &Service{replica: cfg.Replica, consensus: cfg.Consensus, metrics: newMetrics(), started: time.Now(), objects: cfg.Objects, inspections: semaphore.NewWeighted(maxInspections)}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }

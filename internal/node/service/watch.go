@@ -27,13 +27,13 @@ func (s *Service) Watch(ctx context.Context, table string, afterIndex uint64, ha
 		return err
 	}
 	afterIndex = max(afterIndex, genesis)
-	began, recheck := time.Now(), time.Tick(time.Second)
+	recheck := time.Tick(time.Second)
 	for first := true; s.stopping.Err() == nil; first = false {
 		changed := s.replica.Changed()
 		quiet, from := s.replica.AwaitChange(table)
 		events, through, err := s.replica.WatchWithin(table, afterIndex, hasRoom)
 		if err == nil && len(events) == 0 {
-			err = s.checkFollowing(began)
+			err = s.checkFollowing()
 		}
 		if err == nil && (first || len(events) > 0) {
 			err = send(events)
@@ -61,11 +61,12 @@ func (s *Service) Watch(ctx context.Context, table string, afterIndex uint64, ha
 	return errStopping
 }
 
-// checkFollowing gives a node that has no bound yet the same time, from when the watch began.
-func (s *Service) checkFollowing(began time.Time) error {
-	_, read := s.replica.Read(time.Now())
+// checkFollowing gives a node that has no bound yet the same time, from its start. Were that counted for each
+// watch, the node would accept every one that it had just ended.
+func (s *Service) checkFollowing() error {
+	_, read := s.labeled()
 	if read.Staleness == model.UnknownStaleness {
-		read.Staleness = time.Since(began)
+		read.Staleness = time.Since(s.started)
 	}
 	if read.Staleness > MaxStaleness {
 		return model.Refuse(model.Stale, "this node may be over %v behind; watch on another", MaxStaleness)

@@ -1,0 +1,58 @@
+package discovery
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// vacancy is how long a witness must stay unchanged for its process to count as gone.
+const vacancy = 5 * timers.Witness / 2
+
+// ErrTwin is the reason to stop for one of two processes that have the id of a sole writer.
+var ErrTwin = errors.New("the bucket shows another process running on a copy of this directory")
+
+// Tenure keeps a sole writer from running twice. It has no peer to hear both processes, so its witness serves
+// as a lease: a process takes part only once it has written that, and stops when another has.
+//
+// A process that starts where the last one ran, with all that the last one witnessed, takes the lease at once.
+// Any other waits to see that the witness is vacant, and stops if it is not.
+type Tenure struct {
+	*Keeper
+	// Last is the end of this process's log when it started.
+	Last model.Position
+
+	// seen is the other process's witness, which has been so since seenAt, after so many changes.
+	seen    Witness
+	seenAt  time.Time
+	changes int
+}
+
+// Held reports whether this process has taken the lease.
+func (t *Tenure) Held() bool { return t.written }
+
+// Renew is Raise for a sole writer. While it waits for the lease it writes nothing.
+func (t *Tenure) Renew(ctx context.Context, progress Progress, now time.Time) error {
+	return t.raise(ctx, progress, func(other Witness) (bool, error) { return t.mayReplace(other, now) })
+}
+
+func (t *Tenure) mayReplace(other Witness, now time.Time) (bool, error) {
+	switch {
+	case t.written && other.Term < t.own.Term: // A successor keeps what was witnessed, so this is an old version, put back.
+		return true, nil
+	case t.written:
+		return false, ErrTwin
+	case t.seenAt.IsZero() && other.Address == t.own.Address && !trust.Newer(other.Commit, t.Last):
+		return true, nil
+	case other == t.seen:
+		return now.Sub(t.seenAt) >= vacancy, nil
+	case t.changes == 2: // One was the first sight, and one may have been the last write of a process that has ended.
+		return false, ErrTwin
+	}
+	t.seen, t.seenAt, t.changes = other, now, t.changes+1
+	return false, nil
+}

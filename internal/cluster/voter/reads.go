@@ -1,0 +1,60 @@
+package voter
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// mayConfirmReads guards against the library's shortcut for a sole voter, which answers with the
+// commit index before that is known to be current.
+func (c *Core) mayConfirmReads() bool {
+	return c.leading != nil && (len(c.quorums.New) > 1 || c.appliedOwnEntry())
+}
+
+func (c *Core) startRead() {
+	if c.leader() == nil && !c.mayConfirmReads() {
+		return
+	}
+	if seq := c.reads.Begin(c.awake, c.now); seq != 0 {
+		// The boot makes the context unique across restarts, so no old answer can serve a new read.
+		c.raft.ReadIndex(binary.BigEndian.AppendUint64(bootBytes(c.Boot), seq))
+	}
+}
+
+// answeredHeartbeat counts an answer toward the reads' evidence. The library numbers the heartbeats that confirm reads.
+func (c *Core) answeredHeartbeat(m *raftpb.Message) {
+	if c.leading != nil && m.GetTerm() == c.leading.term && len(m.GetContext()) == 8 {
+		c.leading.reads.Answered(m.GetFrom(), binary.LittleEndian.Uint64(m.GetContext()))
+	}
+}
+
+// withEvidence gives a leader's answer to a read once that has its evidence, if the term lasts so long.
+func (c *Core) withEvidence(answer func()) {
+	if c.leading != nil {
+		c.leading.reads.Hold(c.situation(), c.Self.ID, answer)
+	}
+}
+
+// LookedAtLedger answers World.LookAtLedger with the ledger's term.
+func (c *Core) LookedAtLedger(asked, found uint64, err error) {
+	if c.leading != nil && c.leading.term == asked {
+		c.leading.reads.Looked(c.situation(), found, err)
+	}
+}
+
+// finishRead takes an index that a leader has confirmed. The entry there is of that leader's term.
+func (c *Core) finishRead(context []byte, at model.Position) {
+	if seq, ours := bytes.CutPrefix(context, bootBytes(c.Boot)); ours && len(seq) == 8 {
+		c.reads.Confirmed(binary.BigEndian.Uint64(seq), at, c.Replica.Confirm)
+	}
+}
+
+func (c *Core) staleness() time.Duration {
+	_, read := c.Replica.Read(c.now)
+	return read.Staleness
+}

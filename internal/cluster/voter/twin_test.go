@@ -1,0 +1,84 @@
+package voter_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// In these tests a writer is cut off, is taken for dead, and is started elsewhere from a copy of its
+// disk. The first process never restarts, so no rule for restarts can reach it.
+
+// twinOf returns a second machine with a copy of a writer's directory. It has not been started.
+func twinOf(s *sim.Script, n *sim.Node) *sim.Node {
+	twin := s.Add(model.Writer)
+	twin.Alias = n.Name
+	twin.RollBack(n.Backup())
+	return twin
+}
+
+func TestAWriterThatRunsTwiceConfirmsNoStaleRead(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			s, leader, f := start(t, writers(size))
+			twin := twinOf(s, f[0])
+			near, far := append([]*sim.Node{leader}, f[:size/2]...), append([]*sim.Node{twin}, f[size/2:]...)
+			for _, n := range near {
+				sever(s, n, far...)
+			}
+			setBucket(false, near...)
+			twin.Start()
+			atMost(t, "time with no change saved", outage(s, 100*ms, time.Minute, far...), 5*time.Second)
+			for _, n := range near {
+				s.Confirm(n).IsRefused(model.NoMajority)
+			}
+			setBucket(true, near...)
+			for _, n := range near {
+				s.Confirm(n).IsRefused(model.NoMajority)
+			}
+		})
+	}
+}
+
+// The first process wins a term with every vote. One voter then hears only the copy, which stands for that term too.
+func TestAWriterThatRunsTwiceWinsNoTermTwice(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	first, voter, term := f[0], f[1], leader.Status().Term+1
+	twin := twinOf(s, first)
+	unhear := func(other *sim.Node) {
+		other.Pause() // so that it does not dial again at once
+		s.Reset(other, voter)
+		s.Run(2 * ms)
+		other.Resume()
+		s.Heal()
+		sever(s, twin, leader, first)
+		sever(s, voter, other)
+		s.Run(pulseAndAnswer)
+	}
+	s.Drop(raftpb.MsgAppResp, nil, leader)
+	s.Run(timers.Clock + promptly) // The three logs are alike, and grow no more behind a reading of the clock.
+	led := map[*sim.Node]bool{}
+	s.Watch(func(from, to *sim.Node, m *raftpb.Message) bool {
+		led[from] = led[from] || m.GetType() == raftpb.MsgApp && m.GetTerm() == term
+		return m.GetType() == raftpb.MsgApp && to == voter || m.GetType() == raftpb.MsgPreVote && (from != twin || !led[first])
+	})
+	setBucket(false, leader, first, voter)
+	twin.RollBack(first.Backup())
+	twin.Start()
+	unhear(first)
+	s.Await("the copy is cleared", time.Second, func() bool { return s.Reached["cleared to take part: the bucket"] > 0 })
+	unhear(twin)
+	call(first, leader)
+	s.Await("the first wins", promptly, func() bool { return led[first] })
+
+	unhear(first)
+	sever(s, voter, leader)
+	s.Run(2 * time.Second)
+	equal(t, "the copy led that term too", led[twin], false)
+}

@@ -1,0 +1,26 @@
+# Two copies of a sole writer both led
+
+**Found** at e50b777 by a tester (a model): `two-copies-of-a-sole-writer`.
+
+**How it showed.** A sole writer's directory was copied, and both were started. Both saved changes. One then halted, and went on labeling its catalog
+`linearizable` while it lacked hundreds of them.
+
+**Cause.** Only peers noticed a second process, and a sole writer has none. It took a refused write of its witness for an earlier attempt of its own.
+Reads ignored a halt.
+
+**Fix.** A sole writer's witness is a lease (`discovery.Tenure`). A process takes part only once it has written it, and stops when another has. One that starts at another
+address, or with less than was witnessed, first watches it for 2.5 s, and stops if it keeps changing. So the one that is serving goes on.
+A halted cluster labels every read with an unknown staleness, and refuses a linearizable listing or query. It can still be backed up and audited.
+
+| Not chosen | Why |
+|---|---|
+| Win each term in the ledger | The first process goes on saving until it looks, and that is what loses changes. |
+| Write the ledger for each change | Safe, but five saves a second, and none without the bucket. |
+| Always wait for the lease | Every restart would take 3 s. |
+
+**Cost.** A sole writer that has moved is ready 3 s later, and a restarted one must be able to write to the bucket.
+
+**What is left.** A copy that starts under the same address within a second of the original, or while that is frozen or has no bucket, takes the lease. The original stops at its next
+write of the witness, and what it saved until then is on its disk alone.
+
+**Tests.** `TestOnlyOneProcessOfASoleWriterHoldsItsWitness`, `TestOfTwoCopiesOfASoleWriterOneEnds`, `TestAHaltedClusterCallsNoReadFresh`.
