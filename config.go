@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/node"
@@ -88,7 +89,8 @@ func (c Config) validate() error {
 			return fmt.Errorf("the advertised address %q is not a HOST:PORT that a peer can dial", c.Advertise)
 		}
 	}
-	return roster.Member{ID: 1, Name: c.Name, Role: c.Role, Address: cmp.Or(c.Advertise, c.Listen)}.Validate()
+	address := cmp.Or(c.Advertise, c.Listen)
+	return cmp.Or(roster.Member{ID: 1, Name: c.Name, Role: c.Role, Address: address}.Validate(), peer.CheckAddress(address))
 }
 
 // member describes the node on a real machine. Its address and network are known only once it listens.

@@ -203,3 +203,22 @@ func (c cluster) awaitCount(table, field string, want uint64) {
 		return err
 	})
 }
+
+// A node names each token that it was shown and that soon expires, which tells who has seen one.
+func TestAnAdminsTokenIsShownToNoReaderOrCompactor(t *testing.T) {
+	c := start(t, local.Config{Writers: 1, Readers: 1, Compactors: 1, TLS: true})
+	writer := c.leader()
+	as := []string{"--url", writer.URL(), "--token", c.issue("token", "on-call", "--right", "admin", "--valid-for", "1d")}
+	c.eventually("all are compared", func(context.Context) error {
+		return c.try(append([]string{"audit"}, as...)...).is(0, "on 3 members")
+	})
+	for _, node := range c.Nodes() {
+		status, err := node.Status(c.ctx())
+		c.check(err)
+		if seen := strings.Contains(fmt.Sprint(status.Problems), "on-call"); seen != (node == writer) {
+			t.Errorf("%s has seen the token: %v", node.Name, seen)
+		}
+	}
+	c.Nodes(model.Reader)[0].Kill()
+	c.try(append([]string{"audit"}, as...)...).expect(t, 3, "Not compared: reader-1")
+}

@@ -67,19 +67,9 @@ func (s *session) compareReplicas(ctx context.Context) (*api.Audit, error) {
 }
 
 func (s *session) hashOf(ctx context.Context, m *api.Member, index uint64) (*api.GetStateHashResponse, error) {
-	node, err := s.only(m.Address)
-	if err != nil {
-		return nil, err
-	}
-	defer node.Close()
-	answer, err := call(ctx, node, node.Recovery.GetStateHash, &api.GetStateHashRequest{Index: index})
-	if refusal := api.RefusalIn(err); refusal != nil {
-		return nil, refusal
-	}
-	if err == nil && answer.Name != m.Name {
-		return nil, fmt.Errorf("%s answers at its address", answer.Name)
-	}
-	return answer, err
+	return askMember(ctx, s, m, func(node *session) rpc[api.GetStateHashRequest, api.GetStateHashResponse] {
+		return node.Recovery.GetStateHash
+	}, &api.GetStateHashRequest{Index: index})
 }
 
 // namesBy groups the members that gave a hash.

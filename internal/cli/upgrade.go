@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // buildPatience is how long a member has to say which build it runs.
@@ -80,15 +80,12 @@ func (s *session) upgrade(ctx context.Context) (*api.Upgrade, error) {
 
 // buildOf returns nil if the member does not answer.
 func (s *session) buildOf(ctx context.Context, m *api.Member) *api.Build {
-	node, err := s.only(m.Address)
-	if err != nil {
-		return nil
-	}
-	defer node.Close()
 	ctx, cancel := context.WithTimeout(ctx, buildPatience)
 	defer cancel()
-	status, err := node.status(ctx)
-	if err != nil || status.Name != m.Name {
+	status, err := askMember(ctx, s, m, func(node *session) rpc[api.GetStatusRequest, api.GetStatusResponse] {
+		return node.Cluster.GetStatus
+	}, &api.GetStatusRequest{})
+	if err != nil {
 		return nil
 	}
 	return &api.Build{Version: status.Version, NewestLevel: uint32(level.FromStored(status.NewestLevel))}
@@ -133,18 +130,22 @@ func (c *upgradeFinish) Run(ctx context.Context, s *session) error {
 
 // finishUpgrade needs a writer, so it tries the voters after the given nodes, which may be readers.
 func (s *session) finishUpgrade(ctx context.Context, members []*api.Member) (*api.FinishUpgradeResponse, error) {
-	urls := slices.Clone(s.URL)
+	finished, err := call(ctx, s, s.Cluster.FinishUpgrade, &api.FinishUpgradeRequest{})
+	if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Unreachable {
+		return finished, err
+	}
+	var voters []string
 	for _, m := range members {
 		if m.Voter {
-			urls = append(urls, m.Address)
+			voters = append(voters, m.Address)
 		}
 	}
-	wider, err := s.only(urls...)
+	writers, err := s.writersAt(voters...)
 	if err != nil {
 		return nil, err
 	}
-	defer wider.Close()
-	return call(ctx, wider, wider.Cluster.FinishUpgrade, &api.FinishUpgradeRequest{})
+	defer writers.Close()
+	return call(ctx, writers, writers.Cluster.FinishUpgrade, &api.FinishUpgradeRequest{})
 }
 
 // olderThan names the members that are known not to support a level, if they vote or are live.

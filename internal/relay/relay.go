@@ -7,8 +7,6 @@ package relay
 
 import (
 	"context"
-	"crypto/tls"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -46,16 +44,7 @@ func New(node *service.Service, credentials *identity.Credentials) *Relay {
 }
 
 func transportToWriters(credentials *identity.Credentials) *http.Transport {
-	config := credentials.ClientTLS()
-	// Another reader may have taken a dead writer's address, and must not be given the token.
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		role, err := credentials.Role(&state)
-		if err == nil && role != model.Writer {
-			return fmt.Errorf("the node is a %s, and not a writer", role)
-		}
-		return err
-	}
-	return rpc.NewTransport(config)
+	return rpc.NewTransport(credentials.WriterTLS())
 }
 
 // Commit saves a change of the program that embeds the node, with the token beside the node's certificate.

@@ -15,6 +15,8 @@ const (
 	WritersHeader = "Keelson-Writers"
 	// FromHeader names the node that calls, as on every connection between nodes.
 	FromHeader = "Keelson-From"
+	// MemberHeader has a node put GetStatus or GetStateHash to the named member, under its own certificate.
+	MemberHeader = "Keelson-Member"
 )
 
 // Reads reports whether a procedure only reads what every reader may see. It goes by the verb, so

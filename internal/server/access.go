@@ -122,7 +122,7 @@ func (s *Server) authenticate(r *http.Request) (identity.Holder, error) {
 	return holder, nil
 }
 
-// cutDisowned closes a peer's link once its certificate is withdrawn.
+// cutDisowned closes a peer's link once its certificate has expired or is withdrawn. A peer that has renewed it dials again.
 func (s *Server) cutDisowned(next http.Handler) http.Handler {
 	if s.credentials == nil {
 		return next

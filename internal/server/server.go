@@ -86,6 +86,9 @@ func New(cfg Config) *Server {
 	s.handlePage()
 
 	options := HandlerOptions()
+	if s.credentials != nil {
+		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(newMembers(s.node, s.credentials).intercept)))
+	}
 	if s.relay != nil {
 		options = connect.WithHandlerOptions(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(s.relay.Intercept)))
 	}

@@ -39,7 +39,8 @@ func Load(dir string) (*Credentials, error) {
 	return c, nil
 }
 
-// Reload reads the directory now. If that fails, the last good version stays in use.
+// Reload reads the directory now. If that fails, the last good version stays in use, and the names that
+// are newly revoked count beside it.
 func (c *Credentials) Reload() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -55,8 +56,14 @@ func (c *Credentials) Reload() error {
 func (c *Credentials) load() error {
 	old := c.material.Load()
 	f, err := readFiles(c.dir)
-	if err != nil || (old != nil && old.source == f) {
+	if err != nil {
 		return err
+	}
+	if old != nil {
+		names, _ := parseRevoked(f.revoked) // parse reports a bad line
+		if old.revokedSince.Store(&names); old.source == f {
+			return nil
+		}
 	}
 	m, err := parse(f)
 	if err != nil {
@@ -128,6 +135,20 @@ func (c *Credentials) ClientTLS() *tls.Config {
 	}
 }
 
+// WriterTLS is ClientTLS for a caller that will show a token. It accepts only a writer: a reader may have taken
+// a dead writer's address.
+func (c *Credentials) WriterTLS() *tls.Config {
+	config := c.ClientTLS()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		role, err := c.Role(&state)
+		if err == nil && role != model.Writer {
+			return fmt.Errorf("the node is a %s, and not a writer", role)
+		}
+		return err
+	}
+	return config
+}
+
 // Role returns the role of the node at the other end of a connection.
 func (c *Credentials) Role(state *tls.ConnectionState) (model.Role, error) {
 	h, err := c.current().peer(state)
@@ -137,11 +158,11 @@ func (c *Credentials) Role(state *tls.ConnectionState) (model.Role, error) {
 	return h.Role, err
 }
 
-// Disowns reports whether the certificate on an accepted connection has since been revoked, or its
-// authority dropped. Expiry does not count: a link outlives the renewal of the certificate that opened it.
+// Disowns reports whether the certificate on an accepted connection has since expired or been revoked, or its
+// authority dropped.
 func (c *Credentials) Disowns(state *tls.ConnectionState) bool {
-	m := c.current()
-	return !m.trusts(state.VerifiedChains) || m.revokes(state.PeerCertificates[0].Subject.CommonName)
+	_, err := c.current().peer(state)
+	return err != nil
 }
 
 // Authenticate returns who sent a request: the holder of its token or, if it has none, of its

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewell-grid/keelson/model"
@@ -153,6 +155,32 @@ func TestRevokedNamesAsPeopleSaveThem(t *testing.T) {
 	c.expect(node.Reload(), "one to a line")
 	_, err = node.Authenticate(r)
 	c.expect(err, "revoked")
+}
+
+func TestANameIsRevokedThoughAnotherLineOrFileIsBad(t *testing.T) {
+	for file, content := range map[string]string{RevokedFile: "alice\nbob and carol\n", KeyFile: "half written"} {
+		c := newCluster(t)
+		node, r := c.load("writer"), bearing("Bearer "+must(c.Token(alice, time.Hour)))
+		c.write("writer", RevokedFile, "alice\n")
+		c.write("writer", file, content)
+		c.expect(node.Reload(), file)
+		_, err := node.Authenticate(r)
+		c.expect(err, "revoked")
+	}
+}
+
+func TestALinkIsDisownedOnceItsCertificateExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		node, leaf := c.load("writer"), c.load("reader").current().pair.Leaf
+		link := &tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaf}}
+		link.VerifiedChains = must(node.current().verify(link.PeerCertificates, x509.ExtKeyUsageClientAuth))
+		before := node.Disowns(link)
+		time.Sleep(time.Until(leaf.NotAfter) + time.Second)
+		if after := node.Disowns(link); before || !after {
+			t.Errorf("disowned before it expires: %v; after: %v", before, after)
+		}
+	})
 }
 
 func TestReloadKeepsTheLastGoodVersion(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -43,15 +44,17 @@ type material struct {
 	authorities []*x509.Certificate
 	roots       *x509.CertPool
 	revoked     map[string]bool // by lower-case name
-	pair        tls.Certificate // empty for a client that has only a token
-	holder      Holder
+	// revokedSince holds the names in a later version that cannot be used as a whole.
+	revokedSince atomic.Pointer[map[string]bool]
+	pair         tls.Certificate // empty for a client that has only a token
+	holder       Holder
 	// tokens spares a signature check on each request. It holds only tokens that the authority
 	// signed, which bounds it.
 	tokens sync.Map // token to claims
 }
 
 func parse(f files) (*material, error) {
-	m := &material{source: f, roots: x509.NewCertPool(), revoked: map[string]bool{}}
+	m := &material{source: f, roots: x509.NewCertPool()}
 	for block, rest := pem.Decode([]byte(f.ca)); block != nil; block, rest = pem.Decode(rest) {
 		ca, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
@@ -63,13 +66,13 @@ func parse(f files) (*material, error) {
 	if len(m.authorities) == 0 {
 		return nil, fmt.Errorf("%s holds no PEM certificate", CAFile)
 	}
-	if err := m.parseRevoked(f.revoked); err != nil {
+	var err error
+	if m.revoked, err = parseRevoked(f.revoked); err != nil {
 		return nil, err
 	}
 	if f.cert == "" && f.key == "" {
 		return m, nil
 	}
-	var err error
 	if m.pair, err = tls.X509KeyPair([]byte(f.cert), []byte(f.key)); err != nil {
 		return nil, fmt.Errorf("%s and %s: %w", CertFile, KeyFile, err)
 	}
@@ -84,19 +87,18 @@ func parse(f files) (*material, error) {
 	return m, err
 }
 
-// parseRevoked refuses a line that is no name: skipping it would leave someone's access in place.
-func (m *material) parseRevoked(text string) error {
+// parseRevoked returns the names, and an error if a line is no name: skipping it unseen would leave someone's access in place.
+func parseRevoked(text string) (names map[string]bool, err error) {
+	names = map[string]bool{}
 	for _, line := range strings.FieldsFunc(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
 		name, _, _ := strings.Cut(line, "#")
-		if name = strings.TrimSpace(name); name == "" {
-			continue
+		if name = strings.TrimSpace(name); validName.MatchString(name) {
+			names[strings.ToLower(name)] = true
+		} else if name != "" && err == nil {
+			err = fmt.Errorf("%s: %.80q is not a name (write one to a line, in UTF-8)", RevokedFile, name)
 		}
-		if !validName.MatchString(name) {
-			return fmt.Errorf("%s: %.80q is not a name (write one to a line, in UTF-8)", RevokedFile, name)
-		}
-		m.revoked[strings.ToLower(name)] = true
 	}
-	return nil
+	return names, err
 }
 
 // verify checks a leaf, followed by its intermediates, against the authorities.
@@ -126,7 +128,11 @@ func (m *material) trusts(chains [][]*x509.Certificate) bool {
 	})
 }
 
-func (m *material) revokes(name string) bool { return m.revoked[strings.ToLower(name)] }
+func (m *material) revokes(name string) bool {
+	name = strings.ToLower(name)
+	since := m.revokedSince.Load()
+	return m.revoked[name] || since != nil && (*since)[name]
+}
 
 // peer names the other end of a connection that either of this package's configurations made.
 func (m *material) peer(state *tls.ConnectionState) (Holder, error) {

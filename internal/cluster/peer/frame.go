@@ -8,9 +8,11 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/state"
 )
 
 // A frame is a big-endian 32-bit length, a byte that names the kind of message, and that many bytes
@@ -51,7 +53,7 @@ func AppendFrame(buffer []byte, m proto.Message) ([]byte, error) {
 }
 
 // readFrame reads one message through buffer, which it returns for the next call.
-func readFrame(r io.Reader, buffer []byte) (proto.Message, []byte, error) {
+func readFrame(r io.Reader, buffer []byte, fromLearner bool) (proto.Message, []byte, error) {
 	buffer = slices.Grow(buffer, headerSize)[:headerSize]
 	if _, err := io.ReadFull(r, buffer); err != nil {
 		return nil, nil, err
@@ -60,10 +62,46 @@ func readFrame(r io.Reader, buffer []byte) (proto.Message, []byte, error) {
 	if size > maxFrame || kind >= len(kinds) {
 		return nil, nil, fmt.Errorf("a frame of kind %d and %d bytes is not part of %s", kind, size, protocol)
 	}
+	if fromLearner && size > maxFromLearner(kinds[kind]) {
+		return nil, nil, fmt.Errorf("a reader or compactor may send no %T of %d bytes", kinds[kind], size)
+	}
 	buffer = slices.Grow(buffer[:0], size)[:size]
 	if _, err := io.ReadFull(r, buffer); err != nil {
 		return nil, nil, err
 	}
+	if fromLearner && countFields(buffer) > maxLearnerFields {
+		return nil, nil, fmt.Errorf("a reader or compactor may send no %T of over %d fields", kinds[kind], maxLearnerFields)
+	}
 	m := kinds[kind].ProtoReflect().Type().New().Interface()
 	return m, buffer, proto.Unmarshal(buffer, m)
+}
+
+// A learner's frames are checked before they are decoded, since an empty operation is two bytes on the wire
+// and a hundred in memory. It sends one operation to a frame.
+const (
+	maxLearnerFields = 64
+	smallFrame       = 64 << 10
+)
+
+// maxFromLearner returns the longest frame of a kind that a reader or compactor has cause to send, or -1.
+func maxFromLearner(kind proto.Message) int {
+	switch kind.(type) {
+	case *peerpb.Forward:
+		return state.MaxCommandBytes + smallFrame
+	case *peerpb.Keepalive, *peerpb.Subscribe, *peerpb.Ask:
+		return smallFrame
+	}
+	return -1
+}
+
+// countFields counts those at the top of a message, up to any malformed byte.
+func countFields(message []byte) (count int) {
+	for ; len(message) > 0; count++ {
+		_, _, size := protowire.ConsumeField(message)
+		if size < 0 {
+			break
+		}
+		message = message[size:]
+	}
+	return count
 }

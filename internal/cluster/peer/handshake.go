@@ -173,6 +173,7 @@ func (c httpCall) Accept(self Identity, roles ...model.Role) (Conn, Identity, er
 	if err != nil {
 		return nil, from, err
 	}
+	conn.fromLearner = from.Role != model.Writer
 	var offer string
 	if kind := c.Purpose().Kind; kind == Control || kind == Data {
 		offer = routeHeader + ": " + c.routes.add(conn) + "\r\n"

@@ -4,12 +4,16 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 
@@ -107,7 +111,16 @@ func (id Identity) Admit(from Identity, to uint64, roles ...model.Role) error {
 	case !slices.Contains(roles, from.Role):
 		return fmt.Errorf("a %.20s may not open this connection", from.Role)
 	}
-	return from.Validate()
+	return cmp.Or(from.Validate(), CheckAddress(from.Address))
+}
+
+// CheckAddress refuses an address that could not be put in the log, a header or a line of text. It is no rule
+// of the roster, whose old entries must still apply.
+func CheckAddress(address string) error {
+	if !utf8.ValidString(address) || strings.ContainsFunc(address, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) }) {
+		return fmt.Errorf("the address %q is not printable UTF-8 without spaces", address)
+	}
+	return nil
 }
 
 // Rejection is a peer's reason for not taking a connection, when trying again will not help.

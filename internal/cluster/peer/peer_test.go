@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -148,7 +149,7 @@ func FuzzFrames(f *testing.F) {
 	}
 	f.Add([]byte{255, 255, 255, 255, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		m, _, err := readFrame(bytes.NewReader(data), nil)
+		m, _, err := readFrame(bytes.NewReader(data), nil, false)
 		if err != nil {
 			return
 		}
@@ -156,8 +157,50 @@ func FuzzFrames(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if again, _, err := readFrame(bytes.NewReader(frame), nil); err != nil || !proto.Equal(again, m) {
+		if again, _, err := readFrame(bytes.NewReader(frame), nil, false); err != nil || !proto.Equal(again, m) {
 			t.Fatalf("%v was read back as %v, %v", m, again, err)
 		}
 	})
+}
+
+func TestAnAddressThatIsNoTextIsTurnedAway(t *testing.T) {
+	to, from := echo(t, model.Writer)
+	for _, address := range []string{"host\xff:2", "host\u202e:2", "ho\tst:2"} {
+		from.Self.Address = address
+		if _, err := from.Dial(t.Context(), from.Self, to, Purpose{Kind: Data}); !errors.As(err, new(*Rejection)) {
+			t.Errorf("%q: got %v", address, err)
+		}
+	}
+}
+
+func TestALearnersFrameIsCheckedBeforeItIsDecoded(t *testing.T) {
+	self := Identity{Member: roster.Member{ID: 1, Name: "w1", Role: model.Writer}, Boot: 1}
+	received := make(chan error)
+	server := httptest.NewServer(TCP{}.Handler(func(call Call) {
+		conn, _, err := call.Accept(self, model.Reader)
+		if err == nil {
+			_, err = conn.Receive()
+			conn.Close()
+		}
+		received <- err
+	}))
+	defer server.Close()
+	to, reader := self.Member, Identity{Member: roster.Member{ID: 2, Name: "r1", Role: model.Reader, Address: "host:2"}, Boot: 2}
+	to.Address = server.Listener.Addr().String()
+	for message, taken := range map[proto.Message]bool{
+		&peerpb.Forward{Ops: []*peerpb.Op{{Command: make([]byte, 8<<20)}}}: true,
+		&peerpb.Ask{Seq: 1}: true,
+		&peerpb.Forward{Ops: slices.Repeat([]*peerpb.Op{{}}, 100_000)}:   false,
+		&raftpb.Message{Entries: slices.Repeat([]*raftpb.Entry{{}}, 10)}: false,
+	} {
+		conn, err := TCP{}.Dial(t.Context(), reader, to, Purpose{Kind: Feed})
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = errors.Join(conn.Send(message), conn.Flush()) // The other end may hang up first.
+		if err := <-received; (err == nil) != taken {
+			t.Errorf("a %T of %d bytes: %v", message, proto.Size(message), err)
+		}
+		conn.Close()
+	}
 }

@@ -24,6 +24,8 @@ type socket struct {
 	reader        *bufio.Reader
 	writer        *bufio.Writer
 	input, output []byte
+	// fromLearner is set if a reader or compactor opened it.
+	fromLearner bool
 	// open ends when the socket is closed.
 	open   context.Context
 	closed context.CancelFunc
@@ -86,7 +88,7 @@ func (c *socket) Send(m proto.Message) error {
 }
 
 func (c *socket) Receive() (m proto.Message, err error) {
-	m, c.input, err = readFrame(c, reuse(c.input))
+	m, c.input, err = readFrame(c, reuse(c.input), c.fromLearner)
 	return m, err
 }
 
