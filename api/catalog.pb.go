@@ -42,7 +42,11 @@ type File struct {
 	// In listings: the log index at which the file was added.
 	Index uint64 `protobuf:"varint,11,opt,name=index,proto3" json:"index,omitempty"`
 	// In listings: the time ranges in which retention has expired this file's rows.
-	Expired       []*Span `protobuf:"bytes,12,rep,name=expired,proto3" json:"expired,omitempty"`
+	Expired []*Span `protobuf:"bytes,12,rep,name=expired,proto3" json:"expired,omitempty"`
+	// Covers the file's series, if it is set. Deletes and queries rely on it, so never copy it from another file.
+	Striping *Striping `protobuf:"bytes,13,opt,name=striping,proto3" json:"striping,omitempty"`
+	// In listings: the log index up to which its rows reflect deletes and expiries, unless that is index.
+	AsOf          uint64 `protobuf:"varint,14,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +163,20 @@ func (x *File) GetExpired() []*Span {
 		return x.Expired
 	}
 	return nil
+}
+
+func (x *File) GetStriping() *Striping {
+	if x != nil {
+		return x.Striping
+	}
+	return nil
+}
+
+func (x *File) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
 }
 
 // Span is a time range that includes both ends.
@@ -495,7 +513,13 @@ type CommitRequest struct {
 	Id  string  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Add []*File `protobuf:"bytes,2,rep,name=add,proto3" json:"add,omitempty"`
 	// Files as they were listed.
-	Remove        []*File `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`
+	Remove []*File `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`
+	// The latest time, by the cluster's clock, at which the change may be applied.
+	NotAfter *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=not_after,json=notAfter,proto3" json:"not_after,omitempty"`
+	// By table, where the added rows come from. A table refuses any origin but its first.
+	Origins map[string]string `protobuf:"bytes,5,rep,name=origins,proto3" json:"origins,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The log index as of which the added files were made, so that a later delete or drop wins over them. It needs level 4.
+	AsOf          uint64 `protobuf:"varint,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +573,27 @@ func (x *CommitRequest) GetRemove() []*File {
 		return x.Remove
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetNotAfter() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NotAfter
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetOrigins() map[string]string {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
 }
 
 type CommitResponse struct {
@@ -1176,7 +1221,7 @@ var File_keelson_v1_catalog_proto protoreflect.FileDescriptor
 const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\x18keelson/v1/catalog.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x86\x03\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcd\x03\n" +
 	"\x04File\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -1190,7 +1235,9 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x0fpending_deletes\x18\n" +
 	" \x03(\v2\x19.keelson.v1.PendingDeleteR\x0ependingDeletes\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12*\n" +
-	"\aexpired\x18\f \x03(\v2\x10.keelson.v1.SpanR\aexpired\"t\n" +
+	"\aexpired\x18\f \x03(\v2\x10.keelson.v1.SpanR\aexpired\x120\n" +
+	"\bstriping\x18\r \x01(\v2\x14.keelson.v1.StripingR\bstriping\x12\x13\n" +
+	"\x05as_of\x18\x0e \x01(\x04R\x04asOf\"t\n" +
 	"\x04Span\x125\n" +
 	"\bmin_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
 	"\bmax_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\amaxTime\"\xec\x02\n" +
@@ -1216,11 +1263,17 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\flinearizable\x18\x04 \x01(\bR\flinearizable\x12+\n" +
 	"\x11staleness_unknown\x18\x05 \x01(\bR\x10stalenessUnknown\"!\n" +
 	"\aRefused\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reason\"m\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xb9\x02\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\x03add\x18\x02 \x03(\v2\x10.keelson.v1.FileR\x03add\x12(\n" +
-	"\x06remove\x18\x03 \x03(\v2\x10.keelson.v1.FileR\x06remove\":\n" +
+	"\x06remove\x18\x03 \x03(\v2\x10.keelson.v1.FileR\x06remove\x127\n" +
+	"\tnot_after\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bnotAfter\x12@\n" +
+	"\aorigins\x18\x05 \x03(\v2&.keelson.v1.CommitRequest.OriginsEntryR\aorigins\x12\x13\n" +
+	"\x05as_of\x18\x06 \x01(\x04R\x04asOf\x1a:\n" +
+	"\fOriginsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\":\n" +
 	"\x0eCommitResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"I\n" +
@@ -1286,7 +1339,7 @@ func file_keelson_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_catalog_proto_rawDescData
 }
 
-var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_keelson_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_keelson_v1_catalog_proto_goTypes = []any{
 	(*File)(nil),                  // 0: keelson.v1.File
 	(*Span)(nil),                  // 1: keelson.v1.Span
@@ -1306,52 +1359,56 @@ var file_keelson_v1_catalog_proto_goTypes = []any{
 	(*WatchRequest)(nil),          // 15: keelson.v1.WatchRequest
 	(*WatchResponse)(nil),         // 16: keelson.v1.WatchResponse
 	nil,                           // 17: keelson.v1.PendingDelete.TagsEntry
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
+	nil,                           // 18: keelson.v1.CommitRequest.OriginsEntry
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
 }
 var file_keelson_v1_catalog_proto_depIdxs = []int32{
-	18, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
-	18, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
+	19, // 0: keelson.v1.File.min_time:type_name -> google.protobuf.Timestamp
+	19, // 1: keelson.v1.File.max_time:type_name -> google.protobuf.Timestamp
 	2,  // 2: keelson.v1.File.pending_deletes:type_name -> keelson.v1.PendingDelete
 	1,  // 3: keelson.v1.File.expired:type_name -> keelson.v1.Span
-	18, // 4: keelson.v1.Span.min_time:type_name -> google.protobuf.Timestamp
-	18, // 5: keelson.v1.Span.max_time:type_name -> google.protobuf.Timestamp
-	18, // 6: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
-	18, // 7: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
-	17, // 8: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
-	3,  // 9: keelson.v1.PendingDelete.striping:type_name -> keelson.v1.Striping
-	19, // 10: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
-	0,  // 11: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
-	0,  // 12: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
-	6,  // 13: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
-	10, // 14: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
-	5,  // 15: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
-	18, // 16: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
-	18, // 17: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
-	19, // 18: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
-	0,  // 19: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
-	4,  // 20: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
-	18, // 21: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
-	4,  // 22: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
-	0,  // 23: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
-	0,  // 24: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
-	2,  // 25: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
-	1,  // 26: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
-	6,  // 27: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
-	8,  // 28: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
-	11, // 29: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
-	13, // 30: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	15, // 31: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
-	7,  // 32: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
-	9,  // 33: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
-	12, // 34: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
-	14, // 35: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	16, // 36: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
-	32, // [32:37] is the sub-list for method output_type
-	27, // [27:32] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	3,  // 4: keelson.v1.File.striping:type_name -> keelson.v1.Striping
+	19, // 5: keelson.v1.Span.min_time:type_name -> google.protobuf.Timestamp
+	19, // 6: keelson.v1.Span.max_time:type_name -> google.protobuf.Timestamp
+	19, // 7: keelson.v1.PendingDelete.min_time:type_name -> google.protobuf.Timestamp
+	19, // 8: keelson.v1.PendingDelete.max_time:type_name -> google.protobuf.Timestamp
+	17, // 9: keelson.v1.PendingDelete.tags:type_name -> keelson.v1.PendingDelete.TagsEntry
+	3,  // 10: keelson.v1.PendingDelete.striping:type_name -> keelson.v1.Striping
+	20, // 11: keelson.v1.Read.staleness:type_name -> google.protobuf.Duration
+	0,  // 12: keelson.v1.CommitRequest.add:type_name -> keelson.v1.File
+	0,  // 13: keelson.v1.CommitRequest.remove:type_name -> keelson.v1.File
+	19, // 14: keelson.v1.CommitRequest.not_after:type_name -> google.protobuf.Timestamp
+	18, // 15: keelson.v1.CommitRequest.origins:type_name -> keelson.v1.CommitRequest.OriginsEntry
+	6,  // 16: keelson.v1.CommitBatchRequest.changes:type_name -> keelson.v1.CommitRequest
+	10, // 17: keelson.v1.CommitBatchResponse.results:type_name -> keelson.v1.CommitResult
+	5,  // 18: keelson.v1.CommitResult.refused:type_name -> keelson.v1.Refused
+	19, // 19: keelson.v1.ListFilesRequest.min_time:type_name -> google.protobuf.Timestamp
+	19, // 20: keelson.v1.ListFilesRequest.max_time:type_name -> google.protobuf.Timestamp
+	20, // 21: keelson.v1.ListFilesRequest.max_staleness:type_name -> google.protobuf.Duration
+	0,  // 22: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
+	4,  // 23: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
+	19, // 24: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
+	4,  // 25: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
+	0,  // 26: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
+	0,  // 27: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
+	2,  // 28: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
+	1,  // 29: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
+	6,  // 30: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
+	8,  // 31: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
+	11, // 32: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
+	13, // 33: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	15, // 34: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
+	7,  // 35: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
+	9,  // 36: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
+	12, // 37: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
+	14, // 38: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	16, // 39: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
+	35, // [35:40] is the sub-list for method output_type
+	30, // [30:35] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_catalog_proto_init() }
@@ -1367,7 +1424,7 @@ func file_keelson_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_catalog_proto_rawDesc), len(file_keelson_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,10 +3,12 @@ package api_test
 import (
 	"math"
 	"reflect"
+	"strconv"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -27,6 +29,46 @@ func TestAChangeSurvivesJSON(t *testing.T) {
 	if got, err := received.Model(); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v\nwant %+v", got, err, want)
 	}
+}
+
+// fill gives each field, at any depth, a value that is not zero and that no other has.
+func fill(v reflect.Value, next *int) {
+	switch *next++; v.Kind() {
+	case reflect.Struct:
+		for _, field := range v.Fields() {
+			fill(field, next)
+		}
+	case reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem(), next)
+	case reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+		fallthrough
+	case reflect.Array:
+		fill(v.Index(0), next)
+	case reflect.Map:
+		v.Set(reflect.ValueOf(map[string]string{"key": strconv.Itoa(*next)}))
+	case reflect.String:
+		v.SetString(strconv.Itoa(*next))
+	default:
+		v.Set(reflect.ValueOf(*next).Convert(v.Type()))
+	}
+}
+
+func survives[T any, M interface {
+	proto.Message
+	Model() (T, error)
+}](t *testing.T, messageOf func(T) M) {
+	var want T
+	fill(reflect.ValueOf(&want).Elem(), new(0))
+	if got, err := messageOf(want).Model(); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v\nwant %+v", got, err, want)
+	}
+}
+
+func TestEveryFieldOfTheModelSurvivesTheAPI(t *testing.T) {
+	survives(t, api.CommitRequestOf)
+	survives(t, api.WatchResponseOf)
 }
 
 func TestBoundsBeyondNanosecondsLeaveASpanOpen(t *testing.T) {

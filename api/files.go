@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -12,7 +14,8 @@ func FilesOf(files []model.File) []*File {
 		out[i] = &File{
 			Id: f.ID.String(), Key: f.Key, Table: f.Table, Shard: f.Shard,
 			MinTime: TimeOf(f.Span.Min), MaxTime: TimeOf(f.Span.Max),
-			Rows: f.Rows, Bytes: f.Bytes, Meta: f.Meta, Index: f.Index, Expired: SpansOf(f.Expired),
+			Rows: f.Rows, Bytes: f.Bytes, Meta: f.Meta, Striping: StripingOf(f.Striping),
+			Index: f.Index, AsOf: f.AsOf, Expired: SpansOf(f.Expired),
 		}
 		for _, d := range f.PendingDeletes {
 			if deletes[d.ID] == nil {
@@ -27,8 +30,11 @@ func FilesOf(files []model.File) []*File {
 // SizeOf returns no less than the bytes that a file takes in a message, without converting it.
 func SizeOf(f *model.File) int {
 	// The most that the ids, times, numbers, tags and lengths of each kind of message take.
-	const file, pendingDelete, tag, span = 120, 80, 9, 40
+	const file, pendingDelete, tag, span = 132, 80, 9, 40
 	size := file + len(f.Key) + len(f.Table) + len(f.Shard) + len(f.Meta) + pendingDelete*len(f.PendingDeletes) + span*len(f.Expired)
+	if !f.Striping.All() {
+		size += 2*tag + len(f.Striping.Tag)
+	}
 	for _, d := range f.PendingDeletes {
 		if d.Shard != nil {
 			size += tag + len(*d.Shard)
@@ -57,6 +63,11 @@ func StripingOf(s model.Striping) *Striping {
 		return nil
 	}
 	return &Striping{Tag: s.Tag, Stripes: uint64(s.Stripes)}
+}
+
+// Model converts a striping, which may be nil.
+func (s *Striping) Model() model.Striping {
+	return model.Striping{Tag: s.GetTag(), Stripes: model.Stripes(s.GetStripes())}
 }
 
 // SpansOf converts spans.
@@ -95,6 +106,7 @@ func (f *File) Model() (model.File, error) {
 	if file.Span.Max, err = ParseTime("maxTime", f.MaxTime); err != nil {
 		return model.File{}, err
 	}
+	file.Striping, file.AsOf = f.Striping.Model(), f.AsOf
 	file.PendingDeletes, file.Expired, err = parseHiding(f.PendingDeletes, f.Expired)
 	return file, err
 }
@@ -124,13 +136,16 @@ func (d *PendingDelete) Model() (model.Delete, error) {
 		return model.Delete{}, err
 	}
 	span, err := ParseSpan(d.MinTime, d.MaxTime)
-	striping := model.Striping{Tag: d.Striping.GetTag(), Stripes: model.Stripes(d.Striping.GetStripes())}
-	return model.Delete{ID: id, Index: d.Index, Span: span, Tags: d.Tags, Shard: d.Shard, Striping: striping}, err
+	return model.Delete{ID: id, Index: d.Index, Span: span, Tags: d.Tags, Shard: d.Shard, Striping: d.Striping.Model()}, err
 }
 
 // CommitRequestOf converts a change.
 func CommitRequestOf(c model.Change) *CommitRequest {
-	return &CommitRequest{Id: c.ID.String(), Add: FilesOf(c.Add), Remove: FilesOf(c.Remove)}
+	request := &CommitRequest{Id: c.ID.String(), Add: FilesOf(c.Add), Remove: FilesOf(c.Remove), Origins: c.Origins, AsOf: c.AsOf}
+	if c.NotAfter != 0 {
+		request.NotAfter = TimeOf(c.NotAfter)
+	}
+	return request
 }
 
 // Model converts a change.
@@ -143,8 +158,15 @@ func (r *CommitRequest) Model() (model.Change, error) {
 	if err != nil {
 		return model.Change{}, err
 	}
-	remove, err := ParseFiles("remove", r.Remove)
-	return model.Change{ID: id, Add: add, Remove: remove}, err
+	change := model.Change{ID: id, Add: add, Origins: r.Origins, AsOf: r.AsOf}
+	if r.NotAfter != nil {
+		if !r.NotAfter.IsValid() {
+			return model.Change{}, model.Refuse(model.Invalid, "notAfter is not a valid timestamp")
+		}
+		change.NotAfter = cmp.Or(saturate(r.NotAfter), -1) // zero would lift the limit
+	}
+	change.Remove, err = ParseFiles("remove", r.Remove)
+	return change, err
 }
 
 // WatchResponseOf converts an event.

@@ -37,8 +37,8 @@ func (c *Client) Commit(ctx context.Context, change model.Change) (model.Positio
 func checkText(change model.Change) error {
 	for _, files := range [][]model.File{change.Add, change.Remove} {
 		for _, f := range files {
-			if !utf8.ValidString(f.Key) || !utf8.ValidString(f.Table) || !utf8.ValidString(f.Shard) {
-				return model.Refuse(model.Invalid, "the key, table or shard of file %s is not UTF-8", f.ID)
+			if !utf8.ValidString(f.Key) || !utf8.ValidString(f.Table) || !utf8.ValidString(f.Shard) || !utf8.ValidString(f.Striping.Tag) {
+				return model.Refuse(model.Invalid, "the key, table, shard or stripe tag of file %s is not UTF-8", f.ID)
 			}
 		}
 	}

@@ -40,6 +40,12 @@ type attempt struct {
 	answers chan answer // has room for every answer
 }
 
+// hasTerms reports whether the change has a field that the third release lacks. That refuses such a field in
+// a Commit, and ignores it in a batch.
+func (a attempt) hasTerms() bool {
+	return a.request.NotAfter != nil || len(a.request.Origins) > 0 || a.request.AsOf != 0
+}
+
 type answer struct {
 	node *node
 	at   model.Position
@@ -87,14 +93,14 @@ func (n *node) drain() {
 }
 
 // take returns the next batch, or nil after giving up the caller's place among those in flight.
-// A change too large to share a batch travels alone.
+// A change too large to share a batch travels alone, and so does one that has terms.
 func (n *node) take() []attempt {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var batch []attempt
 	for size := 0; len(n.queue) > 0 && len(batch) < maxBatchChanges; {
 		if a := n.queue[0]; a.ctx.Err() == nil {
-			if size += a.size; size > maxBatchBytes && batch != nil {
+			if size += a.size; batch != nil && (size > maxBatchBytes || a.hasTerms() || batch[0].hasTerms()) {
 				break
 			}
 			batch = append(batch, a)
@@ -111,6 +117,13 @@ func (n *node) take() []attempt {
 func (n *node) send(batch []attempt) ([]*api.CommitResult, error) {
 	ctx, cancel := context.WithTimeout(routeTo(context.Background(), n.url), batchTimeout)
 	defer cancel()
+	if batch[0].hasTerms() {
+		res, err := n.catalog.Commit(ctx, connect.NewRequest(batch[0].request))
+		if err != nil {
+			return nil, err
+		}
+		return []*api.CommitResult{{Index: res.Msg.Index, Term: res.Msg.Term}}, nil
+	}
 	request := &api.CommitBatchRequest{Changes: make([]*api.CommitRequest, len(batch))}
 	for i, a := range batch {
 		request.Changes[i] = a.request
