@@ -68,6 +68,9 @@ func (p *Parser) Parse(text []byte) Batch {
 	for malformed := 0; s.nextEntry(); {
 		start := s.at
 		err := p.line.read(s, p.Precision, p.Now)
+		if err == nil && p.wasCut(s, start) {
+			err = errCut
+		}
 		if err == nil {
 			if p.last == nil { // The first table is taken to have all lines, of about this one's length.
 				p.expected = len(s.text) / (s.at - start) * 9 / 8
@@ -77,8 +80,8 @@ func (p *Parser) Parse(text []byte) Batch {
 			}
 			continue
 		}
-		p.refuse(s.text, start, explain(firstLine(s.text[start:]), err))
 		s.skipEntry(start)
+		p.refuse(s.text, start, explain(s.text[start:s.at], err))
 		if malformed++; malformed == maxMalformed && s.at < len(s.text) {
 			p.batch.Unread = p.numberAt(s.text, s.at)
 			break
@@ -93,8 +96,28 @@ func (p *Parser) numberAt(text []byte, at int) int {
 	return p.number
 }
 
-func explain(line []byte, err error) error {
-	if bytes.Contains(line, []byte("\r")) {
+var errCut = errors.New("a string has no closing quote")
+
+// wasCut reports whether an entry that was just read only seems sound: its string was cut off, and ran on to the
+// quote that opens one which begins with a line break. The rest of that one is then no entry.
+func (p *Parser) wasCut(s *scanner, start int) bool {
+	text, ends := bytes.CutSuffix(bytes.TrimRight(s.text[start:s.at], "\r\n"), []byte(`"`))
+	if !ends || !opensLaterString(text) {
+		return false
+	}
+	sound := func(at int) bool {
+		from := &scanner{text: s.text, at: at}
+		return !from.nextEntry() || new(line).read(from, p.Precision, p.Now) == nil
+	}
+	return !sound(s.at) && sound(start+bytes.LastIndexByte(text, '\n'))
+}
+
+// explain adds to the fault of an entry what else its sender should know.
+func explain(entry []byte, err error) error {
+	if more := bytes.Count(bytes.TrimSuffix(entry, []byte("\n")), []byte("\n")); more > 0 {
+		err = fmt.Errorf("with the next %d lines, which are inside its string: %w", more, err)
+	}
+	if bytes.Contains(firstLine(entry), []byte("\r")) {
 		return fmt.Errorf("lines must end in LF or CRLF, not in a carriage return alone: %w", err)
 	}
 	return err

@@ -170,13 +170,16 @@ func (s *scanner) skipEntry(start int) {
 	}
 }
 
-// stringLength reaches to the closing quote, or is zero if the next quote is not where a value can end.
+// stringLength reaches to the closing quote. It is zero if the next quote is not where a value can end, or if it
+// is where a value begins on a later line.
 func stringLength(text []byte) int {
 	for i := 0; i < len(text); i++ {
 		switch {
 		case text[i] == '\\':
 			i++
 		case text[i] != '"':
+		case opensLaterString(text[:i]):
+			return 0
 		case i+1 == len(text) || endsWord(text[i+1]):
 			return i + 1
 		default:
@@ -184,4 +187,9 @@ func stringLength(text []byte) int {
 		}
 	}
 	return 0
+}
+
+// opensLaterString reports whether a quote that follows the text of a string may as well open another, on a later line.
+func opensLaterString(text []byte) bool {
+	return bytes.HasSuffix(text, []byte("=")) && bytes.Contains(text, []byte("\n"))
 }
