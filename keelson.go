@@ -65,6 +65,27 @@ func (n *Node) commit(ctx context.Context, change model.Change) (model.Position,
 	return n.service.Commit(ctx, change)
 }
 
+// Reserve returns a log index that no other caller gets: above all that was saved before the call, and below
+// all that begins after it. As the version of a write's rows, and the AsOf of its change, it keeps a write
+// that lands late from undoing a later write or delete. It needs a writer, and level 4.
+func (n *Node) Reserve(ctx context.Context) (uint64, error) {
+	if n.config.Role != model.Writer {
+		return 0, model.Refuse(model.Denied, "only a writer can reserve an index")
+	}
+	return n.service.Reserve(ctx)
+}
+
+// DeletesAfter returns, by table, the deletes and drops that were saved after an index, and the index up to
+// which that is all of them. Use it to make a change again whose AsOf a delete has overtaken.
+func (n *Node) DeletesAfter(ctx context.Context, index uint64) (deletes map[string][]model.Delete, through uint64, err error) {
+	return n.service.DeletesAfter(ctx, index)
+}
+
+// Arrived returns the earliest time, by the cluster's clock, at which a request can have reached its first node,
+// which may have been paused, or have passed it on by [Node.ToWriter]. Call it once the body has been read to its
+// end, and look at the request's context only then: a hang-up may have waited behind the request.
+func (n *Node) Arrived(r *http.Request) time.Time { return n.arrivals.Arrived(r) }
+
 // List returns the live files of a selection from the node's own copy of the catalog, by their
 // first instant. Without demands in fresh it answers even when there is no leader. A selection with no
 // span is of all time.

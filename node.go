@@ -32,6 +32,7 @@ type Node struct {
 	consensus *node.Node
 	service   *service.Service
 	relay     *relay.Relay // nil on a writer, and without credentials
+	arrivals  *relay.Arrivals
 	toWriter  http.Handler
 	server    *server.Server
 	// used is set by Run or Close, whichever comes first.
@@ -88,7 +89,8 @@ func (n *Node) assemble(member node.Config, credentials *identity.Credentials) (
 	if credentials != nil && c.Role != model.Writer {
 		n.relay = relay.New(n.service, credentials)
 	}
-	n.toWriter = relay.Forward(n.service, credentials)
+	n.arrivals = &relay.Arrivals{Now: n.service.Now}
+	n.toWriter = relay.Forward(n.service, n.arrivals, credentials)
 	n.server = server.New(server.Config{
 		Version: c.Version, Node: n.service, Relay: n.relay, Bucket: n.store, Traffic: n.store, Credentials: credentials, Logger: c.Logger,
 	})
@@ -115,6 +117,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	group.Go(func() error {
 		return n.consensus.Run(member, node.Database{Executor: executor, Objects: n.Objects(), Fenced: n.service.CountFencedWrite, Backlog: n.service.SetCompactionBacklog})
 	})
+	go n.arrivals.Watch(member)
 	group.Go(func() error {
 		defer leave()
 		return n.server.Serve(ctx, n.listener, func() { n.handOver(member) })

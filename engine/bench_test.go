@@ -51,7 +51,8 @@ func BenchmarkIngest(b *testing.B) {
 		n.policy.StripeTag = turbines.TurbineTag
 		var objects []tableObject
 		timePerPoint(b, postsPerFlush*turbines.PointsPerPost, syscall.RUSAGE_SELF, func() (err error) {
-			objects, err = encode(parsedAll(b, texts), n.Policy)
+			tables, _ := new(place).standing(parsedAll(b, texts))
+			objects, err = encode(tables, 1, nil, n.Policy)
 			return err
 		})
 		b.ReportMetric(float64(len(objects[0].Body))/postsPerFlush/turbines.PointsPerPost, "stored-B/point")

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"strings"
+	"sync"
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/semaphore"
@@ -43,6 +43,18 @@ func (c *charge) add(bytes int64) error {
 
 func (c *charge) release() { c.budget.Release(c.bytes) }
 
+var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// recycle keeps only a buffer of modest size that was well used. A request is charged for its text, so
+// small ones must not come to hold the buffers of large ones.
+func recycle(text *bytes.Buffer) {
+	const maxKept = 4 << 20
+	if text.Cap() <= min(4*text.Len()+requestBytes, maxKept) {
+		text.Reset()
+		bodyBuffers.Put(text)
+	}
+}
+
 // readBody decompresses a request into text, and charges for it as it arrives.
 func readBody(r *http.Request, text *bytes.Buffer, held *charge) (err error) {
 	if r.ContentLength > maxBodyBytes {
@@ -51,7 +63,8 @@ func readBody(r *http.Request, text *bytes.Buffer, held *charge) (err error) {
 	if err := held.add(requestBytes); err != nil {
 		return err
 	}
-	var body io.Reader = http.MaxBytesReader(nil, r.Body, maxBodyBytes)
+	sent := &sentBody{Reader: http.MaxBytesReader(nil, r.Body, maxBodyBytes)}
+	var body io.Reader = sent
 	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
 	case "", "identity":
 	case "gzip":
@@ -65,13 +78,27 @@ func readBody(r *http.Request, text *bytes.Buffer, held *charge) (err error) {
 	if _, over := errors.AsType[*http.MaxBytesError](err); over {
 		return errTooLarge
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) { // no fault of the lines, so the client is to send them again
-		return fmt.Errorf("nothing was written: the body did not arrive within %v", bodyTimeout)
+	if sent.broken != nil { // no fault of the lines, so the client is to send them again
+		return fmt.Errorf("nothing was written: the body did not arrive whole within %v: %w", bodyTimeout, sent.broken)
 	}
 	if err == nil || errors.Is(err, errTooLarge) || errors.Is(err, errBufferFull) {
 		return err
 	}
 	return model.Refuse(model.Invalid, "reading the body: %v", err)
+}
+
+// sentBody tells a failure of the connection from one of the gzip that it carries.
+type sentBody struct {
+	io.Reader
+	broken error
+}
+
+func (b *sentBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	if err != nil && !errors.Is(err, io.EOF) {
+		b.broken = err
+	}
+	return n, err
 }
 
 type chargedWriter struct {

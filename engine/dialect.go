@@ -55,7 +55,11 @@ type options struct {
 	partial bool
 }
 
-func (d *dialect) options(query url.Values) (o options, err error) {
+func (d *dialect) options(rawQuery string) (o options, err error) {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return o, model.Refuse(model.Invalid, "the parameters are malformed: %.100v", err)
+	}
 	var known bool
 	if o.precision, known = d.precisions[strings.ToLower(query.Get("precision"))]; !known {
 		return o, model.Refuse(model.Invalid, "precision %.20q is not one of ns, us, ms and s", query.Get("precision"))
@@ -63,6 +67,6 @@ func (d *dialect) options(query url.Values) (o options, err error) {
 	if o.partial, err = strconv.ParseBool(cmp.Or(query.Get("accept_partial"), "true")); err != nil {
 		return o, model.Refuse(model.Invalid, "accept_partial %.20q is neither true nor false", query.Get("accept_partial"))
 	}
-	o.origin, err = newOrigin(query.Get("org"), query.Get(d.bucket), query.Get("rp"))
+	o.origin, err = newOrigin(cmp.Or(query.Get("org"), query.Get("orgID")), query.Get(d.bucket), query.Get("rp"))
 	return o, err
 }

@@ -19,18 +19,17 @@ type tableObject struct {
 	model.Output
 }
 
-// encode returns files that share no point, as files that will have one log index must.
-func encode(writes []write, policyOf func(table string) model.Policy) (objects []tableObject, err error) {
-	tables := map[string][]*points.Pile{}
-	for _, w := range writes {
-		for table, pile := range w.tables {
-			tables[table] = append(tables[table], pile)
-		}
-	}
+// encode returns files that share no point, as files that will have one log index must. Their rows
+// carry the version, unless it is zero.
+func encode(tables map[string][]*points.Pile, version uint64, origins map[string]string, policyOf func(table string) model.Policy) (objects []tableObject, err error) {
 	limit := max(minFilesPerTable, filesPerFlush/len(tables))
 	for table, piles := range tables {
 		policy := policyOf(table)
-		outputs, err := encodeTable(table, piles, policy, limit)
+		var flush parquetfile.Flush
+		if version != 0 {
+			flush = parquetfile.Flush{Index: version, Origin: origins[table]}
+		}
+		outputs, err := encodeTable(table, piles, flush, policy, limit)
 		if err != nil {
 			return nil, fmt.Errorf("table %q: %w", table, err)
 		}
@@ -42,7 +41,7 @@ func encode(writes []write, policyOf func(table string) model.Policy) (objects [
 }
 
 // encodeTable holds several writes together to the limits that the parser has held each one to.
-func encodeTable(table string, piles []*points.Pile, policy model.Policy, limit int) (outputs []model.Output, err error) {
+func encodeTable(table string, piles []*points.Pile, flush parquetfile.Flush, policy model.Policy, limit int) (outputs []model.Output, err error) {
 	all := points.Join(piles)
 	sorted := all.Sort(points.Order{Within: model.AllTime(), Cuts: cutsFor(all.Times, policy, limit), StripeTag: policy.StripeTag})
 	for part := range sorted.Stretches(func(model.Stripes) int { return 0 }) {
@@ -51,7 +50,7 @@ func encodeTable(table string, piles []*points.Pile, policy model.Policy, limit 
 		if columns := len(schema) - 1; len(piles) > 1 && (columns > points.MaxColumns || columns*len(rows.Times) > points.MaxSlots) {
 			return nil, errNotTogether
 		}
-		output, err := parquetfile.Encode(table, schema, rows)
+		output, err := flush.Encode(table, schema, rows)
 		if err != nil {
 			return nil, err
 		}

@@ -3,12 +3,13 @@
 // It uses only Keelson's public packages, as any other database would.
 //
 // A point is the value of one field of one series at one time. When it is written twice, the
-// write that was saved at the higher log index wins.
+// write with the higher log index wins.
 package engine
 
 import (
 	"context"
 	"iter"
+	"net/http"
 	"strings"
 	"time"
 
@@ -17,16 +18,20 @@ import (
 )
 
 // The levels from which every node can read a file that is packed or has exact summaries, and a
-// change that has a lease or origins.
+// change that has a lease or origins, or a place.
 const (
 	packedLevel = 2
 	exactLevel  = 3
 	leaseLevel  = 3
+	placeLevel  = 4
 )
 
 // catalog is the part of a Keelson node that the engine uses.
 type catalog interface {
 	Commit(context.Context, model.Change) (model.Position, error)
+	Reserve(context.Context) (uint64, error)
+	DeletesAfter(ctx context.Context, index uint64) (map[string][]model.Delete, uint64, error)
+	Arrived(*http.Request) time.Time
 	Scan(context.Context, model.Selection, model.Freshness) (iter.Seq[model.File], model.Read, error)
 	Policy(table string) model.Policy
 	Overloaded() bool

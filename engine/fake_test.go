@@ -30,18 +30,22 @@ type fakeNode struct {
 	expired    sync.Map // tables that keep nothing
 	overloaded bool
 	level      int
+	// unreservable refuses every reservation.
+	unreservable error
 	// skew is added to the cluster's clock.
 	skew atomic.Int64
 	// onCommit and onUpload stand between the engine and the real effect, if they are set.
 	onCommit func(change model.Change, apply func()) error
 	onUpload func(apply func()) error
 
-	mu      sync.Mutex
-	index   uint64
-	files   []model.File
-	origins map[string]string
-	grains  map[string]time.Duration
-	objects map[string][]byte
+	mu    sync.Mutex
+	index uint64
+	files []model.File
+	// finished holds the deletes of table m, none of which is pending.
+	finished []model.Delete
+	origins  map[string]string
+	grains   map[string]time.Duration
+	objects  map[string][]byte
 	// fetched counts bytes.
 	fetched, requests int64
 }
@@ -65,6 +69,21 @@ func (n *fakeNode) Policy(table string) model.Policy {
 
 func (n *fakeNode) Now() time.Time { return time.Now().Add(time.Duration(n.skew.Load())) }
 
+func (n *fakeNode) Arrived(*http.Request) time.Time { return n.Now() }
+
+func (n *fakeNode) Reserve(context.Context) (uint64, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.index++
+	return n.index, n.unreservable
+}
+
+func (n *fakeNode) DeletesAfter(_ context.Context, index uint64) (map[string][]model.Delete, uint64, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return map[string][]model.Delete{"m": slices.DeleteFunc(slices.Clone(n.finished), func(d model.Delete) bool { return d.Index <= index })}, n.index, nil
+}
+
 func (n *fakeNode) Folder() string { return "cluster/" }
 
 func (n *fakeNode) Overloaded() bool { return n.overloaded }
@@ -86,9 +105,12 @@ func (n *fakeNode) admit(change model.Change) error {
 	if change.NotAfter != 0 && n.Now().UnixNano() > change.NotAfter {
 		return model.Refuse(model.Precondition, "late")
 	}
+	if later, _, _ := n.DeletesAfter(context.Background(), change.AsOf); change.AsOf != 0 && len(later["m"]) > 0 {
+		return model.Refuse(model.Conflict, "overtaken")
+	}
 	for _, file := range change.Add {
 		policy := n.Policy(file.Table)
-		if named := change.Origins[file.Table]; named != "" && policy.Origin != "" && named != policy.Origin {
+		if named := change.Origins[file.Table]; named != "" && !origin(policy.Origin).agrees(origin(named)) {
 			return model.Refuse(model.Precondition, "another origin")
 		}
 		if policy.Door != nil {

@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
-	// A client that has left has probably sent its points elsewhere, and perhaps newer values or a
-	// delete since, which a late commit here would undo. So the log takes a commit only within its lease,
-	// and a lease begins only while every client of the flush is there. Each is twice as long as the last.
+	// A client that has left does not expect its points to appear. So the log takes a commit only within its
+	// lease, and a lease begins only while every client of the flush is there. Each is twice as long as the last.
 	firstLease = 2 * time.Second
 	// A hang-up may never be seen, so no lease ends later than flushTimeout after a write arrived. That
 	// is also before InfluxDB's clients give up on it, which is after 20 s.
@@ -39,6 +39,8 @@ type flusher struct {
 var (
 	errAbandoned = errors.New("nothing was written: the client left")
 	errTooLate   = fmt.Errorf("nothing was written: the points could not be saved within %v", flushTimeout)
+	// errUnwanted says that one of some writes has been abandoned, or has waited too long.
+	errUnwanted = errors.New("a write is no longer to be saved")
 	// errNotTogether says that each of some writes could be saved, but not in one change.
 	errNotTogether = errors.New("the writes cannot share a change")
 	// errCommitRefused marks a refusal that is not the client's fault, whatever its reason: the cluster
@@ -52,15 +54,15 @@ func (f *flusher) flush(writes []write) {
 	f.saveApart(ctx, writes)
 }
 
-// saveApart answers the writes. If a client leaves, it starts again without that one's points. If the
-// writes are refused for what they hold, it halves them until the ones at fault stand alone.
+// saveApart answers the writes. If a client leaves or has waited too long, it starts again without that one's
+// points. If the writes are refused for what they hold, it halves them until the ones at fault stand alone.
 func (f *flusher) saveApart(ctx context.Context, writes []write) {
-	err := errAbandoned
-	for errors.Is(err, errAbandoned) {
-		if writes = dropAbandoned(writes); len(writes) == 0 {
+	at, err := reserve(ctx, f.catalog)
+	for again := err == nil; again; again = errors.Is(err, errUnwanted) {
+		if writes = dropUnwanted(writes, f.catalog.Now()); len(writes) == 0 {
 			return
 		}
-		err = f.save(ctx, writes)
+		err = f.save(ctx, at, writes)
 	}
 	if reason := reasonOf(err); len(writes) > 1 && (reason == model.Invalid || reason == model.Precondition || errors.Is(err, errNotTogether)) {
 		var first sync.WaitGroup
@@ -74,33 +76,56 @@ func (f *flusher) saveApart(ctx context.Context, writes []write) {
 	}
 }
 
-func dropAbandoned(writes []write) (wanted []write) {
+func dropUnwanted(writes []write, now time.Time) (wanted []write) {
 	for _, w := range writes {
-		if w.abandoned() {
+		switch {
+		case w.abandoned():
 			w.done <- errAbandoned
-		} else {
+		case now.Sub(w.arrived) > flushTimeout:
+			w.done <- errTooLate
+		default:
 			wanted = append(wanted, w)
 		}
 	}
 	return wanted
 }
 
-// save returns a *model.Refusal only if none of the points can ever appear.
-func (f *flusher) save(ctx context.Context, writes []write) (err error) {
+// save returns a *model.Refusal only if none of the points can ever appear. If a delete has overtaken
+// the writes and finished, it leaves out the points that the delete would have taken.
+func (f *flusher) save(ctx context.Context, at *place, writes []write) (err error) {
 	var change model.Change
 	if f.catalog.Level() >= leaseLevel {
 		if change.Origins, err = f.origins(writes); err != nil {
 			return err
 		}
 	}
-	objects, err := onCore(ctx, f.cores, func() ([]tableObject, error) { return encode(writes, f.catalog.Policy) })
+	for uploaded := 0; ; {
+		tables, rows := at.standing(writes)
+		if rows == 0 {
+			return nil
+		}
+		if rows != uploaded {
+			if change.Add, err = f.store(ctx, tables, at.version, change.Origins); err != nil {
+				return err
+			}
+		}
+		change.AsOf, uploaded = at.asOf, rows
+		if err = f.commit(ctx, change, writes, at.took); change.AsOf == 0 || reasonOf(err) != model.Conflict || !at.catchUp(ctx, f.catalog) {
+			return err
+		}
+	}
+}
+
+func (f *flusher) store(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string) ([]model.File, error) {
+	objects, err := onCore(ctx, f.cores, func() ([]tableObject, error) { return encode(tables, version, origins, f.catalog.Policy) })
 	if err != nil {
-		return fmt.Errorf("nothing was written: %w", err)
+		return nil, fmt.Errorf("nothing was written: %w", err)
 	}
-	if change.Add, err = f.uploadAll(ctx, objects); err != nil {
-		return fmt.Errorf("nothing was written: uploading to the bucket: %w", err)
+	files, err := f.uploadAll(ctx, objects)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was written: uploading to the bucket: %w", err)
 	}
-	return f.commit(ctx, change, writes)
+	return files, nil
 }
 
 // origins returns those that the log has yet to record, or to refuse.
@@ -111,7 +136,8 @@ func (f *flusher) origins(writes []write) (map[string]string, error) {
 			if w.origin == "" {
 				break
 			}
-			if first := origin(f.catalog.Policy(table).Origin); first != "" && first.agrees(w.origin) {
+			// Below placeLevel the log cannot narrow an origin.
+			if first := origin(f.catalog.Policy(table).Origin); first != "" && first.agrees(w.origin) && (len(w.origin) <= len(first) || f.catalog.Level() < placeLevel) {
 				continue
 			}
 			if other := origins[table]; other != "" && other != string(w.origin) {
@@ -150,16 +176,22 @@ func (f *flusher) upload(ctx context.Context, object tableObject) (model.File, e
 }
 
 // commit relies on the node to repeat a change, with its id, while the outcome is in doubt. It makes
-// another only after a refusal, since one that is in doubt could overtake the next.
-func (f *flusher) commit(ctx context.Context, change model.Change, writes []write) error {
+// another only after a refusal, since one that is in doubt could overtake the next. It spends
+// no attempt on a lease that is too short for what the log usually takes.
+func (f *flusher) commit(ctx context.Context, change model.Change, writes []write, usual time.Duration) error {
 	latest := slices.MinFunc(writes, byArrival).arrived.Add(flushTimeout)
 	for lease := firstLease; ; lease *= 2 {
+		if lease < usual {
+			continue
+		}
 		now := f.catalog.Now()
 		switch {
-		case slices.ContainsFunc(writes, write.abandoned):
-			return errAbandoned
-		case now.After(latest) || ctx.Err() != nil:
+		case ctx.Err() != nil:
 			return errTooLate
+		case slices.ContainsFunc(writes, write.abandoned):
+			return errUnwanted
+		case now.After(latest):
+			return errUnwanted
 		}
 		if change.ID = model.NewIDAt(now); f.catalog.Level() >= leaseLevel {
 			change.NotAfter = min(now.Add(lease).UnixNano(), latest.UnixNano())

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -40,7 +39,7 @@ func newIngest(c catalog, objects uploader) *ingest {
 func (in *ingest) handler(d *dialect) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // fails only on a closed connection
-		o, err := d.options(r.URL.Query())
+		o, err := d.options(r.URL.RawQuery)
 		if err == nil {
 			err = in.write(r, o)
 		}
@@ -54,8 +53,6 @@ func (in *ingest) handler(d *dialect) http.HandlerFunc {
 	}
 }
 
-var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
 func (in *ingest) write(r *http.Request, o options) error {
 	if in.catalog.Overloaded() {
 		return model.Refuse(model.Overloaded, "this writer is overloaded")
@@ -66,19 +63,18 @@ func (in *ingest) write(r *http.Request, o options) error {
 	held := charge{budget: in.buffer}
 	defer held.release()
 	text := bodyBuffers.Get().(*bytes.Buffer)
-	defer bodyBuffers.Put(text)
-	text.Reset()
+	defer recycle(text)
 	if err := readBody(r, text, &held); err != nil {
 		return err
 	}
-	w := write{client: r.Context(), origin: o.origin, bytes: int(held.bytes), arrived: in.catalog.Now()}
+	w := write{client: r.Context(), origin: o.origin, bytes: int(held.bytes), arrived: in.catalog.Arrived(r)}
 	return in.saveLines(w, text.Bytes(), o)
 }
 
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since
 // they passed the door, and that must cost only the lines which it turns away.
 func (in *ingest) saveLines(w write, text []byte, o options) error {
-	parser := points.Parser{Precision: o.precision, Now: stampFor(w.arrived)}
+	parser := points.Parser{Precision: o.precision, Now: stampFor(in.catalog.Now())}
 	parser.Door = func(table string) func(int64) error { return doorOf(table, in.catalog.Policy(table), o) }
 	var refusal error
 	for tried := -1; ; {

@@ -5,11 +5,13 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -292,4 +294,41 @@ func TestOverloadIsShed(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAStringThatWasCutOffCostsOneLine(t *testing.T) {
+	for _, next := range []string{"  at Pitch.run", ", and so on", "\nat Pitch.run"} {
+		n := newFakeNode()
+		reply := n.post("events message=\"pitch contr\nm f=1 1\nm f=2 2\nevents message=\"" + next + "\" 1\nm f=4 3")
+		if sum := n.total(t, "m", "f").Sum; sum != 7 || !strings.Contains(reply.Body.String(), "saved 4 of 5 lines") {
+			t.Errorf("before %q: the sum is %v, and the answer %s", next, sum, reply.Body)
+		}
+	}
+	n := newFakeNode()
+	n.mustWrite(t, "events key=\"AAAA\nm f=\"\nevents message=\" \"")
+	if reply := n.post("events message=\"a\nm f=1 1\nb\" soon"); !strings.Contains(reply.Body.String(), "with the next 2 lines") || n.total(t, "m", "f").Count > 0 {
+		t.Errorf("the inside of a string was taken for lines, or not named: %s", reply.Body)
+	}
+}
+
+// A proxy may give up on the body and still pass the answer on.
+func TestABodyThatWasCutShortIsAskedForAgain(t *testing.T) {
+	for encoding, body := range map[string][]byte{"": []byte("m f=1 1\nm f=2"), "gzip": gzipped([]byte("m f=1 1"))[:20]} {
+		n := newFakeNode()
+		request := httptest.NewRequest(http.MethodPost, version2.path, io.MultiReader(bytes.NewReader(body), iotest.ErrReader(io.ErrUnexpectedEOF)))
+		request.Header.Set("Content-Encoding", encoding)
+		if reply := n.serve(request); reply.Code != http.StatusServiceUnavailable || len(n.objects) > 0 {
+			t.Errorf("%q: %d %s", encoding, reply.Code, reply.Body)
+		}
+	}
+}
+
+func TestASmallWriteDoesNotHoldALargeOnesMemory(t *testing.T) {
+	n := newFakeNode()
+	n.mustWrite(t, strings.Repeat("\n", maxBodyBytes/2))
+	for range 100 {
+		if held := bodyBuffers.Get().(*bytes.Buffer).Cap(); held >= maxBodyBytes/2 {
+			t.Fatalf("the next write is charged %d bytes, and would hold %d", requestBytes, held)
+		}
+	}
 }

@@ -1,12 +1,15 @@
 package relay
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httputil"
+	"strconv"
+	"time"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
@@ -15,10 +18,13 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// maxWait is the age past which no request is passed on. Not every writer's handler asks for the age.
+const maxWait = 10 * time.Second
+
 // Forward returns a handler that passes any request on to a writer, as it arrives. The writer sees a
 // caller that hangs up. Without credentials, give nil.
-func Forward(node *service.Service, credentials *identity.Credentials) http.Handler {
-	f := &forwarder{node: node, scheme: "http", transport: rpc.NewTransport(nil)}
+func Forward(node *service.Service, arrivals *Arrivals, credentials *identity.Credentials) http.Handler {
+	f := &forwarder{node: node, arrivals: arrivals, scheme: "http", transport: rpc.NewTransport(nil)}
 	if credentials != nil {
 		f.scheme, f.transport = "https", transportToWriters(credentials)
 	}
@@ -27,6 +33,7 @@ func Forward(node *service.Service, credentials *identity.Credentials) http.Hand
 
 type forwarder struct {
 	node      *service.Service
+	arrivals  *Arrivals
 	scheme    string
 	transport http.RoundTripper
 }
@@ -45,7 +52,8 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = f.scheme, writers[i].Address, ""
 		attempt.Header.Set(rpc.FromHeader, f.node.Status().Self.Name)
 		if r.Body != nil {
-			attempt.Body = io.NopCloser(r.Body)
+			attempt.ContentLength, attempt.Trailer = -1, http.Header{arrivedTrailer: nil}
+			attempt.Body = io.NopCloser(vouchedBody{f, r, attempt.Trailer})
 		}
 		response, err := f.transport.RoundTrip(attempt)
 		if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Unreachable {
@@ -54,6 +62,27 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 		failure = err
 	}
 	return nil, failure
+}
+
+// vouchedBody ends only for a client that is still there, and then tells the writer when its request arrived.
+// A node that wakes from a pause finds requests whose clients left long ago.
+type vouchedBody struct {
+	*forwarder
+	request *http.Request
+	trailer http.Header
+}
+
+func (b vouchedBody) Read(p []byte) (int, error) {
+	n, err := b.request.Body.Read(p)
+	if !errors.Is(err, io.EOF) {
+		return n, err
+	}
+	arrived := b.arrivals.Arrived(b.request)
+	if b.node.Policy("").Stale || b.arrivals.Now().Sub(arrived) > maxWait {
+		return 0, errors.New("it has been out of touch with the writers, and cannot tell how old the request is")
+	}
+	b.trailer.Set(arrivedTrailer, strconv.FormatInt(arrived.UnixNano(), 10))
+	return n, cmp.Or(b.request.Context().Err(), err)
 }
 
 // fail answers 503, after which clients keep what they sent and try again.

@@ -46,7 +46,7 @@ type column struct {
 
 const (
 	timeRole = "time"
-	// versionRole is found only in rewritten files. The rows of others have the file's log index.
+	// versionRole is found in rewritten files, and from level 4 in a flush's. The rows of others have the file's log index.
 	versionRole = "version"
 	tagRole     = "tag"
 )

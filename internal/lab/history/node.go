@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine"
 	"github.com/tidewell-grid/keelson/internal/machine"
@@ -91,6 +92,8 @@ func (*node) Overloaded() bool { return false }
 func (n *node) Level() int     { return int(n.cluster.replica.Roster().Level) }
 
 func (*node) ToWriter() http.Handler { return nil } // It is one.
+
+func (n *node) Arrived(*http.Request) time.Time { return n.Now() } // It is never paused.
 
 func (n *node) Handle(pattern string, right model.Right, handler http.Handler) {
 	n.server.Handle(pattern, right, handler)

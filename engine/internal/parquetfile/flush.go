@@ -1,0 +1,59 @@
+package parquetfile
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// flushKey is apart from footerKey, whose value files share and readers parse once.
+const flushKey = "keelson.flush"
+
+// Flush is what only the log would know of a flush's file, and a restore may have lost. It is zero for
+// other files, and below level 4.
+type Flush struct {
+	// Index is the version of all its rows.
+	Index uint64 `json:"index"`
+	// Origin is set if its change named one for the table.
+	Origin string `json:"origin,omitempty"`
+}
+
+// Encode returns a file of one row group, which is soon to be merged. So it compresses in two thirds of the
+// time, into about 2% more bytes.
+func (f Flush) Encode(table string, schema Schema, v *points.Vectors) (model.Output, error) {
+	if f.Index != 0 {
+		v.Versions = slices.Repeat([]uint64{f.Index}, len(v.Times))
+		maps.Copy(schema, RewriteSchema())
+	}
+	w, err := NewWriter(table, schema)
+	if err != nil {
+		return model.Output{}, err
+	}
+	if w.compress = s2.EncodeSnappy; f.Index != 0 {
+		text, _ := json.Marshal(f) // A number and a string cannot fail.
+		w.footer.KeyValueMetadata = append(w.footer.KeyValueMetadata, format.KeyValue{Key: flushKey, Value: string(text)})
+	}
+	if err := w.Write(v); err != nil {
+		return model.Output{}, err
+	}
+	return w.Finish()
+}
+
+// Flush returns what the file says of its flush.
+func (r *Reader) Flush() (f Flush, err error) {
+	tail := r.object.tail.data
+	meta, _, err := new(format.FooterDecoder).Decode(tail[int64(len(tail))-footerLength(tail) : len(tail)-trailerBytes])
+	if err != nil {
+		return f, err
+	}
+	if i := slices.IndexFunc(meta.KeyValueMetadata, func(pair format.KeyValue) bool { return pair.Key == flushKey }); i >= 0 {
+		err = json.Unmarshal([]byte(meta.KeyValueMetadata[i].Value), &f)
+	}
+	return f, err
+}

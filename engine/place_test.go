@@ -1,0 +1,113 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// overtakenBy returns a node on which something happens between the first write's upload and its commit.
+func overtakenBy(event func(*fakeNode)) *fakeNode {
+	n := newFakeNode()
+	n.level = placeLevel
+	n.onCommit = func(change model.Change, _ func()) error {
+		n.onCommit = nil
+		event(n)
+		return n.admit(change)
+	}
+	return n
+}
+
+func (n *fakeNode) finishDelete(d model.Delete) {
+	n.index++
+	d.Index = n.index
+	n.finished = append(n.finished, d)
+}
+
+func TestAWriteThatLandsLateUndoesNoCorrection(t *testing.T) {
+	n := overtakenBy(func(n *fakeNode) { n.mustWrite(t, "m f=5 1") })
+	n.mustWrite(t, "m f=1 1\nm f=10 2")
+	if sum := n.total(t, "m", "f").Sum; sum != 15 {
+		t.Errorf("the sum is %v", sum)
+	}
+	n.mustRewrite(t, n.filesOf("m", model.AllTime()))
+	if sum := n.total(t, "m", "f").Sum; sum != 15 {
+		t.Errorf("after a merge the sum is %v", sum)
+	}
+}
+
+func TestAWriteThatLandsLateBringsBackNoDeletedPoint(t *testing.T) {
+	for want, d := range map[string]model.Delete{
+		"sum 6, uploads 2": {Span: model.Span{Min: 1, Max: 1}, Tags: map[string]string{"turbine": "a"}},
+		"sum 7, uploads 1": {Span: model.AllTime(), Shard: new("another")},
+		"sum 0, uploads 1": {Span: model.AllTime()},
+	} {
+		n := overtakenBy(func(n *fakeNode) { n.finishDelete(d) })
+		n.mustWrite(t, "m,turbine=a f=1 1\nm,turbine=a f=2 2\nm,turbine=b f=4 1")
+		if got := fmt.Sprintf("sum %v, uploads %d", n.total(t, "m", "f").Sum, len(n.objects)); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
+
+func TestAFlushsFileNamesItsIndexAndOrigin(t *testing.T) {
+	for level, want := range map[int]parquetfile.Flush{leaseLevel: {}, placeLevel: {Index: 1, Origin: "bucket=prod"}} {
+		n := newFakeNode()
+		n.level = level
+		n.postTo("/write?db=prod", "m f=1 1")
+		file := n.files[0]
+		reader, err := parquetfile.Open(t.Context(), func(ctx context.Context, offset, length int64) ([]byte, error) {
+			return n.GetRange(ctx, file.Key, offset, length)
+		}, int64(file.Bytes))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := reader.Flush(); got != want || err != nil {
+			t.Errorf("at level %d: %+v, %v", level, got, err)
+		}
+	}
+}
+
+func TestNothingIsUploadedWhileNothingCanBeSaved(t *testing.T) {
+	n := newFakeNode()
+	n.level, n.unreservable = placeLevel, model.Refuse(model.NoMajority, "no majority")
+	if reply := n.post("m f=1 1"); reply.Code != http.StatusServiceUnavailable || !strings.Contains(reply.Body.String(), "nothing was written: no majority") || len(n.objects) > 0 {
+		t.Errorf("%d %s, with %d objects", reply.Code, reply.Body, len(n.objects))
+	}
+}
+
+func TestAWriteThatArrivedLongAgoFailsAlone(t *testing.T) {
+	n, old, fresh := newFakeNode(), parsed(t, "m f=1 1"), parsed(t, "m f=2 2")
+	old.arrived = old.arrived.Add(-time.Minute)
+	(&flusher{n, n, quarterOfCores()}).flush([]write{old, fresh})
+	if sum := n.total(t, "m", "f").Sum; sum != 2 || <-old.done == nil || <-fresh.done != nil {
+		t.Errorf("the sum is %v, or an answer was wrong", sum)
+	}
+}
+
+func TestATableTakesTheFirstOrganisationThatIsNamed(t *testing.T) {
+	n := newFakeNode()
+	n.level = placeLevel
+	var statuses []int
+	for _, target := range []string{"/write?db=prod", "/api/v2/write?bucket=prod&orgID=a", "/api/v2/write?bucket=prod&orgID=b", "/api/v2/write?bucket=prod&org=b", "/write?db=prod"} {
+		statuses = append(statuses, n.postTo(target, "m f=1 1").Code)
+	}
+	if fmt.Sprint(statuses) != "[204 204 422 422 204]" {
+		t.Errorf("statuses %v", statuses)
+	}
+}
+
+func TestAMalformedParameterSavesNothing(t *testing.T) {
+	for _, target := range []string{"/write?db=x;precision=s", "/api/v2/write?bucket=50%"} {
+		n := newFakeNode()
+		if reply := n.postTo(target, "m f=1 1"); reply.Code != http.StatusBadRequest || len(n.files) > 0 {
+			t.Errorf("%s: %d %s", target, reply.Code, reply.Body)
+		}
+	}
+}

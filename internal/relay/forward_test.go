@@ -1,0 +1,56 @@
+package relay
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+type idle struct{ service.Consensus }
+
+func (idle) Status() roster.Status { return roster.Status{Self: roster.Member{Name: "reader-1"}} }
+
+// readerOf returns a reader whose one writer is a handler, and whose state was last confirmed at some time.
+func readerOf(t *testing.T, handler http.HandlerFunc, confirmed time.Time) *service.Service {
+	writer := httptest.NewUnstartedServer(handler)
+	writer.Config.Protocols = new(http.Protocols)
+	writer.Config.Protocols.SetUnencryptedHTTP2(true)
+	writer.Start()
+	t.Cleanup(writer.Close)
+	own := replica.New()
+	own.Restore(state.New(roster.Found("test", 1, roster.Member{ID: 1, Name: "writer-1", Role: model.Writer, Address: writer.Listener.Addr().String(), Seat: roster.Voter}, 1)))
+	own.Confirm(1, confirmed)
+	return service.New(service.Config{Replica: own, Consensus: idle{}})
+}
+
+// A reader that wakes finds writes in its sockets whose clients left long ago. Behind a proxy it cannot see that.
+func TestAReaderVouchesForTheAgeOfWhatItPassesOn(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	clock := func() time.Time { return now }
+	age := func(w http.ResponseWriter, r *http.Request) {
+		if _, err := io.ReadAll(r.Body); err == nil {
+			_, _ = io.WriteString(w, now.Sub((&Arrivals{Now: clock}).Arrived(r)).String())
+		}
+	}
+	for _, c := range []struct {
+		paused, stale time.Duration
+		want          string
+	}{{0, 0, "0s"}, {3 * time.Second, 0, "3s"}, {time.Minute, 0, "out of touch"}, {0, time.Minute, "out of touch"}} {
+		arrivals, reply := &Arrivals{Now: clock}, httptest.NewRecorder()
+		arrivals.note(time.Now().Add(-c.paused), now.Add(-c.paused))
+		forward := Forward(readerOf(t, age, time.Now().Add(-c.stale)), arrivals, nil)
+		forward.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/write", strings.NewReader("m f=1 1")))
+		if !strings.Contains(reply.Body.String(), c.want) {
+			t.Errorf("%+v: %d %s", c, reply.Code, reply.Body)
+		}
+	}
+}
