@@ -24,13 +24,18 @@ type Epoch struct {
 // condemned any earlier key, and this state does not know which. Destructive time stays behind, as
 // after any outage. If the state was a learner's, the horizon also passes the ids that it lacks.
 func (s *State) BeginEpoch(e Epoch, lost []model.File) {
+	since := min(s.clock.Wall, s.clock.Now)
 	s.position, s.roster.Epoch, s.marks = e.Position, e.Number, nil
 	s.clock.Wall, s.clock.Horizon = e.Began.UnixNano(), max(s.clock.Horizon, e.Began.UnixNano(), s.ids.floor)
 	s.ids.floor = 0
 	s.catalog.Begin(e.Index)
 	s.catalog.Swap(nil, lost)
 	s.jobs.BeginEpoch(&logpb.LastIntent{Term: e.Term, Nonce: e.Nonce, Index: e.Index}, lost, s.env())
+	s.jobs.ForgetSince(since, s.catalog.Current().Tables(), s.env())
 }
+
+// FreezeWaiting follows BeginEpoch, so that no rollup shrinks by the lost files below level 3 either.
+func (s *State) FreezeWaiting(lost []model.File) { s.jobs.FreezeWaiting(lost, s.env()) }
 
 // Repeat runs a function that applies the lost history's later orders to the first state of an epoch.
 func (s *State) Repeat(apply func()) { s.jobs.Repeat(apply) }

@@ -14,10 +14,17 @@ func EncodeRaise(to level.Level) []byte {
 // raise moves the state to a higher level. A second copy of the command changes nothing, and is no
 // refusal, since its sender has what it asked for.
 func (s *State) raise(to level.Level) {
+	reachedThree := s.roster.Raised
+	if s.Level() < level.Three {
+		reachedThree = s.position.Index
+	}
 	if to > s.roster.Level {
 		s.roster.Level, s.roster.Raised = to, s.position.Index
 	}
 	if s.Level() >= level.Three {
 		s.jobs.Raise(s.env())
+	}
+	if s.Level() >= level.Four {
+		s.jobs.RaiseToFour(reachedThree, s.catalog.Current().Tables(), s.env())
 	}
 }

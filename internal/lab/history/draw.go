@@ -28,6 +28,18 @@ func Draw(seed uint64) History {
 	return d.history
 }
 
+// DrawRaised returns a history that begins at level 3, with all that that level has, and is raised on the way.
+func DrawRaised(seed uint64) History {
+	d := newDrawer(seed)
+	d.say("level 3")
+	d.setUp()
+	d.draw(20 + d.IntN(50))
+	d.say("raise")
+	d.draw(d.IntN(30))
+	d.windUp()
+	return d.history
+}
+
 // DrawOld returns a history that stays at an old level, and uses only what that level has.
 func DrawOld(seed uint64, level int) History {
 	d := newDrawer(seed)

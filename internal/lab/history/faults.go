@@ -41,7 +41,7 @@ func (p *player) crash(words) error {
 
 func (p *player) raise(words) error {
 	_, err := p.cluster.Propose(p.node.ctx, state.EncodeRaise(level.Newest))
-	p.model.Raise()
+	p.model.Raise(p.now() + max(0, p.skew))
 	return err
 }
 

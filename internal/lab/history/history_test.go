@@ -40,11 +40,11 @@ var rare = []string{
 	"a restore repeats a delete", "a delete is erased", "barrage", "raise",
 }
 
-func TestAFewHistories(t *testing.T) { search(t, 1, quickSeeds) }
+func TestAFewHistories(t *testing.T) { search(t, Draw, 1, quickSeeds) }
 
 func TestManyHistories(t *testing.T) {
 	need.Long(t)
-	reached := search(t, *first, *seeds)
+	reached := search(t, Draw, *first, *seeds)
 	for _, what := range slices.Sorted(maps.Keys(reached)) {
 		t.Logf("%7d %s", reached[what], what)
 	}
@@ -55,8 +55,13 @@ func TestManyHistories(t *testing.T) {
 	}
 }
 
+func TestHistoriesThatAreRaisedFromLevel3(t *testing.T) {
+	need.Long(t)
+	search(t, DrawRaised, *first, *seeds/2)
+}
+
 // search plays a range of seeds on every core, and counts those that reached each thing.
-func search(t *testing.T, from, count uint64) map[string]int {
+func search(t *testing.T, draw func(seed uint64) History, from, count uint64) map[string]int {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	var mu sync.Mutex
 	var taken, failed atomic.Uint64
@@ -66,7 +71,7 @@ func search(t *testing.T, from, count uint64) map[string]int {
 			t.Run(fmt.Sprint(core), func(t *testing.T) {
 				t.Parallel()
 				for i := taken.Add(1) - 1; i < count && failed.Load() < uint64(*failures); i = taken.Add(1) - 1 {
-					result := playSeed(t, from+i)
+					result := playSeed(t, draw, from+i)
 					if result.Fault != nil {
 						failed.Add(1)
 					}
@@ -83,8 +88,8 @@ func search(t *testing.T, from, count uint64) map[string]int {
 	return reached
 }
 
-func playSeed(t *testing.T, seed uint64) Result {
-	h, options := Draw(seed), Options{Strict: *oldLevel != 0}
+func playSeed(t *testing.T, draw func(seed uint64) History, seed uint64) Result {
+	h, options := draw(seed), Options{Strict: *oldLevel != 0}
 	if options.Strict {
 		h = DrawOld(seed, *oldLevel)
 	}

@@ -54,7 +54,7 @@ func (p *player) look(table string) (sight meaning.Sight, err error) {
 		if err := p.node.call("QueryService/Query", query, &answer); err != nil {
 			return sight, fmt.Errorf("cannot be queried: %s", err.Error()) // not a refusal of the step
 		}
-		if answer.WholeUntil != nil {
+		if answer.WholeUntil != nil && sight.Whole == nil { // The later answers are of later ranges.
 			sight.Whole = []meaning.Span{{From: meaning.Always, To: answer.WholeUntil.Sub(p.start)}}
 		}
 		for _, r := range answer.Rows {

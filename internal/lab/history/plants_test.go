@@ -19,7 +19,7 @@ var plants = []plant{
 		{jobs + "delete.go", "if whole.Min <= whole.Max && (ordered ||", "if whole.Min <= whole.Max && !r.frozen.overlaps(whole) && (ordered ||"},
 	}},
 	{"a top tier is called whole before the one below", uncounted, []edit{
-		{jobs + "due.go", "lacks(&below.dirty)", "if below == r {\n\t\t\tlacks(&below.dirty)\n\t\t}"},
+		{jobs + "whole.go", "stopAt(below.dirty.spans(r.align(span)))", "if below == r {\n\t\t\tstopAt(below.dirty.spans(r.align(span)))\n\t\t}"},
 	}},
 	{"a file that cannot be read counts as empty", uncounted, []edit{
 		{"internal/maintenance/rollup.go", `return nil, fmt.Errorf("%s cannot read file %s", w.Node, file.Key)`, "_ = fmt.Sprint()\n\t\t\tcontinue"},
@@ -41,7 +41,7 @@ var plants = []plant{
 		{jobs + "door.go", "if r := v.Table(table).Rollup; r != nil {", "if r := v.Table(table).Rollup; r != nil && v.early {"},
 	}},
 	{"a restore rewrites an intact rollup", shrunk, []edit{
-		{jobs + "epoch.go", "s.freeze(r, Clip(r.align(file.Span), span), env)", "s.mark(r, changeAt(file.Span, env))"},
+		{jobs + "epoch.go", "s.freezeRows(r, span, env);", "s.markData(r, span, env);"},
 	}},
 	{"clearing forgets the frozen windows", shrunk + "|" + uncounted, []edit{
 		{jobs + "policy.go", "r.Policy, r.Cleared = policy, false", "r.Policy, r.Cleared, r.frozen = policy, false, timeline{}\n\t\t\ts.markData(r, model.AllTime(), env)"},
@@ -90,10 +90,10 @@ var plants = []plant{
 		{jobs + "retention.go", "return slices.AppendSeq(above, v.feeders(t.Name))", "return above"},
 	}},
 	{"expiry freezes nothing", shrunk, []edit{
-		{jobs + "retention.go", "s.freezeAbove(job.Table, expired, env)", ""},
+		{jobs + "whole.go", "s.freeze(r, rows, env)", ""},
 	}},
-	{"a thaw looks only at the rollup itself", uncounted + "|" + shrunk, []edit{
-		{jobs + "tier.go", "for below := range v.chain(r.Into) {\n\t\tif !found {", "for below := range v.chain(r.Into) {\n\t\tif false {"},
+	{"a thaw ends a seal", undeleted, []edit{
+		{jobs + "tier.go", "(v.trusting || r.sealed.overlaps(span))", "v.trusting"},
 	}},
 	{"a landing makes current what changed after it read", uncounted + "|" + overwrites, []edit{
 		{jobs + "rollup.go", "case left.Index <= read && !partly:", "case !partly:"},
@@ -114,7 +114,7 @@ var plants = []plant{
 		{jobs + "policy.go", "change(old) == nil && r.owes(model.AllTime())", "false"},
 	}},
 	{"a window that lacks points for good is called whole", uncounted, []edit{
-		{jobs + "due.go", "lacks(&r.short)", ""},
+		{jobs + "whole.go", "stopAt(v.shortWithin(r, r.align(span)))", ""},
 	}},
 	{"the raise forgets what a cleared rollup must keep", shrunk, []edit{
 		{jobs + "raise.go", "s.edit(r.Into).Rollup.frozen.add(r.align(expired.Span))", ""},

@@ -74,7 +74,7 @@ func newPlayer(h History, options Options) *player {
 	if len(h) > 0 && strings.HasPrefix(h[0], "level ") {
 		at = level.Level(must(strconv.Atoi(strings.Fields(h[0])[1])))
 	}
-	if at < level.Three && !options.Strict {
+	if at < level.Newest && !options.Strict {
 		p.model.Tolerate()
 	}
 	p.cluster = newCluster(at)

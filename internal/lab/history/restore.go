@@ -26,6 +26,7 @@ import (
 type backup struct {
 	stored bytes.Buffer
 	model  *meaning.Model
+	taken  meaning.Time
 	// later holds the deletes since.
 	later []erasure
 }
@@ -46,7 +47,7 @@ func (p *player) backUp(keep time.Duration) error {
 		return err
 	}
 	err = p.observe()
-	p.backup.model = p.model.Clone()
+	p.backup.model, p.backup.taken = p.model.Clone(), p.now()
 	return err
 }
 
@@ -65,6 +66,7 @@ func (p *player) restore(w words) error {
 	}
 	p.node.stop()
 	report, err := p.restoreCluster(from, victims)
+	from.model.Forget(p.model, meaning.Span{From: from.taken, To: p.now() - time.Second})
 	p.backup, p.model, p.node = nil, from.model, newNode(p.cluster, p.options.Logger)
 	defer p.node.maintain()
 	if err != nil {

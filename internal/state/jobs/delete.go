@@ -112,7 +112,7 @@ func (p *deletePlan) checkNoneBelow(r *Tier, span model.Span) error {
 // so not every delete can be applied to them directly.
 func (p *deletePlan) climb(table string, span model.Span, direct bool) error {
 	for r := range p.RollupsOf(table) {
-		if err := p.reach(r, span, direct && (len(p.delete.Tags) == 0 || !p.delete.Opaque)); err != nil {
+		if err := p.reach(r, span, direct && (len(p.delete.Tags) == 0 || !p.delete.Opaque && !r.untagged)); err != nil {
 			return err
 		}
 	}
@@ -125,9 +125,12 @@ func (p *deletePlan) reach(r *Tier, span model.Span, direct bool) error {
 	if !direct {
 		whole, cuts = model.Span{Min: 1}, []model.Span{r.align(span)}
 	}
+	hidden := nowhere
 	for _, cut := range cuts {
-		stuck, found := p.stuck(r, cut, ordered)
+		stuck, found := p.stuck(r, cut, ordered, direct)
 		switch {
+		case !found && !p.trusting && direct && (ordered || r.Cleared || r.allFrozen(cut)) && hasFiles(p.files, r.Into, cut):
+			hidden = Hull(hidden, cut) // Its rows have expired, but must leave their files before the delete is finished.
 		case !found:
 		case p.delete.Cut == logpb.RowDelete_CUT_KEEP:
 			reach.Kept = append(reach.Kept, cut)
@@ -142,14 +145,18 @@ func (p *deletePlan) reach(r *Tier, span model.Span, direct bool) error {
 		}
 	}
 	if whole.Min <= whole.Max && (ordered || p.mayHold(r, whole, p.files)) {
-		reach.Hidden = p.over(whole, nil)
+		hidden = Hull(hidden, whole)
+	}
+	if hidden != nowhere {
+		reach.Hidden = p.over(hidden, nil)
 	}
 	p.reaches = append(p.reaches, reach)
 	return p.climb(r.Into, span, direct)
 }
 
-// stuck returns windows of a span that hold rows, and that nothing will make again.
-func (p *deletePlan) stuck(r *Tier, span model.Span, ordered bool) (model.Span, bool) {
+// stuck returns windows of a span that hold rows, and that nothing will make again. Expired rows count
+// only if the delete cannot take them directly.
+func (p *deletePlan) stuck(r *Tier, span model.Span, ordered, direct bool) (model.Span, bool) {
 	fixed := []model.Span{span}
 	if !ordered && !r.Cleared {
 		fixed = slices.Collect(r.frozenWithin(span))
@@ -157,6 +164,9 @@ func (p *deletePlan) stuck(r *Tier, span model.Span, ordered bool) (model.Span, 
 	for _, windows := range fixed {
 		if held, found := p.shows(p.files, r.Into, windows); found {
 			return r.align(held), true
+		}
+		if !direct && !p.trusting && hasFiles(p.files, r.Into, windows) {
+			return windows, true
 		}
 	}
 	return model.Span{}, false
@@ -203,7 +213,7 @@ func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env Env) {
 	erasure := &logpb.Erasure{Table: reaches[0].Table, Delete: proto.CloneOf(d)}
 	for _, reach := range reaches {
 		if reach.seals {
-			s.freeze(s.Table(reach.Table).Rollup, SpanOf(d), env)
+			s.seal(s.Table(reach.Table).Rollup, SpanOf(d), env)
 		}
 		if reach.Hidden != nil {
 			s.hide(reach.Table, reach.Hidden, env)
@@ -217,29 +227,43 @@ func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env Env) {
 	s.finishErasures(erasure.Table, env)
 }
 
+// seal freezes the windows of a span in which a table below has rows that would undo a delete.
+func (s *State) seal(r *Tier, span model.Span, env Env) {
+	if !s.trusting {
+		rows := nowhere
+		for below := range s.chain(r.Into) {
+			rows = Hull(rows, s.shown(env.Catalog, below.Source, r.align(span)))
+		}
+		span = r.align(rows)
+		s.edit(r.Into).Rollup.sealed.add(span)
+	}
+	s.freeze(r, span, env)
+}
+
 // remake makes dirty the windows of a span that may count deleted rows. Unless the rollup is cleared, the
 // delete is not finished until they have landed.
-func (s *State) remake(r *Tier, span model.Span, env Env) {
-	owe := func(held model.Span) {
-		if !held.Overlaps(span) {
-			return
-		}
-		change := changeAt(Clip(held, span), env)
-		if !r.Cleared {
-			change.owed = env.At.Index
-		}
-		s.mark(r, change)
+func (s *State) remake(r *Tier, span model.Span, env Env) { s.owe(r, changeAt(span, env), env) }
+
+// owe marks as owed the part of a change in which a rollup has a file, or may get one from an open job.
+func (s *State) owe(r *Tier, change Stretch, env Env) {
+	if !r.Cleared {
+		change.owed = env.At.Index
 	}
-	if extent, found := env.Catalog.Extent(r.Into); found {
-		// An extent may end well after the last file.
-		if open := (model.Span{Min: Window(env.Clock.Wall, r.Window).Min, Max: extent.Max}); open.Min <= open.Max && !hasFiles(env.Catalog, r.Into, open) {
-			extent.Max = open.Min - 1
-		}
-		owe(extent)
+	span, held := change.Span, []model.Span{filed(env.Catalog, r.Into, r.align(change.Span))}
+	if s.trusting {
+		held[0] = extentTrusting(r, env)
+	} else {
+		span = r.align(span)
 	}
 	for _, job := range s.open {
 		if job.Into == r.Into {
-			owe(SpanOf(job))
+			held = append(held, SpanOf(job))
+		}
+	}
+	for _, part := range held {
+		if part != nowhere && part.Overlaps(span) {
+			change.Span = Clip(part, span)
+			s.mark(r, change)
 		}
 	}
 }

@@ -65,14 +65,14 @@ func (v *View) closed(table string, span model.Span, files Lister) (model.Span, 
 	return model.Span{}, nil
 }
 
-// closedIn returns windows of a span in which a rollup could count no more points. A frozen window in which no
-// table of the chain has a row is open, since there is nothing to lose by making it again.
+// closedIn returns windows of a span in which a rollup could count no more points. A frozen window that has
+// nothing to lose by being made again is open.
 func (v *View) closedIn(r *Tier, span model.Span, files Lister) (model.Span, bool) {
 	for frozen := range r.frozenWithin(span) {
 		if v.early { // the old rules never thaw a window
 			return frozen, true
 		}
-		if held, found := v.heldInChain(r, frozen, files); found {
+		if held, found := v.protected(r, frozen, files); found {
 			return held, true
 		}
 	}
@@ -157,10 +157,10 @@ func (s *State) markAbove(f *model.File, env Env) {
 // rollup lets it reach, stay frozen and lack it.
 func (s *State) thaw(r *Tier, span model.Span, env Env) {
 	for _, frozen := range slices.Collect(r.frozenWithin(span)) {
-		if _, held := s.heldInChain(r, frozen, earlier{env.Catalog, env.At.Index}); held {
+		if _, held := s.protected(r, frozen, earlier{env.Catalog, env.At.Index}); held {
 			s.markShort(r, frozen)
 		} else {
-			s.edit(r.Into).Rollup.frozen.cut(frozen)
+			s.edit(r.Into).Rollup.unfreeze(frozen)
 		}
 	}
 }

@@ -116,38 +116,3 @@ func (v *View) RollupLate(r *Tier, now time.Time) time.Duration {
 	}
 	return now.Sub(time.Unix(0, oldest))
 }
-
-// WholeFrom returns where a rollup's whole windows begin: at its start, and after any that lacked points
-// from the first.
-func (v *View) WholeFrom(r *Tier, files Lister) int64 {
-	from := startOf(r.Policy)
-	for short := range r.short.within(model.Span{Min: from, Max: math.MaxInt64}) {
-		if short.Min > from && hasFiles(files, r.Into, model.Span{Min: from, Max: short.Min - 1}) {
-			break
-		}
-		from = plus(short.Max, 1)
-	}
-	return from
-}
-
-// WholeUntil returns the time before which a span of a rollup's table counts every point that has been
-// saved below it, through the whole chain. It is never inside the present window, which may get more.
-// The result is false for a table of raw rows.
-func (v *View) WholeUntil(table string, span model.Span, wall int64) (int64, bool) {
-	r := v.Table(table).Rollup
-	if r == nil {
-		// Below level 3, nothing is known of a rollup that has been cleared.
-		return span.Min, v.Table(table).Grain != 0
-	}
-	until := min(plus(span.Max, 1), Window(wall, r.Window).Min)
-	lacks := func(windows *timeline) {
-		if first, found := windows.first(r.align(span)); found {
-			until = min(until, Window(first.Min, r.Window).Min)
-		}
-	}
-	lacks(&r.short)
-	for below := range v.chain(table) {
-		lacks(&below.dirty)
-	}
-	return max(until, span.Min), true
-}

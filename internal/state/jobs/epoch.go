@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -18,6 +20,28 @@ func (s *State) BeginEpoch(restore *logpb.LastIntent, lost []model.File, env Env
 	s.holdSweep(true)
 	s.rules().lose(lost, env)
 	s.mirror()
+}
+
+// FreezeWaiting follows BeginEpoch, and goes beyond the rules below level 3, which freeze only the current windows
+// over a lost file. One that has rows and waits for a late point would shrink when it was made again. No release has
+// to agree, as this is no entry of the log.
+func (s *State) FreezeWaiting(lost []model.File, env Env) {
+	defer s.mirror()
+	old := level2{s}
+	for _, file := range lost {
+		policy := old.Table(file.Table).Rollup
+		if policy == nil {
+			continue
+		}
+		span := align(file.Span, policy.Window)
+		for counted := range env.Catalog.Files(model.Selection{Table: policy.Into, Span: span}) {
+			t := old.edit(file.Table)
+			for _, waiting := range t.dirty.cut(Clip(align(counted.Span, policy.Window), span)) {
+				t.frozen.put(Stretch{Span: waiting.Span, Index: env.At.Index})
+				t.Uncounted++
+			}
+		}
+	}
 }
 
 // Repeat runs a function that applies the orders of a history which a restore has ended. No limit on pending
@@ -50,6 +74,9 @@ func (s *State) lose(lost []model.File, env Env) {
 	spans, roots := map[string]timeline{}, map[string]bool{}
 	for i := range lost {
 		if name := lost[i].Table; !s.Table(name).HidesAll(&lost[i]) {
+			if !s.trusting && s.Table(name).Rollup == nil {
+				s.markGone(name, lost[i].Span)
+			}
 			gone := spans[name]
 			gone.add(lost[i].Span)
 			spans[name], roots[s.Root(name)] = gone, true
@@ -58,6 +85,18 @@ func (s *State) lose(lost []model.File, env Env) {
 	for _, root := range slices.Sorted(maps.Keys(roots)) {
 		for r := range s.RollupsOf(root) {
 			s.repair(r, spans[root], spans, env)
+		}
+	}
+}
+
+// voidJobs keeps the open jobs over a span from landing. They may have read rows that are gone, and a window
+// that counted those without being frozen would shrink when it was next made.
+func (s *State) voidJobs(r *Tier, span model.Span) {
+	for i, job := range s.open {
+		if job.Into == r.Into && SpanOf(job).Overlaps(span) {
+			s.open = slices.Clone(s.open)
+			s.open[i] = proto.CloneOf(job)
+			s.open[i].Cause = 0
 		}
 	}
 }
@@ -76,8 +115,8 @@ func (s *State) repair(r *Tier, damagedBelow timeline, lost map[string]timeline,
 			}
 		}
 		s.forfeit(r, span)
-		for file := range s.Table(table).visible(env.Catalog, table, span) {
-			s.freeze(r, Clip(r.align(file.Span), span), env)
+		if s.freezeRows(r, span, env); !s.trusting {
+			s.voidJobs(r, span)
 		}
 	}
 	r = s.edit(table).Rollup
@@ -90,7 +129,7 @@ func (s *State) repair(r *Tier, damagedBelow timeline, lost map[string]timeline,
 		for _, cause := range []*timeline{&r.frozen, &damagedBelow} {
 			for part := range cause.within(span) {
 				damaged.add(Clip(r.align(part.Span), span))
-				r.short.add(Clip(r.align(part.Span), span))
+				s.withhold(r, Clip(r.align(part.Span), span))
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"iter"
 	"strings"
 
@@ -33,8 +34,8 @@ func ValidateOrder(order *logpb.Order) error {
 		err = validateDelete(action.Delete)
 	case *logpb.Order_Drop:
 		err = validateDelete(&logpb.RowDelete{Id: action.Drop})
-	case *logpb.Order_Reopen:
-		if span := SpanOf(action.Reopen); span.Min > span.Max {
+	case *logpb.Order_Reopen, *logpb.Order_Vouch, *logpb.Order_LeftBehind:
+		if span := SpanOf(cmp.Or(order.GetReopen(), order.GetVouch(), order.GetLeftBehind())); span.Min > span.Max {
 			err = model.Refuse(model.Invalid, "minTime is after maxTime")
 		}
 	case *logpb.Order_StripeTag:
@@ -134,6 +135,10 @@ func (v *View) plan(order *logpb.Order, files Lister, clock Clock) (plan, error)
 		return plan{reaches, func(s *State, env Env) { s.erase(action.Delete, reaches, env) }}, err
 	case *logpb.Order_Reopen:
 		return v.planReopen(order.Table, SpanOf(action.Reopen), files, clock)
+	case *logpb.Order_Vouch:
+		return v.planVouch(order.Table, SpanOf(action.Vouch))
+	case *logpb.Order_LeftBehind:
+		return v.planLeft(order.Table, SpanOf(action.LeftBehind))
 	case *logpb.Order_Lost:
 		return planLoss(order.Table, action.Lost, files)
 	case *logpb.Order_Drop:

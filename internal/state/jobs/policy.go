@@ -161,37 +161,18 @@ func (s *State) startRollup(table string, policy *logpb.Policy, env Env) {
 	}
 	for above := range s.above(policy.Into) {
 		above = s.edit(above.Into).Rollup
-		above.frozen, above.short, above.lapsed = timeline{}, timeline{}, timeline{}
+		*above = Tier{Policy: above.Policy, Source: above.Source, Cleared: above.Cleared, dirty: above.dirty}
 	}
 	r := s.link(table, policy)
+	if s.trusting {
+		s.startTrusting(r, env)
+		return
+	}
+	for _, tier := range slices.AppendSeq([]*Tier{r}, s.above(r.Into)) {
+		s.grant(tier, model.AllTime())
+	}
 	s.markData(r, model.AllTime(), env)
-	s.inheritShort(r, model.AllTime())
-	for expired := range s.Table(table).expired.within(model.AllTime()) {
-		s.missExpired(r, expired.Span, env)
-	}
-}
-
-// missExpired marks the windows in which a new rollup would pass off a part as the whole, because its source
-// has expired in a span: those that the span cuts, and those whose points a table further down still holds.
-func (s *State) missExpired(r *Tier, span model.Span, env Env) {
-	_, cuts := split(span, r.Window)
-	for _, cut := range cuts {
-		s.markShort(r, cut)
-	}
-	for below := range s.chain(r.Source) {
-		if held, found := s.shows(env.Catalog, below.Source, span); found {
-			s.markShort(r, model.Span{Min: held.Min, Max: span.Max})
-		}
-	}
-}
-
-// inheritShort marks the windows of a span that lack points because the source does.
-func (s *State) inheritShort(r *Tier, span model.Span) {
-	if below := s.Table(r.Source).Rollup; below != nil {
-		for short := range below.short.within(span) {
-			s.markShort(r, Clip(short.Span, span))
-		}
-	}
+	s.finishErasures(r.Into, env) // The old record may have owed them windows.
 }
 
 // planChange pauses, resumes or clears a policy. The function returns nil to clear it.

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -17,13 +18,13 @@ func (v *View) planReopen(table string, span model.Span, files Lister, clock Clo
 		return plan{}, model.Refuse(model.Precondition, "table %q holds the rollups of %q, so nothing could be loaded into it; reopen %q, which reaches every rollup above it", table, r.Source, v.Root(table))
 	}
 	if cutoff := v.Table(table).cutoff(clock.Now); span.Min < cutoff {
-		return plan{}, model.Refuse(model.Precondition, "table %q keeps nothing before %s, so nothing could be loaded there; lengthen or clear its retention first", table, FormatTime(cutoff))
+		return plan{}, errKeepsNothing(table, cutoff)
 	}
 	var reaches []Reach
 	for r := range v.fed(table) {
 		_, cuts := split(span, r.Window)
 		for _, cut := range cuts {
-			if _, held := v.heldInChain(r, cut, files); held && r.frozen.overlaps(cut) {
+			if _, held := v.protected(r, cut, files); held && r.frozen.overlaps(cut) {
 				return plan{}, model.Refuse(model.Precondition, "the range cuts the frozen window %s of rollup %q, all of which would be replaced; give whole windows of %s",
 					formatSpan(cut), r.Into, time.Duration(r.Window))
 			}
@@ -34,17 +35,47 @@ func (v *View) planReopen(table string, span model.Span, files Lister, clock Clo
 		return plan{}, errNoPolicy(table, Rollup)
 	}
 	return plan{reaches, func(s *State, env Env) {
+		s.edit(table).gone.cut(span)
 		for _, reach := range reaches {
-			r, windows := s.edit(reach.Table).Rollup, reach.Remade[0]
-			r.frozen.cut(windows)
-			if whole, _ := split(span, r.Window); whole.Min <= whole.Max {
-				r.short.cut(whole)
-				r.lapsed.cut(whole)
-			}
-			s.markData(r, windows, env)
-			s.inheritShort(r, windows)
+			s.reopen(s.edit(reach.Table).Rollup, span, env)
 		}
 	}}, nil
+}
+
+func (s *State) reopen(r *Tier, span model.Span, env Env) {
+	if s.trusting {
+		s.reopenTrusting(r, span, env)
+		return
+	}
+	// The order does not reach a cleared rollup, however far above, which must not shrink with this one when it is set again.
+	for _, link := range slices.AppendSeq([]*Tier{r}, s.fed(r.Into)) {
+		for above := range s.RollupsOf(link.Into) {
+			for frozen := range r.frozenWithin(span) {
+				if above.Cleared {
+					s.keepRows(above, frozen, env)
+				}
+			}
+		}
+	}
+	span = r.align(span)
+	r.unfreeze(span)
+	s.grant(r, span)
+	s.markData(r, span, env)
+}
+
+// CheckReload refuses to reopen a span that a table further up would drop as soon as it had been counted. That would
+// freeze the rollups above it again, with only the first part of the load.
+func (v *View) CheckReload(table string, span model.Span, clock Clock) error {
+	for r := range v.fed(table) {
+		if cutoff := v.Table(r.Source).cutoff(clock.Now); span.Min < cutoff {
+			return errKeepsNothing(r.Source, cutoff)
+		}
+	}
+	return nil
+}
+
+func errKeepsNothing(table string, cutoff int64) error {
+	return model.Refuse(model.Precondition, "table %q keeps nothing before %s, so nothing could be loaded there; lengthen or clear its retention first", table, FormatTime(cutoff))
 }
 
 // planDrop deletes a table's rows, its policies and the rollup that fills it. Its own rollups outlive it.
@@ -61,11 +92,22 @@ func (v *View) planDrop(table string, id []byte) (plan, error) {
 	d := &logpb.RowDelete{Id: id, MinTime: all.Min, MaxTime: all.Max}
 	reaches := []Reach{{Table: table, Hidden: &logpb.RowDelete{Id: id, MinTime: all.Min, MaxTime: all.Max, Erases: true}}}
 	return plan{reaches, func(s *State, env Env) {
-		s.freezeAbove(table, all, env)
+		if s.Table(table).Rollup == nil {
+			s.shed(table, all, s.rowsAt(env.Catalog, table, all), env)
+		}
 		s.erase(d, reaches, env)
 		s.unlink(table, env)
 		s.forgetSetbacks(Retention, table, "")
 		t := s.edit(table)
 		t.Retention, t.StripeTag, t.Origin = nil, "", ""
+		t.dropped = !s.trusting
+		t.forgetDrop()
 	}}, v.checkRoomToErase(reaches)
+}
+
+// forgetDrop lets a dropped table begin afresh, once no rollup is left that would have counted its old rows.
+func (t *Table) forgetDrop() {
+	if t.dropped && len(t.Targets) == 0 {
+		t.gone, t.dropped = timeline{}, false
+	}
 }

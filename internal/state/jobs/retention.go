@@ -137,16 +137,14 @@ func (s *State) landRetention(job *logpb.Job, result *logpb.JobResult, env Env) 
 	if err != nil {
 		return err
 	}
+	rows := s.rowsAt(env.Catalog, job.Table, expired)
 	if err := s.swap(nil, remove, env); err != nil {
 		return err
 	}
 	t = s.edit(job.Table)
 	t.expired.put(Stretch{Span: expired, Index: env.At.Index})
 	s.noteExpiry(job.Table, expired)
-	s.freezeAbove(job.Table, expired, env)
-	if r := s.Table(job.Table).Rollup; r != nil {
-		r.lapse(expired)
-	}
+	s.shed(job.Table, expired, rows, env)
 	s.recordRun(job, env, &logpb.Run{MinTime: span.Min, MaxTime: span.Max, InputIndex: job.Index, Files: uint64(len(remove)), Bytes: totalBytes(remove)})
 	s.forgetRewrites(job.Table, env)
 	s.tidy(job.Table, env)
@@ -164,22 +162,4 @@ func (v *View) expirableAround(t *Table, span model.Span, now int64) (model.Span
 		}
 	}
 	return span, model.Refuse(model.Conflict, "a rollup of the expired files is not current")
-}
-
-// freezeAbove freezes the windows whose raw rows a table has lost. A window that reaches beyond the span
-// and has no row yet stays open, or the present one could take no more writes.
-func (s *State) freezeAbove(table string, span model.Span, env Env) {
-	for r := range s.RollupsOf(table) {
-		whole, cuts := split(span, r.Window)
-		if whole.Min <= whole.Max {
-			s.freeze(r, whole, env)
-		}
-		for _, cut := range cuts {
-			if _, held := s.shows(env.Catalog, r.Into, cut); held {
-				s.freeze(r, cut, env)
-			} else {
-				s.forfeit(r, cut)
-			}
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -48,12 +49,23 @@ func (s *State) openRollup(job *logpb.Job) error {
 	if err != nil {
 		return err
 	}
-	for below := range s.feeders(r.Source) {
-		if below.owes(SpanOf(job)) {
-			return model.Refuse(model.Conflict, "table %q must first be rolled up again at %s", below.Into, FormatTime(job.MinTime))
-		}
+	if err := s.CheckInputs(r, SpanOf(job), math.MaxUint64); err != nil {
+		return err
 	}
 	job.InputIndex = r.InputIndex(SpanOf(job))
+	return nil
+}
+
+// CheckInputs refuses to make windows from rows that have been wrong since an index or before. A rollup that read
+// them would shrink, or would pass for rid of deleted rows. They may go wrong between its opening and its reading.
+func (v *View) CheckInputs(r *Tier, span model.Span, read uint64) error {
+	for below := range v.feeders(r.Source) {
+		for waiting := range below.dirty.within(span) {
+			if waiting.isOwed() && waiting.owed <= read {
+				return model.Refuse(model.Conflict, "table %q must first be rolled up again at %s", below.Into, FormatTime(span.Min))
+			}
+		}
+	}
 	return nil
 }
 
@@ -73,6 +85,9 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env Env) err
 			result.InputIndex, result.ReadIndex, job.InputIndex, job.Index)
 	}
 	span, striping := SpanOf(job), StripingOf(job)
+	if err := s.CheckInputs(r, span, result.ReadIndex); err != nil && !s.trusting {
+		return err
+	}
 	add, err := outputFiles(job, result, r.Into, func(f *model.File) bool {
 		if f.AsOf = result.ReadIndex; f.Striping.All() {
 			f.Striping = striping
@@ -97,11 +112,12 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env Env) err
 		s.hide(r.Into, revision, env)
 	}
 	if len(add) > 0 {
-		s.relapse(r, HullOf(add))
+		s.gotRows(r, r.align(HullOf(add)), result.Untagged)
 	}
 	changed := more || len(add)+len(remove) > 0
 	for _, made := range s.settle(r, job, result.ReadIndex) {
 		if changed {
+			s.judge(r, made.Span)
 			s.deliver(r, made, striping, env)
 		}
 	}
@@ -109,6 +125,17 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env Env) err
 		s.recordRun(job, env, &logpb.Run{MinTime: span.Min, MaxTime: span.Max, Into: r.Into, Striping: job.Striping, InputIndex: result.InputIndex, Files: result.Inputs, Bytes: totalBytes(add), Revision: more || len(remove) > 0})
 	}
 	return nil
+}
+
+// gotRows notes that some windows have rows, even if the target's own retention had taken them.
+func (s *State) gotRows(r *Tier, span model.Span, untagged bool) {
+	if s.trusting {
+		s.relapse(r, span)
+		return
+	}
+	r = s.edit(r.Into).Rollup
+	r.taken.cut(span)
+	r.untagged = r.untagged || untagged
 }
 
 // settle makes a job's windows current, as far as it read their changes, and returns what they were.
@@ -136,10 +163,14 @@ func (s *State) settle(r *Tier, job *logpb.Job, read uint64) []Stretch {
 func (s *State) deliver(r *Tier, made Stretch, striping model.Striping, env Env) {
 	for above := range s.RollupsOf(r.Into) {
 		change := Stretch{Span: made.Span, Index: env.At.Index, since: made.since, Striping: striping}
-		if made.isOwed() && !above.Cleared && s.mayHold(above, above.align(made.Span), env.Catalog) {
+		owed := made.isOwed() && !above.Cleared && s.mayHold(above, above.align(made.Span), env.Catalog)
+		if owed && s.trusting {
 			change.owed = env.At.Index
 		}
-		s.mark(above, change)
+		if s.mark(above, change); owed && !s.trusting {
+			change.Span = above.align(made.Span)
+			s.owe(above, change, env)
+		}
 	}
 }
 

@@ -48,7 +48,7 @@ func (v *View) Parts() []Part {
 
 func (v *View) proto(chunks int) *logpb.JobsState {
 	stored := &logpb.JobsState{Open: v.open, Setbacks: v.setbacks, Intents: v.intents, Sweep: v.sweep, Gated: v.gated, Halt: v.halt, Checkpoints: v.checkpoints}
-	stored.Requeued = v.requeued
+	stored.Requeued, stored.KeepsWhole = v.requeued, !v.trusting
 	for _, h := range v.holds {
 		stored.Holds = append(stored.Holds, h.Hold)
 	}
@@ -87,7 +87,7 @@ func (s *State) load(parts [][]byte) (err error) {
 	for _, h := range stored.Holds {
 		s.holds = append(s.holds, hold{Hold: h})
 	}
-	s.early = stored.TableChunks == nil
+	s.early, s.trusting = stored.TableChunks == nil, !stored.KeepsWhole
 	if stored.Sweep == nil || len(stored.Queues) != len(s.queues()) {
 		return errMissingPart
 	}

@@ -37,10 +37,13 @@ func (v *View) tableChunks() (chunks []*chunk) {
 func (t *Table) proto() *logpb.TableRecord {
 	stored := &logpb.TableRecord{
 		Name: t.Name, Retention: t.Retention, Deletes: t.records(), Expired: t.expired.proto(),
-		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin, Progress: t.progress[:],
+		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin, Progress: t.progress[:], Gone: t.gone.proto(), Dropped: t.dropped,
 	}
 	if r := t.Rollup; r != nil {
-		stored.Rollup = &logpb.RollupRecord{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, Dirty: r.dirty.proto(), Frozen: r.frozen.proto(), Short: r.short.proto(), Lapsed: r.lapsed.proto()}
+		stored.Rollup = &logpb.RollupRecord{
+			Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, Untagged: r.untagged, Dirty: r.dirty.proto(), Frozen: r.frozen.proto(),
+			Sealed: r.sealed.proto(), Whole: r.whole.proto(), Taken: r.taken.proto(), Short: r.short.proto(), Lapsed: r.lapsed.proto(),
+		}
 	}
 	return stored
 }
@@ -85,11 +88,16 @@ func (s *State) loadTables(stored *logpb.JobsState, chunks [][]byte) error {
 func (t *Table) load(stored *logpb.TableRecord) {
 	t.Retention, t.Targets, t.StripeTag, t.Origin = stored.Retention, stored.Targets, stored.StripeTag, stored.Origin
 	t.hiding.load(stored.Deletes, stored.Expired)
+	t.gone.load(stored.Gone)
+	t.dropped = stored.Dropped
 	copy(t.progress[:], stored.Progress)
 	if r := stored.Rollup; r != nil {
-		t.Rollup, t.Grain = &Tier{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared}, time.Duration(r.Policy.GetWindow())
+		t.Rollup, t.Grain = &Tier{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, untagged: r.Untagged}, time.Duration(r.Policy.GetWindow())
 		t.Rollup.dirty.load(r.Dirty)
 		t.Rollup.frozen.load(r.Frozen)
+		t.Rollup.sealed.load(r.Sealed)
+		t.Rollup.whole.load(r.Whole)
+		t.Rollup.taken.load(r.Taken)
 		t.Rollup.short.load(r.Short)
 		t.Rollup.lapsed.load(r.Lapsed)
 	}

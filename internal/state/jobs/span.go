@@ -68,6 +68,9 @@ func split(span model.Span, size int64) (whole model.Span, cuts []model.Span) {
 	return whole, cuts
 }
 
+// nowhere holds no instant, and adds none to a Hull.
+var nowhere = model.Span{Min: math.MaxInt64, Max: math.MinInt64}
+
 // Hull returns the shortest span that covers both.
 func Hull(a, b model.Span) model.Span {
 	return model.Span{Min: min(a.Min, b.Min), Max: max(a.Max, b.Max)}

@@ -113,6 +113,8 @@ type View struct {
 	// early is set below level 3. The tables are then a mirror of old.
 	early bool
 	old   directory[level2Table]
+	// trusting is set below level 4, where a window is whole unless it has been marked short.
+	trusting bool
 
 	// restoring is set during Repeat. It is never stored.
 	restoring bool
@@ -149,7 +151,7 @@ type State struct {
 
 // New returns the state of a new cluster.
 func New(at level.Level) *State {
-	return &State{View: View{early: at < level.Three, sweep: &logpb.Sweep{}}}
+	return &State{View: View{early: at < level.Three, trusting: at < level.Four, sweep: &logpb.Sweep{}}}
 }
 
 // rules is what differs between the levels: all that concerns the rows of tables.

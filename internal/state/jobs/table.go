@@ -25,6 +25,10 @@ type Table struct {
 	// Origin names where the table's points come from, so that those of another are not mixed in.
 	Origin string
 	hiding
+	// gone holds the times at which a raw table has lost rows, other than by a delete. If dropped is set it has lost
+	// none since its drop, and they matter only to the rollups that have outlived that.
+	gone     timeline
+	dropped  bool
 	progress progress
 }
 
@@ -62,10 +66,13 @@ func (s *State) edit(name string) *Table {
 		if t = new(*t); t.Name == "" {
 			t.Name = name
 		}
-		t.expired.shared = true
+		t.expired.shared, t.gone.shared = true, true
 		if t.Rollup != nil {
-			t.Rollup = new(*t.Rollup)
-			t.Rollup.dirty.shared, t.Rollup.frozen.shared, t.Rollup.short.shared, t.Rollup.lapsed.shared = true, true, true, true
+			r := new(*t.Rollup)
+			for _, windows := range [...]*timeline{&r.dirty, &r.frozen, &r.sealed, &r.whole, &r.taken, &r.short, &r.lapsed} {
+				windows.shared = true
+			}
+			t.Rollup = r
 		}
 		return t
 	})
@@ -95,7 +102,7 @@ func (s *State) tidy(name string, env Env) {
 	if t == blank || len(t.Targets) > 0 || t.Rollup != nil && !t.Rollup.Cleared {
 		return
 	}
-	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == ""
+	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && t.gone.len() == 0
 	if t.Rollup == nil && !unused {
 		return
 	}
@@ -105,36 +112,4 @@ func (s *State) tidy(name string, env Env) {
 	if s.unlink(name, env); unused {
 		s.tables.delete(name)
 	}
-}
-
-func hasFiles(files Lister, table string, span model.Span) bool {
-	for range files.Files(model.Selection{Table: table, Span: span}) {
-		return true
-	}
-	return false
-}
-
-// maxPassedOver bounds the hidden files that one search for a visible row looks past.
-const maxPassedOver = 1024
-
-// visible yields the files that may show a row within a span.
-func (t *Table) visible(files Lister, name string, span model.Span) iter.Seq[model.File] {
-	return func(yield func(model.File) bool) {
-		passed := 0
-		for file := range files.Files(model.Selection{Table: name, Span: span}) {
-			if passed < maxPassedOver && t.hides(&file, Clip(file.Span, span)) {
-				passed++
-			} else if !yield(file) {
-				return
-			}
-		}
-	}
-}
-
-// shows returns the span of the first file of a table that may show a row within a span.
-func (v *View) shows(files Lister, table string, span model.Span) (model.Span, bool) {
-	for file := range v.Table(table).visible(files, table, span) {
-		return Clip(file.Span, span), true
-	}
-	return model.Span{}, false
 }

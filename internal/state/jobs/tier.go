@@ -26,11 +26,17 @@ type Tier struct {
 	Cleared bool
 
 	dirty, frozen timeline
-	// short holds the windows that lack saved points for good: points before the start, or that came or
-	// went while the rollup was cleared, or that a restore lost. No answer calls them whole.
-	short timeline
-	// lapsed holds the short windows that the target's own retention has taken. They are short again once they have rows.
-	lapsed timeline
+	// sealed holds the frozen windows whose source still has rows that were deleted from them.
+	sealed timeline
+	// whole holds the windows that count every saved point, or will once the chain has no dirty window there.
+	whole timeline
+	// taken holds the windows that the target's own retention has taken, and that have got no row since.
+	taken timeline
+	// untagged is set once rows have landed that may lack the tags of those which they count.
+	untagged bool
+
+	// short and lapsed are level 3's, which has no whole and no taken. See level3.go.
+	short, lapsed timeline
 }
 
 // Active reports whether the rollup's due windows are to be made. It is false of nil.
@@ -132,6 +138,7 @@ func (s *State) link(source string, policy *logpb.Policy) *Tier {
 	i, _ := slices.BinarySearch(from.Targets, policy.Into)
 	from.Targets = slices.Insert(slices.Clone(from.Targets), i, policy.Into)
 	into := s.edit(policy.Into)
+	into.gone, into.dropped = timeline{}, false
 	into.Rollup, into.Grain = &Tier{Policy: policy, Source: source}, time.Duration(policy.Window)
 	return into.Rollup
 }
@@ -148,6 +155,7 @@ func (s *State) detach(r *Tier) {
 	from, into := s.edit(r.Source), s.edit(r.Into)
 	from.Targets = without(from.Targets, func(name string) bool { return name == r.Into })
 	into.Rollup, into.Grain = nil, 0
+	from.forgetDrop()
 	s.forgetSetbacks(Rollup, r.Source, r.Into)
 }
 
@@ -160,20 +168,40 @@ func (s *State) mark(r *Tier, change Stretch) {
 	if !counted {
 		return
 	}
-	r = s.edit(r.Into).Rollup
+	if r = s.edit(r.Into).Rollup; !s.trusting && !r.whole.covers(span) {
+		change.Striping = model.Striping{} // The other series may be missing too.
+		for open := range r.frozen.gaps(span, r.Window) {
+			s.grant(r, open)
+		}
+	}
 	if change.Span = span; r.dirty.isHot(span) {
 		r.dirty.blend(change)
 		return
 	}
+	changes := []Stretch{change}
 	if r.dirty.len() >= maxStretches {
-		change.Span = r.dirty.joinNeighbours(span)
-		for _, old := range r.dirty.cut(change.Span) {
-			change = change.with(old)
+		changes = s.join(r, change)
+	}
+	for _, change := range changes {
+		for change.Span = range r.frozen.gaps(change.Span, r.Window) {
+			r.dirty.blend(change)
 		}
 	}
-	for change.Span = range r.frozen.gaps(change.Span, r.Window) {
-		r.dirty.blend(change)
+}
+
+// join takes a change's neighbours out of a rollup's dirty windows, and returns fewer stretches that stand for them
+// all. One that is owed stays as wide as it was, or a delete would wait for windows that it has no part in.
+func (s *State) join(r *Tier, change Stretch) []Stretch {
+	joined := Stretch{Span: r.dirty.joinNeighbours(change.Span), Index: change.Index, since: change.since, Striping: change.Striping}
+	var owed []Stretch
+	for _, old := range append(r.dirty.cut(joined.Span), change) {
+		if old.isOwed() && !s.trusting {
+			owed = append(owed, old)
+		} else {
+			joined = joined.with(old)
+		}
 	}
+	return append([]Stretch{joined}, owed...)
 }
 
 func changeAt(span model.Span, env Env) Stretch {
@@ -186,29 +214,6 @@ func (s *State) markData(r *Tier, span model.Span, env Env) {
 	for _, table := range []string{r.Source, r.Into} {
 		if extent, found := env.Catalog.Extent(table); found && extent.Overlaps(span) {
 			s.mark(r, changeAt(Clip(extent, span), env))
-		}
-	}
-}
-
-// markShort records that a rollup lacks saved points for good, and so does every one above it.
-func (s *State) markShort(r *Tier, span model.Span) {
-	for _, r := range slices.AppendSeq([]*Tier{r}, s.above(r.Into)) {
-		s.edit(r.Into).Rollup.short.add(r.align(span))
-	}
-}
-
-// lapse sets aside the short windows of a span that has expired in a rollup's target.
-func (r *Tier) lapse(span model.Span) {
-	for _, short := range r.short.cut(span) {
-		r.lapsed.add(short.Span)
-	}
-}
-
-// relapse makes short again the lapsed windows of a span that has got rows.
-func (s *State) relapse(r *Tier, span model.Span) {
-	if span = r.align(span); r.lapsed.overlaps(span) {
-		for _, lapsed := range s.edit(r.Into).Rollup.lapsed.cut(span) {
-			s.markShort(r, lapsed.Span)
 		}
 	}
 }
@@ -227,6 +232,13 @@ func (s *State) freeze(r *Tier, span model.Span, env Env) {
 	}
 }
 
+// freezeRows freezes those whole windows of a span in which the rollup may show a row.
+func (s *State) freezeRows(r *Tier, span model.Span, env Env) {
+	for file := range s.Table(r.Into).visible(env.Catalog, r.Into, span) {
+		s.freeze(r, Clip(r.align(file.Span), span), env)
+	}
+}
+
 // forfeit marks as short the windows of a span that wait for points, here or further down.
 func (s *State) forfeit(r *Tier, span model.Span) {
 	for below := range s.chain(r.Into) {
@@ -236,15 +248,22 @@ func (s *State) forfeit(r *Tier, span model.Span) {
 	}
 }
 
-// heldInChain returns windows of a span in which a rollup's target, or a table below, may show a row.
-func (v *View) heldInChain(r *Tier, span model.Span, files Lister) (model.Span, bool) {
+// protected returns frozen windows of a span that have something to lose by being made again: a row, or if they
+// are sealed, the absence of one that a table below still shows.
+func (v *View) protected(r *Tier, span model.Span, files Lister) (model.Span, bool) {
 	held, found := v.shows(files, r.Into, span)
 	for below := range v.chain(r.Into) {
-		if !found {
+		if !found && (v.trusting || r.sealed.overlaps(span)) {
 			held, found = v.shows(files, below.Source, span)
 		}
 	}
 	return r.align(held), found
+}
+
+// unfreeze lets some windows be made again.
+func (r *Tier) unfreeze(span model.Span) {
+	r.frozen.cut(span)
+	r.sealed.cut(span)
 }
 
 // frozenWithin yields the frozen windows among those that a span touches.

@@ -81,6 +81,23 @@ func (t *timeline) within(span model.Span) iter.Seq[Stretch] {
 	}
 }
 
+// spans yields, in order, the parts of a span that the timeline holds.
+func (t *timeline) spans(span model.Span) iter.Seq[model.Span] {
+	return func(yield func(model.Span) bool) {
+		for s := range t.within(span) {
+			if !yield(Clip(s.Span, span)) {
+				return
+			}
+		}
+	}
+}
+
+// covers is for a timeline that add has made, in which no two stretches meet.
+func (t *timeline) covers(span model.Span) bool {
+	s, found := t.first(span)
+	return found && s.Covers(span)
+}
+
 // first returns the earliest stretch that overlaps a span.
 func (t *timeline) first(span model.Span) (Stretch, bool) {
 	for s := range t.within(span) {
@@ -137,13 +154,24 @@ func (t *timeline) put(s Stretch) {
 
 // add puts a span into a timeline that only tells what is in it, joined to those that it meets.
 func (t *timeline) add(span model.Span) {
-	if s, found := t.first(span); found && s.Covers(span) {
+	if t.covers(span) {
 		return
 	}
 	for s := range t.within(model.Span{Min: plus(span.Min, -1), Max: plus(span.Max, 1)}) {
 		span = Hull(span, s.Span)
 	}
 	t.put(Stretch{Span: span, Index: 1})
+}
+
+func (t *timeline) addAll(spans iter.Seq[model.Span]) {
+	for span := range spans {
+		t.add(span)
+	}
+}
+
+func timelineOf(spans iter.Seq[model.Span]) (t timeline) {
+	t.addAll(spans)
+	return t
 }
 
 // blend adds a change to the stretches that it overlaps, and fills the gaps between them.

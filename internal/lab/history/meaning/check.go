@@ -35,24 +35,18 @@ func (m *Model) Observe(name string, sight Sight, now Time) error {
 			return fmt.Errorf("%s shows %v, which was never saved for it", name, p)
 		}
 	}
-	before, root := maps.Clone(t.points), m.family(t)[0]
+	before := maps.Clone(t.points)
 	for _, p := range t.sorted() {
 		after, fault := t.judge(p, before, sight, now)
-		if after.duty == excused && after.cause == expired && !after.shown && root.points[p].shown && t.reborn(p, sight, now) {
-			fault = fmt.Sprintf("does not count %v in a row that it has made again, and claims to be whole there", p)
-		}
 		if fault != "" && (t.raw() || !m.lenient) {
 			return fmt.Errorf("%s %s", name, fault)
 		}
 		t.points[p] = after
 	}
-	return nil
-}
-
-// reborn reports whether the row of a point that has expired is back, and is passed off as whole.
-func (t *table) reborn(p Point, sight Sight, now Time) bool {
-	row := t.row(p.Time)
-	return sight.whole(row) && row.To > t.cutoff(now) && slices.ContainsFunc(sight.Points, func(q Point) bool { return q.Series == p.Series && row.holds(q.Time) })
+	if t.raw() || m.lenient {
+		return nil
+	}
+	return m.checkWhole(t, sight)
 }
 
 func (t *table) sorted() []Point {
@@ -120,19 +114,12 @@ func (m *Model) Settled(name string, sight Sight, by Time) error {
 
 // blocked reports whether a table's family holds a foreign file.
 func (m *Model) blocked(t *table) bool {
-	for p, s := range m.family(t)[0].points {
+	for p, s := range m.root(t).points {
 		if p.foreign() && s.shown {
 			return true
 		}
 	}
 	return false
-}
-
-// mayLack reports whether a window may rightly never be called whole.
-func (m *Model) mayLack(t *table, row Span) bool {
-	return t.raw() || slices.ContainsFunc(m.downward(t), func(below *table) bool {
-		return !below.raw() && row.From < max(below.From, below.missed) || (len(below.lost) > 0 || below.interrupted) && m.worn(t, row)
-	})
 }
 
 // countedBy returns the end of the windows that are due in a rollup and in all that it is made from.

@@ -108,15 +108,18 @@ func (m *Model) Doubt(name string, span Span, picks func(series string) bool) {
 }
 
 // Tolerate makes the model take whatever the rollups show as the truth, until Raise. The rules of
-// levels 1 and 2 are known to be wrong, and are fixed for ever.
+// levels 1 to 3 are known to be wrong, and are fixed for ever.
 func (m *Model) Tolerate() { m.lenient = true }
 
-// Raise ends Tolerate. What the old rules may have put out of reach stays so. All else is owed in full.
-func (m *Model) Raise() {
+// Raise ends Tolerate. What the old rules may have put out of reach stays so. All else is owed in full. They
+// kept no record of when a restore was, so after one, any time until now may be in doubt.
+func (m *Model) Raise(now Time) {
 	if !m.lenient {
 		return
 	}
-	m.lenient = false
+	if m.lenient = false; len(m.doubted) > 0 {
+		m.doubted = append(m.doubted, Span{Always, now + 1})
+	}
 	for _, t := range m.tables {
 		worn := func(p Point) bool { return !t.raw() && m.worn(t, p.instant()) }
 		t.excuse(excused, worn)

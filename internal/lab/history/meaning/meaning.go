@@ -154,6 +154,8 @@ type Model struct {
 	tables map[string]*table
 	// lenient is set while the rules of an old level apply. See Tolerate.
 	lenient bool
+	// doubted holds the times that restores have gone back over.
+	doubted []Span
 }
 
 // New returns the model of an empty cluster.
@@ -161,7 +163,7 @@ func New() *Model { return &Model{tables: map[string]*table{}} }
 
 // Clone returns a copy, as a backup holds one.
 func (m *Model) Clone() *Model {
-	clone := &Model{tables: map[string]*table{}, lenient: m.lenient}
+	clone := &Model{tables: map[string]*table{}, lenient: m.lenient, doubted: slices.Clone(m.doubted)}
 	for name, t := range m.tables {
 		copied := *t
 		copied.points, copied.lost, copied.sealed = maps.Clone(t.points), slices.Clone(t.lost), slices.Clone(t.sealed)
@@ -201,13 +203,11 @@ func (m *Model) Saved(name string, span Span, picks func(series string) bool) (p
 	return points
 }
 
-// Rows returns, in order, the windows of a table in which it has been told of a point.
+// Rows returns, in order, the windows of a table in which a point was ever saved.
 func (m *Model) Rows(name string) (rows []Span) {
 	t := m.table(name)
-	for p, s := range t.points {
-		if s.duty != barred {
-			rows = append(rows, t.row(p.Time))
-		}
+	for p := range m.root(t).points {
+		rows = append(rows, t.row(p.Time))
 	}
 	slices.SortFunc(rows, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
 	return slices.Compact(rows)
@@ -242,9 +242,12 @@ func (m *Model) downward(t *table) (tables []*table) {
 }
 
 // family returns a raw table and every rollup above it, given any one of them.
-func (m *Model) family(t *table) []*table {
+func (m *Model) family(t *table) []*table { return m.upward(m.root(t)) }
+
+// root returns the raw table that a table is made from, or that it is.
+func (m *Model) root(t *table) *table {
 	below := m.downward(t)
-	return m.upward(below[len(below)-1])
+	return below[len(below)-1]
 }
 
 // vacant reports whether no point shows in a table or above it, so that it can be given to another use.

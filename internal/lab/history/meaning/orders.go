@@ -15,6 +15,7 @@ const (
 	expired     = "expired"
 	lost        = "lost"
 	dropped     = "dropped"
+	reopened    = "given up by a reopen"
 	// An old level's delete does not reach a cleared rollup, which drops the point only if it counts the window again.
 	deletedEarly = "deleted at an old level"
 )
@@ -199,7 +200,7 @@ func (m *Model) Drop(name string) error {
 		}
 	}
 	t.change(func(_ Point, s *standing) { *s = standing{cause: dropped} })
-	t.Rollup, t.filling, t.expiring, t.lost = Rollup{}, Cleared, Cleared, []Span{{Always, Never}}
+	t.Rollup, t.filling, t.expiring, t.lost = Rollup{}, Cleared, Cleared, append(t.lost, t.hull())
 	return nil
 }
 
@@ -217,8 +218,16 @@ func (m *Model) Reopen(name string, span Span) error {
 	if t := m.table(name); !t.raw() && !m.forgettable(t) {
 		return fmt.Errorf("%s was reopened, though it is a rollup and nothing can be loaded into it", name)
 	}
+	m.table(name).change(func(p Point, s *standing) {
+		if (s.cause == expired || s.cause == lost) && span.holds(p.Time) {
+			s.cause = reopened
+		}
+	})
 	for _, t := range m.upward(m.table(name))[1:] {
 		t.change(func(p Point, s *standing) {
+			if m.halted(t, Cleared) && s.shown { // The order takes no row from it.
+				return
+			}
 			// Only a restore leaves a point deleted from a rollup and not from its source.
 			if s.cause == deleted && t.row(p.Time).overlaps(span) && m.source(t).points[p].duty != barred && m.isSealed(t, p) {
 				s.duty = free
@@ -236,7 +245,10 @@ func (m *Model) Reopen(name string, span Span) error {
 // MustTakeWrite reports whether nothing could keep a rollup from counting a point.
 func (m *Model) MustTakeWrite(name string, p Point, now Time) bool {
 	t := m.table(name)
-	return t.raw() && !m.lenient && p.Time >= now-m.keptFor(t) && !m.worn(t, p.instant())
+	protects := func(above *table) bool {
+		return above.hull().overlaps(above.row(p.Time)) || slices.ContainsFunc(above.sealed, above.row(p.Time).overlaps)
+	}
+	return t.raw() && !m.lenient && p.Time >= now-m.keptFor(t) && (!m.worn(t, p.instant()) || !slices.ContainsFunc(m.upward(t)[1:], protects))
 }
 
 // keptFor counts a paused retention too, which may refuse what it would take on resuming.

@@ -1,0 +1,68 @@
+package meaning
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// checkWhole holds a rollup to what it claims: a whole window counts every point that was ever saved in it,
+// however long ago its source lost that, and whenever the rollup began. Only a user's order takes a point out
+// of that count. A window that the rollup's own retention has taken, and that has no row, claims nothing.
+func (m *Model) checkWhole(t *table, sight Sight) error {
+	if slices.ContainsFunc(m.downward(t), m.forgettable) { // That table may be a raw one by now.
+		return nil
+	}
+	for _, p := range m.root(t).sorted() {
+		row := t.row(p.Time)
+		taken := row.To <= t.reached && !slices.ContainsFunc(sight.Points, func(q Point) bool { return row.holds(q.Time) })
+		if !t.points[p].shown && m.belongs(t, p) && sight.whole(row) && !taken {
+			return fmt.Errorf("%s does not count %v, and claims to be whole there", t.name, p)
+		}
+	}
+	return nil
+}
+
+// belongs reports whether no user has taken a point from a table, or from one that it is made from.
+func (m *Model) belongs(t *table, p Point) bool {
+	return !slices.ContainsFunc(m.downward(t), func(below *table) bool {
+		s := below.points[p]
+		return s.duty == free || s.duty == outdated || s.duty == barred && !slices.Contains([]string{"", expired, lost}, s.cause)
+	})
+}
+
+// mayLack reports whether a window may rightly never be called whole.
+func (m *Model) mayLack(t *table, row Span) bool {
+	return t.raw() || slices.ContainsFunc(m.downward(t), func(below *table) bool {
+		return !below.raw() && row.From < max(below.From, below.missed) || (len(below.lost) > 0 || below.interrupted) && m.worn(t, row) ||
+			below != t && row.From < below.reached && below.hull().From < row.To || // between rows that have expired
+			slices.ContainsFunc(m.doubted, row.overlaps)
+	})
+}
+
+// hull returns the span of the rows that a table has been told of. No file of it reaches further.
+func (t *table) hull() Span {
+	hull := Span{Never, Always}
+	for p := range t.points {
+		row := t.row(p.Time)
+		hull = Span{min(hull.From, row.From), max(hull.To, row.To)}
+	}
+	return hull
+}
+
+// Forget follows a restore that went back to this model from a later one, and lost a span of time. The points
+// that were saved in that span are lost, and so no window of theirs is whole. A later point for an earlier
+// time may leave no trace.
+func (m *Model) Forget(later *Model, span Span) {
+	m.doubted = append(m.doubted, Span{span.From - time.Minute, span.To + 1}) // The clocks may have been behind.
+	for name, t := range m.tables {
+		if !t.raw() || t.empty() && len(m.upward(t)) == 1 {
+			continue
+		}
+		for p, s := range later.table(name).points {
+			if _, told := t.points[p]; !told && s.shown && later.table(name).raw() && span.holds(p.Time) {
+				t.points[p] = standing{cause: lost}
+			}
+		}
+	}
+}

@@ -1,0 +1,238 @@
+package jobs
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// RaiseToFour turns the rollups' records around, from where they are short to where they are whole. The earlier
+// rules have made wrong records, which look like right ones. So it mends what the rows that are left allow, and
+// vouches only for what those rules cannot have got wrong. It hides no row and removes no file.
+//
+// The cluster reached level 3 at an index, which is this entry's if it has come straight from below.
+func (s *State) RaiseToFour(reachedThree uint64, withFiles iter.Seq[string], env Env) {
+	if !s.trusting {
+		return
+	}
+	m := &mending{State: s, env: env, reachedThree: reachedThree, orders: map[string][]*logpb.Order{}, forgotten: s.orders.first > 0}
+	for order := range s.Orders() {
+		m.orders[order.Table] = append(m.orders[order.Table], order)
+	}
+	s.tables.freeze()
+	m.eachTier(m.unlinkGuess)
+	m.eachTier(m.keepOldRows)
+	for _, t := range s.SortedTables() {
+		m.guessGone(t)
+	}
+	s.trusting = false
+	for _, step := range []func(*Tier){m.guessWhole, m.thawEmpty, m.remakeTaken} {
+		m.eachTier(step)
+	}
+	if env.Restored { // Nothing says when, or what was lost.
+		s.ForgetSince(math.MinInt64, withFiles, env)
+	}
+	for _, erasure := range s.erasures {
+		s.finishErasures(erasure.Table, env)
+	}
+}
+
+// mending is the state during RaiseToFour, with what is remembered of how it came about.
+type mending struct {
+	*State
+	env          Env
+	reachedThree uint64
+	// orders holds the latest of each table, newest first. If forgotten is set, there have been others.
+	orders    map[string][]*logpb.Order
+	forgotten bool
+}
+
+// eachTier takes a step for every rollup, each before those that it feeds.
+func (m *mending) eachTier(step func(*Tier)) {
+	for _, t := range m.SortedTables() {
+		if t.Rollup != nil {
+			continue
+		}
+		for _, r := range slices.Collect(m.above(t.Name)) {
+			step(m.edit(r.Into).Rollup)
+		}
+	}
+}
+
+// unlinkGuess makes raw again an empty table that was once a target below level 3, unless the rollups above it are
+// shown to count that source's points. They would otherwise lose their rows to the deletes of another table.
+func (m *mending) unlinkGuess(r *Tier) {
+	if !r.Cleared || r.Index != m.reachedThree || hasFiles(m.env.Catalog, r.Into, model.AllTime()) {
+		return
+	}
+	set, ended := m.stood(r)
+	fed := set != nil && m.landedBetween(r.Source, set.Index, ended.Index)
+	for above := range m.RollupsOf(r.Into) {
+		fed = fed && !hasFiles(m.env.Catalog, above.Into, model.Span{Min: ended.At, Max: math.MaxInt64})
+	}
+	if !fed {
+		m.detach(r)
+	}
+}
+
+// stood returns the orders that first set an old rollup and that last ended it, or nil.
+func (m *mending) stood(r *Tier) (set, ended *logpb.Order) {
+	var next *logpb.Order
+	for _, order := range m.orders[r.Source] {
+		if order.Index > m.reachedThree || order.GetSet().GetKind() != Rollup && order.GetClear() != Rollup {
+			continue
+		}
+		if order.GetSet().GetInto() == r.Into && next != nil {
+			if set = order; ended == nil {
+				ended = next
+			}
+		}
+		next = order
+	}
+	return set, ended
+}
+
+// landedBetween reports whether a rollup of a table may have landed rows between two indexes.
+func (m *mending) landedBetween(table string, from, to uint64) bool {
+	for run := range m.Runs() {
+		if run.Index < from {
+			return false
+		}
+		if run.Kind == Rollup && run.Table == table && run.Index < to && run.Bytes > 0 {
+			return true
+		}
+	}
+	return m.ForgottenRuns() > 0
+}
+
+// keepOldRows decides the windows that have waited since before level 3, whose rules did not record why. Those of a
+// rollup that was cleared may be the only record of raw rows which were deleted meanwhile, or which a restore lost.
+// Any other may count deleted rows.
+func (m *mending) keepOldRows(r *Tier) {
+	for _, waiting := range slices.Collect(r.dirty.within(model.AllTime())) {
+		switch {
+		case waiting.Index == m.reachedThree && !waiting.isOwed():
+			for _, bare := range m.bare(m.env.Catalog, r.Source, waiting.Span, r.Window) {
+				m.freezeRows(r, bare, m.env)
+			}
+		case waiting.Index >= m.reachedThree:
+		case m.env.Restored && waiting.Index == r.Index:
+			m.freezeRows(r, waiting.Span, m.env)
+		case hasFiles(m.env.Catalog, r.Into, waiting.Span):
+			m.remake(r, waiting.Span, m.env)
+		}
+	}
+	if !r.Cleared || r.Index != m.reachedThree {
+		return
+	}
+	// A file may reach across the rows that a delete has taken out of it.
+	_, ended := m.stood(r)
+	for below := range m.chain(r.Into) {
+		for _, order := range m.orders[below.Source] {
+			if d := order.GetDelete(); d != nil && len(d.Tags) == 0 && order.Index > ended.GetIndex() && order.Index < m.reachedThree {
+				m.freezeRows(r, r.align(SpanOf(d)), m.env)
+			}
+		}
+	}
+}
+
+// guessGone gives a raw table every past time at which there is a trace of its having lost rows.
+func (m *mending) guessGone(t *Table) {
+	if t.Rollup != nil {
+		return
+	}
+	past := Through(m.env.Clock.Wall)
+	gone := timelineOf(t.expired.spans(model.AllTime()))
+	for r := range m.RollupsOf(t.Name) {
+		gone.addAll(r.frozen.spans(past))
+		if counted, found := r.counted(past); found {
+			gone.addAll(r.short.spans(Clip(counted, past)))
+			gone.addAll(r.lapsed.spans(counted))
+		}
+	}
+	for _, order := range m.orders[t.Name] {
+		if lost := order.GetLost(); lost != nil {
+			gone.add(model.Span{Min: lost.MinTime, Max: lost.MinTime + int64(lost.Length)})
+		}
+	}
+	m.edit(t.Name).gone = gone
+}
+
+// guessWhole keeps a window whole if its source still lacks nothing, or if the whole chain was in place before any of
+// its rows could go. One that the target's own retention has taken may have been made again from a part.
+func (m *mending) guessWhole(r *Tier) {
+	m.grant(r, model.AllTime())
+	r.whole.add(model.Span{Min: m.watchedFrom(r), Max: math.MaxInt64})
+	r.taken = timelineOf(m.Table(r.Into).expired.spans(model.AllTime()))
+	for _, lacking := range []*timeline{&r.taken, &r.lapsed} {
+		for span := range lacking.spans(model.AllTime()) {
+			r.whole.cut(r.align(span))
+		}
+	}
+	for short := range r.short.spans(model.AllTime()) {
+		m.withhold(r, short)
+	}
+	r.short, r.lapsed = timeline{}, timeline{}
+}
+
+// watchedFrom returns the first window of a rollup that no table below it can have lost a row of before the chain was set.
+func (m *mending) watchedFrom(r *Tier) int64 {
+	var last *logpb.Policy
+	for below := range m.chain(r.Into) {
+		if below.Index > last.GetIndex() {
+			last = below.Policy
+		}
+	}
+	sheds := func(order *logpb.Order) bool {
+		return order.Index < last.Index && (order.GetSet().GetKind() == Retention || order.GetDrop() != nil || order.GetLost() != nil)
+	}
+	for below := range m.chain(r.Into) {
+		if m.forgotten || slices.ContainsFunc(m.orders[below.Source], sheds) {
+			return plus(Window(last.At, r.Window).Max, 1)
+		}
+	}
+	return math.MinInt64
+}
+
+// thawEmpty opens the frozen windows that have no row to protect, such as the present and the future after a drop,
+// and has the points counted that were saved in them. A restore may have frozen others for the sake of a delete.
+func (m *mending) thawEmpty(r *Tier) {
+	files := m.env.Catalog
+	deletes := slices.ContainsFunc(m.orders[r.Into], func(order *logpb.Order) bool { return order.GetDelete() != nil })
+	if m.env.Restored && m.reachedThree != m.env.At.Index && (deletes || m.forgotten) {
+		r.sealed = timelineOf(r.frozen.spans(Through(Window(m.env.Clock.Wall, r.Window).Min - 1)))
+	}
+	var kept, empty timeline
+	if rows := m.shown(files, r.Into, model.AllTime()); rows != nowhere {
+		kept.add(r.align(rows))
+	}
+	empty.addAll(kept.gaps(model.AllTime(), 1))
+	for short := range m.shortWithin(r, model.AllTime()) {
+		empty.addAll(slices.Values(m.bare(files, r.Into, short, r.Window)))
+	}
+	for sealed := range r.sealed.spans(model.AllTime()) {
+		empty.cut(sealed)
+	}
+	for span := range empty.spans(model.AllTime()) {
+		for _, thawed := range r.frozen.cut(span) {
+			if waiting := m.shown(files, r.Source, thawed.Span); waiting != nowhere {
+				m.mark(r, changeAt(waiting, m.env))
+			}
+		}
+	}
+}
+
+// remakeTaken has the windows made again, in all series, that have got rows since the target's own retention took them.
+func (m *mending) remakeTaken(r *Tier) {
+	t := m.Table(r.Into)
+	for expired := range t.expired.spans(model.AllTime()) {
+		for file := range t.visible(m.env.Catalog, r.Into, expired) {
+			span := r.align(Clip(file.Span, expired))
+			r.taken.cut(span)
+			m.mark(r, changeAt(span, m.env))
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package jobs
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A restore loses points that the state never knew of, and an upgrade inherits records that may be wrong. So both stop
+// vouching for what they cannot tell, and leave it to an operator who knows better.
+
+// ForgetSince follows BeginEpoch. Any table may have taken points between the restored state's time and now,
+// and so may those that were then still on their way.
+func (s *State) ForgetSince(since int64, withFiles iter.Seq[string], env Env) {
+	if s.trusting {
+		return
+	}
+	for name := range withFiles {
+		if s.checkRoom(name) == nil {
+			s.edit(name)
+		}
+	}
+	for _, t := range s.SortedTables() {
+		if t.Rollup != nil {
+			continue
+		}
+		var delay int64
+		for r := range s.RollupsOf(t.Name) {
+			delay = max(delay, r.Delay)
+		}
+		s.doubt(t.Name, model.Span{Min: plus(min(since, env.Clock.Wall), -delay), Max: env.Clock.Wall})
+	}
+}
+
+// doubt records that a raw table may have been given points which neither it nor any of its rollups has.
+func (s *State) doubt(table string, span model.Span) {
+	s.markGone(table, span)
+	for r := range s.RollupsOf(table) {
+		s.markShort(r, span)
+	}
+}
+
+// planLeft is for an object that was not taken back. If it is a rollup's, its raw rows may have gone since.
+func (v *View) planLeft(table string, span model.Span) (plan, error) {
+	root := v.Root(table)
+	if r := v.Table(table).Rollup; r != nil {
+		span = r.align(span)
+	}
+	return plan{apply: func(s *State, _ Env) { s.doubt(root, span) }}, v.checkRoom(root)
+}
+
+// planVouch takes an operator's word that the rollups of a table lack no point in a span. That covers neither
+// what is before a rollup's start nor what a retention has taken. A window that the span cuts is judged anew.
+func (v *View) planVouch(table string, span model.Span) (plan, error) {
+	if v.Table(table).Rollup != nil {
+		return plan{}, model.Refuse(model.Precondition, "table %q holds rollups; vouch for %q, which reaches every rollup above it", table, v.Root(table))
+	}
+	if v.Table(table) == blank {
+		return plan{}, errNoPolicy(table, Rollup)
+	}
+	return plan{apply: func(s *State, env Env) {
+		lost := timelineOf(s.Table(table).expired.spans(span))
+		for r := range s.RollupsOf(table) {
+			lost.addAll(r.frozen.spans(span))
+		}
+		for held := range lost.gaps(span, 1) {
+			s.edit(table).gone.cut(held)
+		}
+		for _, r := range slices.Collect(s.above(table)) {
+			s.vouch(s.edit(r.Into).Rollup, span, env)
+		}
+		s.tidy(table, env)
+	}}, nil
+}
+
+func (s *State) vouch(r *Tier, span model.Span, env Env) {
+	covered, cuts := split(span, r.Window)
+	for below := range s.chain(r.Into) {
+		if start := startOf(below.Policy); start > covered.Min {
+			covered.Min = plus(Window(start-1, r.Window).Max, 1)
+		}
+	}
+	if covered.Min <= covered.Max {
+		r.whole.addAll(r.taken.gaps(covered, r.Window))
+	}
+	for _, cut := range cuts {
+		if !r.whole.covers(cut) && !r.frozen.overlaps(cut) && !r.taken.overlaps(cut) {
+			s.grant(r, cut)
+			s.markData(r, cut, env)
+		}
+	}
+}

@@ -1,0 +1,161 @@
+package jobs
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A window is whole only on evidence: it is made, in all of its series, from a source that lacks no point there.
+// So grant is the one way in, and whatever nobody has thought of leaves a window out. The evidence rests on one
+// rule, that a table which loses rows other than by a delete records where: in gone if it is raw, and else in whole.
+
+// lacks yields the parts of a span in which a table may lack points that were saved for it.
+func (t *Table) lacks(span model.Span) iter.Seq[model.Span] {
+	if t.Rollup != nil {
+		return t.Rollup.whole.gaps(span, 1)
+	}
+	return t.gone.spans(span)
+}
+
+// grant calls whole those windows of a span whose source lacks nothing. The caller has them made in all series.
+func (s *State) grant(r *Tier, span model.Span) {
+	lacking := timelineOf(s.Table(r.Source).lacks(span))
+	for intact := range lacking.gaps(span, r.Window) {
+		s.edit(r.Into).Rollup.whole.add(intact)
+	}
+}
+
+// judge follows the landing of rows in some windows, which lack what their source does.
+func (s *State) judge(r *Tier, span model.Span) {
+	for lack := range s.Table(r.Source).lacks(span) {
+		s.edit(r.Into).Rollup.whole.cut(r.align(lack))
+	}
+}
+
+// withhold stops calling the windows of a span whole.
+func (s *State) withhold(r *Tier, span model.Span) {
+	if r, span = s.edit(r.Into).Rollup, r.align(span); s.trusting {
+		r.short.add(span)
+		return
+	}
+	r.whole.cut(span)
+	r.taken.cut(span)
+}
+
+// markShort records that a rollup lacks saved points for good, and so does every one above it.
+func (s *State) markShort(r *Tier, span model.Span) {
+	for _, r := range slices.AppendSeq([]*Tier{r}, s.above(r.Into)) {
+		s.withhold(r, span)
+	}
+}
+
+// markGone records that a raw table lacks saved points for good.
+func (s *State) markGone(table string, span model.Span) {
+	t := s.edit(table)
+	t.gone.add(span)
+	t.dropped = false
+}
+
+// rowsAt returns the part of a span in which a table has rows to lose, or nowhere.
+func (v *View) rowsAt(files Lister, table string, span model.Span) model.Span {
+	if _, found := v.shows(files, table, span); !found {
+		return nowhere
+	}
+	return filed(files, table, span)
+}
+
+// shed records that a table has lost all of a span, in which it had some rows, and keeps its rollups from
+// shrinking with it. Each loss is joined to the one before, so that a steady expiry leaves one stretch.
+func (s *State) shed(table string, span, rows model.Span, env Env) {
+	if s.trusting {
+		s.shedTrusting(table, span, env)
+		return
+	}
+	if t := s.Table(table); rows != nowhere {
+		for earlier := range t.lacks(span) {
+			rows.Min = min(rows.Min, earlier.Min)
+			break
+		}
+		if t.Rollup == nil {
+			s.markGone(table, rows)
+		} else {
+			s.edit(table).Rollup.whole.cut(t.Rollup.align(rows))
+		}
+	}
+	if r := s.edit(table).Rollup; r != nil {
+		r.taken.add(span)
+	}
+	for r := range s.RollupsOf(table) {
+		s.keepRows(r, span, env)
+	}
+}
+
+// keepRows is for a rollup whose source no longer has the rows of a span. It freezes only from the first of its
+// own rows there to the last. Elsewhere there is nothing to protect, and a window takes writes as any other.
+func (s *State) keepRows(r *Tier, span model.Span, env Env) {
+	s.forfeit(r, r.align(span))
+	rows := s.shown(env.Catalog, r.Into, r.align(span))
+	if rows == nowhere {
+		return
+	}
+	if earlier, found := r.frozen.first(span); found {
+		rows.Min = min(rows.Min, max(earlier.Min, span.Min))
+	}
+	s.freeze(r, rows, env)
+}
+
+// shortWithin yields the windows of a span that stop WholeUntil for good. Those that the target's own retention
+// has taken do not, since they have no rows to pass off as whole.
+func (v *View) shortWithin(r *Tier, span model.Span) iter.Seq[model.Span] {
+	if v.trusting {
+		return r.short.spans(span)
+	}
+	return func(yield func(model.Span) bool) {
+		for gap := range r.whole.gaps(span, 1) {
+			for short := range r.taken.gaps(gap, 1) {
+				if !yield(r.align(short)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// WholeFrom returns where a rollup's whole windows begin: at its start, and after any that lacked points
+// from the first.
+func (v *View) WholeFrom(r *Tier, files Lister) int64 {
+	from := startOf(r.Policy)
+	for short := range v.shortWithin(r, model.Span{Min: from, Max: math.MaxInt64}) {
+		if short.Min > from && hasFiles(files, r.Into, model.Span{Min: from, Max: short.Min - 1}) {
+			break
+		}
+		from = plus(short.Max, 1)
+	}
+	return from
+}
+
+// WholeUntil returns the time before which a span of a rollup's table counts every point that has been
+// saved below it, through the whole chain. It is never inside the present window, which may get more.
+// The result is false for a table of raw rows.
+func (v *View) WholeUntil(table string, span model.Span, wall int64) (int64, bool) {
+	r := v.Table(table).Rollup
+	if r == nil {
+		// Below level 3, nothing is known of a rollup that has been cleared.
+		return span.Min, v.Table(table).Grain != 0
+	}
+	until := min(plus(span.Max, 1), Window(wall, r.Window).Min)
+	stopAt := func(lacking iter.Seq[model.Span]) {
+		for first := range lacking {
+			until = min(until, Window(first.Min, r.Window).Min)
+			break
+		}
+	}
+	stopAt(v.shortWithin(r, r.align(span)))
+	for below := range v.chain(table) {
+		stopAt(below.dirty.spans(r.align(span)))
+	}
+	return max(until, span.Min), true
+}
