@@ -25,7 +25,7 @@ func (c *Client) Backup(ctx context.Context, w io.Writer, stale bool) error {
 // it is stale, a majority must confirm that the state is current. It tries the next node only if one
 // refuses to begin.
 func (c *Client) BackupWith(ctx context.Context, w io.Writer, request *api.BackupRequest) (held *api.BackupHold, err error) {
-	err = c.try(ctx, false, func(routed context.Context) error {
+	err = c.beginTurns(false).try(ctx, false, 0, func(routed context.Context) error {
 		stream, err := c.Recovery.Backup(routed, connect.NewRequest(request))
 		if err != nil {
 			return err

@@ -45,6 +45,8 @@ type fake struct {
 	api.UnimplementedMaintenanceServiceHandler
 	api.UnimplementedClusterServiceHandler
 	url string
+	// applied, if set, is the index that it has reached and stays at.
+	applied uint64
 
 	mu      sync.Mutex
 	replies []reply
@@ -121,7 +123,10 @@ func (f *fake) TransferLeadership(ctx context.Context, req *connect.Request[api.
 
 // ListFiles has two pages, each with one file whose table is the node's URL.
 func (f *fake) ListFiles(ctx context.Context, req *connect.Request[api.ListFilesRequest]) (*connect.Response[api.ListFilesResponse], error) {
-	page := &api.ListFilesResponse{Files: api.FilesOf([]model.File{{Table: f.url}})}
+	if f.applied != 0 && f.applied < req.Msg.MinIndex {
+		return nil, hangs(ctx)
+	}
+	page := &api.ListFilesResponse{Read: &api.Read{Index: f.applied}, Files: api.FilesOf([]model.File{{Table: f.url}})}
 	if req.Msg.PageToken == "" {
 		page.NextPageToken = "more"
 	}
@@ -276,6 +281,35 @@ func TestAWatchResumesWhereItBroke(t *testing.T) {
 		}
 	}
 	t.Error("the watch ended")
+}
+
+func TestAWatchThatANodeEndsResumesOnTheNext(t *testing.T) {
+	second := node(t, refuses(model.Unreachable))
+	for event, err := range connectTo(t, node(t, refuses(model.Stale)), second).Watch(t.Context(), "wind", 0) {
+		if err != nil || event.Index == 7 {
+			break
+		}
+	}
+	if len(second.requests()) != 1 {
+		t.Errorf("the second node served %d of the three watches", len(second.requests()))
+	}
+}
+
+func TestAReadLeavesANodeThatLacksItsIndex(t *testing.T) {
+	behind, current := node(t, saves), node(t, saves)
+	behind.applied, current.applied = 5, 9
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	listing, err := connectTo(t, behind, dead(t), current).List(ctx, model.Selection{}, model.Freshness{MinIndex: 9})
+	if err != nil || listing.Read.Index != 9 {
+		t.Errorf("got %+v, %v", listing, err)
+	}
+}
+
+func TestAnObjectThatIsGoneForOneNodeIsAskedOfTheNext(t *testing.T) {
+	if _, err := connectTo(t, node(t, refuses("object_gone")), node(t, saves)).List(t.Context(), model.Selection{}, model.Freshness{}); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestURLsAsPeopleTypeThem(t *testing.T) {

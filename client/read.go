@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/retry"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -18,7 +19,7 @@ const pageSize = 10_000
 // the listing starts again on another. A selection with no span is of all time.
 func (c *Client) List(ctx context.Context, sel model.Selection, fresh model.Freshness) (listing model.Listing, err error) {
 	sel = sel.OrAllTime()
-	err = c.try(ctx, true, func(ctx context.Context) (err error) {
+	err = c.try(ctx, fresh.MinIndex, func(ctx context.Context) (err error) {
 		listing, err = c.listPages(ctx, api.ListFilesRequestOf(sel, fresh))
 		return err
 	})
@@ -28,6 +29,7 @@ func (c *Client) List(ctx context.Context, sel model.Selection, fresh model.Fres
 func (c *Client) listPages(ctx context.Context, request *api.ListFilesRequest) (model.Listing, error) {
 	var files []model.File
 	var shared model.DeleteLists
+	var linearizable bool // Only the first page says so, and it holds of the listing as a whole.
 	for request.PageSize = pageSize; ; {
 		res, err := c.catalog.ListFiles(ctx, connect.NewRequest(request))
 		if err != nil {
@@ -40,16 +42,18 @@ func (c *Client) listPages(ctx context.Context, request *api.ListFilesRequest) (
 		for i := range page {
 			shared.Share(&page[i])
 		}
-		files = append(files, page...)
+		read := res.Msg.Label()
+		files, linearizable = append(files, page...), linearizable || read.Linearizable
 		if request.PageToken = res.Msg.NextPageToken; request.PageToken == "" {
-			return model.Listing{Files: files, Read: res.Msg.Label()}, nil
+			read.Linearizable = linearizable
+			return model.Listing{Files: files, Read: read}, nil
 		}
 	}
 }
 
 // Tables returns, in order, the tables that have a file.
 func (c *Client) Tables(ctx context.Context) (tables []string, err error) {
-	err = c.try(ctx, true, func(ctx context.Context) error {
+	err = c.try(ctx, 0, func(ctx context.Context) error {
 		res, err := c.catalog.ListTables(ctx, connect.NewRequest(&api.ListTablesRequest{}))
 		if err == nil {
 			tables = res.Msg.Tables
@@ -66,8 +70,9 @@ func (c *Client) Tables(ctx context.Context) (tables []string, err error) {
 func (c *Client) Watch(ctx context.Context, table string, afterIndex uint64) iter.Seq2[model.Event, error] {
 	return func(yield func(model.Event, error) bool) {
 		request := &api.WatchRequest{Table: table, AfterIndex: afterIndex}
-		for stopped := false; !stopped; {
-			err := c.try(ctx, true, func(ctx context.Context) error {
+		// After a break it begins at the next node, since the last may accept a watch that it cannot serve.
+		for t, stopped := c.beginTurns(false), false; !stopped; t.Tally = retry.Begin(len(t.route.nodes)) {
+			err := t.try(ctx, true, 0, func(ctx context.Context) error {
 				return c.stream(ctx, request, func(e model.Event) bool {
 					stopped = !yield(e, nil)
 					return !stopped

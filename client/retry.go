@@ -10,15 +10,20 @@ import (
 )
 
 // try runs a read on one node after another until it succeeds. The attempt's requests go to that
-// node. If it is not repeatable, the first doubt ends the call.
-func (c *Client) try(ctx context.Context, repeatable bool, attempt func(context.Context) error) error {
-	return c.beginTurns(false).try(ctx, repeatable, attempt)
+// node, which they may make wait for minIndex.
+func (c *Client) try(ctx context.Context, minIndex uint64, attempt func(context.Context) error) error {
+	return c.beginTurns(false).try(ctx, true, minIndex, attempt)
 }
 
-func (t *turns) try(ctx context.Context, repeatable bool, attempt func(context.Context) error) error {
+// try ends a call that is not repeatable at its first doubt.
+func (t *turns) try(ctx context.Context, repeatable bool, minIndex uint64, attempt func(context.Context) error) error {
 	for {
 		n := t.take()
-		err := attempt(routeTo(ctx, n.url))
+		ahead, err := t.route.unlessBehind(ctx, n, minIndex, attempt)
+		if ahead >= 0 {
+			t.next = ahead
+			continue
+		}
 		if err == nil {
 			t.answered(n)
 			return nil
@@ -33,7 +38,7 @@ func (t *turns) try(ctx context.Context, repeatable bool, attempt func(context.C
 // retrying is the interceptor of the generated clients.
 func (c *Client) retrying(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (res connect.AnyResponse, err error) {
-		err = c.beginTurns(rpc.Changes(req.Spec().Procedure)).try(ctx, rpc.Repeatable(req.Any()), func(ctx context.Context) (err error) {
+		err = c.beginTurns(rpc.Changes(req.Spec().Procedure)).try(ctx, rpc.Repeatable(req.Any()), minIndexOf(req.Any()), func(ctx context.Context) (err error) {
 			res, err = next(ctx, req)
 			return err
 		})

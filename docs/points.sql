@@ -26,17 +26,48 @@ create macro crc32(value) as xor(4294967295, list_reduce(
     lambda crc, byte: xor(xor(crc, byte) >> 1, (xor(crc, byte) & 1) * 3988292384)));
 create macro stripe_of(value) as (crc32(value)::hugeint * 11400714819323198485 % 18446744073709551616 >> 58)::ubigint;
 
--- The rows that no delete or expiry hides, each with its version.
-create view visible as
-select r.* exclude (filename) replace (coalesce(r._version, files.index) as _version)
-from (from read_parquet(getvariable('paths'), union_by_name = true, filename = true)
-    union all by name select null::bigint as _version where false) r
-join files on files.path = r.filename
-anti join hidden h on h.path = r.filename and r.time between h.minTime and h.maxTime
-    and coalesce(len([tag for tag in map_entries(h.tags) if tag_of(r, tag.key) != tag.value]), 0) = 0
-    and (h.striping is null or h.striping.stripes >> stripe_of(tag_of(r, h.striping.tag)) & 1 = 1);
+-- Each file's footer says what its columns are. A field has one for each type, and a rewrite may leave one empty.
+create table stored as
+with footers as (
+    select file_name as path, value as footer, from_json(decode(value) -> 'columns', '[{"name": "text", "role": "text"}]') as columns
+    from parquet_kv_metadata(getvariable('paths')) where key = 'keelson'),
+chunks as (
+    select file_name as path, column_id + 1 as position, bool_or(stats_null_count is distinct from row_group_num_rows) as filled
+    from parquet_metadata(getvariable('paths')) group by all)
+select path, footer, position, filled, case
+    when columns is null or columns[position].role = 'cells' then error(path || ' is not an ordinary table of points')
+    when columns[position].role in ('time', 'version', 'tag') then columns[position].role else 'field' end as kind,
+    columns[position].name || if(columns[position].role similar to '(count|sum|min|max|strings|integers)(_.*)?', '_' || columns[position].role, '') as name
+from chunks left join footers using (path);
 
--- The rows that hold the last value of a field.
+-- DuckDB's names ignore case. Tags and fields that it would mix up, or take for this script's, are numbered: "kW::1", "kw::2".
+create table labels as
+select name, kind, name || if(kind in ('tag', 'field') and (count(*) over alike > 1 or lower(name) in ('time', '_version', '_file', '_row')),
+    '::' || row_number() over (alike order by name, kind), '') as label, filled
+from (select name, kind, bool_or(filled) as filled from stored group by all) window alike as (partition by lower(name));
+
+-- One read for each set of files with the same columns.
+create macro quoted(text, mark) as mark || replace(text, mark, mark || mark) || mark;
+set variable reads = (
+    with parts as (
+        select path, footer, 'coalesce(' || string_agg('#' || position, ', ' order by position) || ') as ' || quoted(label, '"') as part
+        from stored join labels using (name, kind) where stored.filled or not labels.filled group by path, footer, label),
+    layouts as (select path, footer, string_agg(part, ', ' order by part) as layout from parts group by path, footer)
+    select string_agg(read, ' union all by name ') from (
+        select format('select {}, "keelson file" as _file from read_parquet([{}], filename = ''keelson file'', hive_partitioning = false)',
+            layout, string_agg(quoted(path, ''''), ', ')) as read
+        from layouts group by footer, layout));
+
+-- The rows that no delete or expiry hides, each with its version and its file.
+create view visible as
+select _row.* replace (coalesce(_row._version, files.index) as _version)
+from (from query(getvariable('reads')) union all by name select null::bigint as _version where false) _row
+join files on files.path = _row._file
+anti join hidden h on h.path = _row._file and _row.time between h.minTime and h.maxTime
+    and coalesce(len([_tag for _tag in map_entries(h.tags) if tag_of(_row, _tag.key) != _tag.value]), 0) = 0
+    and (h.striping is null or h.striping.stripes >> stripe_of(tag_of(_row, h.striping.tag)) & 1 = 1);
+
+-- The rows that hold the last value of a field. After a take-back, two files may hold the same version of a point.
 create macro points(field) as table
-from (from visible where columns(lambda name: name = field) is not null) r
-qualify rank() over (partition by series_of(r), time order by _version desc) = 1;
+from (from visible where columns(lambda name: name = field) is not null) _row
+qualify rank() over (partition by series_of(_row), time order by _version desc, _file) = 1;

@@ -109,3 +109,38 @@ func TestTheDocumentedScriptGivesKeelsonsAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDocumentedScriptReadsAFieldWhateverItsColumnIsCalled(t *testing.T) {
+	need.Program(t, "duckdb")
+	const tags = "m,site=a,turbine=t1 "
+	for name, c := range map[string]struct {
+		writes []string
+		// then changes the files.
+		then        func(*fakeNode)
+		field, want string
+	}{
+		"a deleted value of another type": {writes: []string{tags + "kw=9007199254740993i 1000\nm,site=a,turbine=test kw=1.5 1000"}, field: "kw", want: "1,9007199254740993\n", then: func(n *fakeNode) {
+			n.files[0].PendingDeletes = []model.Delete{{ID: model.NewID(), Span: model.AllTime(), Tags: map[string]string{"turbine": "test"}}}
+			n.mustRewrite(t, n.files[:1])
+		}},
+		"a version that is in two files": {writes: []string{tags + "kw=1i 1000"}, field: "kw", want: "1,1\n", then: func(n *fakeNode) {
+			twin := n.files[0]
+			twin.Key += ".parquet"
+			n.files, n.objects[twin.Key] = append(n.files, twin), n.objects[n.files[0].Key]
+		}},
+		"two types in one file":     {writes: []string{tags + "kw=1i 1000\n" + tags + "kw=1.5 2000"}, field: "kw", want: "2,2.5\n"},
+		"names that differ in case": {writes: []string{tags + "kw=1i 1000", tags + "kW=5i 2000", tags + "kw=2i,kW=7i 3000"}, field: "kw::2", want: "2,3\n"},
+		"the script's own names":    {writes: []string{tags + "kw=1i,_version=9i,r=1,filename=1,_row=1 1000", tags + "kw=2i,_version=1i 1000"}, field: "kw", want: "1,2\n"},
+	} {
+		n := newFakeNode()
+		for _, text := range c.writes {
+			n.mustWrite(t, text)
+		}
+		if c.then != nil {
+			c.then(n)
+		}
+		if got := askDuckDB(t, n, "m", fmt.Sprintf(`select count(%q), sum(%[1]q) from points('%[1]s')`, c.field)); got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}

@@ -134,6 +134,19 @@ func TestIntegersAreExactOrRefusedInEveryTier(t *testing.T) {
 	})
 }
 
+func TestALargeIntegerThatADoubleHoldsIsSpelledOutToo(t *testing.T) {
+	const value = "1799244000123456768" // The shortest form of that double ends in 800.
+	n := newFakeNode()
+	n.mustWrite(t, "m f="+value+"i 1")
+	n.mustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: 10, Span: model.AllTime()})
+	for _, table := range []string{"m", "r"} {
+		rows, err := n.query(&api.QueryRequest{Table: table, Field: "f", Exact: true})
+		if err != nil || rows[0].ExactSum != value || rows[0].ExactMin != value || rows[0].ExactMax != value {
+			t.Errorf("%s: got %v, %v", table, rows, err)
+		}
+	}
+}
+
 func TestLargeFloatsAreNotTakenForIntegers(t *testing.T) {
 	n := newFakeNode()
 	n.mustWrite(t, "m f=1e18,g=1e308 1\nm f=1,g=1e308 11")

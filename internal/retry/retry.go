@@ -25,6 +25,9 @@ const (
 	maxPause = time.Second
 )
 
+// objectGone is the engine's reason for a query on a node that is staler than the delete grace.
+const objectGone model.Reason = "object_gone"
+
 // Tally holds the failed attempts of one call.
 type Tally struct {
 	nodes    int
@@ -113,7 +116,7 @@ func Do(ctx context.Context, repeatable func() bool, attempt func() error) error
 
 func particularToNode(reason model.Reason) bool {
 	switch reason {
-	case model.Unreachable, model.NoMajority, model.Overloaded, model.Stale, model.OutOfRange:
+	case model.Unreachable, model.NoMajority, model.Overloaded, model.Stale, model.OutOfRange, objectGone:
 		return true
 	default:
 		return false

@@ -42,6 +42,9 @@ func (c catalogService) CommitBatch(ctx context.Context, req *connect.Request[ap
 }
 
 func (c catalogService) commit(ctx context.Context, req *api.CommitRequest) (model.Position, error) {
+	if err := checkDecoded(req); err != nil {
+		return model.Position{}, err
+	}
 	change, err := req.Model()
 	if err != nil {
 		return model.Position{}, err

@@ -16,6 +16,7 @@ import (
 	"github.com/oklog/ulid/v2"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
@@ -83,6 +84,25 @@ func TestAFullNodeRefusesAndRecovers(t *testing.T) {
 	}
 	if r.halt(); r.requests.held.Load() != 0 || r.inFlight.Load() != 0 {
 		t.Errorf("%d requests and %d bytes are still counted", r.inFlight.Load(), r.requests.held.Load())
+	}
+}
+
+func TestAnUnknownFieldIsRefusedAtAnyDepth(t *testing.T) {
+	r := start(t)
+	later := protowire.AppendVarint(protowire.AppendTag(nil, 1000, protowire.VarintType), 1)
+	for name, part := range map[string]func(*api.CommitRequest) proto.Message{
+		"a change": func(c *api.CommitRequest) proto.Message { return c },
+		"a file":   func(c *api.CommitRequest) proto.Message { return c.Add[1] },
+		"a time":   func(c *api.CommitRequest) proto.Message { return c.Add[1].MaxTime },
+	} {
+		change := api.CommitRequestOf(adding("wind", 2))
+		part(change).ProtoReflect().SetUnknown(later)
+		_, err := r.catalog().Commit(t.Context(), connect.NewRequest(change))
+		r.expectRefusal(err, model.Invalid)
+		res, err := r.catalog().CommitBatch(t.Context(), connect.NewRequest(&api.CommitBatchRequest{Changes: []*api.CommitRequest{change, api.CommitRequestOf(adding("wind", 1))}}))
+		if r.check(err); res.Msg.Results[0].Refused.GetReason() != string(model.Invalid) || res.Msg.Results[1].Code != 0 {
+			t.Errorf("with an unknown field in %s, a batch gets %v", name, res.Msg.Results)
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -75,9 +76,13 @@ func (c codec) decode(data []byte, m proto.Message) error {
 }
 
 // checkDecoded refuses a request that did not decode, or that has an option of a later version,
-// which this node would otherwise ignore.
+// which this node would otherwise ignore. The changes of a batch are checked one by one, since each has its own result.
 func checkDecoded(message any) error {
-	unknown := message.(proto.Message).ProtoReflect().GetUnknown()
+	m := message.(proto.Message).ProtoReflect()
+	unknown := m.GetUnknown()
+	if _, isBatch := message.(*api.CommitBatchRequest); !isBatch {
+		unknown = unknownIn(m)
+	}
 	if len(unknown) == 0 {
 		return nil
 	}
@@ -87,4 +92,27 @@ func checkDecoded(message any) error {
 	}
 	cause, _ := protowire.ConsumeString(unknown[n:])
 	return model.Refuse(model.Invalid, "malformed request: %s", strings.ToValidUTF8(cause, "\uFFFD"))
+}
+
+// unknownIn returns the unknown fields of a message, or else of the first within it that has any.
+func unknownIn(m protoreflect.Message) protoreflect.RawFields {
+	unknown, fields := m.GetUnknown(), m.Descriptor().Fields()
+	for i := 0; i < fields.Len() && len(unknown) == 0; i++ {
+		switch field := fields.Get(i); {
+		case field.Message() == nil || !m.Has(field), field.IsMap() && field.MapValue().Message() == nil:
+		case field.IsMap():
+			for _, value := range m.Get(field).Map().Range {
+				if unknown = unknownIn(value.Message()); len(unknown) > 0 {
+					break
+				}
+			}
+		case field.IsList():
+			for list, j := m.Get(field).List(), 0; j < list.Len() && len(unknown) == 0; j++ {
+				unknown = unknownIn(list.Get(j).Message())
+			}
+		default:
+			unknown = unknownIn(m.Get(field).Message())
+		}
+	}
+	return unknown
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
+	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -42,7 +43,7 @@ type listing struct {
 // aged makes a label that was true at some time since readAt true now.
 func aged(read model.Read, readAt time.Time) model.Read {
 	if read.Staleness != model.UnknownStaleness {
-		read.Staleness += time.Since(readAt)
+		read.Staleness += replica.Elapsed(readAt, time.Now())
 	}
 	return read
 }
@@ -63,6 +64,7 @@ func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.
 	page := &api.ListFilesResponse{Files: api.FilesOf(files), Read: api.ReadOf(l.read), WholeUntil: api.OptionalTimeOf(l.read.WholeUntil)}
 	if req.Msg.PageToken != "" {
 		page.Read = api.ReadOf(aged(l.read, l.readAt))
+		page.Read.Linearizable = false // It lacks what was saved between the first page and this request.
 	}
 	if more {
 		next := catalog.CursorAt(files[len(files)-1])

@@ -128,6 +128,21 @@ func TestAPolicySetAgainKeepsItsIndex(t *testing.T) {
 	}
 }
 
+func TestARetriedPolicyGetsItsFirstAnswerAfterAChange(t *testing.T) {
+	r := start(t).reading()
+	for method, body := range map[string]string{
+		"SetRetention": `{"id":%q,"table":"t","keep":"%ds"}`, "SetRollup": `{"id":%q,"table":"t","into":"u","window":"60s","delay":"%ds"}`,
+	} {
+		index := fmt.Sprintf(`"index":"%d"`, r.solo.replica.Position().Index+1)
+		first, again := fmt.Sprintf(body, model.NewID(), 60), fmt.Sprintf(body, model.NewID(), 60)
+		r.maintain(method, first, http.StatusOK, index)
+		r.maintain(method, again, http.StatusOK, index)
+		r.maintain(method, fmt.Sprintf(body, model.NewID(), 90), http.StatusOK)
+		r.maintain(method, first, http.StatusOK, index)
+		r.maintain(method, again, http.StatusOK, index)
+	}
+}
+
 func TestARollupIsRefusedOnlyIfNoWriterCanReadItsTable(t *testing.T) {
 	members, _ := fleet(2, 0)
 	other := startWith(t, members, nil)

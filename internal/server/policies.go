@@ -92,10 +92,24 @@ func (s maintenanceService) setPolicy(ctx context.Context, id string, order *log
 	if err != nil {
 		return 0, err
 	}
-	if standing := view.Jobs().Standing(order.Table, order.GetSet()); standing != nil {
-		index = min(index, standing.Index)
+	return lastSet(view, order, index)
+}
+
+// lastSet returns where the policy of an order that was applied at an index had then last been set. That is the same
+// in every later view, so a retry gets the first answer.
+func lastSet(view *state.View, order *logpb.Order, applied uint64) (uint64, error) {
+	if standing := view.Jobs().Standing(order.Table, order.GetSet()); standing != nil && standing.Index <= applied {
+		return standing.Index, nil
 	}
-	return index, nil
+	for past := range view.Jobs().Orders() {
+		if set := past.GetSet(); past.Index <= applied && past.Table == order.Table && set.GetKind() == order.GetSet().Kind && set.Into == order.GetSet().Into {
+			return past.Index, nil
+		}
+	}
+	if view.Level() < level.Three { // Every order is a change there.
+		return applied, nil
+	}
+	return 0, model.ErrOutcomeExpired
 }
 
 func (s maintenanceService) SetStripe(ctx context.Context, req *connect.Request[api.SetStripeRequest]) (*connect.Response[api.OrderResponse], error) {

@@ -137,6 +137,19 @@ func TestAllPagesAreOfOneIndex(t *testing.T) {
 	}
 }
 
+func TestOnlyTheFirstPageOfAListingIsLinearizable(t *testing.T) {
+	r := start(t)
+	r.add("wind", maxPageSize+1)
+	first, err := r.page("wind", "")
+	r.check(err)
+	second, err := r.page("wind", first.NextPageToken)
+	r.check(err)
+	whole, err := r.client(client.Config{}).List(t.Context(), everything("wind"), model.Freshness{})
+	if r.check(err); !first.Read.Linearizable || second.Read.Linearizable || !whole.Read.Linearizable {
+		t.Errorf("two pages are labeled %v and %v, and a whole listing %+v", first.Read, second.Read, whole.Read)
+	}
+}
+
 func TestOpenListingsAreBounded(t *testing.T) {
 	r := start(t)
 	r.add("wind", 5)

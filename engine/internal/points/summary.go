@@ -153,10 +153,13 @@ func nearest(bits uint64, signed bool) (float64, int16) {
 	return near, int16(rest)
 }
 
-// Exact returns each of Sum, Min and Max in full where it is an integer that no double holds, and
-// otherwise nil. A sum that includes a Float is a double by nature.
+// Exact returns each of Sum, Min and Max in full where it is an integer of ExactBelow or more, and otherwise
+// nil. A double may happen to hold such a one, but its shortest decimal form, as in JSON, is then another integer.
+// A sum that includes a Float is a double by nature.
 func (s *Summary) Exact() (sum, least, most *big.Int) {
-	return exact(s.Sum, s.restOfSum()), exact(s.Min, float64(s.minRest)), exact(s.Max, float64(s.maxRest))
+	mayBeInteger := func(bound float64) bool { return s.Integers > 0 && math.Abs(bound) <= 1<<64 }
+	return exact(s.Sum, s.restOfSum(), s.Integers+s.Texts == s.Count),
+		exact(s.Min, float64(s.minRest), mayBeInteger(s.Min)), exact(s.Max, float64(s.maxRest), mayBeInteger(s.Max))
 }
 
 func (s *Summary) restOfSum() float64 {
@@ -166,8 +169,8 @@ func (s *Summary) restOfSum() float64 {
 	return s.sumRest
 }
 
-func exact(near, rest float64) *big.Int {
-	if rest == 0 {
+func exact(near, rest float64, integer bool) *big.Int {
+	if rest == 0 && (!integer || math.Abs(near) < ExactBelow) {
 		return nil
 	}
 	a, _ := big.NewFloat(near).Int(nil)
@@ -200,7 +203,7 @@ func (s Summary) Parts(exact bool, yield func(Kind, uint64)) {
 
 // bound returns a minimum or maximum as the first of the kinds that holds it.
 func bound(near float64, rest int16, double, signed, unsigned Kind) (Kind, uint64) {
-	switch whole := exact(near, float64(rest)); {
+	switch whole := exact(near, float64(rest), false); {
 	case whole == nil:
 		return double, math.Float64bits(near)
 	case whole.IsInt64():
