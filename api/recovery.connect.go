@@ -46,6 +46,9 @@ const (
 	// RecoveryServiceTakeBackProcedure is the fully-qualified name of the RecoveryService's TakeBack
 	// RPC.
 	RecoveryServiceTakeBackProcedure = "/keelson.v1.RecoveryService/TakeBack"
+	// RecoveryServiceGetUntakenProcedure is the fully-qualified name of the RecoveryService's
+	// GetUntaken RPC.
+	RecoveryServiceGetUntakenProcedure = "/keelson.v1.RecoveryService/GetUntaken"
 	// RecoveryServiceSetSweptPrefixProcedure is the fully-qualified name of the RecoveryService's
 	// SetSweptPrefix RPC.
 	RecoveryServiceSetSweptPrefixProcedure = "/keelson.v1.RecoveryService/SetSweptPrefix"
@@ -74,6 +77,8 @@ type RecoveryServiceClient interface {
 	// TakeBack adds the rows of the objects that the last restore left unlisted, some objects in each call.
 	// It is safe to repeat.
 	TakeBack(context.Context, *connect.Request[TakeBackRequest]) (*connect.Response[TakeBackResponse], error)
+	// GetUntaken says whether to release the sweep would let rows go that a restore left and TakeBack has not added.
+	GetUntaken(context.Context, *connect.Request[GetUntakenRequest]) (*connect.Response[GetUntakenResponse], error)
 	// SetSweptPrefix declares that the orphans under a prefix are the cluster's own, or takes that back.
 	SetSweptPrefix(context.Context, *connect.Request[SetSweptPrefixRequest]) (*connect.Response[OrderResponse], error)
 	// MarkState commits an entry at which every replica notes the hash of its state.
@@ -125,6 +130,12 @@ func NewRecoveryServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(recoveryServiceMethods.ByName("TakeBack")),
 			connect.WithClientOptions(opts...),
 		),
+		getUntaken: connect.NewClient[GetUntakenRequest, GetUntakenResponse](
+			httpClient,
+			baseURL+RecoveryServiceGetUntakenProcedure,
+			connect.WithSchema(recoveryServiceMethods.ByName("GetUntaken")),
+			connect.WithClientOptions(opts...),
+		),
 		setSweptPrefix: connect.NewClient[SetSweptPrefixRequest, OrderResponse](
 			httpClient,
 			baseURL+RecoveryServiceSetSweptPrefixProcedure,
@@ -159,6 +170,7 @@ type recoveryServiceClient struct {
 	listBackups    *connect.Client[ListBackupsRequest, ListBackupsResponse]
 	releaseBackup  *connect.Client[ReleaseBackupRequest, OrderResponse]
 	takeBack       *connect.Client[TakeBackRequest, TakeBackResponse]
+	getUntaken     *connect.Client[GetUntakenRequest, GetUntakenResponse]
 	setSweptPrefix *connect.Client[SetSweptPrefixRequest, OrderResponse]
 	markState      *connect.Client[MarkStateRequest, MarkStateResponse]
 	getStateHash   *connect.Client[GetStateHashRequest, GetStateHashResponse]
@@ -188,6 +200,11 @@ func (c *recoveryServiceClient) ReleaseBackup(ctx context.Context, req *connect.
 // TakeBack calls keelson.v1.RecoveryService.TakeBack.
 func (c *recoveryServiceClient) TakeBack(ctx context.Context, req *connect.Request[TakeBackRequest]) (*connect.Response[TakeBackResponse], error) {
 	return c.takeBack.CallUnary(ctx, req)
+}
+
+// GetUntaken calls keelson.v1.RecoveryService.GetUntaken.
+func (c *recoveryServiceClient) GetUntaken(ctx context.Context, req *connect.Request[GetUntakenRequest]) (*connect.Response[GetUntakenResponse], error) {
+	return c.getUntaken.CallUnary(ctx, req)
 }
 
 // SetSweptPrefix calls keelson.v1.RecoveryService.SetSweptPrefix.
@@ -224,6 +241,8 @@ type RecoveryServiceHandler interface {
 	// TakeBack adds the rows of the objects that the last restore left unlisted, some objects in each call.
 	// It is safe to repeat.
 	TakeBack(context.Context, *connect.Request[TakeBackRequest]) (*connect.Response[TakeBackResponse], error)
+	// GetUntaken says whether to release the sweep would let rows go that a restore left and TakeBack has not added.
+	GetUntaken(context.Context, *connect.Request[GetUntakenRequest]) (*connect.Response[GetUntakenResponse], error)
 	// SetSweptPrefix declares that the orphans under a prefix are the cluster's own, or takes that back.
 	SetSweptPrefix(context.Context, *connect.Request[SetSweptPrefixRequest]) (*connect.Response[OrderResponse], error)
 	// MarkState commits an entry at which every replica notes the hash of its state.
@@ -271,6 +290,12 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 		connect.WithSchema(recoveryServiceMethods.ByName("TakeBack")),
 		connect.WithHandlerOptions(opts...),
 	)
+	recoveryServiceGetUntakenHandler := connect.NewUnaryHandler(
+		RecoveryServiceGetUntakenProcedure,
+		svc.GetUntaken,
+		connect.WithSchema(recoveryServiceMethods.ByName("GetUntaken")),
+		connect.WithHandlerOptions(opts...),
+	)
 	recoveryServiceSetSweptPrefixHandler := connect.NewUnaryHandler(
 		RecoveryServiceSetSweptPrefixProcedure,
 		svc.SetSweptPrefix,
@@ -307,6 +332,8 @@ func NewRecoveryServiceHandler(svc RecoveryServiceHandler, opts ...connect.Handl
 			recoveryServiceReleaseBackupHandler.ServeHTTP(w, r)
 		case RecoveryServiceTakeBackProcedure:
 			recoveryServiceTakeBackHandler.ServeHTTP(w, r)
+		case RecoveryServiceGetUntakenProcedure:
+			recoveryServiceGetUntakenHandler.ServeHTTP(w, r)
 		case RecoveryServiceSetSweptPrefixProcedure:
 			recoveryServiceSetSweptPrefixHandler.ServeHTTP(w, r)
 		case RecoveryServiceMarkStateProcedure:
@@ -342,6 +369,10 @@ func (UnimplementedRecoveryServiceHandler) ReleaseBackup(context.Context, *conne
 
 func (UnimplementedRecoveryServiceHandler) TakeBack(context.Context, *connect.Request[TakeBackRequest]) (*connect.Response[TakeBackResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.TakeBack is not implemented"))
+}
+
+func (UnimplementedRecoveryServiceHandler) GetUntaken(context.Context, *connect.Request[GetUntakenRequest]) (*connect.Response[GetUntakenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.RecoveryService.GetUntaken is not implemented"))
 }
 
 func (UnimplementedRecoveryServiceHandler) SetSweptPrefix(context.Context, *connect.Request[SetSweptPrefixRequest]) (*connect.Response[OrderResponse], error) {

@@ -539,7 +539,13 @@ type TakeBackResponse struct {
 	Rows    uint64                   `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
 	Left    []*TakeBackResponse_Left `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`
 	// Zero at the end.
-	Next          uint64 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint64 `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	// How many of left may hold saved rows, which go if the sweep is released.
+	Untaken uint64 `protobuf:"varint,5,opt,name=untaken,proto3" json:"untaken,omitempty"`
+	// The objects that were taken back, but perhaps not as they had been answered.
+	Doubts []*TakeBackResponse_Left `protobuf:"bytes,6,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	// The keys of restored files that have left the catalog, since the old leader deleted their objects after the restore.
+	Dropped       []string `protobuf:"bytes,7,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +608,108 @@ func (x *TakeBackResponse) GetNext() uint64 {
 	return 0
 }
 
+func (x *TakeBackResponse) GetUntaken() uint64 {
+	if x != nil {
+		return x.Untaken
+	}
+	return 0
+}
+
+func (x *TakeBackResponse) GetDoubts() []*TakeBackResponse_Left {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
+func (x *TakeBackResponse) GetDropped() []string {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+type GetUntakenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUntakenRequest) Reset() {
+	*x = GetUntakenRequest{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUntakenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUntakenRequest) ProtoMessage() {}
+
+func (x *GetUntakenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUntakenRequest.ProtoReflect.Descriptor instead.
+func (*GetUntakenRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{9}
+}
+
+type GetUntakenResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The objects that may hold such rows.
+	Objects       uint64 `protobuf:"varint,1,opt,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUntakenResponse) Reset() {
+	*x = GetUntakenResponse{}
+	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUntakenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUntakenResponse) ProtoMessage() {}
+
+func (x *GetUntakenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUntakenResponse.ProtoReflect.Descriptor instead.
+func (*GetUntakenResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetUntakenResponse) GetObjects() uint64 {
+	if x != nil {
+		return x.Objects
+	}
+	return 0
+}
+
 type SetSweptPrefixRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -614,7 +722,7 @@ type SetSweptPrefixRequest struct {
 
 func (x *SetSweptPrefixRequest) Reset() {
 	*x = SetSweptPrefixRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[9]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +734,7 @@ func (x *SetSweptPrefixRequest) String() string {
 func (*SetSweptPrefixRequest) ProtoMessage() {}
 
 func (x *SetSweptPrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[9]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +747,7 @@ func (x *SetSweptPrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSweptPrefixRequest.ProtoReflect.Descriptor instead.
 func (*SetSweptPrefixRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetSweptPrefixRequest) GetId() string {
@@ -672,7 +780,7 @@ type MarkStateRequest struct {
 
 func (x *MarkStateRequest) Reset() {
 	*x = MarkStateRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +792,7 @@ func (x *MarkStateRequest) String() string {
 func (*MarkStateRequest) ProtoMessage() {}
 
 func (x *MarkStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[10]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +805,7 @@ func (x *MarkStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkStateRequest.ProtoReflect.Descriptor instead.
 func (*MarkStateRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MarkStateRequest) GetId() string {
@@ -716,7 +824,7 @@ type MarkStateResponse struct {
 
 func (x *MarkStateResponse) Reset() {
 	*x = MarkStateResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +836,7 @@ func (x *MarkStateResponse) String() string {
 func (*MarkStateResponse) ProtoMessage() {}
 
 func (x *MarkStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[11]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +849,7 @@ func (x *MarkStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkStateResponse.ProtoReflect.Descriptor instead.
 func (*MarkStateResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MarkStateResponse) GetIndex() uint64 {
@@ -760,7 +868,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +880,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[12]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +893,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStateHashRequest) GetIndex() uint64 {
@@ -808,7 +916,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +928,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[13]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +941,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStateHashResponse) GetName() string {
@@ -865,7 +973,7 @@ type AuditBucketRequest struct {
 
 func (x *AuditBucketRequest) Reset() {
 	*x = AuditBucketRequest{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +985,7 @@ func (x *AuditBucketRequest) String() string {
 func (*AuditBucketRequest) ProtoMessage() {}
 
 func (x *AuditBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[14]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +998,7 @@ func (x *AuditBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBucketRequest.ProtoReflect.Descriptor instead.
 func (*AuditBucketRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{16}
 }
 
 // Each list holds at most the first 1,000 of its kind.
@@ -923,7 +1031,7 @@ type AuditBucketResponse struct {
 
 func (x *AuditBucketResponse) Reset() {
 	*x = AuditBucketResponse{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1043,7 @@ func (x *AuditBucketResponse) String() string {
 func (*AuditBucketResponse) ProtoMessage() {}
 
 func (x *AuditBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[15]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1056,7 @@ func (x *AuditBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBucketResponse.ProtoReflect.Descriptor instead.
 func (*AuditBucketResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuditBucketResponse) GetIndex() uint64 {
@@ -1069,7 +1177,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1189,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[16]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1202,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Audit) GetBucket() *AuditBucketResponse {
@@ -1118,7 +1226,7 @@ func (x *Audit) GetReplicas() []*Audit_Replica {
 	return nil
 }
 
-// Left is an object that cannot be taken back.
+// Left is an object that cannot be taken back, or not all of it.
 type TakeBackResponse_Left struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1129,7 +1237,7 @@ type TakeBackResponse_Left struct {
 
 func (x *TakeBackResponse_Left) Reset() {
 	*x = TakeBackResponse_Left{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1249,7 @@ func (x *TakeBackResponse_Left) String() string {
 func (*TakeBackResponse_Left) ProtoMessage() {}
 
 func (x *TakeBackResponse_Left) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[17]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1293,7 @@ type Audit_Replica struct {
 
 func (x *Audit_Replica) Reset() {
 	*x = Audit_Replica{}
-	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1305,7 @@ func (x *Audit_Replica) String() string {
 func (*Audit_Replica) ProtoMessage() {}
 
 func (x *Audit_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_recovery_proto_msgTypes[18]
+	mi := &file_keelson_v1_recovery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1318,7 @@ func (x *Audit_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit_Replica.ProtoReflect.Descriptor instead.
 func (*Audit_Replica) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{16, 0}
+	return file_keelson_v1_recovery_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Audit_Replica) GetName() string {
@@ -1278,15 +1386,21 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\">\n" +
 	"\x0fTakeBackRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xbd\x01\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xac\x02\n" +
 	"\x10TakeBackResponse\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\x04R\aobjects\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x125\n" +
 	"\x04left\x18\x03 \x03(\v2!.keelson.v1.TakeBackResponse.LeftR\x04left\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\x04R\x04next\x1a0\n" +
+	"\x04next\x18\x04 \x01(\x04R\x04next\x12\x18\n" +
+	"\auntaken\x18\x05 \x01(\x04R\auntaken\x129\n" +
+	"\x06doubts\x18\x06 \x03(\v2!.keelson.v1.TakeBackResponse.LeftR\x06doubts\x12\x18\n" +
+	"\adropped\x18\a \x03(\tR\adropped\x1a0\n" +
 	"\x04Left\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"U\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x13\n" +
+	"\x11GetUntakenRequest\".\n" +
+	"\x12GetUntakenResponse\x12\x18\n" +
+	"\aobjects\x18\x01 \x01(\x04R\aobjects\"U\n" +
 	"\x15SetSweptPrefixRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +
@@ -1331,14 +1445,16 @@ const file_keelson_v1_recovery_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12!\n" +
-	"\fverdict_hash\x18\x04 \x01(\tR\vverdictHash2\xbb\x05\n" +
+	"\fverdict_hash\x18\x04 \x01(\tR\vverdictHash2\x88\x06\n" +
 	"\x0fRecoveryService\x12A\n" +
 	"\x06Backup\x12\x19.keelson.v1.BackupRequest\x1a\x1a.keelson.v1.BackupResponse0\x01\x12C\n" +
 	"\n" +
 	"HoldBackup\x12\x1d.keelson.v1.HoldBackupRequest\x1a\x16.keelson.v1.BackupHold\x12N\n" +
 	"\vListBackups\x12\x1e.keelson.v1.ListBackupsRequest\x1a\x1f.keelson.v1.ListBackupsResponse\x12L\n" +
 	"\rReleaseBackup\x12 .keelson.v1.ReleaseBackupRequest\x1a\x19.keelson.v1.OrderResponse\x12E\n" +
-	"\bTakeBack\x12\x1b.keelson.v1.TakeBackRequest\x1a\x1c.keelson.v1.TakeBackResponse\x12N\n" +
+	"\bTakeBack\x12\x1b.keelson.v1.TakeBackRequest\x1a\x1c.keelson.v1.TakeBackResponse\x12K\n" +
+	"\n" +
+	"GetUntaken\x12\x1d.keelson.v1.GetUntakenRequest\x1a\x1e.keelson.v1.GetUntakenResponse\x12N\n" +
 	"\x0eSetSweptPrefix\x12!.keelson.v1.SetSweptPrefixRequest\x1a\x19.keelson.v1.OrderResponse\x12H\n" +
 	"\tMarkState\x12\x1c.keelson.v1.MarkStateRequest\x1a\x1d.keelson.v1.MarkStateResponse\x12Q\n" +
 	"\fGetStateHash\x12\x1f.keelson.v1.GetStateHashRequest\x1a .keelson.v1.GetStateHashResponse\x12N\n" +
@@ -1356,7 +1472,7 @@ func file_keelson_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_recovery_proto_rawDescData
 }
 
-var file_keelson_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_keelson_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_keelson_v1_recovery_proto_goTypes = []any{
 	(*BackupRequest)(nil),         // 0: keelson.v1.BackupRequest
 	(*BackupResponse)(nil),        // 1: keelson.v1.BackupResponse
@@ -1367,58 +1483,63 @@ var file_keelson_v1_recovery_proto_goTypes = []any{
 	(*ReleaseBackupRequest)(nil),  // 6: keelson.v1.ReleaseBackupRequest
 	(*TakeBackRequest)(nil),       // 7: keelson.v1.TakeBackRequest
 	(*TakeBackResponse)(nil),      // 8: keelson.v1.TakeBackResponse
-	(*SetSweptPrefixRequest)(nil), // 9: keelson.v1.SetSweptPrefixRequest
-	(*MarkStateRequest)(nil),      // 10: keelson.v1.MarkStateRequest
-	(*MarkStateResponse)(nil),     // 11: keelson.v1.MarkStateResponse
-	(*GetStateHashRequest)(nil),   // 12: keelson.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),  // 13: keelson.v1.GetStateHashResponse
-	(*AuditBucketRequest)(nil),    // 14: keelson.v1.AuditBucketRequest
-	(*AuditBucketResponse)(nil),   // 15: keelson.v1.AuditBucketResponse
-	(*Audit)(nil),                 // 16: keelson.v1.Audit
-	(*TakeBackResponse_Left)(nil), // 17: keelson.v1.TakeBackResponse.Left
-	(*Audit_Replica)(nil),         // 18: keelson.v1.Audit.Replica
-	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
-	(*Read)(nil),                  // 21: keelson.v1.Read
-	(*File)(nil),                  // 22: keelson.v1.File
-	(*OrderResponse)(nil),         // 23: keelson.v1.OrderResponse
+	(*GetUntakenRequest)(nil),     // 9: keelson.v1.GetUntakenRequest
+	(*GetUntakenResponse)(nil),    // 10: keelson.v1.GetUntakenResponse
+	(*SetSweptPrefixRequest)(nil), // 11: keelson.v1.SetSweptPrefixRequest
+	(*MarkStateRequest)(nil),      // 12: keelson.v1.MarkStateRequest
+	(*MarkStateResponse)(nil),     // 13: keelson.v1.MarkStateResponse
+	(*GetStateHashRequest)(nil),   // 14: keelson.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),  // 15: keelson.v1.GetStateHashResponse
+	(*AuditBucketRequest)(nil),    // 16: keelson.v1.AuditBucketRequest
+	(*AuditBucketResponse)(nil),   // 17: keelson.v1.AuditBucketResponse
+	(*Audit)(nil),                 // 18: keelson.v1.Audit
+	(*TakeBackResponse_Left)(nil), // 19: keelson.v1.TakeBackResponse.Left
+	(*Audit_Replica)(nil),         // 20: keelson.v1.Audit.Replica
+	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*Read)(nil),                  // 23: keelson.v1.Read
+	(*File)(nil),                  // 24: keelson.v1.File
+	(*OrderResponse)(nil),         // 25: keelson.v1.OrderResponse
 }
 var file_keelson_v1_recovery_proto_depIdxs = []int32{
-	19, // 0: keelson.v1.BackupRequest.keep:type_name -> google.protobuf.Duration
+	21, // 0: keelson.v1.BackupRequest.keep:type_name -> google.protobuf.Duration
 	2,  // 1: keelson.v1.BackupResponse.held:type_name -> keelson.v1.BackupHold
 	3,  // 2: keelson.v1.BackupResponse.hold_with:type_name -> keelson.v1.HoldBackupRequest
-	20, // 3: keelson.v1.BackupHold.time:type_name -> google.protobuf.Timestamp
-	20, // 4: keelson.v1.BackupHold.until:type_name -> google.protobuf.Timestamp
+	22, // 3: keelson.v1.BackupHold.time:type_name -> google.protobuf.Timestamp
+	22, // 4: keelson.v1.BackupHold.until:type_name -> google.protobuf.Timestamp
 	2,  // 5: keelson.v1.ListBackupsResponse.backups:type_name -> keelson.v1.BackupHold
-	21, // 6: keelson.v1.ListBackupsResponse.read:type_name -> keelson.v1.Read
-	17, // 7: keelson.v1.TakeBackResponse.left:type_name -> keelson.v1.TakeBackResponse.Left
-	22, // 8: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
-	22, // 9: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
-	15, // 10: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
-	18, // 11: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
-	0,  // 12: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
-	3,  // 13: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
-	4,  // 14: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
-	6,  // 15: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
-	7,  // 16: keelson.v1.RecoveryService.TakeBack:input_type -> keelson.v1.TakeBackRequest
-	9,  // 17: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
-	10, // 18: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
-	12, // 19: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
-	14, // 20: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
-	1,  // 21: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
-	2,  // 22: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
-	5,  // 23: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
-	23, // 24: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
-	8,  // 25: keelson.v1.RecoveryService.TakeBack:output_type -> keelson.v1.TakeBackResponse
-	23, // 26: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
-	11, // 27: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
-	13, // 28: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
-	15, // 29: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
-	21, // [21:30] is the sub-list for method output_type
-	12, // [12:21] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	23, // 6: keelson.v1.ListBackupsResponse.read:type_name -> keelson.v1.Read
+	19, // 7: keelson.v1.TakeBackResponse.left:type_name -> keelson.v1.TakeBackResponse.Left
+	19, // 8: keelson.v1.TakeBackResponse.doubts:type_name -> keelson.v1.TakeBackResponse.Left
+	24, // 9: keelson.v1.AuditBucketResponse.missing:type_name -> keelson.v1.File
+	24, // 10: keelson.v1.AuditBucketResponse.wrong_size:type_name -> keelson.v1.File
+	17, // 11: keelson.v1.Audit.bucket:type_name -> keelson.v1.AuditBucketResponse
+	20, // 12: keelson.v1.Audit.replicas:type_name -> keelson.v1.Audit.Replica
+	0,  // 13: keelson.v1.RecoveryService.Backup:input_type -> keelson.v1.BackupRequest
+	3,  // 14: keelson.v1.RecoveryService.HoldBackup:input_type -> keelson.v1.HoldBackupRequest
+	4,  // 15: keelson.v1.RecoveryService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
+	6,  // 16: keelson.v1.RecoveryService.ReleaseBackup:input_type -> keelson.v1.ReleaseBackupRequest
+	7,  // 17: keelson.v1.RecoveryService.TakeBack:input_type -> keelson.v1.TakeBackRequest
+	9,  // 18: keelson.v1.RecoveryService.GetUntaken:input_type -> keelson.v1.GetUntakenRequest
+	11, // 19: keelson.v1.RecoveryService.SetSweptPrefix:input_type -> keelson.v1.SetSweptPrefixRequest
+	12, // 20: keelson.v1.RecoveryService.MarkState:input_type -> keelson.v1.MarkStateRequest
+	14, // 21: keelson.v1.RecoveryService.GetStateHash:input_type -> keelson.v1.GetStateHashRequest
+	16, // 22: keelson.v1.RecoveryService.AuditBucket:input_type -> keelson.v1.AuditBucketRequest
+	1,  // 23: keelson.v1.RecoveryService.Backup:output_type -> keelson.v1.BackupResponse
+	2,  // 24: keelson.v1.RecoveryService.HoldBackup:output_type -> keelson.v1.BackupHold
+	5,  // 25: keelson.v1.RecoveryService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	25, // 26: keelson.v1.RecoveryService.ReleaseBackup:output_type -> keelson.v1.OrderResponse
+	8,  // 27: keelson.v1.RecoveryService.TakeBack:output_type -> keelson.v1.TakeBackResponse
+	10, // 28: keelson.v1.RecoveryService.GetUntaken:output_type -> keelson.v1.GetUntakenResponse
+	25, // 29: keelson.v1.RecoveryService.SetSweptPrefix:output_type -> keelson.v1.OrderResponse
+	13, // 30: keelson.v1.RecoveryService.MarkState:output_type -> keelson.v1.MarkStateResponse
+	15, // 31: keelson.v1.RecoveryService.GetStateHash:output_type -> keelson.v1.GetStateHashResponse
+	17, // 32: keelson.v1.RecoveryService.AuditBucket:output_type -> keelson.v1.AuditBucketResponse
+	23, // [23:33] is the sub-list for method output_type
+	13, // [13:23] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_recovery_proto_init() }
@@ -1438,7 +1559,7 @@ func file_keelson_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_recovery_proto_rawDesc), len(file_keelson_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -170,7 +170,8 @@ func TestRunbookRestoreAnOldBackup(t *testing.T) {
 	c.keelson("job", "sweep-prefix", "/", "--yes")
 	c.awaitCleanAudit("kept while the sweep is held: 1\n  " + newer.Key)
 	c.checkPresent([]model.File{newer})
-	c.keelson("job", "release-sweep")
+	c.try("job", "release-sweep").expect(t, 1, "1 object", "take-back", "--yes")
+	c.keelson("job", "release-sweep", "--yes")
 	c.awaitGone([]model.File{newer})
 }
 

@@ -48,26 +48,49 @@ func (*executor) Describe(ctx context.Context, objects model.Objects, key string
 	if err != nil {
 		return model.File{}, err
 	}
-	var unread error
-	reader, err := parquetfile.Open(ctx, func(ctx context.Context, offset, length int64) (data []byte, err error) {
-		data, unread = objects.GetRange(ctx, key, offset, length)
-		return data, unread
-	}, size)
-	switch {
-	case unread != nil:
-		return model.File{}, unread
-	case err == nil && reader.MaySummarise():
-		err = errors.New("it may be a rollup's")
-	case err == nil && reader.Table() == "":
-		err = errors.New("it does not name its table")
-	}
+	reader, flush, err := openUnlisted(ctx, objects, key, size)
 	if err != nil {
-		return model.File{}, model.Refuse(model.Invalid, "%s cannot be taken for a table's points: %v", key, err)
+		return model.File{}, err
 	}
-	file := model.File{ID: id, Key: key, Table: reader.Table(), Rows: reader.Rows(), Bytes: uint64(size), Meta: []byte(parquetfile.Meta)}
+	file := model.File{ID: id, Key: key, Table: reader.Table(), Rows: reader.Rows(), Bytes: uint64(size), Meta: []byte(parquetfile.Meta), AsOf: flush.Index}
+	if reader.Versioned() {
+		file.Index = 1
+	}
 	file.Span = reader.Spans()[0]
 	for _, span := range reader.Spans() {
 		file.Span = model.Span{Min: min(file.Span.Min, span.Min), Max: max(file.Span.Max, span.Max)}
 	}
-	return file, nil
+	switch {
+	case reader.MaySummarise():
+		err = notPoints(key, errors.New("it may be a rollup's"))
+	case reader.Table() == "":
+		err = notPoints(key, errors.New("it does not name its table"))
+	}
+	return file, err
+}
+
+// DescribeOrigin finds one only in a table's first flush from that origin.
+func (*executor) DescribeOrigin(ctx context.Context, objects model.Objects, file model.File) (string, error) {
+	_, flush, err := openUnlisted(ctx, objects, file.Key, int64(file.Bytes))
+	return flush.Origin, err
+}
+
+// openUnlisted returns a refusal if the fault is the object's.
+func openUnlisted(ctx context.Context, objects model.Objects, key string, size int64) (reader *parquetfile.Reader, flush parquetfile.Flush, err error) {
+	var unread error
+	reader, err = parquetfile.Open(ctx, func(ctx context.Context, offset, length int64) (data []byte, err error) {
+		data, unread = objects.GetRange(ctx, key, offset, length)
+		return data, unread
+	}, size)
+	if err == nil {
+		flush, err = reader.Flush()
+	}
+	if err != nil && unread == nil {
+		return nil, flush, notPoints(key, err)
+	}
+	return reader, flush, unread
+}
+
+func notPoints(key string, why error) error {
+	return model.Refuse(model.Invalid, "%s cannot be taken for a table's points: %v", key, why)
 }

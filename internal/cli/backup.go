@@ -89,17 +89,21 @@ func readBackup(path string) (*state.State, error) {
 	return s, nil
 }
 
-// furthest returns a session with the node that has applied the most.
+// furthest returns a session with the node that has applied the most. One that has halted comes last, since its
+// index goes on rising after it has lost changes.
 func (s *session) furthest(ctx context.Context) (best *session, failures error) {
 	var applied uint64
+	halted := true
 	for _, url := range s.URL {
 		node, err := s.only(url)
 		if err != nil {
 			return nil, err
 		}
 		status, err := node.status(ctx)
-		if failures = errors.Join(failures, err); status.GetAppliedIndex() > applied {
-			best, applied = node, status.AppliedIndex
+		failures = errors.Join(failures, err)
+		index, halts := status.GetAppliedIndex(), status.GetWork().GetHalted() != ""
+		if index > 0 && (halted && !halts || halted == halts && index > applied) {
+			best, applied, halted = node, index, halts
 		}
 	}
 	if best == nil {

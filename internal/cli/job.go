@@ -67,19 +67,6 @@ func (c *jobRetry) Run(ctx context.Context, s *session) error {
 	return order(ctx, s, &c.retriable, s.Maintenance.RetryJob, &api.RetryJobRequest{Id: c.id(), Job: c.Job}, "Asked for another attempt")
 }
 
-type (
-	jobHoldSweep    struct{ retriable }
-	jobReleaseSweep struct{ retriable }
-)
-
-func (c *jobHoldSweep) Run(ctx context.Context, s *session) error {
-	return order(ctx, s, &c.retriable, s.Maintenance.HoldSweep, &api.SweepRequest{Id: c.id()}, "Held the sweep")
-}
-
-func (c *jobReleaseSweep) Run(ctx context.Context, s *session) error {
-	return order(ctx, s, &c.retriable, s.Maintenance.ReleaseSweep, &api.SweepRequest{Id: c.id()}, "Released the sweep")
-}
-
 type jobConfirmClock struct {
 	Time moment `arg:"" help:"The present time by a clock that you trust, or now for this machine's."`
 	retriable

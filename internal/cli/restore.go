@@ -101,26 +101,42 @@ func describeLaterDelete(d recovery.Delete) string {
 	for _, name := range slices.Sorted(maps.Keys(d.Tags)) {
 		terms = append(terms, name+"="+d.Tags[name])
 	}
+	if len(d.Below) > 0 {
+		terms = append(terms, "and if need be from "+strings.Join(d.Below, " and ")+", where those rows had expired")
+	}
+	if len(d.Beside) > 0 {
+		terms = append(terms, "so that "+strings.Join(d.Beside, " and ")+" would lack them in a window that is yet to be made")
+	}
 	if d.NotApplied != "" {
 		terms = append(terms, "NOT APPLIED: "+d.NotApplied)
 	}
 	return printable(strings.Join(terms, ", "))
 }
 
+func describeMissing(f recovery.MissingFile) string {
+	return fmt.Sprintf("%s  (%s, %s to %s)", printable(f.Key), count(f.Rows, "row"), formatCell(f.MinTime), formatCell(f.MaxTime))
+}
+
 func printLosses(out io.Writer, r recovery.Report) {
 	if r.Alive {
 		fmt.Fprintln(out, "The cluster is still saving changes, so a restore would refuse. This is what it would do once the writers have stopped.")
+	}
+	for _, caveat := range r.Caveats {
+		fmt.Fprintln(out, printable(caveat))
 	}
 	fmt.Fprintf(out, "Cluster %s goes back to index %d, at %s, with %s.\n", r.Cluster, r.Source.Index, r.Source.Time.Format(time.RFC3339), count(r.Files, "file"))
 	fmt.Fprintf(out, "The old cluster reached at least index %d. The files and the changes of policy that it saved after index %d are lost.\n", r.Reached, r.Source.Index)
 	fmt.Fprintf(out, "So may any delete after index %d be, and its rows are then visible again.\n", r.DeletesKnown)
 	if r.Newer != nil {
 		fmt.Fprintf(out, "The bucket holds a newer checkpoint, of index %d at %s. Leave out --from to use it.\n", r.Newer.Index, r.Newer.Time.Format(time.RFC3339))
+	}
+	if r.Newer != nil || len(r.Deletes) > 0 {
 		printFindings(out, "Later deletes, which are applied again unless --undo-delete names them", uint64(len(r.Deletes)), r.Deletes, describeLaterDelete)
 	}
-	printFindings(out, "Files that are left out, because their objects have been deleted since", uint64(len(r.Missing)), r.Missing, func(f recovery.MissingFile) string {
-		return fmt.Sprintf("%s  (%s, %s to %s)", printable(f.Key), count(f.Rows, "row"), formatCell(f.MinTime), formatCell(f.MaxTime))
-	})
+	printFindings(out, "Files that are left out, because their objects have been deleted since", uint64(len(r.Missing)), r.Missing, describeMissing)
+	if len(r.Vanished) > 0 {
+		printFindings(out, "Later files whose objects are gone too, so that only a merge can give their rows", uint64(len(r.Vanished)), r.Vanished, describeMissing)
+	}
 	printFindings(out, "Objects that the catalog will not list, which hold the rows written or compacted since", uint64(len(r.Unlisted)), r.Unlisted, func(o recovery.Object) string {
 		return fmt.Sprintf("%s  (%s, written %s)", printable(o.Key), formatBytes(uint64(o.Bytes)), o.Modified.Format(time.RFC3339))
 	})

@@ -4,8 +4,46 @@ import (
 	"context"
 	"fmt"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewell-grid/keelson/api"
 )
+
+type jobHoldSweep struct{ retriable }
+
+func (c *jobHoldSweep) Run(ctx context.Context, s *session) error {
+	return order(ctx, s, &c.retriable, s.Maintenance.HoldSweep, &api.SweepRequest{Id: c.id()}, "Held the sweep")
+}
+
+type jobReleaseSweep struct {
+	Yes bool `short:"y" help:"Do not ask, even if rows that a restore left have not been taken back."`
+	retriable
+}
+
+func (c *jobReleaseSweep) Run(ctx context.Context, s *session) error {
+	if warning := c.warning(ctx, s); warning != "" {
+		if err := s.confirm(ctx, c.Yes, warning, "release"); err != nil {
+			return unchanged(err)
+		}
+	}
+	return order(ctx, s, &c.retriable, s.Maintenance.ReleaseSweep, &api.SweepRequest{Id: c.id()}, "Released the sweep")
+}
+
+// warning is empty if no row is at stake, or if the node is of a release that cannot tell.
+func (c *jobReleaseSweep) warning(ctx context.Context, s *session) string {
+	if c.Yes {
+		return ""
+	}
+	switch untaken, err := call(ctx, s, s.Recovery.GetUntaken, &api.GetUntakenRequest{}); {
+	case connect.CodeOf(err) == connect.CodeUnimplemented:
+	case err != nil:
+		return fmt.Sprintf("It is not known whether a restore has left rows that would be deleted: %v.", err)
+	case untaken.Objects > 0:
+		return fmt.Sprintf("The restore left %s whose rows have not all been taken back, and they will be deleted. "+
+			"`keelson take-back` adds what it can, and names the rest.", count(untaken.Objects, "object"))
+	}
+	return ""
+}
 
 type jobSweepPrefix struct {
 	Prefix string `arg:"" help:"A folder within the cluster's prefix, such as data/, or / for all of it."`

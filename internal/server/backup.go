@@ -25,6 +25,8 @@ const (
 	defaultBackupKeep = 7 * 24 * time.Hour
 	// staleHoldPatience bounds the attempt to hold a stale backup, whose cluster probably has no majority.
 	staleHoldPatience = 2 * time.Second
+	// receiptPatience lets a backup be taken while the bucket hangs.
+	receiptPatience = 5 * time.Second
 )
 
 // Backup holds the objects before it sends a byte, so no whole file exists whose objects are not held.
@@ -116,10 +118,17 @@ func (r recoveryService) hold(ctx context.Context, id string, hold *logpb.Hold) 
 		return nil, err
 	}
 	view := r.s.node.Replica().View()
-	if placed := view.Jobs().Hold(hold.Id); placed != nil {
-		return backupOf(placed, 0, view), nil
+	placed := view.Jobs().Hold(hold.Id)
+	if placed == nil {
+		return &api.BackupHold{Caveat: "its hold has ended already"}, nil
 	}
-	return &api.BackupHold{Caveat: "its hold has ended already"}, nil
+	backup := backupOf(placed, 0, view)
+	ctx, cancel := context.WithTimeout(ctx, receiptPatience)
+	defer cancel()
+	if err := recovery.LeaveReceipt(ctx, r.store, view, index, placed); err != nil && backup.Caveat == "" {
+		backup.Caveat = jobs.Brief(fmt.Sprintf("it is held, but a restore before the next checkpoint would end its hold: %v", err))
+	}
+	return backup, nil
 }
 
 // holdNoted places the holds of the backups that were taken below level 3. The last of those is the way back

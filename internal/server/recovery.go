@@ -108,11 +108,26 @@ func (r recoveryService) SetSweptPrefix(ctx context.Context, req *connect.Reques
 
 func (r recoveryService) TakeBack(ctx context.Context, req *connect.Request[api.TakeBackRequest]) (*connect.Response[api.TakeBackResponse], error) {
 	taken, err := recovery.TakeBack(ctx, r.s.node, r.store, req.Msg.From, req.Msg.DryRun)
-	res := &api.TakeBackResponse{Objects: taken.Objects, Rows: taken.Rows, Next: taken.Next}
-	for _, left := range taken.Left {
-		res.Left = append(res.Left, &api.TakeBackResponse_Left{Key: left.Key, Reason: jobs.Brief(left.Reason)})
+	return respond(&api.TakeBackResponse{
+		Objects: taken.Objects, Rows: taken.Rows, Next: taken.Next, Untaken: taken.Untaken,
+		Left: findingsOf(taken.Left), Doubts: findingsOf(taken.Doubts), Dropped: taken.Dropped,
+	}, err)
+}
+
+func findingsOf(findings []recovery.Finding) (named []*api.TakeBackResponse_Left) {
+	for _, found := range findings {
+		named = append(named, &api.TakeBackResponse_Left{Key: found.Key, Reason: jobs.Brief(found.Reason)})
 	}
-	return respond(res, err)
+	return named
+}
+
+func (r recoveryService) GetUntaken(ctx context.Context, _ *connect.Request[api.GetUntakenRequest]) (*connect.Response[api.GetUntakenResponse], error) {
+	view, _, err := r.s.node.Read(ctx, model.Freshness{Linearizable: true})
+	if err != nil {
+		return nil, err
+	}
+	objects, err := recovery.Untaken(ctx, r.store, view)
+	return respond(&api.GetUntakenResponse{Objects: objects}, err)
 }
 
 func noted[T any](findings []T, finding T) []T {

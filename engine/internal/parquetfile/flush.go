@@ -57,3 +57,8 @@ func (r *Reader) Flush() (f Flush, err error) {
 	}
 	return f, err
 }
+
+// Versioned reports whether the rows carry their own versions, as those of a rewrite do too.
+func (r *Reader) Versioned() bool {
+	return slices.ContainsFunc(r.columns, func(c column) bool { return c.Role == versionRole })
+}

@@ -178,16 +178,21 @@ func (s *State) endHold(i int, clock Clock) {
 	s.holds[i].Until = min(s.holds[i].Until, plus(clock.Now, 1))
 }
 
-// InheritHolds gives a restored state, which had the index, the holds of a later state of the history
-// that the restore ends. A backup is then as good as it was before another one was restored.
-func (s *State) InheritHolds(index uint64, later *View, laterClock, clock Clock) {
+// InheritHolds gives a restored state, which had the index, the holds of a later state of the history that the
+// restore ends, and some that are newer still. A backup is then as good as it was before another one was restored.
+func (s *State) InheritHolds(index uint64, later *View, newer []*logpb.Hold, laterClock, clock Clock) {
+	next := plus(laterClock.Now, 1) // one that has been released stands until then
 	for i, h := range s.holds {
-		if known := later.Hold(h.Id); known == nil || !Stands(known, laterClock.Now) {
+		if known := later.Hold(h.Id); known == nil || !Stands(known, next) {
 			s.endHold(i, clock)
 		}
 	}
+	var holds []*logpb.Hold
 	for h := range later.Holds(laterClock) {
-		if Stands(h, laterClock.Now) && s.findHold(h.Id) < 0 {
+		holds = append(holds, h)
+	}
+	for _, h := range append(holds, newer...) {
+		if Stands(h, next) && s.findHold(h.Id) < 0 {
 			h = proto.CloneOf(h)
 			h.Lost, h.EndTombstone = h.Index != index, h.FirstTombstone
 			s.holds = append(slices.Clip(s.holds), hold{Hold: h})

@@ -5,26 +5,39 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"hash/maphash"
 	"iter"
+	"path"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Absent is the size of an object that is not in the bucket.
-const Absent = -1
+const (
+	// Absent is the size of an object that is not in the bucket.
+	Absent = -1
+	// askWidth is the keys that are asked for at once.
+	askWidth = 64
+)
 
 // Inventory is what a listing of the bucket found of the keys in a view. It takes 16 bytes a key.
 type Inventory struct {
 	// Objects counts all that was listed.
 	Objects uint64
+	// Omitted counts the live files that the listing left out, and that are there.
+	Omitted int
 
 	view *state.View
 	seed maphash.Seed
 	keys []known // by hash
+	// last is the highest key that has been listed.
+	last string
 }
 
 type known struct {
@@ -46,20 +59,94 @@ func TakeInventory(ctx context.Context, store bucket.Store, view *state.View, un
 	}
 	slices.SortFunc(v.keys, func(a, b known) int { return cmp.Compare(a.hash, b.hash) })
 
-	for o, err := range bucket.Objects(ctx, store, "") {
-		if err != nil {
-			return nil, err
-		}
-		v.Objects++
-		if k := v.find(o.Key); k != nil {
-			k.size = o.Size
-		} else if _, err := model.KeyID(o.Key); err == nil && o.Size > 0 {
-			if err := unknown(o); err != nil {
-				return nil, err
-			}
+	if err := v.list(ctx, store, "", unknown); err != nil {
+		return nil, err
+	}
+	var absent []model.File
+	for file, size := range v.Mismatches() {
+		if size == Absent {
+			absent = append(absent, file)
 		}
 	}
-	return v, nil
+	return v, v.confirm(ctx, store, absent, unknown)
+}
+
+// list goes on from behind a key. A store may call a page the last when it is not, as SeaweedFS does behind
+// empty folders, so only an answer with nothing new ends it.
+func (v *Inventory) list(ctx context.Context, store bucket.Store, after string, unknown func(bucket.Object) error) error {
+	for listed := v.last; ; {
+		page, more, err := store.List(ctx, "", after)
+		if err != nil {
+			return fmt.Errorf("list the bucket: %w", err)
+		}
+		for _, o := range page {
+			if after = o.Key; o.Key <= listed {
+				continue
+			}
+			v.Objects, v.last = v.Objects+1, max(v.last, o.Key)
+			if k := v.find(o.Key); k != nil {
+				k.size = o.Size
+			} else if _, err := model.KeyID(o.Key); err == nil && o.Size > 0 {
+				if err := unknown(o); err != nil {
+					return err
+				}
+			}
+		}
+		switch {
+		case more:
+		case v.last == listed:
+			return nil
+		default:
+			after, listed = v.last, v.last
+		}
+	}
+}
+
+// confirm takes no file for absent on the word of a listing. Where that has ended early, it goes on from the file's folder.
+func (v *Inventory) confirm(ctx context.Context, store bucket.Store, absent []model.File, unknown func(bucket.Object) error) error {
+	there, _, err := askFor(ctx, store, absent, func(f model.File) string { return f.Key })
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(there, func(a, b model.File) int { return cmp.Compare(a.Key, b.Key) })
+	for _, file := range there {
+		if file.Key > v.last {
+			if err := v.list(ctx, store, max(v.last, path.Dir(file.Key)+"/"), unknown); err != nil {
+				return err
+			}
+		}
+		if k := v.find(file.Key); k.size == Absent {
+			k.size, v.Omitted = int64(file.Bytes), v.Omitted+1
+		}
+	}
+	return nil
+}
+
+// askFor divides things by whether the bucket has their keys.
+func askFor[T any](ctx context.Context, store bucket.Store, things []T, key func(T) string) (there, gone []T, err error) {
+	found := make([]bool, len(things))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(askWidth)
+	for i, thing := range things {
+		group.Go(func() error {
+			_, err := store.GetRange(ctx, key(thing), 0, 1)
+			if found[i] = err == nil; errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrRange) {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	for i, thing := range things {
+		if found[i] {
+			there = append(there, thing)
+		} else {
+			gone = append(gone, thing)
+		}
+	}
+	return there, gone, nil
 }
 
 func (v *Inventory) find(key string) *known {

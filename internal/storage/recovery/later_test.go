@@ -80,8 +80,10 @@ func TestARestoreRepeatsADeleteFromARollupWhoseRawRowsAreBack(t *testing.T) {
 	// To freeze a window that has yet to be made would lose the series that nobody deleted.
 	restore = must(recovery.Survey(t.Context(), r.store, unmade, recovery.Watch{}))
 	check(t, restore.Apply(t.Context(), 0))
-	if len(restore.Deletes) != 1 || restore.Deletes[0].NotApplied == "" || unmade.View().Jobs().Table("hours").Rollup.InputIndex(window) == 0 {
-		t.Errorf("the window must stay due, and the delete be named: %+v", restore.Deletes)
+	view = unmade.View()
+	if len(restore.Deletes) != 1 || restore.Deletes[0].NotApplied != "" || !restore.Deletes[0].TookBelow ||
+		len(view.Jobs().Table("wind").Deletes) != 1 || view.Jobs().Table("hours").Rollup.InputIndex(window) == 0 {
+		t.Errorf("the window must stay due, and be made without the deleted rows: %+v", restore.Deletes)
 	}
 }
 
@@ -109,14 +111,14 @@ func TestUnlistedObjectsKeepTheirRankInTheLostHistory(t *testing.T) {
 	merged, mergedIndex := save()
 	_, correctionIndex := save(merged)
 	r.Pass(2 * time.Minute)
-	recent, _ := save()
+	recent, recentIndex := save()
 	r.copyOfState(t, checkpoint.ManifestKey(r.State.View(), model.NewID()))
 
 	restore, ranks := must(recovery.Survey(t.Context(), r.store, backup, recovery.Watch{})), map[string]uint64{}
 	for _, o := range restore.Unlisted {
 		ranks[o.Key] = o.Index
 	}
-	if ranks[large.Key] != largeIndex || ranks[merged.Key] <= restore.Source.Index || ranks[merged.Key] > mergedIndex || ranks[recent.Key] != 0 {
+	if ranks[large.Key] != largeIndex || ranks[merged.Key] <= restore.Source.Index || ranks[merged.Key] > mergedIndex || ranks[recent.Key] != recentIndex {
 		t.Errorf("got %v for files that were saved at %d, %d and %d", ranks, largeIndex, mergedIndex, correctionIndex)
 	}
 }

@@ -24,9 +24,6 @@ import (
 // uploadWidth is the packs that are uploaded at once.
 const uploadWidth = 8
 
-// ReportKey returns where a restore leaves its report.
-func ReportKey(epoch uint64) string { return fmt.Sprintf("%srestores/%d.json", model.OwnPrefix, epoch) }
-
 // Apply begins the new epoch, which the first writer to start then founds. With expectWriters zero
 // it expects as many as the old cluster did.
 //
@@ -52,7 +49,11 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	epoch.Began = r.now()
 	r.Start.Time = epoch.Began.UTC()
 	r.source.BeginEpoch(epoch, r.lost)
-	r.applyLater()
+	r.source.FreezeWaiting(r.lost)
+	r.source.InheritHolds(r.Source.Index, r.past.latest, r.holds...)
+	repeater{r.source}.repeatAll(r.Deletes)
+	r.source.InheritOrigins(r.past.latest)
+	r.Orders, _ = r.source.View().Jobs().OrderCount()
 
 	claim := discovery.Claim{
 		Cluster:       discovery.Cluster{ID: r.Cluster, Epoch: epoch.Number},

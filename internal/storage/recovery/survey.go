@@ -4,15 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
-	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
-	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -23,57 +24,8 @@ const (
 	termLeap  = 10_000
 )
 
-// Report says what a restore keeps, and what may have been lost.
-type Report struct {
-	Cluster string `json:"cluster"`
-	// Alive is set if the cluster still saves changes, so that the restore cannot be applied.
-	Alive bool `json:"alive"`
-	// Unheard are the addresses of the writers that could not be asked whether they have stopped.
-	Unheard []string `json:"unheard"`
-	// Source is the state that is restored. Every later change is lost, but for Deletes.
-	Source Point `json:"source"`
-	Files  int   `json:"files"`
-	// Reached is the highest index of the old cluster that the bucket knows of.
-	Reached uint64 `json:"reached"`
-	// Newer is a checkpoint in the bucket that holds more than the source.
-	Newer *Point `json:"newerCheckpoint,omitempty"`
-	// Deletes are those that came after the source. They are complete up to the index DeletesKnown.
-	Deletes      []Delete `json:"deletes"`
-	DeletesKnown uint64   `json:"deletesKnownUpTo"`
-	// Missing are the source's files whose objects have been deleted since. They are left out.
-	Missing []MissingFile `json:"missing"`
-	// Unlisted are the objects that the source does not know. They hold any rows that were written,
-	// or moved by compaction, after it.
-	Unlisted []Object `json:"unlisted"`
-	// Start is where the new epoch begins.
-	Start Point `json:"start"`
-}
-
-// Point is a place in a cluster's history.
-type Point struct {
-	Epoch uint64    `json:"epoch"`
-	Index uint64    `json:"index"`
-	Term  uint64    `json:"term"`
-	Time  time.Time `json:"time,omitzero"`
-}
-
-// MissingFile is a file whose object is gone.
-type MissingFile struct {
-	Key     string    `json:"key"`
-	Table   string    `json:"table"`
-	MinTime time.Time `json:"minTime"`
-	MaxTime time.Time `json:"maxTime"`
-	Rows    uint64    `json:"rows"`
-}
-
-// Object is an object in the bucket.
-type Object struct {
-	Key      string    `json:"key"`
-	Bytes    int64     `json:"bytes"`
-	Modified time.Time `json:"modified"`
-	// Index, unless it is zero, ranks its rows among those of the lost history.
-	Index uint64 `json:"index,omitempty"`
-}
+// maxSuspects bounds the files that are reported as condemned only because their table was being merged.
+const maxSuspects = 10_000
 
 // Restore is a restore that has been worked out, and has changed nothing yet.
 type Restore struct {
@@ -81,9 +33,10 @@ type Restore struct {
 
 	store  bucket.Store
 	source *state.State
+	past   past
 	lost   []model.File
-	// later is the state at Newer, or nil.
-	later *state.View
+	// holds are those that were placed after the latest state.
+	holds []*logpb.Hold
 
 	watch     Watch
 	addresses []string
@@ -93,46 +46,55 @@ type Restore struct {
 // Survey works out a restore from source, which it takes over, or from the bucket's newest checkpoint if
 // that is nil. It only reads, so it harms no cluster that is still running.
 func Survey(ctx context.Context, store bucket.Store, source *state.State, watch Watch) (*Restore, error) {
-	r := &Restore{store: store, source: source, watch: watch, Report: Report{Unheard: []string{}}}
+	r := &Restore{store: store, source: source, watch: watch, Report: Report{Format: reportFormat, Unheard: []string{}, Missing: []MissingFile{}, Unlisted: []Object{}}}
 	err := r.awaitStillness(ctx)
 	if r.Alive = errors.Is(err, ErrAlive); err != nil && !r.Alive {
 		return nil, err
 	}
-	if err := r.chooseSource(ctx); err != nil {
+	if err := r.learnPast(ctx); err != nil {
 		return nil, err
 	}
-	view := r.source.View()
-	r.Cluster, r.Source = view.Roster().Cluster, pointOf(view.Summary())
+	r.Cluster, r.Source = r.past.source.Roster().Cluster, pointOf(r.past.source.Summary())
 	for _, owner := range []string{r.found.claim.ID, r.found.head.Cluster} {
 		if owner != "" && owner != r.Cluster {
 			return nil, fmt.Errorf("the state is of cluster %s, but the bucket belongs to cluster %s", r.Cluster, owner)
 		}
 	}
-	r.DeletesKnown = max(r.DeletesKnown, r.Source.Index)
-	r.Reached = max(r.Source.Index, r.found.reached.Index)
-	r.Start = Point{
-		Epoch: max(r.Source.Epoch, r.found.epoch) + 1,
-		Index: (r.Reached/indexLeap + 2) * indexLeap,
-		Term:  (max(r.Source.Term, r.found.reached.Term)/termLeap + 2) * termLeap,
+	reached := r.found.reached
+	for _, view := range []*state.View{r.past.source, r.past.latest, r.past.fork} {
+		if view != nil {
+			reached = model.Position{Index: max(reached.Index, view.Position().Index), Term: max(reached.Term, view.Position().Term)}
+		}
 	}
-	return r, r.compare(ctx, view)
+	r.Reached = reached.Index
+	r.Start = Point{
+		Epoch: max(r.past.latest.Roster().Epoch, r.found.epoch) + 1,
+		Index: (reached.Index/indexLeap + 2) * indexLeap,
+		Term:  (reached.Term/termLeap + 2) * termLeap,
+	}
+	if err := r.learnHolds(ctx); err != nil {
+		return nil, err
+	}
+	return r, r.compare(ctx)
 }
 
-func (r *Restore) chooseSource(ctx context.Context) (err error) {
-	if r.source == nil {
-		r.source, err = checkpoint.Load(ctx, machine.System(), r.store, checkpoint.AnyEpoch)
-		if errors.Is(err, snapshot.ErrNone) {
-			err = errors.New("the bucket holds no checkpoint; check the bucket and its prefix, or restore from a backup file")
-		}
+func (r *Restore) learnHolds(ctx context.Context) (err error) {
+	if r.holds, err = readReceipts(ctx, r.store, r.past.latest); err != nil {
 		return err
 	}
-	r.learnLater(ctx)
+	held := len(r.holds)
+	for range r.past.latest.Jobs().Holds(jobs.Clock(r.past.latest.Clock())) {
+		held++
+	}
+	if held > 0 && r.past.source.Level() < level.Three {
+		r.addCaveat("Below level 3 no backup can be held, so %d lose their holds. The objects that only they list stay until the sweep is released.", held)
+	}
 	return nil
 }
 
-func (r *Restore) compare(ctx context.Context, view *state.View) error {
-	r.Missing, r.Unlisted, r.Deletes = []MissingFile{}, []Object{}, append([]Delete{}, r.Deletes...)
-	inventory, err := TakeInventory(ctx, r.store, view, func(o bucket.Object) error {
+// compare finds what the bucket has and the source has not, and the reverse.
+func (r *Restore) compare(ctx context.Context) error {
+	inventory, err := TakeInventory(ctx, r.store, r.past.source, func(o bucket.Object) error {
 		r.Unlisted = append(r.Unlisted, Object{Key: o.Key, Bytes: o.Size, Modified: o.Modified.UTC()})
 		return nil
 	})
@@ -141,18 +103,97 @@ func (r *Restore) compare(ctx context.Context, view *state.View) error {
 	}
 	for file, size := range inventory.Mismatches() {
 		if size == Absent {
-			r.lost = append(r.lost, file)
-			r.Missing = append(r.Missing, MissingFile{file.Key, file.Table, instant(file.Span.Min), instant(file.Span.Max), file.Rows})
+			r.lost, r.Missing = append(r.lost, file), append(r.Missing, missingFile(file))
 		}
 	}
-	r.rankUnlisted()
+	r.Files = r.past.source.Catalog().Len() - len(r.lost)
+	vanished, err := r.findLaterFiles(ctx, inventory)
+	if err != nil {
+		return err
+	}
+	if inventory.Omitted > 0 {
+		r.addCaveat("The store's listing left out %d live files, which are kept. It may also have left out objects that were written after index %d.",
+			inventory.Omitted, r.past.whole.Index)
+	}
+	thinned, err := r.graceHasPassed(ctx)
+	if err != nil {
+		return err
+	}
+	judge{Report: &r.Report, past: &r.past, thinned: thinned || vanished}.decide()
+	r.sortDeletes()
+	r.findCondemned(inventory, thinned)
 	slices.SortStableFunc(r.Unlisted, func(a, b Object) int { return a.Modified.Compare(b.Modified) })
-	r.Files = view.Catalog().Len() - len(r.lost)
 	return nil
 }
 
-func pointOf(s *logpb.Summary) Point {
-	return Point{s.GetRoster().GetEpoch(), s.GetIndex(), s.GetTerm(), instant(s.GetWall())}
+// findLaterFiles asks for each file that only the latest state lists, if the listing has not shown it. Where one
+// is gone, the objects that it replaced are wanted.
+func (r *Restore) findLaterFiles(ctx context.Context, inventory *Inventory) (vanished bool, err error) {
+	if r.Newer == nil {
+		return len(r.lost) > 0, nil
+	}
+	listed := make(map[string]bool, len(r.Unlisted))
+	for _, o := range r.Unlisted {
+		listed[o.Key] = true
+	}
+	var unseen []model.File
+	for file := range filesOf(r.past.latest) {
+		if k := inventory.find(file.Key); k != nil {
+			vanished = vanished || k.size == Absent
+		} else if !listed[file.Key] {
+			unseen = append(unseen, file)
+		}
+	}
+	there, gone, err := askFor(ctx, r.store, unseen, func(f model.File) string { return f.Key })
+	for _, file := range there {
+		inventory.Omitted++
+		r.Unlisted = append(r.Unlisted, Object{Key: file.Key, Bytes: int64(file.Bytes), Modified: file.ID.Timestamp().UTC()})
+	}
+	for _, file := range gone {
+		r.Vanished, r.Returning = append(r.Vanished, missingFile(file)), append(r.Returning, rangeOf(file.Table, file.Span))
+	}
+	return vanished || len(gone) > 0, err
 }
 
-func instant(nanos int64) time.Time { return time.Unix(0, nanos).UTC() }
+// graceHasPassed reports whether a leader may have deleted an object that left the catalog after the latest state.
+// It swaps the head before it deletes.
+func (r *Restore) graceHasPassed(ctx context.Context) (bool, error) {
+	for o, err := range bucket.Objects(ctx, r.store, maintenance.HeadKey) {
+		if err != nil {
+			return false, err
+		}
+		if o.Key == maintenance.HeadKey { // The bucket counts whole seconds.
+			return o.Modified.Add(time.Second).Sub(r.past.whole.Time) >= r.past.latest.Settings().Grace, nil
+		}
+	}
+	return true, nil
+}
+
+// findCondemned notes the restored files whose objects may yet vanish, since nothing fences a DELETE that is on its way.
+func (r *Restore) findCondemned(inventory *Inventory, thinned bool) {
+	for hold := range r.past.latest.Jobs().Holds(jobs.Clock(r.past.latest.Clock())) {
+		if hold.Index == r.Source.Index && jobs.Stands(hold, r.past.latest.Clock().Now+1) {
+			return
+		}
+	}
+	dead, merged := map[string]bool{}, map[string]bool{}
+	keys, _ := r.past.latest.Jobs().DeadKeys()
+	for key := range keys {
+		if r.Newer != nil && inventory.find(key) != nil {
+			dead[key] = true
+		}
+	}
+	for _, o := range r.Unlisted {
+		if thinned && o.Fate == Late {
+			merged[path.Dir(o.Key)] = true
+		}
+	}
+	if len(dead)+len(merged) == 0 {
+		return
+	}
+	for file := range filesOf(r.past.source) {
+		if inventory.find(file.Key).size != Absent && (dead[file.Key] || merged[path.Dir(file.Key)] && len(r.Condemned) < maxSuspects) {
+			r.Condemned = append(r.Condemned, missingFile(file))
+		}
+	}
+}

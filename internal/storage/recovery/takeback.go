@@ -1,43 +1,39 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"math"
+	"path"
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
-	// commitWithin is longer than a write takes from its id to its commit. An older object that the source
-	// does not list was never saved, and would undo the corrections that came after it.
+	// commitWithin is longer than a write takes from its id to its commit.
 	commitWithin = time.Minute
-	// orderSlack is how far the time of an order may lag, as the log's clock moves in ticks. Where it cannot be
-	// told whether a write or a delete came first, the delete wins.
+	// orderSlack is how far the time of an order may lag, as the log's clock moves in ticks.
 	orderSlack = time.Second
 
-	// One call takes back objects, takeWidth at once, until takeTime has passed.
-	takeWidth = 8
-	takeTime  = 2 * time.Second
+	// One call takes back objects, takeWidth at once, until takeTime has passed or it has named maxFindings.
+	takeWidth   = 8
+	takeTime    = 2 * time.Second
+	maxFindings = 1000
 )
-
-// errNotOwned keeps the rows of another cluster, whose prefix lies within this one's, out of its tables.
-var errNotOwned = model.Refuse(model.Precondition, "it is outside the cluster's folder and its declared prefixes, so it may be another's")
 
 // Host is the running node through which objects are taken back.
 type Host interface {
 	Read(context.Context, model.Freshness) (*state.View, model.Read, error)
 	Commit(context.Context, model.Change) (model.Position, error)
+	Propose(ctx context.Context, command []byte) (model.Position, error)
 	// Format returns how the database's files are read. The executor may be nil.
 	Format() (model.Executor, model.Objects)
 	Now() time.Time
@@ -46,37 +42,51 @@ type Host interface {
 // Taken is what one call of TakeBack did.
 type Taken struct {
 	Objects, Rows uint64
-	Left          []Left
+	// Left names the objects of which some rows, or all, were not taken back. Untaken counts those of them that may
+	// have been saved.
+	Left    []Finding
+	Untaken uint64
+	// Doubts names the objects that were taken back, but perhaps not as they had been answered.
+	Doubts []Finding
+	// Dropped names the restored files whose objects have been deleted since the restore.
+	Dropped []string
 	// Next is where to go on, or zero at the end.
 	Next uint64
 }
 
-// Left is an object that cannot be taken back.
-type Left struct{ Key, Reason string }
+// Finding is what a person should know of an object.
+type Finding struct{ Key, Reason string }
 
 // TakeBack adds the rows of the objects that this epoch's restore left unlisted, from a place in their order.
 //
-// No old key is registered, since the lost history may have condemned it. Each object is rewritten as if it
-// had been saved at its index, or with none between the two epochs, in the order of the ids. So its rows override
-// the restored ones, yield to all that was written since, and heed every later delete. A second copy changes no answer.
+// No old key is registered, since the lost history may have condemned it. Each object is rewritten at the rank that
+// the report gives it. So its rows override the restored ones, yield to all that was written since, and heed every
+// later delete. A second copy changes no answer.
 func TakeBack(ctx context.Context, host Host, store bucket.Store, from uint64, dryRun bool) (taken Taken, err error) {
-	t, err := newTaker(ctx, host, store)
+	t, err := newTaker(ctx, host, store, dryRun)
 	if err != nil {
 		return taken, err
 	}
-	t.dryRun = dryRun
-	for began := time.Now(); from < uint64(len(t.objects)); {
-		if time.Since(began) > takeTime {
-			taken.Next = from
+	objects, at := t.report.unlistedBut(t.report.needless), from
+	// A dropped file freezes its rollups, so the objects, which may hold its rows, come first.
+	for began, end := time.Now(), uint64(len(objects)+len(t.report.Condemned)); at < end && err == nil; {
+		if time.Since(began) > takeTime || len(taken.Left)+len(taken.Doubts) >= maxFindings {
+			taken.Next = at
 			break
 		}
-		lot := t.objects[from:min(from+takeWidth, uint64(len(t.objects)))]
-		if err := t.takeAll(ctx, lot, t.report.Start.Index-uint64(len(t.objects))+from, &taken); err != nil {
-			return taken, err
+		if rest := objects[min(at, uint64(len(objects))):]; len(rest) > 0 {
+			lot := rest[:min(len(rest), takeWidth)]
+			at, err = at+uint64(len(lot)), t.takeAll(ctx, lot, &taken)
+		} else {
+			rest := t.report.Condemned[at-uint64(len(objects)):]
+			lot := rest[:min(len(rest), askWidth)]
+			at, err = at+uint64(len(lot)), t.dropVanished(ctx, lot, &taken)
 		}
-		from += uint64(len(lot))
 	}
-	return taken, nil
+	if err == nil && !dryRun {
+		err = noteProgress(ctx, store, t.report, from, at, taken.Untaken)
+	}
+	return taken, err
 }
 
 type taker struct {
@@ -87,13 +97,13 @@ type taker struct {
 	reader    model.Objects
 	dryRun    bool
 
-	report Report
-	// objects are those to take back, oldest first.
-	objects []Object
+	report *Report
+	// reported holds the ids of the report's deletes, and rollups the folders of the rollups' files.
+	reported, rollups map[string]bool
 }
 
-func newTaker(ctx context.Context, host Host, store bucket.Store) (*taker, error) {
-	t := &taker{host: host, store: store}
+func newTaker(ctx context.Context, host Host, store bucket.Store, dryRun bool) (*taker, error) {
+	t := &taker{host: host, store: store, dryRun: dryRun, reported: map[string]bool{}, rollups: map[string]bool{}}
 	t.executor, t.reader = host.Format()
 	if t.describer, _ = t.executor.(model.Describer); t.describer == nil {
 		return nil, model.Refuse(model.Precondition, "this node's database cannot tell what an unlisted object holds")
@@ -102,122 +112,138 @@ func newTaker(ctx context.Context, host Host, store bucket.Store) (*taker, error
 	if err != nil {
 		return nil, err
 	}
-	key := ReportKey(view.Roster().Epoch)
-	body, _, err := store.Get(ctx, key)
+	t.report, err = readReport(ctx, store, view.Roster().Epoch)
 	if errors.Is(err, bucket.ErrNotFound) {
-		return nil, model.Refuse(model.NotFound, "the bucket has no %s, so no restore began this epoch", key)
-	}
-	if err == nil {
-		err = json.Unmarshal(body, &t.report)
+		return nil, model.Refuse(model.NotFound, "the bucket has no %s, so no restore began this epoch", ReportKey(view.Roster().Epoch))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", key, err)
+		return nil, err
 	}
-	t.objects = t.report.Recent()
+	for _, d := range slices.Concat(t.report.EarlierDeletes, t.report.Deletes) {
+		t.reported[d.ID] = true
+	}
+	for table := range view.Jobs().Tables() {
+		if table.Rollup != nil {
+			t.rollups[path.Dir(t.executor.Key(table.Name, model.RollupShard, model.ID{}))] = true
+		}
+	}
 	return t, nil
 }
 
-// Recent returns the unlisted objects that may have been saved after the source, in the order of their ids.
-func (r *Report) Recent() []Object {
-	recent := slices.DeleteFunc(slices.Clone(r.Unlisted), func(o Object) bool { return o.id().Timestamp().Before(r.Source.Time.Add(-commitWithin)) })
-	slices.SortFunc(recent, byID)
-	return recent
+// takeAll takes objects at once.
+func (t *taker) takeAll(ctx context.Context, lot []Object, taken *Taken) error {
+	now, err := t.look(ctx)
+	if err != nil {
+		return err
+	}
+	outcomes, claims := make([]outcome, len(lot)), maintenance.NewClaims(now.view, t.store)
+	for i, o := range lot {
+		switch owned, err := claims.Owns(ctx, o.Key); {
+		case err != nil:
+			return err
+		case !owned: // Another cluster's prefix may lie within this one's. The sweep leaves it too.
+			outcomes[i] = outcome{left: "it is outside the cluster's folder and its declared prefixes, so it may be another's", safe: true}
+		case o.Fate == NeverSaved:
+			outcomes[i] = outcome{left: "its write was never saved", safe: true}
+		}
+	}
+	err = machine.Each(machine.System(), lot, func(i int, o Object) (err error) {
+		if outcomes[i].left == "" {
+			outcomes[i], err = t.take(ctx, now, o)
+		}
+		return err
+	})
+	for i, o := range outcomes {
+		if o.taken {
+			taken.Objects, taken.Rows = taken.Objects+1, taken.Rows+o.rows
+		}
+		if o.doubt != "" {
+			taken.Doubts = append(taken.Doubts, Finding{lot[i].Key, o.doubt})
+		}
+		if o.left != "" {
+			if taken.Left = append(taken.Left, Finding{lot[i].Key, o.left}); !o.safe {
+				taken.Untaken++
+			}
+		}
+	}
+	return err
 }
 
-func byID(a, b Object) int { return a.id().Compare(b.id()) }
-
-func (o Object) id() model.ID {
-	id, _ := model.KeyID(o.Key) // only a key that has one is reported
-	return id
+// present is the cluster's state, and every delete that an object may have to heed.
+type present struct {
+	view    *state.View
+	deletes []Delete
 }
 
-// takeAll takes objects at once, and gives those that have none indexes from the first on.
-func (t *taker) takeAll(ctx context.Context, lot []Object, first uint64, taken *Taken) error {
+func (t *taker) look(ctx context.Context) (present, error) {
+	view, _, err := t.host.Read(ctx, model.Freshness{Linearizable: true})
+	if err != nil {
+		return present{}, err
+	}
+	deletes := slices.DeleteFunc(slices.Concat(t.report.EarlierDeletes, t.report.Deletes), func(d Delete) bool { return d.NotApplied == undone })
+	// An earlier release reports no delete from before the source.
+	since, whole := t.report.Source.Time.Add(-commitWithin-orderSlack), false
+	var tiers chains
+	for order := range view.Jobs().Orders() {
+		if whole = order.Index <= t.report.Start.Index; whole && instant(order.At).Before(since) {
+			break
+		}
+		d, is := deleteIn(order)
+		if !is || t.reported[d.ID] {
+			continue
+		}
+		if order.Index > t.report.Start.Index {
+			d.Time = model.ID{0xff}.Timestamp() // later than any object, whatever the clocks say
+			if view.Level() >= level.Three && view.Jobs().Table(d.Table).Rollup != nil {
+				if tiers == nil {
+					tiers = chainsOf(view)
+				}
+				tiers.lower(&d)
+			}
+		}
+		deletes = append(deletes, d)
+	}
+	// Those that the restore repeated are in the report.
+	if _, forgotten := view.Jobs().OrderCount(); !whole && forgotten > t.report.Orders {
+		return present{}, model.Refuse(model.Precondition, "the cluster no longer remembers every delete since the restore, so erased rows could return")
+	}
+	return present{view, deletes}, nil
+}
+
+// dropVanished takes out of the catalog the restored files whose objects the old leader has deleted after all.
+func (t *taker) dropVanished(ctx context.Context, lot []MissingFile, taken *Taken) error {
+	_, gone, err := askFor(ctx, t.store, lot, func(f MissingFile) string { return f.Key })
+	if err != nil || len(gone) == 0 {
+		return err
+	}
 	view, _, err := t.host.Read(ctx, model.Freshness{Linearizable: true})
 	if err != nil {
 		return err
 	}
-	deletes, err := t.deletesSince(view)
-	if err != nil {
-		return err
-	}
-	rows, errs := make([]uint64, len(lot)), make([]error, len(lot))
-	claims := maintenance.NewClaims(view, t.store)
-	for i, o := range lot {
-		owned, err := claims.Owns(ctx, o.Key)
-		if errs[i] = err; err == nil && !owned {
-			errs[i] = errNotOwned
+	for _, f := range gone {
+		file, live := view.Catalog().Lookup(f.Table, Object{Key: f.Key}.id(), Range{From: f.MinTime, To: f.MaxTime}.span())
+		if !live {
+			continue
 		}
-	}
-	_ = machine.Each(machine.System(), lot, func(i int, o Object) error {
-		if errs[i] == nil {
-			rows[i], errs[i] = t.take(ctx, view, deletes, o, cmp.Or(o.Index, first+uint64(i)))
-		}
-		return nil
-	})
-	for i, err := range errs {
-		switch refusal, _ := errors.AsType[*model.Refusal](err); {
-		case err == nil:
-			taken.Objects, taken.Rows = taken.Objects+1, taken.Rows+rows[i]
-		case errors.Is(err, model.ErrNoObject), refusal != nil && (refusal.Reason == model.Invalid || refusal.Reason == model.Precondition):
-			taken.Left = append(taken.Left, Left{lot[i].Key, err.Error()})
-		default:
-			return err
+		if taken.Dropped = append(taken.Dropped, f.Key); !t.dryRun {
+			if err := t.drop(ctx, view, file); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// deletesSince returns the deletes that may be later than an object, each with the time at which it was first saved.
-func (t *taker) deletesSince(view *state.View) (deletes []*logpb.Order, err error) {
-	first := map[string]time.Time{}
-	for _, d := range t.report.Deletes {
-		first[d.ID] = d.Time
-	}
-	for order := range view.Jobs().Orders() {
-		if order.Index <= t.report.Source.Index && instant(order.At).Before(t.report.Source.Time.Add(-commitWithin-orderSlack)) {
-			return deletes, nil
-		}
-		if d := deleteIn(order); d != nil {
-			if at, repeated := first[model.ID(d.Id).String()]; repeated {
-				order.At = at.UnixNano()
-			} else if order.Index > t.report.Start.Index {
-				order.At = math.MaxInt64 // later than any object, whatever the clocks say
-			}
-			deletes = append(deletes, order)
-		}
-	}
-	if _, forgotten := view.Jobs().OrderCount(); forgotten > 0 {
-		return nil, model.Refuse(model.Precondition, "the cluster no longer remembers every delete since the restored state, so erased rows could return")
-	}
-	return deletes, nil
-}
-
-func (t *taker) take(ctx context.Context, view *state.View, deletes []*logpb.Order, o Object, index uint64) (rows uint64, err error) {
-	file, err := t.describer.Describe(ctx, t.reader, o.Key, o.Bytes)
-	if err != nil {
-		return 0, err
-	}
-	file.Index = t.report.Source.Index
-	view.Jobs().Table(file.Table).Annotate(&file) // for what has expired since
-	file.Index, file.PendingDeletes = index, nil
-	for _, order := range deletes {
-		d := deleteIn(order)
-		later := order.At > file.ID.Timestamp().Add(-orderSlack).UnixNano()
-		if order.Table == file.Table && (d.Shard == nil || *d.Shard == file.Shard) && later {
-			file.PendingDeletes = append(file.PendingDeletes, model.Delete{ID: model.ID(d.Id), Index: order.Index, Span: model.Span{Min: d.MinTime, Max: d.MaxTime}, Tags: tagsOf(d)})
-		}
-	}
-	output, err := t.executor.Rewrite(ctx, t.reader, []model.File{file})
-	if err != nil || len(output.Body) == 0 || t.dryRun {
-		return output.Rows, err
-	}
+func (t *taker) drop(ctx context.Context, view *state.View, file model.File) error {
 	id := model.NewIDAt(t.host.Now())
-	added := output.File(id, t.executor.Key(file.Table, file.Shard, id), file.Table)
-	added.Shard = file.Shard
-	if _, err := t.store.Create(ctx, added.Key, output.Body); err != nil {
-		return 0, err
+	if view.Level() < level.Three {
+		view.Jobs().Table(file.Table).Annotate(&file)
+		_, err := t.host.Commit(ctx, model.Change{ID: id, Remove: []model.File{file}})
+		return err
 	}
-	_, err = t.host.Commit(ctx, model.Change{ID: model.NewIDAt(t.host.Now()), Add: []model.File{added}})
-	return output.Rows, err
+	command, err := encodeOrder(id, &logpb.Order{By: "take-back", Table: file.Table, Action: &logpb.Order_Lost{Lost: jobs.InputOf(file)}})
+	if err == nil {
+		_, err = t.host.Propose(ctx, command)
+	}
+	return err
 }

@@ -1,0 +1,32 @@
+package state
+
+import (
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+)
+
+// What the first state of an epoch takes over from a later state of the history that has ended. Below level 3 it
+// can have none of this.
+
+// InheritHolds gives a state that was restored from the index the later one's holds, and some that were placed after it.
+func (s *State) InheritHolds(index uint64, later *View, newer ...*logpb.Hold) {
+	if s.Level() >= level.Three {
+		s.jobs.InheritHolds(index, later.jobs, newer, jobs.Clock(later.clock), jobs.Clock(s.clock))
+	}
+}
+
+// InheritOrigins keeps each table to the origin of the rows that can be taken back into it.
+func (s *State) InheritOrigins(later *View) {
+	for table := range later.jobs.Tables() {
+		if table.Origin != "" && s.Level() >= level.Three && s.jobs.Table(table.Name).Origin == "" {
+			s.jobs.RecordOrigins(map[string]string{table.Name: table.Origin})
+		}
+	}
+}
+
+// DeleteBelow is jobs.State.DeleteBelow, at an index of its own. It needs level 3.
+func (s *State) DeleteBelow(order *logpb.Order, rollup string, through []string) error {
+	s.Apply(Entry{Index: s.position.Index + 1, Term: s.position.Term})
+	return s.jobs.DeleteBelow(order, rollup, through, s.env())
+}

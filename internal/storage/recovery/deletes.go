@@ -1,0 +1,275 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// undone is why a delete is not applied, in this restore and in every later one.
+const undone = "the operator has undone it"
+
+// Delete is a delete, or the drop of a table. A restore applies it again, or erased rows would return.
+type Delete struct {
+	ID string `json:"id"`
+	// Index and Time are those at which it was first saved, however many restores have repeated it.
+	Index uint64            `json:"index"`
+	Time  time.Time         `json:"time"`
+	By    string            `json:"by"`
+	Table string            `json:"table"`
+	From  time.Time         `json:"from"`
+	To    time.Time         `json:"to"`
+	Shard *string           `json:"shard,omitempty"`
+	Tags  map[string]string `json:"tags,omitempty"`
+	// NotApplied says which of its rows are back and why, if any are.
+	NotApplied string `json:"notApplied,omitempty"`
+
+	Drop   bool                `json:"drop,omitempty"`
+	Cut    logpb.RowDelete_Cut `json:"cut,omitempty"`
+	Opaque bool                `json:"opaque,omitempty"`
+	// Above are the rollups that it reached.
+	Above []string `json:"above,omitempty"`
+	// Below, if the table is a rollup's, holds the tables that it is made from, down to the raw one. None had a row
+	// left in the delete's windows, which are of Window. So where those rows come back, the delete takes them too.
+	Below  []string      `json:"below,omitempty"`
+	Window time.Duration `json:"window,omitempty"`
+	// Beside are other rollups of those rows, which lose them too wherever they are made again.
+	Beside []string `json:"beside,omitempty"`
+
+	// TookBelow is set if the restored state could keep the rows out of the rollup only by deleting those below.
+	TookBelow bool `json:"tookBelow,omitempty"`
+
+	// obeyed is set if the source has obeyed it.
+	obeyed bool
+}
+
+// deleteIn returns the delete or the drop that an order is.
+func deleteIn(order *logpb.Order) (Delete, bool) {
+	rows := order.GetDelete()
+	if id := order.GetDrop(); id != nil {
+		rows = &logpb.RowDelete{Id: id, MinTime: math.MinInt64, MaxTime: math.MaxInt64}
+	}
+	if rows == nil {
+		return Delete{}, false
+	}
+	d := Delete{
+		ID: model.ID(rows.Id).String(), Index: order.Index, Time: instant(order.At), By: order.By, Table: order.Table,
+		From: instant(rows.MinTime), To: instant(rows.MaxTime), Shard: rows.Shard, Tags: map[string]string{},
+		Drop: order.GetDrop() != nil, Cut: rows.Cut, Opaque: rows.Opaque,
+	}
+	for _, tag := range rows.Tags {
+		d.Tags[tag.Name] = tag.Value
+	}
+	return d, true
+}
+
+func (d *Delete) span() model.Span { return Range{From: d.From, To: d.To}.span() }
+
+func (d *Delete) id() model.ID {
+	var id model.ID
+	_ = id.UnmarshalText([]byte(d.ID)) // only what an order had is reported
+	return id
+}
+
+// rows returns the delete's predicate over a span.
+func (d *Delete) rows(span model.Span, shard *string) *logpb.RowDelete {
+	rows := &logpb.RowDelete{Id: d.id().Bytes(), MinTime: span.Min, MaxTime: span.Max, Shard: shard}
+	for _, name := range slices.Sorted(maps.Keys(d.Tags)) {
+		rows.Tags = append(rows.Tags, &logpb.RowDelete_Tag{Name: name, Value: d.Tags[name]})
+	}
+	return rows
+}
+
+// windows returns the windows of a rollup from which the delete takes its series. Min is above Max if there are none.
+func (d *Delete) windows(size time.Duration) model.Span {
+	return jobs.WholeWindows(d.span(), size, d.Cut == logpb.RowDelete_CUT_WIDEN)
+}
+
+// root returns the raw table below the delete's, or "".
+func (d *Delete) root() string {
+	if len(d.Below) == 0 {
+		return ""
+	}
+	return d.Below[len(d.Below)-1]
+}
+
+// chains holds the rollup that fills each table, as orders change that.
+type chains map[string]link
+
+type link struct {
+	source string
+	window time.Duration
+}
+
+func chainsOf(view *state.View) chains {
+	c := chains{}
+	for table := range view.Jobs().Tables() {
+		if table.Rollup != nil {
+			c[table.Name] = link{table.Rollup.Source, table.Grain}
+		}
+	}
+	return c
+}
+
+func (c chains) follow(order *logpb.Order) {
+	if policy := order.GetSet(); policy.GetKind() == jobs.Rollup {
+		c[policy.Into] = link{order.Table, time.Duration(policy.Window)}
+	} else if order.GetDrop() != nil {
+		delete(c, order.Table)
+	}
+}
+
+func (c chains) below(table string) (tables []string) {
+	for l, found := c[table]; found && !slices.Contains(tables, l.source); l, found = c[l.source] {
+		tables = append(tables, l.source)
+	}
+	return tables
+}
+
+// lower finds the rows from which a delete's table is made. The delete must be one that level 3 accepted: an
+// older one, and a drop, did not wait for those rows to go.
+func (c chains) lower(d *Delete) {
+	if d.Drop || d.Shard != nil && *d.Shard != model.RollupShard {
+		return
+	}
+	if d.Below, d.Window = c.below(d.Table), c[d.Table].window; d.Below == nil {
+		return
+	}
+	for table := range c {
+		below := c.below(table)
+		if table != d.Table && slices.Contains(below, d.root()) && !slices.Contains(below, d.Table) && !slices.Contains(d.Below, table) {
+			d.Beside = append(d.Beside, table)
+		}
+	}
+	slices.Sort(d.Beside)
+}
+
+// deletes returns, in the order in which they were first saved, all that the past shows. It also returns the index up to
+// which those after the source are complete.
+func (p *past) deletes() (all []Delete, knownUpTo uint64) {
+	found, knownUpTo := p.deletesOfLatest()
+	for _, view := range []*state.View{p.source, p.fork} {
+		if view == nil {
+			continue
+		}
+		for _, order := range ordersAfter(view, 0) {
+			if d, is := deleteIn(order); is {
+				if known, was := found[d.ID]; was {
+					d = known
+				}
+				// The source may have forgotten an order that a fork remembers.
+				d.obeyed = d.obeyed || view == p.source || d.Index <= view.Jobs().Checkpoint().GetIndex()
+				found[d.ID] = d
+			}
+		}
+	}
+	for _, report := range slices.Backward(p.reports) {
+		knownUpTo = min(knownUpTo, report.DeletesKnown)
+		for _, first := range slices.Concat(report.EarlierDeletes, report.Deletes) {
+			again, repeated := found[first.ID]
+			if repeated && report.Format < reportFormat {
+				first.Drop, first.Cut, first.Opaque = again.Drop, again.Cut, again.Opaque
+				if again.Index < first.Index {
+					first.Index, first.Time = again.Index, again.Time
+				}
+			}
+			first.obeyed = again.obeyed || p.fork != p.source && first.Index <= p.source.Position().Index
+			found[first.ID] = first
+		}
+	}
+	return slices.SortedFunc(maps.Values(found), func(a, b Delete) int { return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.ID, b.ID)) }), knownUpTo
+}
+
+// deletesOfLatest returns, by id, the deletes that the latest state remembers, each with the rollups that it met.
+func (p *past) deletesOfLatest() (found map[string]Delete, knownUpTo uint64) {
+	source := p.source.Position().Index
+	reached := map[string][]string{} // by the deletes that level 3 accepted
+	for erasure := range p.latest.Jobs().Erasures() {
+		for _, part := range erasure.Parts {
+			id := model.ID(erasure.Delete.Id).String()
+			reached[id] = append(reached[id], part.Table)
+		}
+	}
+	found, tiers, last := map[string]Delete{}, chainsOf(p.source), chainsOf(p.latest)
+	if p.latest.Roster().Epoch != p.source.Roster().Epoch {
+		maps.Copy(tiers, last) // The source may be on another branch.
+	}
+	orders := ordersAfter(p.latest, 0)
+	for i, order := range orders {
+		d, is := deleteIn(order)
+		d.obeyed = order.Index <= source && p.fork != p.source
+		if _, again := found[d.ID]; is && !again {
+			// A cleared rollup that has no rows is forgotten with no order.
+			droppedLater := func(o *logpb.Order) bool { return o.GetDrop() != nil && o.Table == d.Table }
+			if _, stays := last[d.Table]; !d.obeyed && (len(reached[d.ID]) > 0 || p.source.Level() >= level.Three) &&
+				(stays || slices.ContainsFunc(orders[i:], droppedLater)) {
+				tiers.lower(&d)
+			}
+			if tables := reached[d.ID]; len(tables) > 1 {
+				d.Above = tables[1:]
+			}
+			found[d.ID] = d
+		}
+		if !d.obeyed {
+			tiers.follow(order)
+		}
+	}
+	if !remembersAll(p.latest, ordersAfter(p.latest, source)) {
+		return found, min(source, p.whole.Index)
+	}
+	return found, p.whole.Index
+}
+
+// sortDeletes reports the deletes that are to be repeated or named, and the earlier ones that an unlisted object must heed.
+func (r *Restore) sortDeletes() {
+	var all []Delete
+	all, r.DeletesKnown = r.past.deletes()
+	oldest := Object{Seen: math.MaxUint64}
+	var undated []Object
+	for _, o := range r.Unlisted {
+		if o.Seen != 0 {
+			oldest.Seen = min(oldest.Seen, o.Seen)
+		}
+		if len(undated) == 0 && o.Fate != NeverSaved && o.Fate != Released && (o.Seen == 0 || o.Sole) {
+			undated = append(undated, Object{Key: o.Key})
+		}
+	}
+	r.Deletes = []Delete{}
+	for _, d := range all {
+		switch {
+		case !d.obeyed || d.NotApplied != "":
+			r.Deletes = append(r.Deletes, d)
+		case d.follows(oldest) || slices.ContainsFunc(undated, d.follows):
+			r.EarlierDeletes = append(r.EarlierDeletes, d)
+		}
+	}
+}
+
+// follows reports whether the delete came after an object's rows. Where the clocks cannot tell, it did.
+func (d *Delete) follows(o Object) bool {
+	if o.Seen != 0 {
+		return d.Index > o.Seen
+	}
+	return d.Time.After(o.id().Timestamp().Add(-orderSlack))
+}
+
+// Undo leaves out the later delete that was first saved at an index, so that its rows return.
+func (r *Restore) Undo(index uint64) error {
+	i := slices.IndexFunc(r.Deletes, func(d Delete) bool { return d.Index == index })
+	if i < 0 {
+		return fmt.Errorf("no delete after the restored state has index %d; --dry-run lists them", index)
+	}
+	d := &r.Deletes[i]
+	d.NotApplied = undone
+	r.Returning = append(r.Returning, rangeOf(d.Table, d.span()))
+	return nil
+}

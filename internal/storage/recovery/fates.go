@@ -1,0 +1,195 @@
+package recovery
+
+import (
+	"math"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Fate is what became of an unlisted object in the history that a restore ends. A merge keeps the index at which
+// each of its rows was saved, and may be all that is left of a correction. So no object may rank above its own index,
+// unless all that came after it does too.
+type Fate string
+
+// The fates.
+const (
+	// Listed was live in the latest state, which gives its index and the deletes that it has heeded.
+	Listed Fate = "listed"
+	// Replaced had left the catalog. Its rows are in other objects, or were deleted, or had expired.
+	Replaced Fate = "replaced"
+	// Remade is a rollup's, and its raw rows were still there.
+	Remade Fate = "remade"
+	// Late was made after the latest state. It ranks last, and no known delete follows it.
+	Late Fate = "late"
+	// Unsure was made just before the latest state, which does not know it. It was on its way, or was never saved.
+	Unsure Fate = "unsure"
+	// NeverSaved was made long before the latest state, which does not know it.
+	NeverSaved Fate = "never saved"
+	// Released was left by an earlier restore, and the operator has let it go since.
+	Released Fate = "released"
+)
+
+// unranked is below every row that was ever saved. An earlier release takes back an object whatever its fate.
+const unranked = 1
+
+// judge gives each unlisted object its fate.
+type judge struct {
+	*Report
+	past *past
+	// thinned is set if objects may have been deleted since the latest state.
+	thinned bool
+
+	byKey map[string]*Object
+	// recent holds, by folder, the files that were saved just before the latest state.
+	recent map[string][]saved
+}
+
+// saved is a file's id, and an index that is not above its own.
+type saved struct {
+	id    model.ID
+	index uint64
+}
+
+// decide leaves the objects in the order of their ids.
+func (j judge) decide() {
+	slices.SortFunc(j.Unlisted, byID)
+	j.byKey, j.recent = make(map[string]*Object, len(j.Unlisted)), map[string][]saved{}
+	for i := range j.Unlisted {
+		j.byKey[j.Unlisted[i].Key] = &j.Unlisted[i]
+	}
+	j.findListed()
+	j.findReplaced()
+	j.carryOver()
+	reserved := map[string]bool{}
+	for _, job := range j.past.latest.Jobs().Open() {
+		for _, key := range job.Outputs {
+			reserved[key] = true
+		}
+	}
+	for i := range j.Unlisted {
+		if o := &j.Unlisted[i]; o.Fate == "" {
+			j.judgeUnknown(o, j.lastRank(i), reserved[o.Key])
+		}
+	}
+	for table := range j.past.latest.Jobs().Tables() {
+		// The restored retention has yet to take those rows, and their rollups to count them.
+		for span := range table.ExpiredAfter(j.Source.Index) {
+			if table.Rollup == nil {
+				j.Returning = append(j.Returning, rangeOf(table.Name, span))
+			}
+		}
+	}
+}
+
+// ended is the time from which the latest state knows no id. Ids count milliseconds.
+func (j judge) ended() time.Time { return j.past.whole.Time.Truncate(time.Millisecond) }
+
+func (j judge) noteSaved(key string, id model.ID, index uint64) {
+	if !id.Timestamp().Before(j.ended().Add(-commitWithin)) {
+		j.recent[path.Dir(key)] = append(j.recent[path.Dir(key)], saved{id, index})
+	}
+}
+
+func (j judge) findListed() {
+	source, latest := j.past.source.Jobs(), j.past.latest.Jobs()
+	for file := range filesOf(j.past.latest) {
+		j.noteSaved(file.Key, file.ID, file.Index)
+		o := j.byKey[file.Key]
+		if o == nil {
+			continue
+		}
+		o.Fate, o.Index, o.Seen = Listed, file.Index, file.Seen()
+		for span := range source.Table(file.Table).ExpiredAfter(o.Seen) {
+			if span.Overlaps(file.Span) {
+				o.Expired = append(o.Expired, rangeOf(file.Table, span))
+			}
+		}
+		if file.Shard == model.RollupShard && (!latest.Table(file.Table).Rollup.HasFrozen(file.Span) || source.Table(file.Table).Rollup.HasFrozen(file.Span)) {
+			o.Fate = Remade
+		}
+	}
+}
+
+// findReplaced counts out ranks by folder, since a tombstone has no index. Those matter only for an object whose rows carry none.
+func (j judge) findReplaced() {
+	latest := j.past.latest.Jobs()
+	orphans := map[string]bool{}
+	for t := range latest.Tombstones() {
+		if t.Burial.GetOrphan() {
+			orphans[t.Key] = true
+		}
+	}
+	dead, _ := latest.DeadKeys()
+	for key := range dead {
+		id, err := model.KeyID(key)
+		if err != nil || orphans[key] {
+			continue
+		}
+		if o := j.byKey[key]; o != nil {
+			o.Fate = Replaced
+			j.noteSaved(key, id, j.Source.Index+1)
+		} else {
+			j.noteSaved(key, id, 0)
+		}
+	}
+	counted := map[string]uint64{}
+	for i := range j.Unlisted {
+		if o := &j.Unlisted[i]; o.Fate == Replaced {
+			counted[path.Dir(o.Key)]++
+			o.Index = min(j.Source.Index+counted[path.Dir(o.Key)], j.past.latest.Position().Index)
+		}
+	}
+}
+
+// carryOver keeps what earlier restores decided about the objects that the latest state has never had.
+func (j judge) carryOver() {
+	for i, report := range j.past.reports {
+		held := i == 0 && !j.past.released
+		for _, earlier := range report.Unlisted {
+			switch o := j.byKey[earlier.Key]; {
+			case o == nil || o.Fate != "":
+			case held:
+				*o = earlier
+			default:
+				o.Fate, o.Index = Released, unranked
+			}
+		}
+		if held {
+			j.Returning = append(j.Returning, report.Returning...)
+		}
+	}
+}
+
+func (j judge) judgeUnknown(o *Object, last uint64, reserved bool) {
+	switch made := o.id().Timestamp(); {
+	case reserved || !made.Before(j.ended()):
+		o.Fate, o.Index, o.Sole = Late, last, j.thinned
+		if j.past.fork == nil {
+			o.Seen = j.past.latest.Position().Index
+		}
+	case made.Before(j.ended().Add(-commitWithin)):
+		o.Fate, o.Index = NeverSaved, unranked
+	default:
+		o.Fate, o.Index, o.Sole = Unsure, j.rankUnsure(*o), j.thinned
+	}
+}
+
+// rankUnsure puts an object just below every file of its folder that has a later id. If it was saved, it then overrides
+// all that had been answered when it was made. If it was not, it undoes nothing that was written after it.
+func (j judge) rankUnsure(o Object) uint64 {
+	above := uint64(math.MaxUint64)
+	if made := o.id().Timestamp(); j.ended().Sub(made) >= j.past.latest.Settings().Grace { // Such a file may be forgotten.
+		if above = 0; made.After(j.Source.Time) {
+			above = j.Source.Index + 1
+		}
+	}
+	for _, file := range j.recent[path.Dir(o.Key)] {
+		if file.id.Compare(o.id()) > 0 {
+			above = min(above, file.index)
+		}
+	}
+	return min(max(above, unranked+1)-1, j.past.latest.Position().Index+1)
+}

@@ -1,0 +1,193 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// repeater obeys the later deletes again, in the first state of an epoch.
+type repeater struct{ *state.State }
+
+// repeatAll notes in each delete what it could not do.
+func (s repeater) repeatAll(deletes []Delete) {
+	s.Repeat(func() {
+		for i := range deletes {
+			if d := &deletes[i]; !d.obeyed && d.NotApplied != undone {
+				d.TookBelow = false
+				// The rows that an earlier restore brought back may have been merged since.
+				d.NotApplied = cmp.Or(s.repeat(d), d.NotApplied)
+			}
+		}
+	})
+}
+
+func (s repeater) repeat(d *Delete) (shortfall string) {
+	var err error
+	switch early := s.Level() < level.Three; {
+	case early && d.Drop:
+		err = s.dropEarly(d)
+	case early:
+		err = s.deleteEarly(d)
+	case d.Drop:
+		err = s.drop(d)
+	case d.root() != "":
+		err = s.deleteFromRollup(d)
+	default:
+		err = s.delete(d)
+	}
+	if err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+func deleteOrder(d *Delete, table string, rows *logpb.RowDelete) *logpb.Order {
+	return &logpb.Order{By: d.By, Table: table, Action: &logpb.Order_Delete{Delete: rows}}
+}
+
+func clearOrder(d *Delete, table string, kind jobs.Kind, into string) *logpb.Order {
+	return &logpb.Order{By: d.By, Table: table, Into: into, Action: &logpb.Order_Clear{Clear: kind}}
+}
+
+// drop first clears the table's rollups, as the later history had to. They outlive a drop, so no delete
+// that reaches them may stand in for it. After a refusal nothing has changed.
+func (s repeater) drop(d *Delete) error {
+	view := s.View()
+	var orders []*logpb.Order
+	for rollup := range view.Jobs().RollupsOf(d.Table) {
+		if rollup.Cleared || view.Jobs().Table(d.Table).Rollup != nil { // the drop of a middle tier is refused
+			continue
+		}
+		order := clearOrder(d, d.Table, jobs.Rollup, rollup.Into)
+		if _, err := view.Jobs().Check(order, view, jobs.Clock(view.Clock())); err != nil {
+			return err
+		}
+		orders = append(orders, order)
+	}
+	return s.obey(append(orders, &logpb.Order{By: d.By, Table: d.Table, Action: &logpb.Order_Drop{Drop: d.id().Bytes()}})...)
+}
+
+// delete obeys a delete as it was ordered. The restored policies may refuse what the later ones allowed. The
+// rows must go all the same, so it then deletes them in the way that the least can refuse.
+func (s repeater) delete(d *Delete) error {
+	refusal := s.obey(d.order(d.Cut))
+	if refusal == nil {
+		return nil
+	}
+	if err := s.obey(d.order(logpb.RowDelete_CUT_KEEP)); err != nil {
+		return err
+	}
+	return fmt.Errorf("the table's rows are deleted, but a rollup may still count them: %w", refusal)
+}
+
+func (d *Delete) order(cut logpb.RowDelete_Cut) *logpb.Order {
+	rows := d.rows(d.span(), d.Shard)
+	rows.Cut, rows.Opaque = cut, d.Opaque
+	return deleteOrder(d, d.Table, rows)
+}
+
+// deleteFromRollup leaves the raw rows if it can. Where the restored state has yet to make the windows, or has no such
+// rollup, they would bring the series back, so it takes it from them.
+func (s repeater) deleteFromRollup(d *Delete) error {
+	restored := s.View().Jobs()
+	if restored.Table(d.Table).Grain == d.Window && restored.Root(d.Table) == d.root() && s.obey(d.order(d.Cut)) == nil {
+		return nil
+	}
+	windows := d.windows(d.Window)
+	if windows.Min > windows.Max {
+		return nil
+	}
+	rows := d.rows(windows, nil)
+	rows.Cut, rows.Opaque = cmp.Or(d.Cut, logpb.RowDelete_CUT_KEEP), d.Opaque
+	d.TookBelow = true
+	return s.DeleteBelow(deleteOrder(d, d.root(), rows), d.Table, d.Below)
+}
+
+// dropEarly does below level 3 what a drop does. There, no delete reaches a cleared rollup.
+func (s repeater) dropEarly(d *Delete) error {
+	var orders []*logpb.Order
+	table := s.View().Jobs().Table(d.Table)
+	if len(table.Targets) > 0 {
+		orders = append(orders, clearOrder(d, d.Table, jobs.Rollup, ""))
+	}
+	if table.Rollup != nil {
+		orders = append(orders, clearOrder(d, table.Rollup.Source, jobs.Rollup, ""))
+	}
+	if table.Retention != nil {
+		orders = append(orders, clearOrder(d, d.Table, jobs.Retention, ""))
+	}
+	return s.obey(append(orders, deleteOrder(d, d.Table, d.rows(d.span(), nil)))...)
+}
+
+// deleteEarly orders a delete on each table that it is to reach. Below level 3 it would get to no
+// frozen window, and to no cleared rollup.
+func (s repeater) deleteEarly(d *Delete) error {
+	restored, foot := s.View().Jobs(), d.Table
+	orders := []*logpb.Order{deleteOrder(d, d.Table, d.rows(d.span(), d.Shard))}
+	if windows := d.windows(d.Window); d.root() != "" && windows.Min <= windows.Max {
+		foot, d.TookBelow = d.root(), true
+		for _, table := range d.Below {
+			orders = append(orders, deleteOrder(d, table, d.rows(windows, nil)))
+		}
+	}
+	var kept []string
+	for _, table := range d.Above { // which is empty for a delete of an old level
+		grain := restored.Table(table).Grain
+		if grain == 0 {
+			continue
+		}
+		windows, direct := d.windows(grain), d.Shard == nil && (len(d.Tags) == 0 || !d.Opaque)
+		if direct && windows.Min <= windows.Max {
+			orders = append(orders, deleteOrder(d, table, d.rows(windows, nil)))
+		}
+		for _, span := range leftOver(d.span(), windows, direct) {
+			if d.Cut == logpb.RowDelete_CUT_UNSPECIFIED && (restored.Table(table).Rollup == nil || slices.Contains(restored.FrozenRollups(foot, span), table)) {
+				kept = append(kept, table)
+				break
+			}
+		}
+	}
+	if err := s.obey(orders...); err != nil || len(kept) == 0 {
+		return err
+	}
+	return fmt.Errorf("the table's rows are deleted, but below level 3 %q may still count some in windows that are not made again", kept)
+}
+
+// leftOver returns the parts of a delete's span that a rollup must make again, if it has hidden some windows directly.
+func leftOver(span, windows model.Span, direct bool) (parts []model.Span) {
+	if !direct || windows.Min > windows.Max {
+		return []model.Span{span}
+	}
+	if span.Min < windows.Min {
+		parts = append(parts, model.Span{Min: span.Min, Max: windows.Min - 1})
+	}
+	if span.Max > windows.Max {
+		parts = append(parts, model.Span{Min: windows.Max + 1, Max: span.Max})
+	}
+	return parts
+}
+
+func (s repeater) obey(orders ...*logpb.Order) error {
+	for _, order := range orders {
+		command, err := encodeOrder(model.ID{}, order)
+		if err != nil {
+			return err
+		}
+		at := s.Position()
+		if err := s.Apply(state.Entry{Index: at.Index + 1, Term: at.Term, Data: command}).Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func encodeOrder(id model.ID, order *logpb.Order) ([]byte, error) {
+	return state.EncodeJobs(id, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
+}
