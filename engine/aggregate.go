@@ -52,13 +52,17 @@ type aggregate struct {
 	groups   map[points.Series]*answerGroup
 	// bySlot holds nil for the slots that have yet to be seen.
 	bySlot []*answerGroup
-	rows   int
+	// groupTagBytes is that of the groups' own tags.
+	rows, groupTagBytes int
+	answerSize
 }
 
 // answerGroup holds the rows of the series that agree in the tags to group by.
 type answerGroup struct {
 	steps map[int64]*answerRow
 	last  *answerRow
+	// tagBytes is what each of its rows takes in the answer for its tags.
+	tagBytes int
 }
 
 type answerRow struct {
@@ -69,8 +73,8 @@ type answerRow struct {
 	next *answerRow
 }
 
-func newAggregate(s shape) *aggregate {
-	return &aggregate{shape: s, groups: map[points.Series]*answerGroup{}}
+func newAggregate(s shape, r *room) *aggregate {
+	return &aggregate{shape: s, groups: map[points.Series]*answerGroup{}, answerSize: answerSize{room: r}}
 }
 
 // Add implements tally.Totals.
@@ -108,7 +112,7 @@ func (a *aggregate) Add(c *tally.Cells) error {
 // Size implements tally.Totals.
 func (a *aggregate) Size() int64 {
 	const rowBytes, groupBytes = 128, 256
-	return int64(a.rows*rowBytes + len(a.groups)*groupBytes + len(a.bySlot)*8)
+	return int64(a.rows*rowBytes + len(a.groups)*groupBytes + a.groupTagBytes + len(a.bySlot)*8)
 }
 
 func (a *aggregate) groupOf(slot uint32) *answerGroup {
@@ -130,7 +134,11 @@ func (a *aggregate) groupOf(slot uint32) *answerGroup {
 
 func (a *aggregate) group(tags points.Series) *answerGroup {
 	if a.groups[tags] == nil {
-		a.groups[tags] = &answerGroup{steps: map[int64]*answerRow{}}
+		g := &answerGroup{steps: map[int64]*answerRow{}, tagBytes: len(tags)}
+		for _, name := range a.groupBy {
+			g.tagBytes += len(name)
+		}
+		a.groups[tags], a.groupTagBytes = g, a.groupTagBytes+len(tags)
 	}
 	return a.groups[tags]
 }
@@ -144,8 +152,8 @@ func (a *aggregate) rowOf(g *answerGroup, at int64) (*answerRow, error) {
 	default:
 		step := a.stepOf(at)
 		if g.steps[step.Min] == nil {
-			if a.rows++; a.rows > maxQueryRows {
-				return nil, model.Refuse(model.Invalid, "the answer has over %d rows: narrow the time range, raise every, or group by less", maxQueryRows)
+			if err := a.addRow(g); err != nil {
+				return nil, err
 			}
 			g.steps[step.Min] = &answerRow{step: step, earliest: at}
 		}
@@ -154,6 +162,19 @@ func (a *aggregate) rowOf(g *answerGroup, at int64) (*answerRow, error) {
 		}
 	}
 	return g.last, nil
+}
+
+// addRow counts a row of a group, before it is made.
+func (a *aggregate) addRow(g *answerGroup) error {
+	const rowBytes, tagsBytes, advice = 512, 512, "narrow the time range, raise every, or group by less"
+	if a.rows++; a.rows > maxQueryRows {
+		return model.Refuse(model.Invalid, "the answer has over %d rows: %s", maxQueryRows, advice)
+	}
+	memory := rowBytes
+	if len(g.steps) == 0 {
+		memory += tagsBytes + g.tagBytes
+	}
+	return a.grow(memory, g.tagBytes, advice)
 }
 
 // include adds the rows of other series.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
@@ -50,9 +51,12 @@ func (e *executor) pick(p picker) model.Merge {
 }
 
 // fit packs a file that is too wide, once every node can read that. Until then its job fails and stays due.
-func (e *executor) fit(schema parquetfile.Schema, rows, cells uint64) parquetfile.Schema {
-	if e.catalog.Level() < packedLevel {
-		return schema
+func (e *executor) fit(schema parquetfile.Schema, rows, cells uint64) (parquetfile.Schema, error) {
+	if e.catalog.Level() >= packedLevel {
+		return schema.Fit(rows, cells), nil
 	}
-	return schema.Fit(rows, cells)
+	if schema.Fit(0, 0).Packed() {
+		return nil, errors.New("a file of so many or such long names must be packed, which needs `keelson upgrade finish`")
+	}
+	return schema, nil
 }

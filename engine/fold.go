@@ -89,14 +89,14 @@ func (f *fold) Finish(ctx context.Context, objects model.Objects, task model.Rol
 	if !harmless(ctx, err) {
 		f.summing.Store(nil)
 	}
-	if errors.Is(err, model.ErrTooLarge) && !task.Budget.Splittable {
-		return f.executor.rollUpInShares(ctx, objects, task, sink)
+	if large, ok := errors.AsType[*tally.TooLarge](err); ok && !task.Budget.Splittable {
+		return f.executor.rollUpInShares(ctx, objects, task, large.Halves[:], sink)
 	}
 	if err != nil {
 		return err
 	}
 	out := f.executor.newRollupOutput(task, sink)
-	if err := out.write(ctx, s.tally.Result(s.sums, out.exact), nil, 0); err != nil {
+	if err := out.write(ctx, s.tally.Result(s.sums, out.exact), nil, tally.Share{}); err != nil {
 		return err
 	}
 	return out.finish()

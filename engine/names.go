@@ -23,11 +23,12 @@ func (s *queries) ListFields(ctx context.Context, request *connect.Request[api.L
 	q.NoTexts = true
 	var fields, tags nameSet
 	label, err := s.serve(ctx, q, func(ctx context.Context, l listed) error {
+		size := namesSize{answerSize: answerSize{room: l.room}}
 		fields, tags = nameSet{}, nameSet{}
 		return l.inTurn(ctx, func(g *reading.Group) error {
-			addFields(fields, g)
-			addTags(tags, g)
-			return checkNames(len(fields) + len(tags))
+			eachField(g, size.adding(fields))
+			eachTag(g, size.adding(tags))
+			return size.err
 		})
 	})
 	if err != nil {
@@ -48,12 +49,13 @@ func (s *queries) ListTagValues(ctx context.Context, request *connect.Request[ap
 	q.NoCells = true
 	var values nameSet
 	label, err := s.serve(ctx, q, func(ctx context.Context, l listed) error {
+		size := namesSize{answerSize: answerSize{room: l.room}}
 		values = nameSet{}
 		return l.inTurn(ctx, func(g *reading.Group) error {
 			if tag, present := g.Tag(request.Msg.Tag); present {
-				eachValue(tag, g.Runs, values.add)
+				eachValue(tag, g.Runs, size.adding(values))
 			}
-			return checkNames(len(values))
+			return size.err
 		})
 	})
 	if err != nil {
@@ -72,25 +74,36 @@ func (l listed) inTurn(ctx context.Context, visit func(*reading.Group) error) er
 	})
 }
 
-func checkNames(count int) error {
-	if count > maxQueryRows {
-		return model.Refuse(model.Invalid, "the answer has over %d names: narrow the time range, or give tags", maxQueryRows)
+// namesSize counts the names of an answer, and keeps the error of the first that does not fit.
+type namesSize struct {
+	answerSize
+	count int
+	err   error
+}
+
+// adding returns a function that adds a name to a set, while they fit.
+func (s *namesSize) adding(set nameSet) func(string) {
+	const nameBytes, advice = 96, "narrow the time range, or give tags"
+	return func(name string) {
+		if s.err != nil || set[name] {
+			return
+		}
+		if s.count++; s.count > maxQueryRows {
+			s.err = model.Refuse(model.Invalid, "the answer has over %d names: %s", maxQueryRows, advice)
+		} else if s.err = s.grow(nameBytes+len(name), len(name), advice); s.err == nil {
+			set.add(name)
+		}
 	}
-	return nil
 }
 
 type nameSet map[string]bool
 
 // add copies the name, which would otherwise keep its whole dictionary.
-func (n nameSet) add(name string) {
-	if !n[name] {
-		n[strings.Clone(name)] = true
-	}
-}
+func (n nameSet) add(name string) { n[strings.Clone(name)] = true }
 
 func (n nameSet) sorted() []string { return slices.Sorted(maps.Keys(n)) }
 
-func addFields(fields nameSet, g *reading.Group) {
+func eachField(g *reading.Group, visit func(string)) {
 	visible := make([]bool, len(g.Times))
 	for _, run := range g.Runs {
 		for row := run.From; row < run.To; row++ {
@@ -99,20 +112,20 @@ func addFields(fields nameSet, g *reading.Group) {
 	}
 	for _, c := range g.Columns {
 		if len(c.Rows) == 0 || slices.ContainsFunc(c.Rows, func(row uint32) bool { return visible[row] }) {
-			fields.add(c.Field)
+			visit(c.Field)
 		}
 	}
 }
 
-func addTags(tags nameSet, g *reading.Group) {
+func eachTag(g *reading.Group, visit func(string)) {
 	for _, tag := range g.Tags {
 		eachValue(tag, g.Runs, func(value string) {
 			if tag.Name != "" {
-				tags.add(tag.Name)
+				visit(tag.Name)
 				return
 			}
 			for name := range points.Series(value).Tags() {
-				tags.add(name)
+				visit(name)
 			}
 		})
 	}

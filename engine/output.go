@@ -21,6 +21,15 @@ type output struct {
 }
 
 func (o *output) write(ctx context.Context, rows *points.Vectors) error {
+	for portion := range o.file.Portions(rows) {
+		if err := o.writeGroup(ctx, portion); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *output) writeGroup(ctx context.Context, rows *points.Vectors) error {
 	if err := o.file.Write(rows); err != nil {
 		return err
 	}

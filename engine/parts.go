@@ -39,7 +39,7 @@ func newParts(task model.RewriteTask, schema parquetfile.Schema, turn *turn, sin
 	b := blockOf(model.Stripes(stripes))
 	return &parts{
 		inputs: task.Inputs, schema: schema, turn: turn, sink: sink, tag: task.StripeTag,
-		block: b, outputs: make([]*output, min(max(task.Budget.Files, 1), b.count)),
+		block: b, outputs: make([]*output, min(max(task.Budget.Files, 1), b.count, schema.MostAtOnce())),
 	}
 }
 

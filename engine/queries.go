@@ -97,6 +97,7 @@ type listed struct {
 	reader    reading.Reader
 	memory    int64
 	large     bool
+	room      *room
 }
 
 // answerer may be called again. Unless it is large, it asks for more memory with model.ErrTooLarge.
@@ -160,6 +161,10 @@ func (s *queries) read(ctx context.Context, l listed, answer answerer) error {
 		return context.Cause(waiting)
 	}
 	defer s.memory.Release(memory)
+	if !l.large {
+		l.room = &room{memory: s.memory}
+		defer l.room.release()
+	}
 	err := answer(ctx, l)
 	if unread := new(reading.FileError); errors.As(err, &unread) && ctx.Err() == nil {
 		s.cache.Forget(unread.Key) // It may have been damaged on the way.

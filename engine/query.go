@@ -63,10 +63,9 @@ func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
 	var result *aggregate
 	for shares := []tally.Share{{}}; len(shares) > 0; shares = shares[1:] {
 		part, err := aggregateShare(ctx, l, s, shares[0])
-		switch {
-		case errors.Is(err, model.ErrTooLarge) && l.large:
-			first, second := shares[0].Halves()
-			shares, err = append(shares, first, second), nil
+		switch large, ok := errors.AsType[*tally.TooLarge](err); {
+		case ok && l.large:
+			shares, err = append(shares, large.Halves[:]...), nil
 		case err != nil:
 		case result == nil:
 			result = part
@@ -84,7 +83,7 @@ func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
 func aggregateShare(ctx context.Context, l listed, s shape, share tally.Share) (*aggregate, error) {
 	t := tally.New(tally.Config{Selection: l.selection, Share: share, Memory: l.memory}, nil)
 	for spoiled := 0; ; spoiled = len(t.Spoiled()) {
-		result, sources := newAggregate(s), make([]*tally.Source, len(l.files))
+		result, sources := newAggregate(s, l.room), make([]*tally.Source, len(l.files))
 		result.seriesOf = t.Series
 		for i, file := range l.files {
 			sources[i] = &tally.Source{File: *file}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"hash/maphash"
 	"math"
 	"slices"
 
@@ -40,10 +42,15 @@ func (e *executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 		r.files = append(r.files, &task.Inputs[i])
 	}
 	slices.SortFunc(r.files, func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
-	r.parts = newParts(task, e.fit(found.schema, found.rows, found.slots), &r.turn, sink)
-	r.expected = int(min(found.rows, uint64(r.memory/(rowBytes+8*len(found.schema)))))
+	schema, err := e.fit(found.schema, found.rows, found.cells)
+	if err != nil {
+		return account, err
+	}
+	if r.parts = newParts(task, schema, &r.turn, sink); !schema.Packed() {
+		r.expected = int(min(found.rows, uint64(r.memory/(rowBytes+8*len(schema)))))
+	}
 	defer r.turn.end()
-	for r.passes = []model.Span{model.AllTime()}; len(r.passes) > 0; {
+	for r.passes = []pass{{span: model.AllTime()}}; len(r.passes) > 0; {
 		if err := r.pass(ctx); err != nil && !errors.Is(err, errNarrowed) {
 			return account, err
 		}
@@ -66,37 +73,56 @@ type rewrite struct {
 	memory, expected int
 	turn             turn
 	parts            *parts
-	// passes holds the spans that are left to read, with the next at the end.
-	passes []model.Span
+	// passes holds what is left to read, with the next at the end.
+	passes []pass
 	pile   *points.Pile
 	runs   []points.Run
 	merged uint64
 }
 
-// errNarrowed ends a pass in which too many rows overlap to hold. Two narrower ones have taken its place.
+// pass is the rows within a span whose series have a hash that ends in so many bits.
+type pass struct {
+	span   model.Span
+	splits uint
+	bits   uint64
+}
+
+var seriesSeed = maphash.MakeSeed()
+
+func (p pass) holds(g *reading.Group, run reading.Run) bool {
+	return p.splits == 0 || maphash.Bytes(seriesSeed, g.AppendSeries(nil, run.From))&(1<<p.splits-1) == p.bits
+}
+
+// errNarrowed ends a pass in which too many rows overlap to hold. Narrower ones have taken its place.
 var errNarrowed = errors.New("the pass was narrowed")
 
 func (r *rewrite) pass(ctx context.Context) error {
-	span := r.passes[len(r.passes)-1]
+	p := r.passes[len(r.passes)-1]
 	r.passes, r.pile = r.passes[:len(r.passes)-1], r.newPile()
-	request := reading.Request{Selection: reading.Selection{Span: span}}
+	request := reading.Request{Selection: reading.Selection{Span: p.span}}
 	request.Files = slices.DeleteFunc(slices.Clone(r.files), func(f *model.File) bool { return !request.MayPick(f) })
-	limit := r.memory
+	limit, ahead := r.memory, false
 	err := r.reader.Each(ctx, request, func(g *reading.Group) error {
 		if err := g.AwaitTurn(); err != nil {
 			return err
 		}
 		r.runs = r.runs[:0]
 		for _, run := range g.Runs {
-			r.runs = points.AppendRun(r.runs, points.Run(run))
+			if p.holds(g, run) {
+				r.runs = points.AppendRun(r.runs, points.Run(run))
+			}
 		}
 		if r.pile.Add(&g.Vectors, r.runs, request.Files[g.File].Index); r.pile.Size() < limit {
 			return nil
 		}
-		if len(r.files) == 1 { // A file holds each point once.
+		if len(request.Files) == 1 || r.pile.OnlySummaries() { // A file holds each point once, and nothing overwrites a summary.
+			ahead = true
 			return r.write(ctx, model.AllTime())
 		}
-		err := r.settle(ctx, g.Horizon, span)
+		if ahead { // A narrower pass would write those summaries again.
+			return errors.New("the files cannot be merged: they hold both summaries and raw points")
+		}
+		err := r.settle(ctx, g.Horizon, p)
 		limit = max(r.memory, 2*r.pile.Size())
 		return err
 	})
@@ -109,7 +135,7 @@ func (r *rewrite) pass(ctx context.Context) error {
 func (r *rewrite) newPile() *points.Pile { return &points.Pile{Versioned: true, Expected: r.expected} }
 
 // settle writes the rows before a time.
-func (r *rewrite) settle(ctx context.Context, horizon int64, pass model.Span) error {
+func (r *rewrite) settle(ctx context.Context, horizon int64, p pass) error {
 	kept, later := r.newPile(), r.runs[:0]
 	for row, time := range r.pile.Times {
 		if time >= horizon {
@@ -125,12 +151,29 @@ func (r *rewrite) settle(ctx context.Context, horizon int64, pass model.Span) er
 	if r.pile = kept; kept.Size() <= r.memory*3/4 {
 		return nil
 	}
-	first, last := slices.Min(kept.Times), slices.Max(kept.Times)
-	if first == last { // No time divides them, so they have to fit.
+	p.span.Min = max(horizon, p.span.Min)
+	return r.narrow(p)
+}
+
+// narrow puts smaller passes in the place of one whose rows fill the pile, unless they have to fit.
+func (r *rewrite) narrow(p pass) error {
+	within := func(least, most int64) pass { return pass{model.Span{Min: least, Max: most}, p.splits, p.bits} }
+	first, last, size := slices.Min(r.pile.Times), slices.Max(r.pile.Times), r.pile.Size()
+	switch {
+	case first < last:
+		middle := first + int64(uint64(last-first)/2)
+		r.passes = append(r.passes, within(middle+1, p.span.Max), within(p.span.Min, middle))
+	case size <= r.memory*3/2: // Only the series can divide them, which makes smaller row groups.
 		return nil
+	case last < p.span.Max:
+		r.passes = append(r.passes, within(last+1, p.span.Max), within(p.span.Min, last))
+	case !r.pile.OneSeries():
+		r.passes = append(r.passes, pass{p.span, p.splits + 1, p.bits}, pass{p.span, p.splits + 1, p.bits | 1<<p.splits})
+	case size <= max(r.memory, rewriteBytes)*3/2:
+		return nil
+	default:
+		return fmt.Errorf("the files cannot be merged: one series has over %d MiB of points at %s", size>>20, formatTime(first))
 	}
-	middle := first + int64(uint64(last-first)/2)
-	r.passes = append(r.passes, model.Span{Min: middle + 1, Max: pass.Max}, model.Span{Min: max(horizon, pass.Min), Max: middle})
 	return errNarrowed
 }
 

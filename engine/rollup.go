@@ -32,20 +32,23 @@ func (e *executor) StreamRollup(ctx context.Context, objects model.Objects, task
 }
 
 // rollUpInShares is for sums that outgrow the budget. It reads the inputs again for each share that fits.
-func (e *executor) rollUpInShares(ctx context.Context, objects model.Objects, task model.RollupTask, sink model.Sink) error {
+func (e *executor) rollUpInShares(ctx context.Context, objects model.Objects, task model.RollupTask, shares []tally.Share, sink model.Sink) error {
 	out := e.newRollupOutput(task, sink)
-	first, second := tally.Share{}.Halves()
-	for shares := []tally.Share{first, second}; len(shares) > 0; shares = shares[1:] {
+	for len(shares) > 0 {
 		// The first share to be written fixes the columns, so they must be all that any share may need.
 		config, possible := tallyConfig(task), parquetfile.NewSchema()
-		config.Share, config.Opened = shares[0], func(file *parquetfile.Reader) { possible.IncludeRollup(file, out.exact) }
+		config.Share, shares = shares[0], shares[1:]
+		config.Opened = func(file *parquetfile.Reader) {
+			if !possible.Packed() {
+				possible.Grow(func() { possible.IncludeRollup(file, out.exact) })
+			}
+		}
 		s := newSumming(config)
 		err := s.complete(ctx, e.readerFor(objects, task), task.Inputs)
 		if err == nil {
-			err = out.write(ctx, s.tally.Result(s.sums, out.exact), possible, shares[0].Splits)
-		} else if errors.Is(err, model.ErrTooLarge) {
-			first, second := shares[0].Halves()
-			shares, err = append(shares, first, second), nil
+			err = out.write(ctx, s.tally.Result(s.sums, out.exact), possible, config.Share)
+		} else if large, ok := errors.AsType[*tally.TooLarge](err); ok {
+			shares, err = append(shares, large.Halves[:]...), nil
 		}
 		if err != nil {
 			return err

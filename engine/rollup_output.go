@@ -37,14 +37,15 @@ func (e *executor) newRollupOutput(task model.RollupTask, sink model.Sink) *roll
 	return &rollupOutput{executor: e, task: task, sink: sink, exact: e.catalog.Level() >= exactLevel}
 }
 
-// write adds a share of the rows, which is the result of so many splits. The other shares may need further columns.
-func (o *rollupOutput) write(ctx context.Context, result *tally.Result, further parquetfile.Schema, splits uint) error {
+// write adds the result of a share. The other shares may need further columns.
+func (o *rollupOutput) write(ctx context.Context, result *tally.Result, further parquetfile.Schema, share tally.Share) error {
 	if len(result.Slots) == 0 {
 		return nil
 	}
 	if o.parts == nil {
 		maps.Copy(result.Schema, further)
-		if err := o.begin(result.Schema, uint64(len(result.Slots))<<splits, result.Cells<<splits); err != nil {
+		slots, fields := share.Splits()
+		if err := o.begin(result.Schema, uint64(len(result.Slots))<<slots, result.Cells<<(slots+fields)); err != nil {
 			return err
 		}
 	}
@@ -56,10 +57,14 @@ func (o *rollupOutput) write(ctx context.Context, result *tally.Result, further 
 }
 
 func (o *rollupOutput) begin(schema parquetfile.Schema, rows, cells uint64) error {
+	schema, err := o.executor.fit(schema, rows, cells)
+	if err != nil {
+		return err
+	}
 	stripes := o.task.Stripes.Bits()
-	count := min(max(o.task.Budget.Files, 1), bits.OnesCount64(stripes), int(1+cells/cellsPerPart))
+	count := min(max(o.task.Budget.Files, 1), bits.OnesCount64(stripes), int(1+cells/cellsPerPart), schema.MostAtOnce())
 	for range count {
-		file, err := parquetfile.NewWriter(o.task.Into, o.executor.fit(schema, rows, cells))
+		file, err := parquetfile.NewWriter(o.task.Into, schema)
 		if err != nil {
 			return err
 		}
@@ -97,22 +102,17 @@ func (o *rollupOutput) writePart(ctx context.Context, part *output, result *tall
 	rows := max(1, int(cellsPerGroup*uint64(len(result.Slots))/result.Cells))
 	for wave := range slices.Chunk(slices.Collect(slices.Chunk(slots, rows)), cap(o.executor.summing)) {
 		var encodings errgroup.Group
-		groups := make([]parquetfile.Encoded, len(wave))
+		groups := make([][]parquetfile.Encoded, len(wave))
 		for i, slots := range wave {
 			encodings.Go(func() (err error) {
-				groups[i], err = onCore(ctx, o.executor.summing, func() (parquetfile.Encoded, error) {
-					vectors := spareVectors.Get().(*points.Vectors)
-					defer spareVectors.Put(vectors)
-					result.Fill(vectors, slots)
-					return part.file.Encode(vectors)
-				})
+				groups[i], err = onCore(ctx, o.executor.summing, func() ([]parquetfile.Encoded, error) { return encodeSlots(part.file, result, slots) })
 				return err
 			})
 		}
 		if err := encodings.Wait(); err != nil {
 			return err
 		}
-		for _, group := range groups {
+		for _, group := range slices.Concat(groups...) {
 			part.file.Append(group)
 		}
 		if err := part.spill(); err != nil {
@@ -120,6 +120,20 @@ func (o *rollupOutput) writePart(ctx context.Context, part *output, result *tall
 		}
 	}
 	return nil
+}
+
+func encodeSlots(file *parquetfile.Writer, result *tally.Result, slots []uint32) (groups []parquetfile.Encoded, err error) {
+	vectors := spareVectors.Get().(*points.Vectors)
+	defer spareVectors.Put(vectors)
+	result.Fill(vectors, slots)
+	for portion := range file.Divided(vectors) {
+		group, err := file.Encode(portion)
+		if err != nil {
+			return nil, err
+		}
+		groups = append(groups, group)
+	}
+	return groups, nil
 }
 
 var spareVectors = sync.Pool{New: func() any { return new(points.Vectors) }}

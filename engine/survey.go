@@ -14,7 +14,7 @@ import (
 // survey is what a rewrite must know before it writes: the columns of its inputs, and which rows are hidden.
 type survey struct {
 	schema      parquetfile.Schema
-	rows, slots uint64
+	rows, cells uint64
 	account     model.Rewritten
 }
 
@@ -30,8 +30,8 @@ func surveyOf(ctx context.Context, reader reading.Reader, files []model.File) (s
 	}
 	request.Wants = func(file, _ int) bool { return hiders[file] != nil }
 	request.Opened = func(file *parquetfile.Reader) {
-		s.schema.Include(file)
-		s.rows, s.slots = s.rows+file.Rows(), s.slots+file.Slots()
+		s.schema.Grow(func() { s.schema.Include(file) })
+		s.rows, s.cells = s.rows+file.Rows(), s.cells+file.Cells()
 	}
 	err := reader.Each(ctx, request, func(g *reading.Group) error {
 		s.countHidden(g, &files[g.File], hiders[g.File])

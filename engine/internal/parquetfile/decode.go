@@ -32,12 +32,27 @@ func (g *Group) DecodeCells(vectors *points.Vectors) error {
 func (g *Group) decode(vectors *points.Vectors, cells bool) error {
 	p := pages.Get().(*page)
 	defer pages.Put(p)
+	var sparse *sparseTags
+	if !cells && g.hasSparseTags() {
+		sparse = new(sparseTags)
+	}
 	for i, position := range g.wanted {
-		if c := g.file.columns[position]; c.holdsCells() == cells {
-			if err := g.decodeChunk(p, position, g.extents[i], g.into(vectors, c)); err != nil {
-				return fmt.Errorf("column %q: %w", c.Name, err)
-			}
+		c := g.file.columns[position]
+		if c.holdsCells() != cells {
+			continue
 		}
+		var take pageSink
+		if sparse != nil && c.Role == tagRole {
+			take = sparse.into(c.Name)
+		} else {
+			take = g.into(vectors, c)
+		}
+		if err := g.decodeChunk(p, position, g.extents[i], take); err != nil {
+			return fmt.Errorf("column %q: %w", c.Name, err)
+		}
+	}
+	if sparse != nil {
+		sparse.spell(vectors, g.rows)
 	}
 	return nil
 }

@@ -33,10 +33,10 @@ func (w *Writer) Encode(vectors *points.Vectors) (Encoded, error) {
 	e := newEncoder(len(vectors.Times), w.compress)
 	defer e.release()
 	group := Encoded{span: model.Span{Min: slices.Min(vectors.Times), Max: slices.Max(vectors.Times)}}
-	var tags map[string]*points.Tag
+	var tags map[string]func() *points.Tag
 	var fields map[column]*points.Column
-	if !slices.Contains(w.columns, cellsColumn) {
-		tags, fields = vectorsOf(vectors)
+	if !w.packed() {
+		tags, fields = vectors.SplitTags(), fieldsOf(vectors)
 	}
 	for i, c := range w.columns {
 		e.begin(&w.footer.Schema[i+1])
@@ -67,16 +67,13 @@ func (w *Writer) Encode(vectors *points.Vectors) (Encoded, error) {
 	return group, e.err
 }
 
-func vectorsOf(vectors *points.Vectors) (map[string]*points.Tag, map[column]*points.Column) {
-	tags, fields := map[string]*points.Tag{}, map[column]*points.Column{}
-	for _, tag := range vectors.SplitTags() {
-		tags[tag.Name] = &tag
-	}
+func fieldsOf(vectors *points.Vectors) map[column]*points.Column {
+	fields := map[column]*points.Column{}
 	for i := range vectors.Columns {
 		c := &vectors.Columns[i]
 		fields[column{c.Field, fieldRoles[c.Kind].name}] = c
 	}
-	return tags, fields
+	return fields
 }
 
 func spelledSeries(vectors *points.Vectors) []string {
@@ -128,11 +125,12 @@ func (e *encoder) field(c *points.Column) {
 }
 
 // tag writes only the values that a row has, so that none outlives its erasure in a dictionary.
-func (e *encoder) tag(tag *points.Tag) {
-	if tag == nil {
+func (e *encoder) tag(split func() *points.Tag) {
+	if split == nil {
 		e.texts(nil, nil)
 		return
 	}
+	tag := split()
 	var dictionary []string
 	numbers := make([]int32, len(tag.Values)) // a value's position in the dictionary plus one
 	rows, indexes := e.tagRows[:0], e.indexes[:0]

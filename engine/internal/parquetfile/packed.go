@@ -2,6 +2,7 @@ package parquetfile
 
 import (
 	"encoding/binary"
+	"maps"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
@@ -14,6 +15,12 @@ const (
 	// one slot in sparseSlots is.
 	maxSlots    = 1 << 27
 	sparseSlots = 16
+	// maxFooterBytes bounds the footers that one job holds. Each has its columns' names twice, and again
+	// for each row group, of which one has about groupCells.
+	maxFooterBytes = 128 << 20
+	groupCells     = 1 << 18
+	// Names of up to usualNameBytes in all never make a file packed.
+	usualNameBytes = 1 << 20
 
 	seriesRole = "series"
 	// A value of cellsRole is, for each cell: its field's name as counted bytes, its kind, and then
@@ -23,19 +30,56 @@ const (
 
 var seriesColumn, cellsColumn = column{"_series", seriesRole}, column{"_cells", cellsRole}
 
-// Fit returns the schema for so many rows and cells: packed if it is too wide or too sparse, or
-// includes a packed file. The first release cannot read a packed file.
+// Fit returns the schema for so many rows and cells: packed if it is too wide or too sparse, its names are
+// too long, or it includes a packed file. The first release cannot read a packed file.
 func (s Schema) Fit(rows, cells uint64) Schema {
-	if len(s) <= maxColumns && rows*uint64(len(s)) <= max(maxSlots, sparseSlots*cells) && !s[cellsColumn] {
+	if s.fitsUnpacked(rows, cells) {
 		return s
 	}
-	packed := Schema{seriesColumn: true, cellsColumn: true}
-	for c := range s {
-		if c.Role == timeRole || c.Role == versionRole {
-			packed[c] = true
-		}
-	}
+	packed := maps.Clone(s)
+	packed.pack()
 	return packed
+}
+
+func (s Schema) fitsUnpacked(rows, cells uint64) bool {
+	if s.TooWide() || rows*uint64(len(s)) > max(maxSlots, sparseSlots*cells) {
+		return false
+	}
+	names := s.nameBytes()
+	return names <= usualNameBytes || names*(3+cells/groupCells) <= maxFooterBytes
+}
+
+func (s Schema) pack() {
+	maps.DeleteFunc(s, func(c column, _ bool) bool { return c.Role != timeRole && c.Role != versionRole })
+	s[seriesColumn], s[cellsColumn] = true, true
+}
+
+func (s Schema) nameBytes() (bytes uint64) {
+	for c := range s {
+		bytes += uint64(len(c.Name))
+	}
+	return bytes
+}
+
+// Packed reports whether a file of this schema is.
+func (s Schema) Packed() bool { return s[cellsColumn] }
+
+// TooWide reports whether the schema must be packed, whatever is added to it.
+func (s Schema) TooWide() bool { return s.Packed() || len(s) > maxColumns }
+
+// Grow lets add change the schema, and packs it once no file could have its columns. So it stays small,
+// however many names it is shown.
+func (s Schema) Grow(add func()) {
+	before := len(s)
+	if add(); len(s) > before && !s.fitsUnpacked(0, 0) {
+		s.pack()
+	}
+}
+
+// MostAtOnce returns how many files of this schema one job has the memory to write.
+func (s Schema) MostAtOnce() int {
+	const columnBytes = 1 << 10
+	return int(max(1, maxFooterBytes/(3*s.nameBytes()+columnBytes*uint64(len(s)))))
 }
 
 // packCells returns each row's value of cellsRole.

@@ -57,8 +57,15 @@ func (r *Reader) Rows() (rows uint64) {
 	return rows
 }
 
-// Slots returns rows times columns, which the file's cells cannot exceed unless it is packed.
-func (r *Reader) Slots() uint64 { return r.Rows() * uint64(len(r.columns)) }
+// Cells returns how many values the file's columns have.
+func (r *Reader) Cells() (cells uint64) {
+	for _, group := range r.groups {
+		for _, c := range group.chunks {
+			cells += uint64(c.values)
+		}
+	}
+	return cells
+}
 
 // Table returns the table that the file was written for, or nothing if it does not say.
 func (r *Reader) Table() string { return r.table }

@@ -33,7 +33,7 @@ type Writer struct {
 // NewWriter starts a file of a table.
 func NewWriter(table string, schema Schema) (*Writer, error) {
 	if len(schema) > maxColumns {
-		return nil, fmt.Errorf("a file of %d columns must be packed, which needs `keelson upgrade finish`", len(schema))
+		return nil, fmt.Errorf("a file cannot have %d columns", len(schema))
 	}
 	w := &Writer{columns: schema.sorted(), compress: s2.EncodeSnappyBetter, held: []byte(magic), span: model.Span{Min: math.MaxInt64, Max: math.MinInt64}}
 	text, err := json.Marshal(layout{Version: schema.version(), Columns: w.columns, Table: table, Sealed: true})

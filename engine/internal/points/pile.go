@@ -1,5 +1,7 @@
 package points
 
+import "slices"
+
 // Pile gathers the rows of one table in order of arrival, from line protocol or from files, until they
 // are sorted. Its memory follows the points that it holds, and not the width of the table. The zero
 // value is empty.
@@ -31,12 +33,22 @@ func (v *Vectors) All() []Run { return []Run{{0, uint32(len(v.Times))}} }
 
 // Size estimates the memory, in bytes, that it takes to hold and to sort the rows.
 func (p *Pile) Size() int {
-	const sortBytes = 24
+	const sortBytes, columnBytes = 24, 256
 	size := (sortBytes+8+4*len(p.Tags))*len(p.Times) + 8*len(p.Versions) + p.textBytes
 	for i := range p.Columns {
-		size += 8*len(p.Columns[i].Bits) + 4*len(p.Columns[i].Rows)
+		size += columnBytes + len(p.Columns[i].Field) + 8*len(p.Columns[i].Bits) + 4*len(p.Columns[i].Rows)
 	}
 	return size
+}
+
+// OnlySummaries reports whether it holds no cell that another could overwrite.
+func (p *Pile) OnlySummaries() bool {
+	return !slices.ContainsFunc(p.Columns, func(c Column) bool { return !c.Kind.Summarises() })
+}
+
+// OneSeries reports whether all rows are of the same.
+func (p *Pile) OneSeries() bool {
+	return !slices.ContainsFunc(p.Tags, func(t Tag) bool { return slices.Min(t.Of) != slices.Max(t.Of) })
 }
 
 // Join returns a pile of the rows of others, which stay as they are.

@@ -24,18 +24,18 @@ func (s *Sorted) Stretches(fileOf func(model.Stripes) int) iter.Seq[Part] {
 }
 
 // Slice returns some rows, with only the tags and columns that they have. It shares their memory.
-func (s *Sorted) Slice(r Run) *Vectors {
-	v := &Vectors{Times: s.Times[r.From:r.To]}
-	if len(s.Versions) > 0 {
-		v.Versions = s.Versions[r.From:r.To]
+func (v *Vectors) Slice(r Run) *Vectors {
+	part := &Vectors{Times: v.Times[r.From:r.To]}
+	if len(v.Versions) > 0 {
+		part.Versions = v.Versions[r.From:r.To]
 	}
-	for _, tag := range s.Tags {
+	for _, tag := range v.Tags {
 		tag.Of = tag.Of[r.From:r.To]
-		if s.Whole() || slices.ContainsFunc(tag.Of, func(entry int32) bool { return entry != 0 }) {
-			v.Tags = append(v.Tags, tag.trimmed())
+		if v.Whole() || slices.ContainsFunc(tag.Of, func(entry int32) bool { return tag.Values[entry] != "" }) {
+			part.Tags = append(part.Tags, tag.trimmed())
 		}
 	}
-	for _, c := range s.Columns {
+	for _, c := range v.Columns {
 		from, to := int(r.From), int(r.To)
 		if len(c.Rows) > 0 {
 			from, _ = slices.BinarySearch(c.Rows, r.From)
@@ -49,10 +49,10 @@ func (s *Sorted) Slice(r Run) *Vectors {
 			c.Texts = c.Texts[from:to]
 		}
 		if from < to {
-			v.Columns = append(v.Columns, c)
+			part.Columns = append(part.Columns, c)
 		}
 	}
-	return v
+	return part
 }
 
 // trimmed leaves out the values that no row has, where they would cost more than the rows: each entry of

@@ -1,7 +1,6 @@
 package points
 
 import (
-	"maps"
 	"slices"
 	"strings"
 )
@@ -146,46 +145,62 @@ func (t *Tag) AppendSpelling(series []byte, value string) []byte {
 	return append(append(append(append(series, t.Name...), separator...), value...), separator...)
 }
 
-// SplitTags returns the tags, each by itself.
-func (v *Vectors) SplitTags() []Tag {
+// SplitTags returns, by name, the means to get each tag by itself. A tag is valid until the next is got: thousands
+// of sparse ones would not fit at once.
+func (v *Vectors) SplitTags() map[string]func() *Tag {
+	tags := map[string]func() *Tag{}
 	if !v.Whole() {
-		return v.Tags
+		for i := range v.Tags {
+			tags[v.Tags[i].Name] = func() *Tag { return &v.Tags[i] }
+		}
+		return tags
 	}
-	whole, splits := &v.Tags[0], map[string]*split{}
-	var recent []*split // by position in the last series
-	for i, series := range whole.Values {
-		position := 0
-		for name, value := range Series(series).Tags() {
-			if position == len(recent) || recent[position].Name != name {
-				if splits[name] == nil {
-					splits[name] = &split{Tag: Tag{name, []string{""}, make([]int32, len(whole.Values))}, numbers: map[string]int32{}}
-				}
-				recent = append(recent[:position], splits[name])
+	whole := &v.Tags[0]
+	bySeries, byRow := make([]int32, len(whole.Values)), make([]int32, len(whole.Of))
+	for name, s := range splitsOf(whole.Values) {
+		tags[name] = func() *Tag {
+			clear(bySeries)
+			for i, series := range s.series {
+				bySeries[series] = s.Of[i]
 			}
-			recent[position].set(i, value)
-			position++
+			for row, series := range whole.Of {
+				byRow[row] = bySeries[series]
+			}
+			return &Tag{name, s.Values, byRow}
 		}
-	}
-	tags := make([]Tag, 0, len(splits))
-	for _, name := range slices.Sorted(maps.Keys(splits)) {
-		tag := Tag{name, splits[name].Values, make([]int32, len(whole.Of))}
-		for bySeries, row := splits[name].Of, 0; row < len(tag.Of); row++ {
-			tag.Of[row] = bySeries[whole.Of[row]]
-		}
-		tags = append(tags, tag)
 	}
 	return tags
 }
 
-// split is a tag with a row for each of some Series.
+func splitsOf(all []string) map[string]*split {
+	splits := map[string]*split{}
+	var recent []*split // by position in the last series
+	for i, series := range all {
+		position := 0
+		for name, value := range Series(series).Tags() {
+			if position == len(recent) || recent[position].Name != name {
+				if splits[name] == nil {
+					splits[name] = &split{Tag: Tag{Name: name, Values: []string{""}}, numbers: map[string]int32{}}
+				}
+				recent = append(recent[:position], splits[name])
+			}
+			recent[position].add(i, value)
+			position++
+		}
+	}
+	return splits
+}
+
+// split is a tag with a row for each of the Series that have it.
 type split struct {
 	Tag
+	series  []int32
 	numbers map[string]int32
 	last    int32
 }
 
-// set tries the last value and the one after it before it hashes, since series mostly come in order.
-func (s *split) set(row int, value string) {
+// add tries the last value and the one after it before it hashes, since series mostly come in order.
+func (s *split) add(series int, value string) {
 	switch {
 	case s.Values[s.last] == value:
 	case int(s.last)+1 < len(s.Values) && s.Values[s.last+1] == value:
@@ -196,7 +211,7 @@ func (s *split) set(row int, value string) {
 			s.numbers[value] = s.last
 		}
 	}
-	s.Of[row] = s.last
+	s.series, s.Of = append(grow(s.series, 1), int32(series)), append(grow(s.Of, 1), s.last)
 }
 
 // Resize sets a slice's length, and keeps what its memory held.

@@ -25,8 +25,9 @@ type Group struct {
 
 	stored *parquetfile.Group
 	hider  *Hider
-	// held and tail are given back to the pipeline's allowances when it is done.
-	held, tail    int64
+	// When it is done, held is given back to the pipeline's allowance, and the file of which it is the last is closed.
+	held          int64
+	last          *openFile
 	fetched, done chan struct{}
 	awaitTurn     func() error
 }

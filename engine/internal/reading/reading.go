@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -95,6 +96,7 @@ func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) er
 	p.run(func() error { return p.open(ctx) })
 	p.run(func() error { return p.fetch(ctx) })
 	p.run(func() error { return p.decode(ctx, visit) })
+	defer func() { longFooters.Release(p.footers.Load()) }()
 	return p.tasks.Wait()
 }
 
@@ -106,6 +108,8 @@ type pipeline struct {
 	cores         chan struct{}
 	tails, chunks allowance
 	tasks         *errgroup.Group
+	// footers is what it holds of longFooters.
+	footers atomic.Int64
 
 	files  chan *openFile
 	groups chan *Group
@@ -113,10 +117,11 @@ type pipeline struct {
 
 type openFile struct {
 	position int
-	// opened is closed once reader is set.
+	// opened is closed once reader is set, or the footer has proved long.
 	opened chan struct{}
 	reader *parquetfile.Reader
-	held   int64
+	// held is of the pipeline's tails, and footer of longFooters.
+	held, footer int64
 }
 
 // run keeps a panic on one file from ending the process.
@@ -144,12 +149,7 @@ func (p *pipeline) open(ctx context.Context) (err error) {
 		if err := send(ctx, p.files, f); err != nil {
 			return err
 		}
-		p.run(func() (err error) {
-			if f.reader, err = Open(ctx, p.objects, file); err == nil {
-				close(f.opened)
-			}
-			return err
-		})
+		p.run(func() error { return p.openAhead(ctx, f) })
 	}
 	return nil
 }
@@ -162,13 +162,13 @@ func (p *pipeline) fetch(ctx context.Context) error {
 	}
 	var hider *Hider
 	for f := range p.files {
-		if err := await(ctx, f.opened); err != nil {
+		if err := p.awaitOpen(ctx, f); err != nil {
 			return err
 		}
 		hider = hider.For(p.Files[f.position])
 		groups := p.groupsOf(f, hider, horizons[f.position])
 		if len(groups) == 0 {
-			p.tails.Release(f.held)
+			p.closeFile(f)
 		}
 		for _, g := range groups {
 			if err := p.start(ctx, g); err != nil {
@@ -197,7 +197,7 @@ func (p *pipeline) groupsOf(f *openFile, hider *Hider, horizon int64) (groups []
 	}
 	for i, g := range slices.Backward(groups) {
 		if g.Horizon, horizon = horizon, min(horizon, g.Span.Min); i == len(groups)-1 {
-			g.tail = f.held
+			g.last = f
 		}
 	}
 	return groups
@@ -240,7 +240,9 @@ func (p *pipeline) decode(ctx context.Context, visit func(*Group) error) error {
 				return err // and no later group has its turn
 			}
 			p.chunks.Release(g.held)
-			p.tails.Release(g.tail)
+			if g.last != nil {
+				p.closeFile(g.last)
+			}
 			close(g.done)
 			return nil
 		})

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -37,15 +38,18 @@ func (t *Tally) newGroup(decoded *reading.Group) *group {
 	for i := range g.Tags {
 		g.addPrints(&g.Tags[i])
 	}
-	if t.Share.Splits > 0 {
+	if t.Share.slots.length > 0 {
 		kept := 0
 		for i, p := range g.prints {
-			if t.Share.holds(p) {
+			if t.Share.slots.matches(p.high) {
 				g.pieces[kept], g.prints[kept] = g.pieces[i], p
 				kept++
 			}
 		}
 		g.pieces, g.prints = g.pieces[:kept], g.prints[:kept]
+	}
+	if t.Share.fields.length > 0 {
+		g.Columns = slices.DeleteFunc(g.Columns, func(c points.Column) bool { return !t.Share.holdsField(c.Field) })
 	}
 	t.index.lookUp(g)
 	return g

@@ -27,7 +27,7 @@ type byField[P any] struct {
 }
 
 func (b *byField[P]) field(name string) *pages[P] {
-	const fieldBytes = 256
+	const fieldBytes = 384
 	p := b.fields[name]
 	if p == nil {
 		if b.fields == nil {

@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"maps"
+
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
@@ -21,7 +23,7 @@ type Result struct {
 
 // Result may have kinds that earlier releases cannot read, if it is to be exact.
 func (t *Tally) Result(sums *Sums, exact bool) *Result {
-	r := &Result{Schema: parquetfile.NewSchema(), tally: t, sums: sums, exact: exact}
+	r := &Result{Schema: maps.Clone(t.tags), tally: t, sums: sums, exact: exact}
 	used := make([]bool, t.Slots())
 	for name, field := range sums.fields {
 		var kinds [points.Kinds]bool
@@ -34,7 +36,7 @@ func (t *Tally) Result(sums *Sums, exact bool) *Result {
 			}
 		}
 		for kind, needed := range kinds {
-			if needed {
+			if needed && !r.Schema.TooWide() {
 				r.Schema.AddField(name, points.Kind(kind))
 			}
 		}
@@ -44,9 +46,6 @@ func (t *Tally) Result(sums *Sums, exact bool) *Result {
 		if used[slot] {
 			r.Slots = append(r.Slots, uint32(slot))
 		}
-	}
-	for name := range t.tags {
-		r.Schema.AddTag(name)
 	}
 	return r
 }

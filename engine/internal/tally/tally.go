@@ -53,7 +53,7 @@ type Config struct {
 	Share Share
 	// Window is zero for one slot to a series.
 	Window time.Duration
-	// Memory bounds the slots and the totals: past it, the answer is model.ErrTooLarge. Doubts and
+	// Memory bounds the slots and the totals: past it, the answer is a *TooLarge. Doubts and
 	// repairs may take a quarter as much again.
 	Memory int64
 	// Opened is as in a reading.Request.
@@ -74,8 +74,11 @@ type Tally struct {
 	stamps  uint32
 	counted []countedGroup
 	doubts  doubts
-	// tags holds the names of all that a slot may have.
-	tags map[string]bool
+	// tags has the columns of all that a slot may have.
+	tags parquetfile.Schema
+	// fields holds those that have been counted, whose names take nameBytes.
+	fields    map[string]bool
+	nameBytes int64
 }
 
 type state uint8
@@ -118,8 +121,8 @@ func (p *place) overlaps(o *place) bool {
 // New returns an empty tally.
 func New(config Config, totals Totals) *Tally {
 	config.NoTexts, config.NoVersions = true, true // Any two texts have the same summary, and only a repair ranks copies.
-	t := &Tally{Config: config, secret: config.Share.secret, totals: totals, tags: map[string]bool{}}
-	if config.Share.Splits == 0 {
+	t := &Tally{Config: config, secret: config.Share.secret, totals: totals, tags: parquetfile.NewSchema(), fields: map[string]bool{}}
+	if config.Share == (Share{}) {
 		t.secret = newSecret()
 	}
 	return t
@@ -165,18 +168,31 @@ func (t *Tally) count(ctx context.Context, reader reading.Reader, sources []*Sou
 		source.next = g.Number + 1
 		source.Cohorts.Include(&g.cohorts)
 		t.counted = append(t.counted, countedGroup{source, g.Number, place{g.cohorts, g.Span}})
-		t.noteTags(g)
+		if !t.tags.Packed() {
+			t.tags.Grow(func() { t.tags.Add(&points.Vectors{Tags: g.Tags}) })
+		}
 		for i := range g.Columns {
-			if err := t.totals.Add(t.prove(g, g.cells(i), source.stamp)); err != nil {
+			if err := t.countCells(g, g.cells(i), source.stamp); err != nil {
 				return err
 			}
 		}
 		t.doubts.endGroup()
-		if t.size() > t.Memory && t.index.len() > 1 && t.Share.Divisible() {
-			return model.ErrTooLarge
-		}
-		return nil
+		return t.checkSize()
 	})
+}
+
+// countCells keeps nothing for a field that has no cell in the share. One row group may have more fields than fit.
+func (t *Tally) countCells(g *group, c *Cells, stamp uint32) error {
+	if len(c.Pieces) == 0 {
+		return nil
+	}
+	if !t.fields[c.Field] {
+		t.fields[c.Field], t.nameBytes = true, t.nameBytes+int64(len(c.Field))
+	}
+	if err := t.totals.Add(t.prove(g, c, stamp)); err != nil {
+		return err
+	}
+	return t.checkSize()
 }
 
 // read visits row groups in order, with the lock held.
@@ -199,21 +215,7 @@ func (t *Tally) read(ctx context.Context, reader reading.Reader, request reading
 	})
 }
 
-func (t *Tally) noteTags(g *group) {
-	for _, tag := range g.Tags {
-		if tag.Name != "" {
-			t.tags[tag.Name] = true
-			continue
-		}
-		for _, series := range tag.Values {
-			for name := range points.Series(series).Tags() {
-				t.tags[name] = true
-			}
-		}
-	}
-}
-
-func (t *Tally) size() int64 { return t.index.size() + t.fronts.bytes + t.totals.Size() }
+func (t *Tally) size() int64 { return t.index.size() + t.nameBytes + t.fronts.bytes + t.totals.Size() }
 
 // Size estimates the memory of the tally and its totals, in bytes.
 func (t *Tally) Size() int64 {

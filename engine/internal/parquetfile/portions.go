@@ -1,0 +1,103 @@
+package parquetfile
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+)
+
+// A row group is encoded and decoded whole, so the text in one is bounded. A packed one spells out each row's
+// series and each cell's name, and a cell may decode to a column of its own.
+const (
+	groupTextBytes   = 32 << 20
+	packedGroupBytes = 8 << 20
+	packedCellBytes  = 64
+)
+
+// Portions cuts rows into row groups that are small enough. A row that is too large is one by itself.
+func (w *Writer) Portions(v *points.Vectors) iter.Seq[*points.Vectors] {
+	return func(yield func(*points.Vectors) bool) {
+		limit := groupTextBytes
+		if w.packed() {
+			limit = packedGroupBytes
+		} else if textBytes(v) <= limit {
+			yield(v)
+			return
+		}
+		from, held := 0, 0
+		for row, bytes := range rowBytes(v, w.packed()) {
+			if held += bytes; held > limit && row > from {
+				if !yield(v.Slice(points.Run{From: uint32(from), To: uint32(row)})) {
+					return
+				}
+				from, held = row, bytes
+			}
+		}
+		yield(v.Slice(points.Run{From: uint32(from), To: uint32(len(v.Times))}))
+	}
+}
+
+// Divided is Portions for a writer that need not keep the number of rows. It makes several of a packed row that is
+// too large, each with some of its fields.
+func (w *Writer) Divided(v *points.Vectors) iter.Seq[*points.Vectors] {
+	return func(yield func(*points.Vectors) bool) {
+		for portion := range w.Portions(v) {
+			columns, held := portion.Columns, 0
+			for i := 0; i < len(columns) && len(portion.Times) == 1 && w.packed(); i++ {
+				if held > packedGroupBytes && columns[i].Field != columns[i-1].Field {
+					if !yield(&points.Vectors{Times: portion.Times, Versions: portion.Versions, Tags: portion.Tags, Columns: columns[:i]}) {
+						return
+					}
+					portion.Columns, columns, held, i = columns[i:], columns[i:], 0, 0
+				}
+				held += packedCellBytes + len(columns[i].Field)
+			}
+			if !yield(portion) {
+				return
+			}
+		}
+	}
+}
+
+func (w *Writer) packed() bool { return slices.Contains(w.columns, cellsColumn) }
+
+// textBytes returns the bytes of all strings, and of the dictionaries of the tags.
+func textBytes(v *points.Vectors) (bytes int) {
+	add := func(texts []string) {
+		for _, text := range texts {
+			bytes += len(text)
+		}
+	}
+	for i := range v.Tags {
+		add(v.Tags[i].Values)
+	}
+	for i := range v.Columns {
+		add(v.Columns[i].Texts)
+	}
+	return bytes
+}
+
+// rowBytes returns about what each row adds to a row group's text.
+func rowBytes(v *points.Vectors, packed bool) []int {
+	bytes := make([]int, len(v.Times))
+	for _, tag := range v.Tags {
+		for row, entry := range tag.Of {
+			switch value := tag.Values[entry]; {
+			case packed && value != "":
+				bytes[row] += len(tag.Name) + len(value)
+			case row == 0 || entry != tag.Of[row-1]:
+				bytes[row] += len(value)
+			}
+		}
+	}
+	for _, c := range v.Columns {
+		for i, text := range c.Texts {
+			bytes[c.Row(i)] += len(text)
+		}
+		for i := 0; i < len(c.Bits) && packed; i++ {
+			bytes[c.Row(i)] += packedCellBytes + len(c.Field)
+		}
+	}
+	return bytes
+}

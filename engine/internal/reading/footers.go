@@ -1,0 +1,67 @@
+package reading
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A file of many or long names has a footer of up to a hundred megabytes, and only its end says so. Such files are not
+// opened ahead. They share longFooterBytes in the whole process, since hundreds of queries may each meet one.
+const (
+	longFooterBytes = 256 << 20
+	// memoryPerFooterByte is for the footer as it is fetched, joined to the tail, and parsed.
+	memoryPerFooterByte = 4
+)
+
+var longFooters = allowance{semaphore.NewWeighted(longFooterBytes), longFooterBytes}
+
+// shortReads refuses to read a long footer, and notes the memory that it would take.
+type shortReads struct {
+	objects model.Objects
+	// open is set once the footer has been read. Row groups may be of any length.
+	open   bool
+	needed int64
+}
+
+func (s *shortReads) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	if !s.open && length > 4*parquetfile.TailBytes {
+		s.needed = length * memoryPerFooterByte
+		return nil, errors.New("the footer is long")
+	}
+	return s.objects.GetRange(ctx, key, offset, length)
+}
+
+// openAhead leaves a file with a long footer for awaitOpen.
+func (p *pipeline) openAhead(ctx context.Context, f *openFile) (err error) {
+	reads := &shortReads{objects: p.objects}
+	if f.reader, err = Open(ctx, reads, p.Files[f.position]); err != nil && reads.needed == 0 {
+		return err
+	}
+	f.footer, reads.open = reads.needed, true
+	close(f.opened)
+	return nil
+}
+
+// awaitOpen opens a file with a long footer in its turn. The files that are open before it need nothing more to be closed.
+func (p *pipeline) awaitOpen(ctx context.Context, f *openFile) (err error) {
+	if err := await(ctx, f.opened); err != nil || f.reader != nil {
+		return err
+	}
+	if f.footer, err = longFooters.take(ctx, f.footer); err != nil {
+		return err
+	}
+	p.footers.Add(f.footer)
+	f.reader, err = Open(ctx, p.objects, p.Files[f.position])
+	return err
+}
+
+func (p *pipeline) closeFile(f *openFile) {
+	p.tails.Release(f.held)
+	p.footers.Add(-f.footer)
+	longFooters.Release(f.footer)
+}

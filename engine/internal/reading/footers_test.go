@@ -1,0 +1,61 @@
+package reading
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// oneObject is at every key.
+type oneObject []byte
+
+func (o oneObject) GetRange(_ context.Context, _ string, offset, length int64) ([]byte, error) {
+	return o[offset : offset+length], nil
+}
+
+func TestLongFootersWaitForRoomAndGiveItBack(t *testing.T) {
+	rows, schema := &points.Vectors{Times: []int64{1}}, parquetfile.NewSchema()
+	for i := range 20 {
+		rows.AddColumn(fmt.Sprint(i, strings.Repeat("f", 60_000)), points.Float).Add(0, 0)
+	}
+	schema.Add(rows)
+	output, err := parquetfile.Encode("wind", schema, rows)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file := output.File(model.NewID(), "key", "wind")
+	reader := Reader{Objects: oneObject(output.Body), Ahead: 32 << 20}
+	request := Request{Selection: Selection{Span: model.AllTime()}, Files: []*model.File{&file, &file, &file}}
+	for _, outcome := range []error{nil, errors.New("the visit failed")} {
+		synctest.Test(t, func(t *testing.T) {
+			if !longFooters.TryAcquire(longFooterBytes) {
+				t.Fatal("room was kept")
+			}
+			reader.Cores = make(chan struct{}, 2)
+			visited, ended := make(chan int, len(request.Files)), make(chan error)
+			go func() {
+				ended <- reader.Each(t.Context(), request, func(g *Group) error {
+					visited <- len(g.Columns)
+					return outcome
+				})
+			}()
+			synctest.Wait()
+			early := len(visited)
+			longFooters.Release(longFooterBytes)
+			if err := <-ended; early > 0 || !errors.Is(err, outcome) || <-visited != len(rows.Columns) {
+				t.Errorf("%d files were read with no room: %v", early, err)
+			}
+		})
+	}
+	if !longFooters.TryAcquire(longFooterBytes) {
+		t.Fatal("room was kept after an error")
+	}
+	longFooters.Release(longFooterBytes)
+}

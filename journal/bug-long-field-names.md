@@ -1,0 +1,18 @@
+# Long names and strings ran leaders and compactors out of memory
+
+**Found** by a tester (a model): in `long-field-names-kill-each-leader`, eight legal writes killed two of three writers. The same tester saw one merge of long strings take 2.3 GiB.
+
+**Cause.** No budget counted the bytes of names. A rollup makes four columns of a field, and a footer holds each name three times. Footers were read ahead as if each took 16 KiB.
+Row groups were bounded in rows and cells only. A merge held all rows of one instant, however many.
+
+**Fix.**
+- Sums and piles charge names by their length, and a file whose footer would pass 128 MiB is packed.
+- A row group holds at most 32 MiB of text, or 8 MiB if it is packed. A rollup divides a larger row by its fields.
+- Files with long footers are opened in their turn, within 256 MiB for the whole process.
+- A merge divides one instant by series, and writes summaries as they come. One series with over 384 MiB of raw points at one instant fails its merge, and the files stay as they are.
+
+**What went wrong first.** Cutting a slice of sorted rows again would have dropped a tag whose first value was not the empty one, which only a pile promises. `Slice` now looks at the values.
+
+**Cost.** A footer of over 2 MiB takes one more request.
+
+**Tests.** `TestLongNamesAreRolledUpIntoSmallRowGroups`, `TestLongStringsAreMergedIntoSmallRowGroups`, `TestAMergeHoldsLittleOfOneInstant`, `TestLongFootersWaitForRoomAndGiveItBack`.
