@@ -998,7 +998,11 @@ func (x *ListFilesResponse) GetWholeUntil() *timestamppb.Timestamp {
 }
 
 type ListTablesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Linearizable bool                   `protobuf:"varint,1,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	// Waits until the node has applied this index.
+	MinIndex      uint64               `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	MaxStaleness  *durationpb.Duration `protobuf:"bytes,3,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1035,27 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
 	return file_keelson_v1_catalog_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListTablesRequest) GetLinearizable() bool {
+	if x != nil {
+		return x.Linearizable
+	}
+	return false
+}
+
+func (x *ListTablesRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+func (x *ListTablesRequest) GetMaxStaleness() *durationpb.Duration {
+	if x != nil {
+		return x.MaxStaleness
+	}
+	return nil
 }
 
 type ListTablesResponse struct {
@@ -1137,7 +1162,7 @@ func (x *WatchRequest) GetAfterIndex() uint64 {
 	return 0
 }
 
-// WatchResponse is what one entry of the log did to the table. Apply remove, then deletes and expired to
+// WatchResponse is the net effect of one entry of the log on the table. Apply remove, then deletes and expired to
 // the files that are left, then add. An added file comes with what a read of it must hide.
 type WatchResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1304,8 +1329,11 @@ const file_keelson_v1_catalog_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12$\n" +
 	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\x12;\n" +
 	"\vwhole_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"wholeUntil\"\x13\n" +
-	"\x11ListTablesRequest\"R\n" +
+	"wholeUntil\"\x94\x01\n" +
+	"\x11ListTablesRequest\x12\"\n" +
+	"\flinearizable\x18\x01 \x01(\bR\flinearizable\x12\x1b\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12>\n" +
+	"\rmax_staleness\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fmaxStaleness\"R\n" +
 	"\x12ListTablesResponse\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12$\n" +
 	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read\"E\n" +
@@ -1389,26 +1417,27 @@ var file_keelson_v1_catalog_proto_depIdxs = []int32{
 	0,  // 22: keelson.v1.ListFilesResponse.files:type_name -> keelson.v1.File
 	4,  // 23: keelson.v1.ListFilesResponse.read:type_name -> keelson.v1.Read
 	19, // 24: keelson.v1.ListFilesResponse.whole_until:type_name -> google.protobuf.Timestamp
-	4,  // 25: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
-	0,  // 26: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
-	0,  // 27: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
-	2,  // 28: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
-	1,  // 29: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
-	6,  // 30: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
-	8,  // 31: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
-	11, // 32: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
-	13, // 33: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	15, // 34: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
-	7,  // 35: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
-	9,  // 36: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
-	12, // 37: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
-	14, // 38: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	16, // 39: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
-	35, // [35:40] is the sub-list for method output_type
-	30, // [30:35] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 25: keelson.v1.ListTablesRequest.max_staleness:type_name -> google.protobuf.Duration
+	4,  // 26: keelson.v1.ListTablesResponse.read:type_name -> keelson.v1.Read
+	0,  // 27: keelson.v1.WatchResponse.add:type_name -> keelson.v1.File
+	0,  // 28: keelson.v1.WatchResponse.remove:type_name -> keelson.v1.File
+	2,  // 29: keelson.v1.WatchResponse.deletes:type_name -> keelson.v1.PendingDelete
+	1,  // 30: keelson.v1.WatchResponse.expired:type_name -> keelson.v1.Span
+	6,  // 31: keelson.v1.CatalogService.Commit:input_type -> keelson.v1.CommitRequest
+	8,  // 32: keelson.v1.CatalogService.CommitBatch:input_type -> keelson.v1.CommitBatchRequest
+	11, // 33: keelson.v1.CatalogService.ListFiles:input_type -> keelson.v1.ListFilesRequest
+	13, // 34: keelson.v1.CatalogService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	15, // 35: keelson.v1.CatalogService.Watch:input_type -> keelson.v1.WatchRequest
+	7,  // 36: keelson.v1.CatalogService.Commit:output_type -> keelson.v1.CommitResponse
+	9,  // 37: keelson.v1.CatalogService.CommitBatch:output_type -> keelson.v1.CommitBatchResponse
+	12, // 38: keelson.v1.CatalogService.ListFiles:output_type -> keelson.v1.ListFilesResponse
+	14, // 39: keelson.v1.CatalogService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	16, // 40: keelson.v1.CatalogService.Watch:output_type -> keelson.v1.WatchResponse
+	36, // [36:41] is the sub-list for method output_type
+	31, // [31:36] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_catalog_proto_init() }

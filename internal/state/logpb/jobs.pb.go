@@ -1447,7 +1447,9 @@ type JobEnd struct {
 	// Only records the failure: the job stays open, because its keys could not be sealed.
 	Unsealed bool `protobuf:"varint,4,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
 	// Of a job that does not land: those of its reserved keys under which it has left an object.
-	Written       []string `protobuf:"bytes,40,rep,name=written,proto3" json:"written,omitempty"`
+	Written []string `protobuf:"bytes,40,rep,name=written,proto3" json:"written,omitempty"`
+	// Of a collection that has failed, if the bucket named them: the only keys that it did not delete.
+	Undeleted     []string `protobuf:"bytes,70,rep,name=undeleted,proto3" json:"undeleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1517,6 +1519,13 @@ func (x *JobEnd) GetWritten() []string {
 	return nil
 }
 
+func (x *JobEnd) GetUndeleted() []string {
+	if x != nil {
+		return x.Undeleted
+	}
+	return nil
+}
+
 type JobResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the state from which the inputs were listed.
@@ -1535,8 +1544,11 @@ type JobResult struct {
 	Orphans []string `protobuf:"bytes,8,rep,name=orphans,proto3" json:"orphans,omitempty"`
 	Cursor  string   `protobuf:"bytes,9,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Next    int64    `protobuf:"varint,10,opt,name=next,proto3" json:"next,omitempty"`
-	// Of the sweep that begins a pass: the id horizon in the state that it read.
+	// Of the sweep that begins a pass: the id horizon in the state that it read. Any sweep that passes over an
+	// upload which may yet prove an orphan lowers that, to one horizon before the upload.
 	Horizon int64 `protobuf:"varint,40,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// Of a sweep: the ids of old uploads that are far ahead of the clock. No file may have them from now on.
+	Spent [][]byte `protobuf:"bytes,70,rep,name=spent,proto3" json:"spent,omitempty"`
 	// Of a checkpoint, which may also condemn orphans among the objects of checkpoints.
 	Checkpoint *Checkpoint `protobuf:"bytes,15,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Read, and found to hold no hidden row.
@@ -1655,6 +1667,13 @@ func (x *JobResult) GetHorizon() int64 {
 		return x.Horizon
 	}
 	return 0
+}
+
+func (x *JobResult) GetSpent() [][]byte {
+	if x != nil {
+		return x.Spent
+	}
+	return nil
 }
 
 func (x *JobResult) GetCheckpoint() *Checkpoint {
@@ -3591,13 +3610,14 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\tlease_end\x18\x0f \x01(\x03R\bleaseEnd\x12\x12\n" +
 	"\x04into\x18\x10 \x01(\tR\x04into\x124\n" +
 	"\bstriping\x18\x11 \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x16\n" +
-	"\x06inputs\x18\x12 \x03(\fR\x06inputs\"\x9b\x01\n" +
+	"\x06inputs\x18\x12 \x03(\fR\x06inputs\"\xb9\x01\n" +
 	"\x06JobEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.keelson.log.v1.JobResultR\x06result\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\x12\x1a\n" +
 	"\bunsealed\x18\x04 \x01(\bR\bunsealed\x12\x18\n" +
-	"\awritten\x18( \x03(\tR\awritten\"\xca\b\n" +
+	"\awritten\x18( \x03(\tR\awritten\x12\x1c\n" +
+	"\tundeleted\x18F \x03(\tR\tundeleted\"\xe0\b\n" +
 	"\tJobResult\x12\x1d\n" +
 	"\n" +
 	"read_index\x18\x01 \x01(\x04R\treadIndex\x12\x1f\n" +
@@ -3612,7 +3632,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06cursor\x18\t \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04next\x18\n" +
 	" \x01(\x03R\x04next\x12\x18\n" +
-	"\ahorizon\x18( \x01(\x03R\ahorizon\x12:\n" +
+	"\ahorizon\x18( \x01(\x03R\ahorizon\x12\x14\n" +
+	"\x05spent\x18F \x03(\fR\x05spent\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x0f \x01(\v2\x1a.keelson.log.v1.CheckpointR\n" +
 	"checkpoint\x12=\n" +

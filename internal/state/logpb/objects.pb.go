@@ -169,7 +169,9 @@ type Burial struct {
 	HeldFrom uint64 `protobuf:"varint,1,opt,name=held_from,json=heldFrom,proto3" json:"held_from,omitempty"`
 	HeldTo   uint64 `protobuf:"varint,2,opt,name=held_to,json=heldTo,proto3" json:"held_to,omitempty"`
 	// The sweep found it, and it was never a file's.
-	Orphan        bool `protobuf:"varint,3,opt,name=orphan,proto3" json:"orphan,omitempty"`
+	Orphan bool `protobuf:"varint,3,opt,name=orphan,proto3" json:"orphan,omitempty"`
+	// The table whose file it was.
+	Table         string `protobuf:"bytes,70,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *Burial) GetOrphan() bool {
 		return x.Orphan
 	}
 	return false
+}
+
+func (x *Burial) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
 }
 
 // Collection is a batch of tombstones, from the front of one queue.
@@ -420,11 +429,12 @@ const file_keelson_log_v1_objects_proto_rawDesc = "" +
 	"\x02by\x18\n" +
 	" \x01(\tR\x02by\x12\x12\n" +
 	"\x04late\x18\v \x01(\bR\x04late\x12\x12\n" +
-	"\x04lost\x18\f \x01(\bR\x04lost\"V\n" +
+	"\x04lost\x18\f \x01(\bR\x04lost\"l\n" +
 	"\x06Burial\x12\x1b\n" +
 	"\theld_from\x18\x01 \x01(\x04R\bheldFrom\x12\x17\n" +
 	"\aheld_to\x18\x02 \x01(\x04R\x06heldTo\x12\x16\n" +
-	"\x06orphan\x18\x03 \x01(\bR\x06orphan\"^\n" +
+	"\x06orphan\x18\x03 \x01(\bR\x06orphan\x12\x14\n" +
+	"\x05table\x18F \x01(\tR\x05table\"^\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\fR\x04hold\x12\x14\n" +
