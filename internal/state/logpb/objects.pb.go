@@ -307,9 +307,11 @@ func (x *Collection) GetNow() int64 {
 
 // Requeued says that tombstones numbered from since on could not be deleted, and wait again below end.
 type Requeued struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
-	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Since uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	End   uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	// The tables whose files they were, in order. With none they may be of any.
+	Tables        []string `protobuf:"bytes,70,rep,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +358,13 @@ func (x *Requeued) GetEnd() uint64 {
 		return x.End
 	}
 	return 0
+}
+
+func (x *Requeued) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
 }
 
 // SweptPrefix declares that the orphans under a prefix are the cluster's, or takes that back.
@@ -440,10 +449,11 @@ const file_keelson_log_v1_objects_proto_rawDesc = "" +
 	"\x04hold\x18\x01 \x01(\fR\x04hold\x12\x14\n" +
 	"\x05below\x18\x02 \x01(\x04R\x05below\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03now\x18\x04 \x01(\x03R\x03now\"2\n" +
+	"\x03now\x18\x04 \x01(\x03R\x03now\"J\n" +
 	"\bRequeued\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\";\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x16\n" +
+	"\x06tables\x18F \x03(\tR\x06tables\";\n" +
 	"\vSweptPrefix\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05swept\x18\x02 \x01(\bR\x05sweptB7Z5github.com/tidewell-grid/keelson/internal/state/logpbb\x06proto3"
