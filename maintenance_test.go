@@ -126,6 +126,17 @@ func TestALeaderThatCannotReadAWindowKeepsItsRollup(t *testing.T) {
 	m.until("the revision", func() bool { return slices.Equal(m.rows("sums"), []uint64{2}) })
 }
 
+// touchy panics on a file that has no Meta.
+type touchy struct{ counting }
+
+func (touchy) Owns(file model.File) bool { return file.Meta[0] == 'k' }
+
+func TestAFileOnWhichOwnsPanicsIsNamedAndKillsNoWriter(t *testing.T) {
+	m := startMaintained(t, touchy{})
+	m.add("wind", time.Now().Add(-time.Hour))
+	m.until("the window is named", func() bool { return m.stuckOn("w0 cannot read") })
+}
+
 func TestAStuckExecutorCallStopsNoLaterTerm(t *testing.T) {
 	var called atomic.Bool
 	release := make(chan struct{})

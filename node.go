@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/machine/logs"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/node/service"
@@ -110,6 +111,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	n.config.Logger.Info("serving", "role", n.config.Role, "url", n.URL(), "bucket", n.config.Bucket)
 	defer n.lines.Flush()
 	defer n.stopped.Store(true)
+	executor = guard.Executor(executor, n.config.Logger)
 	n.service.SetExecutor(executor)
 	group, ctx := errgroup.WithContext(ctx)
 	// Consensus outlives the server, whose last requests still need it.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -92,7 +93,7 @@ func (c *compactor) settleStrays(ctx context.Context, view *state.View) {
 
 // merger returns nil unless the executor plans its own merges, and the cluster can land them.
 func (c *compactor) merger(view *state.View) model.Merger {
-	if merger, ok := c.Executor.(model.Merger); ok && view.Level() >= level.Three {
+	if merger, ok := guard.As[model.Merger](c.Executor); ok && view.Level() >= level.Three {
 		return merger
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -88,7 +89,7 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 	returned := w.Runtime.NewSignal()
 	w.Runtime.NewGroup().Go(func() {
 		defer returned.Raise()
-		failure = guarded(func() (err error) {
+		failure = guard.Call(func() (err error) {
 			account, err = do(ctx, objects, sink)
 			return err
 		})
@@ -106,16 +107,6 @@ func (w *worker) execute(ctx context.Context, c call, do executorCall) (made, mo
 	}
 	step.advance(0) // for the calls that were queued behind it
 	return outputs, account, cmp.Or(failure, unsent)
-}
-
-// guarded keeps a panic on one file from stopping other work.
-func guarded(do func() error) (err error) {
-	defer func() {
-		if problem := recover(); problem != nil {
-			err = fmt.Errorf("the executor panicked: %v", problem)
-		}
-	}()
-	return do()
 }
 
 // rewrite copies the visible rows of files, and fails unless the executor's account of them adds up.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -43,7 +44,7 @@ type fold struct {
 
 // folding is blank unless the executor can fold. The folds end with ctx.
 func (w *worker) folding(ctx context.Context) plan.Folding {
-	folder, folds := w.Executor.(model.Folder)
+	folder, folds := guard.As[model.Folder](w.Executor)
 	if !folds {
 		return plan.Folding{}
 	}
@@ -72,7 +73,7 @@ func (f *fold) run(ctx context.Context) {
 	var mayStart time.Time
 	for f.turn.Acquire(ctx) == nil {
 		began := f.Runtime.Now()
-		err := guarded(func() error {
+		err := guard.Call(func() error {
 			starts := !f.catchUp(f.Replica.View())
 			if starts && began.Before(mayStart) {
 				return nil

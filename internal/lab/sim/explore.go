@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
-	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
 
 // Result is the outcome of one seed.
@@ -208,9 +206,7 @@ func (s *scenario) operate() {
 		if n.Exit == nil {
 			continue
 		}
-		// A flip in a snapshot's format looks like the work of a newer build, which must not be set aside.
-		unreadable := n.disk.damaged && errors.Is(n.Exit, snapshot.ErrVersion)
-		if retired, ok := s.View().Roster().Retirement(n.ID()); !unreadable && (!ok || retired.Replaced) {
+		if retired, ok := s.View().Roster().Retirement(n.ID()); !ok || retired.Replaced {
 			s.violate(Liveness, "%s has exited: %v", n.Name, n.Exit)
 		}
 		n.replaceDirectory(Directory{})

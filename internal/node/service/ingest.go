@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -141,7 +142,7 @@ func (s *Service) inspectAll(ctx context.Context, files []model.File) error {
 }
 
 func (s *Service) inspect(ctx context.Context, file model.File) (err error) {
-	if inspector, ok := s.executor.(model.Inspector); ok {
+	if inspector, ok := guard.As[model.Inspector](s.executor); ok {
 		err = inspector.Inspect(ctx, s.objects, file)
 	} else {
 		err = checkSize(ctx, s.objects, file)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -26,7 +27,7 @@ type Match struct {
 // Match searches files for the rows of a delete, to tell a slip from a delete that takes something. It passes over
 // what it cannot read in time: a delete must be possible in a table that is too large to search, or is damaged.
 func (s *Service) Match(ctx context.Context, files iter.Seq[model.File], d model.Delete) (found Match) {
-	matcher, ok := s.executor.(model.Matcher)
+	matcher, ok := guard.As[model.Matcher](s.executor)
 	if !ok {
 		return found
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
@@ -103,7 +104,7 @@ func (t *taker) add(ctx context.Context, now present, o Object, described model.
 
 // originsOf returns the origin of a write, if its table has none: the lost history had kept the table to it.
 func (t *taker) originsOf(ctx context.Context, now present, file model.File) (map[string]string, error) {
-	describer, can := t.describer.(model.OriginDescriber)
+	describer, can := guard.As[model.OriginDescriber](t.describer)
 	if !can || file.AsOf == 0 || now.view.Level() < level.Three || now.view.Jobs().Table(file.Table).Origin != "" {
 		return nil, nil
 	}

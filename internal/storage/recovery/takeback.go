@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
@@ -105,7 +106,7 @@ type taker struct {
 func newTaker(ctx context.Context, host Host, store bucket.Store, dryRun bool) (*taker, error) {
 	t := &taker{host: host, store: store, dryRun: dryRun, reported: map[string]bool{}, rollups: map[string]bool{}}
 	t.executor, t.reader = host.Format()
-	if t.describer, _ = t.executor.(model.Describer); t.describer == nil {
+	if t.describer, _ = guard.As[model.Describer](t.executor); t.describer == nil {
 		return nil, model.Refuse(model.Precondition, "this node's database cannot tell what an unlisted object holds")
 	}
 	view, _, err := host.Read(ctx, model.Freshness{Linearizable: true})

@@ -7,6 +7,7 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -117,6 +118,7 @@ type header struct {
 	checksum       uint64
 }
 
+// parseHeader returns the header with ErrVersion too.
 func parseHeader(data []byte) (header, error) {
 	fields, ok := bytes.CutPrefix(data, []byte(magic))
 	if !ok || len(data) < headerBytes {
@@ -124,7 +126,7 @@ func parseHeader(data []byte) (header, error) {
 	}
 	h := header{order.Uint32(fields), order.Uint32(fields[4:]), order.Uint64(fields[8:])}
 	if oldest, newest := formatOf(level.Oldest), formatOf(level.Newest); h.format < oldest || h.format > newest {
-		return header{}, fmt.Errorf("%w %d: this build reads formats %d to %d", ErrVersion, h.format, oldest, newest)
+		return h, fmt.Errorf("%w %d: this build reads formats %d to %d", ErrVersion, h.format, oldest, newest)
 	}
 	return h, nil
 }
@@ -132,12 +134,16 @@ func parseHeader(data []byte) (header, error) {
 // ParseManifest undoes Encode.
 func ParseManifest(data []byte) (*Manifest, error) {
 	h, err := parseHeader(data)
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrVersion) {
 		return nil, err
 	}
 	var p logpb.Manifest
 	if body := data[headerBytes:]; len(body) != int(h.length) || xxhash.Sum64(body) != h.checksum || proto.Unmarshal(body, &p) != nil {
-		return nil, damaged("the manifest fails its checksum")
+		return nil, cmp.Or(err, damaged("the manifest fails its checksum"))
+	}
+	// A newer build writes a newer format only for a newer level. With a level that is known, the header is damaged.
+	if members := p.GetSummary().GetRoster(); err != nil && (members.GetCluster() == "" || level.FromStored(members.GetLevel()).Check() != nil) {
+		return nil, err
 	}
 	if len(p.Sections) == 0 {
 		return nil, damaged("the manifest has no sections")

@@ -145,6 +145,22 @@ func TestEveryDamagedByteIsNoticed(t *testing.T) {
 	}
 }
 
+func TestAFlippedFormatIsToldFromANewerOne(t *testing.T) {
+	for at, want := range map[level.Level]error{level.One: ErrDamaged, level.Newest: ErrDamaged, level.Newest + 1: ErrVersion} {
+		manifest, _ := Plan(statetest.GenesisAt(at).View(), nil)
+		for bit := range 32 {
+			data, err := manifest.Encode()
+			check(t, err)
+			if at <= level.Newest {
+				data[len(magic)+bit/8] ^= 1 << (bit % 8)
+			}
+			if _, err := ParseManifest(data); !errors.Is(err, want) {
+				t.Fatalf("level %d, bit %d: %v", at, bit, err)
+			}
+		}
+	}
+}
+
 func TestReadStopsAtTheEndOfTheSnapshot(t *testing.T) {
 	r := bytes.NewReader(append(streamOf(t, statetest.Genesis().View()), "more"...))
 	if _, err := Read(r); err != nil || r.Len() != len("more") {

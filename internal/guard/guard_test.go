@@ -1,0 +1,62 @@
+package guard
+
+import (
+	"log/slog"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// plain and full panic in every method, since what they embed is nil.
+type (
+	plain struct{ model.Executor }
+	full  struct {
+		model.Streamer
+		model.Merger
+		model.Folder
+		model.Inspector
+		model.Matcher
+		model.Describer
+		model.OriginDescriber
+	}
+)
+
+func TestNoCallOutsideAJobPanics(t *testing.T) {
+	var log strings.Builder
+	guarded := reflect.ValueOf(Executor(full{}, slog.New(slog.NewTextHandler(&log, nil))))
+	for method := range reflect.TypeFor[full]().Methods() {
+		if name := method.Name; strings.HasSuffix(name, "Rollup") || strings.HasSuffix(name, "Rewrite") || name == "BeginFold" {
+			continue
+		}
+		call := guarded.MethodByName(method.Name)
+		var arguments []reflect.Value
+		for parameter := range call.Type().Ins() {
+			arguments = append(arguments, reflect.Zero(parameter))
+		}
+		results := call.Call(arguments)
+		if last := results[len(results)-1]; last.IsZero() == (last.Type() == reflect.TypeFor[error]()) {
+			t.Errorf("%s ends its results with %v", method.Name, last)
+		}
+	}
+	if !strings.Contains(log.String(), "level=ERROR") {
+		t.Errorf("the log has %q", log.String())
+	}
+}
+
+func TestTheGuardAddsAndHidesNoInterface(t *testing.T) {
+	for inner, has := range map[model.Executor]bool{plain{}: false, full{}: true} {
+		guarded := Executor(inner, slog.New(slog.DiscardHandler))
+		merger, merges := As[model.Merger](guarded)
+		if _, folds := As[model.Folder](guarded); merges != has || folds != has {
+			t.Errorf("%T merges: %v; folds: %v", inner, merges, folds)
+		}
+		if merges && len(merger.PickMerge(model.Offer{}).Inputs) > 0 {
+			t.Error("a call that panicked has picked files")
+		}
+	}
+	if Executor(nil, nil) != nil {
+		t.Error("no executor has become one")
+	}
+}
