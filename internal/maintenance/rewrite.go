@@ -71,6 +71,9 @@ func (c *fileCopy) report(result *logpb.JobResult, view *state.View) {
 		result.Unchanged = append(result.Unchanged, jobs.InputOf(c.input))
 		return
 	}
+	for _, record := range c.outputs.records { // The log would give each the stripes of all of the job's inputs.
+		record.Striping = jobs.StripingProto(c.input.Striping)
+	}
 	result.Rewritten, result.Outputs = append(result.Rewritten, jobs.InputOf(c.input)), append(result.Outputs, c.outputs.records...)
 	if c.account.Uncounted && len(c.input.PendingDeletes) > 0 {
 		// All that can be told is how many rows went. They are put down to the oldest delete.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -27,11 +28,11 @@ func (w *worker) prepareRollup(ctx context.Context, view *state.View, job *logpb
 }
 
 // rollupTask reads the inputs and their input index from one view, so they agree. There is no result if the
-// policy has changed.
+// policy has changed, or the inputs have gone wrong since the job was opened.
 func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budget) (model.RollupTask, *logpb.JobResult, error) {
 	r, span, series := view.Jobs().RollupOf(job), jobs.SpanOf(job), jobs.StripingOf(job)
-	if r == nil {
-		return model.RollupTask{}, nil, nil
+	if r == nil || view.Jobs().CheckInputs(r, span, view.Position().Index) != nil {
+		return model.RollupTask{}, nil, nil //nolint:nilerr // the windows stay due, and nothing has failed
 	}
 	inputs, err := w.rollupInputs(view, job)
 	if err != nil {
@@ -41,7 +42,9 @@ func (w *worker) rollupTask(view *state.View, job *logpb.Job, budget model.Budge
 		Table: job.Table, Into: r.Into, Window: time.Duration(r.Window), Span: span, Inputs: inputs,
 		StripeTag: series.Tag, Stripes: series.Stripes, Budget: budget,
 	}
-	return task, &logpb.JobResult{ReadIndex: view.Position().Index, InputIndex: r.InputIndex(span), Inputs: uint64(len(inputs))}, nil
+	result := &logpb.JobResult{ReadIndex: view.Position().Index, InputIndex: r.InputIndex(span), Inputs: uint64(len(inputs))}
+	result.Untagged = view.Level() >= level.Four && len(inputs) > 0 && !w.streamer.Abilities().KeepsTags
+	return task, result, nil
 }
 
 // rolledUp returns the effects of a call to the executor.

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -26,6 +27,8 @@ func trimAfter(keep int64) int64 { return min(max(keep/20, int64(time.Hour)), in
 
 func expires(t *jobs.Table) bool { return t.Retention != nil && !t.Retention.Paused }
 
+func expiresOrDid(t *jobs.Table) bool { return expires(t) || t.Retention == nil && t.HasExpired() }
+
 // expiryTurn looks for the oldest rows that may go.
 type expiryTurn struct {
 	*turn
@@ -39,7 +42,15 @@ func planExpiry(t *turn) {
 		return
 	}
 	now := t.view.Clock().Now
-	e := &expiryTurn{turn: t, keep: t.table.Retention.Keep, cutoff: jobs.Cutoff(t.table.Retention, now)}
+	e := &expiryTurn{turn: t}
+	if e.findStranded(now); t.table.Retention == nil {
+		if t.trim(t.name, e.wide); len(e.wide) > 0 {
+			t.dueAt(now + int64(searchLife))
+		}
+		t.rest = searchRest + time.Duration(t.read)*filePause
+		return
+	}
+	e.keep, e.cutoff = t.table.Retention.Keep, jobs.Cutoff(t.table.Retention, now)
 	for span := range t.view.Jobs().ExpirableSpans(t.table, now) {
 		if job := e.jobIn(span); job != nil {
 			job.rest += time.Duration(t.read-len(job.Drop)) * filePause
@@ -51,6 +62,27 @@ func planExpiry(t *turn) {
 	if len(t.offered) == 0 {
 		t.dueAt(now + e.untilNext())
 		t.rest = searchRest + time.Duration(t.read)*filePause
+	}
+}
+
+// findStranded looks for the rows that were hidden before the retention was lengthened or cleared. They would
+// otherwise stay in their files for as long as those do.
+func (e *expiryTurn) findStranded(now int64) {
+	for span := range e.view.Jobs().Stranded(e.table, now) {
+		for file := range e.files(e.name, span) {
+			if !e.modern() || len(e.wide) == MaxRewrites {
+				return
+			}
+			if slices.ContainsFunc(file.Expired, span.Overlaps) && (e.owns(file) || e.table.HidesAll(&file)) {
+				e.addWide(file)
+			}
+		}
+	}
+}
+
+func (e *expiryTurn) addWide(file model.File) {
+	if len(e.wide) < MaxRewrites && !slices.ContainsFunc(e.wide, func(f model.File) bool { return f.ID == file.ID }) {
+		e.wide = append(e.wide, file)
 	}
 }
 
@@ -66,8 +98,8 @@ func (e *expiryTurn) jobIn(span model.Span) *Job {
 		case !e.modern():
 		case shows && shown < e.cutoff-hideAfter(e.keep):
 			expiring = jobs.Hull(expiring, model.Span{Min: shown, Max: min(span.Max, file.Span.Max)})
-		case e.isWide(&file) && len(e.wide) < MaxRewrites:
-			e.wide = append(e.wide, file)
+		case e.isWide(&file):
+			e.addWide(file)
 		}
 		if len(drop) == jobs.MaxFiles {
 			break

@@ -88,7 +88,7 @@ func New(executor model.Streamer, folding Folding) *Planner {
 	p.rollups = &kind{Kind: jobs.Rollup, concerns: rollsUp, plan: planRollups, clock: func(state.Clock) int64 { return p.wall() }}
 	p.kinds = []*kind{
 		p.rollups,
-		{Kind: jobs.Retention, concerns: expires, plan: planExpiry, clock: now},
+		{Kind: jobs.Retention, concerns: expiresOrDid, plan: planExpiry, clock: now},
 		p.rewrites, // last, since retention may wake it
 	}
 	for _, k := range p.kinds {

@@ -114,11 +114,14 @@ func (p *Planner) trim(table string, wide []model.File) {
 func (t *rewriteTurn) offerTrims() {
 	job := t.newJob(model.Span{}, 0)
 	for _, file := range t.lane.wide {
-		if !t.busy[file.ID] && !t.backingOff[file.ID] && job.hasRoomFor(file) {
+		switch fate := t.fateOf(&file, 0); {
+		case fate == dropped:
+			job.Drop = append(job.Drop, file)
+		case fate == rewritten && job.hasRoomFor(file):
 			job.addRewrite(file)
 		}
 	}
-	if t.lane.wide = nil; len(job.Rewrite) > 0 {
+	if t.lane.wide = nil; len(job.Drop)+len(job.Rewrite) > 0 {
 		t.offerRewrite(job)
 	}
 }

@@ -184,8 +184,9 @@ func (r *rollupTurn) seriesFor(s stretch, free model.Striping) model.Striping {
 	return s.inputs.narrow(free, cmp.Or(r.lesson.stripes, model.StripeCount))
 }
 
+// byStripes needs the tags too, since a revision hides the old rows of its stripes by them.
 func (r *rollupTurn) byStripes() bool {
-	return r.modern() && r.executor != nil && r.executor.Abilities().Stripes
+	return r.modern() && r.executor != nil && r.executor.Abilities().Stripes && r.executor.Abilities().KeepsTags
 }
 
 // jobFor returns a job that, if it proves too large, teaches the lane to give the next more memory, or

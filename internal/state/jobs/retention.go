@@ -38,6 +38,19 @@ func (v *View) Past(t *Table, retention *logpb.Policy, now int64) model.Span {
 	return Through(plus(Window(Cutoff(retention, now), v.ExpiryGrain(t)).Min, -1))
 }
 
+// Stranded yields the spans that an earlier retention has taken, and that the table's present one, if any, keeps.
+// Files may still hold hidden rows there, which no expiry will drop.
+func (v *View) Stranded(t *Table, now int64) iter.Seq[model.Span] {
+	kept := model.AllTime()
+	if t.Retention != nil {
+		kept.Min = plus(v.Past(t, t.Retention, now).Max, 1)
+	}
+	return t.expired.spans(kept)
+}
+
+// HasExpired reports whether a retention has ever taken rows of the table.
+func (t *Table) HasExpired() bool { return t.expired.len() > 0 }
+
 // holders returns the rollups whose dirty windows keep a table's rows: those that have yet to read
 // them, and those that have yet to deliver more.
 func (v *View) holders(t *Table) []*Tier {
