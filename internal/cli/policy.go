@@ -20,6 +20,7 @@ type policyCommand struct {
 	Rollup    policyRollup    `cmd:"" help:"Aggregate a table into another, window by window. A table may have several."`
 	Stripe    policyStripe    `cmd:"" help:"Name the tag by which compaction spreads a table's series over files."`
 	Reopen    policyReopen    `cmd:"" help:"Let a span whose rollups are frozen be loaded again, and replace them there."`
+	Vouch     policyVouch     `cmd:"" help:"Say that a table's rollups lack no point in a span, where the cluster cannot tell."`
 	Pause     policyPause     `cmd:"" help:"Stop a policy's work until it is resumed."`
 	Resume    policyResume    `cmd:"" help:"Resume a paused policy."`
 	Clear     policyClear     `cmd:"" help:"Remove a policy. The data stays."`

@@ -27,13 +27,14 @@ func (s maintenanceService) Delete(ctx context.Context, req *connect.Request[api
 		return nil, err
 	}
 	order := &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_Delete{Delete: d}}
-	opaque := len(d.Tags) > 0 && !s.node.KeepsTags()
-	if opaque {
-		view, err := s.beforeOrder(ctx, order)
+	var opaque bool
+	if len(d.Tags) > 0 {
+		view, err := s.beforeTaggedDelete(ctx, order)
 		if err != nil {
 			return nil, err
 		}
-		d.Opaque = view.Level() >= level.Three
+		opaque = !s.writersKeepTags(ctx, view, order.Table)
+		d.Opaque = opaque && view.Level() >= level.Three
 	}
 	if req.Msg.DryRun {
 		return respond(s.dryRunDelete(ctx, order))
@@ -50,13 +51,17 @@ func (s maintenanceService) Delete(ctx context.Context, req *connect.Request[api
 	}
 	res := &api.DeleteResponse{Index: index, FrozenRollups: view.Jobs().FrozenRollups(order.Table, jobs.SpanOf(d)), Backups: backupsBefore(view, index)}
 	if d.Cut == logpb.RowDelete_CUT_KEEP {
-		for _, part := range findErasure(view.Jobs(), index).GetParts() {
-			if part.Kept {
-				res.FrozenRollups = append(res.FrozenRollups, part.Table)
-			}
-		}
+		res.FrozenRollups = append(res.FrozenRollups, keptBy(view.Jobs(), findErasure(view.Jobs(), index).GetParts())...)
 	}
 	return connect.NewResponse(res), nil
+}
+
+// beforeTaggedDelete is beforeOrder, which a writer whose rollups keep their tags can do without.
+func (s maintenanceService) beforeTaggedDelete(ctx context.Context, order *logpb.Order) (*state.View, error) {
+	if view := s.node.Replica().View(); view != nil && s.node.Status().Self.Role == model.Writer && s.node.KeepsTags() {
+		return view, nil
+	}
+	return s.beforeOrder(ctx, order)
 }
 
 func parseDelete(req *api.DeleteRequest) (*logpb.RowDelete, error) {
@@ -108,11 +113,11 @@ func (s maintenanceService) dryRunDelete(ctx context.Context, order *logpb.Order
 	}
 	res := &api.DeleteResponse{Impact: impacts[0], Rollups: impacts[1:], FrozenRollups: view.Jobs().FrozenRollups(order.Table, jobs.SpanOf(d))}
 	res.Backups = backupsBefore(view, view.Position().Index+1)
+	var parts []*logpb.Erasure_Part
 	for _, reach := range reaches {
-		if len(reach.Kept) > 0 {
-			res.FrozenRollups = append(res.FrozenRollups, reach.Table)
-		}
+		parts = append(parts, &logpb.Erasure_Part{Table: reach.Table, Kept: len(reach.Kept) > 0})
 	}
+	res.FrozenRollups = append(res.FrozenRollups, keptBy(view.Jobs(), parts)...)
 	return res, nil
 }
 
@@ -140,6 +145,9 @@ func (s maintenanceService) Reopen(ctx context.Context, req *connect.Request[api
 		return nil, err
 	}
 	order := &logpb.Order{Table: req.Msg.Table, Action: &logpb.Order_Reopen{Reopen: &logpb.Span{MinTime: span.Min, MaxTime: span.Max}}}
+	if err := s.screenReopen(ctx, req.Msg.Id, order); err != nil {
+		return nil, err
+	}
 	if !req.Msg.DryRun {
 		index, err := s.order(ctx, req.Msg.Id, order)
 		return respond(&api.ReopenResponse{Index: index}, err)
@@ -151,6 +159,18 @@ func (s maintenanceService) Reopen(ctx context.Context, req *connect.Request[api
 		res.Impact.Large = res.Impact.Large || rollup.Large
 	}
 	return respond(res, err)
+}
+
+// screenReopen refuses what the log of level 3 would take. It leaves a retry to the log, which has its first answer.
+func (s maintenanceService) screenReopen(ctx context.Context, idText string, order *logpb.Order) error {
+	view, err := s.beforeOrder(ctx, order)
+	if err != nil {
+		return err
+	}
+	if id, err := api.ParseID("id", idText); err == nil && view.Answered(id) {
+		return nil
+	}
+	return view.Jobs().CheckReload(order.Table, jobs.SpanOf(order.GetReopen()), jobs.Clock(view.Clock()))
 }
 
 func (s maintenanceService) DropTable(ctx context.Context, req *connect.Request[api.DropTableRequest]) (*connect.Response[api.DropTableResponse], error) {

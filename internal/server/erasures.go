@@ -61,11 +61,23 @@ func findErasure(work *jobs.View, index uint64) *logpb.Erasure {
 	return nil
 }
 
+// keptBy names the tables that go on counting some of a delete's rows: those that were left as they are, and
+// those that are made from one. Each part comes after that of its source.
+func keptBy(work *jobs.View, parts []*logpb.Erasure_Part) (kept []string) {
+	for _, part := range parts {
+		if r := work.Table(part.Table).Rollup; part.Kept || r != nil && slices.Contains(kept, r.Source) {
+			kept = append(kept, part.Table)
+		}
+	}
+	return kept
+}
+
 func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 	work, d := view.Jobs(), erasure.Delete
 	out := &api.Deletion{Index: d.Index, Table: erasure.Table, Selects: describeDelete(d), Saved: api.TimeOf(d.At)}
+	kept := keptBy(work, erasure.Parts)
 	for _, part := range erasure.Parts {
-		removal := &api.Removal{Table: part.Table, Rows: part.Rows, Files: part.Files, Bytes: part.Bytes, Kept: part.Kept}
+		removal := &api.Removal{Table: part.Table, Rows: part.Rows, Files: part.Files, Bytes: part.Bytes, Kept: slices.Contains(kept, part.Table)}
 		if pending := pendingPart(work, erasure, part.Table); pending != nil {
 			removal.Rows, removal.Files, removal.Bytes = pending.Rows, pending.Files, pending.Bytes
 		}

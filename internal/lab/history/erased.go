@@ -47,7 +47,7 @@ func (p *player) checkErased() error {
 		delete(p.unerased, d.Index)
 		p.Reached["a delete is erased"] = true
 		for _, r := range d.Tables {
-			if !slices.ContainsFunc(d.Tables, func(r removal) bool { return r.Kept }) || r == d.Tables[0] && !r.Kept {
+			if !r.Kept {
 				err = errors.Join(err, p.checkNoObjectHolds(r.Table, points))
 			}
 		}

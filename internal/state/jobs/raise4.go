@@ -25,6 +25,8 @@ func (s *State) RaiseToFour(reachedThree uint64, withFiles iter.Seq[string], env
 	s.tables.freeze()
 	m.eachTier(m.unlinkGuess)
 	m.eachTier(m.keepOldRows)
+	m.eachTier(m.keepUnreached)
+	m.recallExpiries()
 	for _, t := range s.SortedTables() {
 		m.guessGone(t)
 	}
@@ -68,7 +70,7 @@ func (m *mending) unlinkGuess(r *Tier) {
 	if !r.Cleared || r.Index != m.reachedThree || hasFiles(m.env.Catalog, r.Into, model.AllTime()) {
 		return
 	}
-	set, ended := m.stood(r)
+	set, ended := m.stood(r, m.reachedThree)
 	fed := set != nil && m.landedBetween(r.Source, set.Index, ended.Index)
 	for above := range m.RollupsOf(r.Into) {
 		fed = fed && !hasFiles(m.env.Catalog, above.Into, model.Span{Min: ended.At, Max: math.MaxInt64})
@@ -78,11 +80,15 @@ func (m *mending) unlinkGuess(r *Tier) {
 	}
 }
 
-// stood returns the orders that first set an old rollup and that last ended it, or nil.
-func (m *mending) stood(r *Tier) (set, ended *logpb.Order) {
+// stood returns the orders before an index that first set a rollup and that last ended it, or nil. Below level 3,
+// any order that set or cleared a rollup of the source ended it.
+func (m *mending) stood(r *Tier, before uint64) (set, ended *logpb.Order) {
 	var next *logpb.Order
 	for _, order := range m.orders[r.Source] {
-		if order.Index > m.reachedThree || order.GetSet().GetKind() != Rollup && order.GetClear() != Rollup {
+		early := order.Index < m.reachedThree
+		sets := order.GetSet().GetKind() == Rollup && (early || order.GetSet().Into == r.Into)
+		clears := order.GetClear() == Rollup && (order.Into == "" || order.Into == r.Into)
+		if order.Index > before || !sets && !clears {
 			continue
 		}
 		if order.GetSet().GetInto() == r.Into && next != nil {
@@ -101,7 +107,7 @@ func (m *mending) landedBetween(table string, from, to uint64) bool {
 		if run.Index < from {
 			return false
 		}
-		if run.Kind == Rollup && run.Table == table && run.Index < to && run.Bytes > 0 {
+		if run.Kind == Rollup && run.Table == table && run.Index < to {
 			return true
 		}
 	}
@@ -125,16 +131,40 @@ func (m *mending) keepOldRows(r *Tier) {
 			m.remake(r, waiting.Span, m.env)
 		}
 	}
-	if !r.Cleared || r.Index != m.reachedThree {
+}
+
+// keepUnreached freezes the rows of a cleared rollup under which an order has emptied a span without reaching it: a
+// delete below level 3, or a reopen. No file need show that, since one may reach across the span.
+func (m *mending) keepUnreached(r *Tier) {
+	if !r.Cleared {
 		return
 	}
-	// A file may reach across the rows that a delete has taken out of it.
-	_, ended := m.stood(r)
+	_, ended := m.stood(r, math.MaxUint64)
 	for below := range m.chain(r.Into) {
 		for _, order := range m.orders[below.Source] {
-			if d := order.GetDelete(); d != nil && len(d.Tags) == 0 && order.Index > ended.GetIndex() && order.Index < m.reachedThree {
+			switch d := order.GetDelete(); {
+			case order.Index < ended.GetIndex():
+			case d != nil && len(d.Tags) == 0 && order.Index < m.reachedThree:
 				m.freezeRows(r, r.align(SpanOf(d)), m.env)
+			case order.GetReopen() != nil:
+				for expired := range m.Table(below.Source).expired.spans(SpanOf(order.GetReopen())) {
+					m.freezeRows(r, r.align(expired), m.env)
+				}
 			}
+		}
+	}
+}
+
+// recallExpiries is for the raw tables that were forgotten once all of their rows had expired, and were not dropped since.
+func (m *mending) recallExpiries() {
+	for run := range m.Runs() {
+		t := m.Table(run.Table)
+		if run.Kind != Retention || t.Rollup != nil || t.expired.covers(SpanOf(run)) || t.gone.covers(SpanOf(run)) {
+			continue
+		}
+		dropped := slices.ContainsFunc(m.orders[run.Table], func(order *logpb.Order) bool { return order.GetDrop() != nil && order.Index > run.Index })
+		if !dropped && m.checkRoom(run.Table) == nil {
+			m.markGone(run.Table, Through(run.MaxTime))
 		}
 	}
 }
@@ -146,8 +176,11 @@ func (m *mending) guessGone(t *Table) {
 	}
 	past := Through(m.env.Clock.Wall)
 	gone := timelineOf(t.expired.spans(model.AllTime()))
+	gone.addAll(t.gone.spans(model.AllTime()))
 	for r := range m.RollupsOf(t.Name) {
-		gone.addAll(r.frozen.spans(past))
+		if m.forgotten { // A file may have been lost there.
+			gone.addAll(r.frozen.spans(past))
+		}
 		if counted, found := r.counted(past); found {
 			gone.addAll(r.short.spans(Clip(counted, past)))
 			gone.addAll(r.lapsed.spans(counted))

@@ -57,7 +57,7 @@ func (p *planner) begin(into string, span model.Span) (land func()) {
 	p.open(job)
 	result := &logpb.JobResult{ReadIndex: p.index(), InputIndex: r.InputIndex(span)}
 	if slices.ContainsFunc(p.files(r.Source, span), func(f model.File) bool { return !p.jobs().Table(r.Source).HidesAll(&f) }) {
-		result.Outputs = outputOf(job, model.RollupShard, span)
+		result.Inputs, result.Outputs = 1, outputOf(job, model.RollupShard, span)
 	}
 	return func() { p.t.Helper(); p.must(p.end(job, result)) }
 }

@@ -1,0 +1,139 @@
+package jobs_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// byEitherWay gives a test a finish that comes straight from level 2, and one that an earlier finish has prepared.
+func byEitherWay(t *testing.T, test func(t *testing.T, finish func(*planner))) {
+	t.Run("straight", func(t *testing.T) { test(t, (*planner).raiseToFour) })
+	t.Run("by level 3", func(t *testing.T) {
+		test(t, func(p *planner) {
+			p.raise()
+			p.Pass(time.Second)
+			p.raiseToFour()
+		})
+	})
+}
+
+func (p *planner) raiseToFour() {
+	p.t.Helper()
+	p.must(p.Apply(state.EncodeRaise(level.Four)).Err())
+	p.must(p.jobs().Verify())
+}
+
+func TestAClearedRollupKeepsTheRowsWhoseSourceWasEmptiedAtLevel2(t *testing.T) {
+	byEitherWay(t, func(t *testing.T, finish func(*planner)) {
+		for name, empty := range map[string]func(*planner, model.Span){
+			"by a client": func(p *planner, hour model.Span) { p.Commit(nil, p.files("raw", hour)) },
+			"by a delete of a part of the window": func(p *planner, hour model.Span) {
+				p.must(p.delete("raw", model.Span{Min: hour.Min, Max: hour.Min + 5}))
+			},
+		} {
+			p, hour := rolledUpAtLevel2(t)
+			p.clearRollup("raw")
+			empty(p, hour)
+			p.add("raw", minute(hour, 5))
+			finish(p)
+			p.must(p.rollUp("raw", "minutes", time.Minute))
+			p.equal("due, "+name, p.jobs().Table("minutes").Rollup.InputIndex(minute(hour, 0)), 0)
+			p.land("minutes")
+			p.equal("files, "+name, len(p.files("minutes", hour)), 2)
+		}
+	})
+}
+
+func TestAnEmptyTableStaysATargetOnlyIfItsRollupsCountTheSource(t *testing.T) {
+	byEitherWay(t, func(t *testing.T, finish func(*planner)) {
+		for _, slip := range []bool{true, false} {
+			p := plannerAt(t, level.Two)
+			hour := jobs.Window(p.Now.Add(-3*day).UnixNano(), int64(time.Hour))
+			p.must(p.rollUp("wind", "solar", time.Minute))
+			if !slip {
+				p.add("wind", minute(hour, 0))
+				p.land("solar")
+			}
+			if p.clearRollup("wind"); slip {
+				p.add("solar", minute(hour, 0))
+			}
+			p.must(p.rollUp("solar", "hours", time.Hour))
+			p.land("hours")
+			p.expire("solar", day)
+			finish(p)
+			p.must(p.delete("wind", hour))
+			p.equal("takes a point, and is spared", []bool{p.write("solar", p.minuteAgo(0)) == nil, len(p.files("hours", hour)[0].PendingDeletes) == 0}, []bool{slip, slip})
+		}
+	})
+}
+
+func TestTheFinishLeavesThePresentWindowOpen(t *testing.T) {
+	byEitherWay(t, func(t *testing.T, finish func(*planner)) {
+		p := plannerAt(t, level.Two)
+		today := jobs.Window(p.Now.UnixNano()+int64(day), int64(day))
+		p.Pass(time.Unix(0, today.Min).Add(3 * time.Hour).Sub(p.Now))
+		p.must(p.rollUp("raw", "days", day))
+		p.add("raw", p.minuteAgo(2*day))
+		p.land("days")
+		p.clearRollup("raw")
+		p.add("raw", p.minuteAgo(2*time.Hour))
+		p.add("raw", p.minuteAgo(0))
+		p.equal("expired", p.expire("raw", time.Hour), 2)
+		finish(p)
+		p.must(p.rollUp("raw", "days", day))
+		p.must(p.write("raw", p.minuteAgo(0)))
+		p.Pass(day)
+		p.land("days")
+		p.equal("has a row, and is whole", []bool{len(p.files("days", today)) == 1, p.isWhole("days", today)}, []bool{true, false})
+	})
+}
+
+func TestTheFinishVouchesForFrozenWindowsOnlyIfTheRollupCameBeforeTheirExpiry(t *testing.T) {
+	byEitherWay(t, func(t *testing.T, finish func(*planner)) {
+		for name, c := range map[string]struct {
+			before func(*planner)
+			whole  bool
+		}{
+			"it did": {func(*planner) {}, true},
+			"it began when a part had expired": {func(p *planner) {
+				p.expire("raw", 3*day)
+			}, false},
+			"it was cleared when a part expired": {func(p *planner) {
+				p.must(p.rollUp("raw", "days", day))
+				p.clearRollup("raw")
+				p.expire("raw", 3*day)
+			}, false},
+		} {
+			p := plannerAt(t, level.Two)
+			today := jobs.Window(p.Now.UnixNano()+int64(day), int64(day))
+			p.Pass(time.Unix(0, today.Min).Add(12 * time.Hour).Sub(p.Now))
+			old := jobs.Window(p.add("raw", p.minuteAgo(3*day+time.Hour)).Span.Min, int64(day))
+			p.add("raw", p.minuteAgo(3*day-time.Hour))
+			c.before(p)
+			p.must(p.rollUp("raw", "days", day))
+			p.Pass(day)
+			next := jobs.Window(p.add("raw", p.minuteAgo(0)).Span.Min, int64(day))
+			p.Pass(3 * day)
+			p.land("days")
+			p.expire("raw", day)
+			finish(p)
+			p.equal(name, []bool{p.isWhole("days", old), p.isWhole("days", next)}, []bool{c.whole, true})
+		}
+	})
+}
+
+func TestTheFinishVouchesForNoPastOfARestoredCluster(t *testing.T) {
+	p := plannerAt(t, level.Three)
+	p.must(p.rollUp("raw", "minutes", time.Minute))
+	past := p.add("raw", p.minuteAgo(time.Hour)).Span
+	p.land("minutes")
+	p.restore()
+	p.raiseToFour()
+	p.Pass(time.Hour)
+	p.equal("whole", []bool{p.isWhole("minutes", past), p.isWhole("minutes", p.minuteAgo(5*time.Minute))}, []bool{false, true})
+}
