@@ -131,7 +131,9 @@ func (r *reader) follow(source roster.Member) {
 // LoadCheckpoint implements learner.World. Only each request has a timeout. One for the whole load
 // would throw a large catalog away when it is nearly there.
 func (r *reader) LoadCheckpoint() {
-	r.load(func() (*state.State, error) { return checkpoint.Load(r.ctx, r.cfg.Runtime, r.cfg.Bucket, r.epoch) })
+	r.load(func() (*state.State, error) {
+		return checkpoint.LoadBeside(r.ctx, r.cfg.Runtime, r.cfg.Bucket, r.epoch, r.cfg.Replica.View())
+	})
 }
 
 // LoadSnapshot implements learner.World.

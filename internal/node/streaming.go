@@ -78,6 +78,6 @@ func (n *Node) fetchSnapshot(ctx context.Context, self peer.Identity, from roste
 	if err != nil {
 		return nil, err
 	}
-	conn.converse(ctx, func(context.Context) { fetched, err = snapshot.Read(conn) }, conn.untilSilent(timers.SilentSnapshot))
+	conn.converse(ctx, func(context.Context) { fetched, err = snapshot.ReadBeside(conn, n.cfg.Replica.View()) }, conn.untilSilent(timers.SilentSnapshot))
 	return fetched, err
 }

@@ -62,7 +62,7 @@ func (s *Service) Ingest(ctx context.Context, change model.Change) (model.Positi
 	}
 	// A retry gets its first answer, although its objects may have been merged away since.
 	if !view.Answered(change.ID) {
-		owned, err := screen(view, s.executor, change.Add)
+		owned, err := screen(view, s.executor, change)
 		if err == nil {
 			err = s.inspectAll(ctx, owned)
 		}
@@ -75,9 +75,9 @@ func (s *Service) Ingest(ctx context.Context, change model.Change) (model.Positi
 
 // screen refuses the files that have no place in their tables. It returns those that the executor
 // would read, which only their objects can vouch for.
-func screen(view *state.View, executor model.Executor, files []model.File) (owned []model.File, err error) {
+func screen(view *state.View, executor model.Executor, change model.Change) (owned []model.File, err error) {
 	takesForeign := map[string]bool{}
-	for _, file := range files {
+	for _, file := range change.Add {
 		switch {
 		case file.Shard == model.RollupShard:
 			return nil, model.Refuse(model.Denied, "file %s is in the shard %q, to which only a rollup or an administrator may add", file.ID, file.Shard)
@@ -85,7 +85,7 @@ func screen(view *state.View, executor model.Executor, files []model.File) (owne
 		case executor.Owns(file):
 			owned = append(owned, file)
 		case !takesForeign[file.Table]:
-			if err := checkTakesForeign(view, executor, file); err != nil {
+			if err := checkTakesForeign(view, executor, file, change.Origins[file.Table]); err != nil {
 				return nil, err
 			}
 			takesForeign[file.Table] = true
@@ -97,7 +97,7 @@ func screen(view *state.View, executor model.Executor, files []model.File) (owne
 // checkTakesForeign keeps a file that the executor cannot read out of a table that the executor does
 // read. A table that holds another format already stays open to it, or one stray point would lock
 // out the program whose table it is.
-func checkTakesForeign(view *state.View, executor model.Executor, file model.File) error {
+func checkTakesForeign(view *state.View, executor model.Executor, file model.File, origin string) error {
 	refuse := func(because string) error {
 		return model.Refuse(model.Denied, "this database cannot read file %s, and table %q %s: add it to another table, or use the admin right", file.ID, file.Table, because)
 	}
@@ -115,6 +115,9 @@ func checkTakesForeign(view *state.View, executor model.Executor, file model.Fil
 	}
 	if sampled > 0 {
 		return refuse("holds the database's own files")
+	}
+	if view.Jobs().Table(file.Table).Origin != "" && origin == "" { // The log refuses any other origin.
+		return refuse("has taken rows from an origin that the change does not name")
 	}
 	return nil
 }

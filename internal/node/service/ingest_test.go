@@ -76,6 +76,14 @@ func TestIngestAddsNothingThatCannotBeRead(t *testing.T) {
 	rollUp, _ := state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
 	must(s.Propose(t.Context(), rollUp))
 
+	from := func(origin string, change model.Change) model.Change {
+		change.Origins = map[string]string{change.Add[0].Table: origin}
+		return change
+	}
+	expired := from("bucket=farm", adding("emptied", "", ".own", 10, 10))
+	must(s.Commit(t.Context(), expired))
+	must(s.Commit(t.Context(), model.Change{ID: model.NewID(), Remove: expired.Add}))
+
 	for _, c := range []struct { // in order, since some rely on those before
 		name   string
 		change model.Change
@@ -92,6 +100,8 @@ func TestIngestAddsNothingThatCannotBeRead(t *testing.T) {
 		{"a foreign file among owned ones", adding("wind", "", ".csv", 10, 10), model.Denied},
 		{"a foreign file under a rollup", adding("raw", "", ".csv", 10, 10), model.Denied},
 		{"a foreign file in a rollup's target", adding("hourly", "", ".csv", 10, 10), model.Denied},
+		{"a foreign file in a table whose rows have all gone", adding("emptied", "", ".csv", 10), model.Denied},
+		{"one from that table's origin", from("bucket=farm", adding("emptied", "", ".csv", 10)), ""},
 		{"a foreign file in a table of its own", adding("theirs", "", ".csv", 10), ""},
 		{"an owned file beside it", adding("theirs", "", ".own", 10, 10), ""},
 		{"another foreign file there", adding("theirs", "", ".csv", 10), ""},

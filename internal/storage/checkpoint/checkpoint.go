@@ -62,6 +62,11 @@ func epochPrefix(epoch uint64) string {
 // Load returns the newest checkpoint of an epoch that is whole. The error is snapshot.ErrNone if the
 // epoch has none at all.
 func Load(ctx context.Context, on machine.Runtime, store bucket.Store, epoch uint64) (*state.State, error) {
+	return LoadBeside(ctx, on, store, epoch, nil)
+}
+
+// LoadBeside is Load for a node that holds a state. See snapshot.Manifest.Beside.
+func LoadBeside(ctx context.Context, on machine.Runtime, store bucket.Store, epoch uint64, held *state.View) (*state.State, error) {
 	var failures error
 	tried := map[string]bool{}
 	for len(tried) < loadAttempts || epoch == AnyEpoch {
@@ -73,7 +78,7 @@ func Load(ctx context.Context, on machine.Runtime, store bucket.Store, epoch uin
 		if err != nil {
 			return nil, err
 		}
-		s, err := LoadKey(ctx, on, store, key)
+		s, err := loadKey(ctx, on, store, key, held)
 		if !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, snapshot.ErrDamaged) {
 			return s, err
 		}
@@ -125,11 +130,15 @@ func ReadManifest(ctx context.Context, store bucket.Store, key string) (manifest
 
 // LoadKey returns the state whose manifest is at a key.
 func LoadKey(ctx context.Context, on machine.Runtime, store bucket.Store, key string) (*state.State, error) {
+	return loadKey(ctx, on, store, key, nil)
+}
+
+func loadKey(ctx context.Context, on machine.Runtime, store bucket.Store, key string, held *state.View) (*state.State, error) {
 	manifest, err := ReadManifest(ctx, store, key)
 	if err != nil {
 		return nil, err
 	}
-	s, err := manifest.Load(ctx, on, loadWidth, func(ctx context.Context, pack *logpb.Pack, _ []byte) ([]byte, error) {
+	s, err := manifest.Beside(held).Load(ctx, on, loadWidth, func(ctx context.Context, pack *logpb.Pack, _ []byte) ([]byte, error) {
 		data, _, err := store.Get(ctx, pack.Name)
 		return data, err
 	})

@@ -18,6 +18,28 @@ import (
 // Fetch returns the content of a pack. It may use the buffer, which holds an earlier pack or is nil.
 type Fetch func(ctx context.Context, pack *logpb.Pack, buffer []byte) ([]byte, error)
 
+// Beside returns a manifest whose state will share the memory of every part that a view also has. A node that has fallen behind
+// serves its old state while it loads the new, and so needs room only for what has changed. The view may be nil.
+func (m *Manifest) Beside(held *state.View) *Manifest {
+	sharing := *m
+	sharing.held = held
+	return &sharing
+}
+
+// heldParts returns those that need no copy, by their digests.
+func (m *Manifest) heldParts() map[packed.Digest][]byte {
+	if m.held == nil {
+		return nil
+	}
+	parts := map[packed.Digest][]byte{}
+	for _, section := range m.held.Maps() {
+		for run := range section.Parts() {
+			parts[run.Block.Digest] = run.Block.Data
+		}
+	}
+	return parts
+}
+
 // Load rebuilds the state that a manifest describes, fetching up to width packs at once. With a
 // width of one, it fetches them in order.
 func (m *Manifest) Load(ctx context.Context, on machine.Runtime, width int, fetch Fetch) (*state.State, error) {
@@ -53,11 +75,13 @@ func (m *Manifest) gather(ctx context.Context, on machine.Runtime, width int, fe
 		into *packed.Part
 	}
 	sections := make([][]packed.Part, len(m.sections))
-	byPack := make([][]wanted, len(m.packs))
+	byPack, held := make([][]wanted, len(m.packs)), m.heldParts()
 	for i, parts := range m.sections {
 		sections[i] = make([]packed.Part, len(parts))
 		for j, at := range parts {
-			if at.length > 0 {
+			if data := held[at.digest]; data != nil {
+				sections[i][j] = packed.Part{Digest: at.digest, Data: data}
+			} else if at.length > 0 {
 				byPack[at.pack] = append(byPack[at.pack], wanted{at, &sections[i][j]})
 			}
 		}

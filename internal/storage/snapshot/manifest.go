@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/packed"
 	"github.com/tidewell-grid/keelson/model"
@@ -56,6 +57,8 @@ type Manifest struct {
 	packs   []*logpb.Pack
 	// sections hold the parts in the order that state.Load needs.
 	sections [][]location
+	// held is set by Beside.
+	held *state.View
 }
 
 // location says where a part is. An empty part has the zero location.

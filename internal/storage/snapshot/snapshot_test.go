@@ -161,6 +161,32 @@ func TestAFlippedFormatIsToldFromANewerOne(t *testing.T) {
 	}
 }
 
+func TestAStateThatIsLoadedBesideAnOlderOneSharesItsBlocks(t *testing.T) {
+	l := busy(t, 50_000)
+	held, err := Read(bytes.NewReader(streamOf(t, l.State.View())))
+	check(t, err)
+	held.Follow()
+	before := streamOf(t, held.View())
+	l.Commit(l.Traffic(100), largestTable(l.State.View())[:10])
+	loaded, err := ReadBeside(bytes.NewReader(streamOf(t, l.State.View())), held.View())
+	check(t, err)
+	if !bytes.Equal(streamOf(t, loaded.View()), streamOf(t, l.State.View())) || !bytes.Equal(before, streamOf(t, held.View())) {
+		t.Fatal("the new state is not the one that was sent, or the old one has changed")
+	}
+	old, all, copied := map[*byte]bool{}, 0, 0
+	for run := range held.View().Catalog().Records().Parts() {
+		old[&run.Block.Data[0]] = true
+	}
+	for run := range loaded.View().Catalog().Records().Parts() {
+		if all += len(run.Block.Data); !old[&run.Block.Data[0]] {
+			copied += len(run.Block.Data)
+		}
+	}
+	if copied > all/10 {
+		t.Errorf("%d of %d bytes are held twice", copied, all)
+	}
+}
+
 func TestReadStopsAtTheEndOfTheSnapshot(t *testing.T) {
 	r := bytes.NewReader(append(streamOf(t, statetest.Genesis().View()), "more"...))
 	if _, err := Read(r); err != nil || r.Len() != len("more") {

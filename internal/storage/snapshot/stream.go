@@ -32,7 +32,10 @@ func Write(w io.Writer, view *state.View) error {
 }
 
 // Read reads what Write wrote, and nothing beyond it.
-func Read(r io.Reader) (*state.State, error) {
+func Read(r io.Reader) (*state.State, error) { return ReadBeside(r, nil) }
+
+// ReadBeside is Read for a node that holds a state. See Manifest.Beside.
+func ReadBeside(r io.Reader, held *state.View) (*state.State, error) {
 	// The buffer grows with what arrives, not with what the header claims.
 	var data bytes.Buffer
 	if _, err := io.CopyN(&data, r, int64(headerBytes)); err != nil {
@@ -49,7 +52,7 @@ func Read(r io.Reader) (*state.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	return manifest.Load(context.Background(), machine.System(), 1, func(_ context.Context, pack *logpb.Pack, buffer []byte) ([]byte, error) {
+	return manifest.Beside(held).Load(context.Background(), machine.System(), 1, func(_ context.Context, pack *logpb.Pack, buffer []byte) ([]byte, error) {
 		return readPack(r, pack, buffer)
 	})
 }
