@@ -1270,7 +1270,9 @@ type Job struct {
 	Into     string    `protobuf:"bytes,16,opt,name=into,proto3" json:"into,omitempty"`
 	Striping *Striping `protobuf:"bytes,17,opt,name=striping,proto3" json:"striping,omitempty"`
 	// Of a delete: the ids of the files that it rewrites.
-	Inputs        [][]byte `protobuf:"bytes,18,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Inputs [][]byte `protobuf:"bytes,18,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	// Of a claim: the member id of the process that made it. Unlike a name, no other can take that.
+	Member        uint64 `protobuf:"fixed64,120,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1436,6 +1438,13 @@ func (x *Job) GetInputs() [][]byte {
 		return x.Inputs
 	}
 	return nil
+}
+
+func (x *Job) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
 }
 
 // JobEnd closes a job. With a result it lands; with a failure it is tried again later.
@@ -3586,7 +3595,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12'\n" +
 	"\x04jobs\x18\x03 \x03(\v2\x13.keelson.log.v1.JobR\x04jobs\x12\x12\n" +
-	"\x04each\x18\x04 \x01(\bR\x04each\"\xa3\x04\n" +
+	"\x04each\x18\x04 \x01(\bR\x04each\"\xbb\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.keelson.log.v1.JobKindR\x04kind\x12\x12\n" +
@@ -3610,7 +3619,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\tlease_end\x18\x0f \x01(\x03R\bleaseEnd\x12\x12\n" +
 	"\x04into\x18\x10 \x01(\tR\x04into\x124\n" +
 	"\bstriping\x18\x11 \x01(\v2\x18.keelson.log.v1.StripingR\bstriping\x12\x16\n" +
-	"\x06inputs\x18\x12 \x03(\fR\x06inputs\"\xb9\x01\n" +
+	"\x06inputs\x18\x12 \x03(\fR\x06inputs\x12\x16\n" +
+	"\x06member\x18x \x01(\x06R\x06member\"\xb9\x01\n" +
 	"\x06JobEnd\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.keelson.log.v1.JobResultR\x06result\x12\x18\n" +
