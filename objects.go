@@ -11,10 +11,13 @@ import (
 
 // Objects is a database's access to the bucket, with keys relative to its prefix. It can neither
 // overwrite nor delete: only the fenced path removes an object.
-type Objects struct{ store bucket.Store }
+type Objects struct {
+	store        bucket.Store
+	confirmEpoch func(context.Context) error
+}
 
 // Objects returns the node's access to the bucket.
-func (n *Node) Objects() Objects { return Objects{n.store} }
+func (n *Node) Objects() Objects { return Objects{n.store, n.consensus.ConfirmEpoch} }
 
 // Get reads a whole object. The error wraps model.ErrNoObject if it has gone.
 func (o Objects) Get(ctx context.Context, key string) ([]byte, error) {
@@ -33,6 +36,9 @@ func (o Objects) GetRange(ctx context.Context, key string, offset, length int64)
 // the object may or may not exist, so upload again under a new id.
 func (o Objects) Upload(ctx context.Context, key string, body []byte) error {
 	if _, err := model.KeyID(key); err != nil {
+		return err
+	}
+	if err := o.confirmEpoch(ctx); err != nil {
 		return err
 	}
 	_, err := o.store.Create(ctx, key, body)

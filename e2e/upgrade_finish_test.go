@@ -188,7 +188,11 @@ func testARestoreKeepsTheLevelOfItsSource(t *testing.T, b builds) {
 	restoreWith(b.released, "--from", unfinished).expect(t, 0)
 	resumeWith(b.current, b.level)
 
-	c.try("backup", filepath.Join(t.TempDir(), "way-back")).expect(t, 0, "held only once")
+	held := "It restores whole until"
+	if b.level < level.Three {
+		held = "held only once"
+	}
+	c.try("backup", filepath.Join(t.TempDir(), "way-back")).expect(t, 0, held)
 	c.keelson("upgrade", "finish", "--yes")
 	c.try("backups").expect(t, 0, "way-back")
 	c.awaitCheckpoint(level.Newest)

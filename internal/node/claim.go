@@ -27,6 +27,11 @@ var errNoCluster = errors.New("the bucket holds no cluster; check the bucket and
 
 // checkClaim compares the bucket's owner with the directory's cluster, if the bucket can be reached.
 func (n *Node) checkClaim(ctx context.Context, id identity) (reached bool, err error) {
+	defer func() {
+		if reached && err == nil {
+			n.unconfirmed.Store(nil)
+		}
+	}()
 	claim, err := discovery.ReadClaim(ctx, n.records)
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
@@ -37,12 +42,22 @@ func (n *Node) checkClaim(ctx context.Context, id identity) (reached bool, err e
 		return false, nil
 	case claim.ID != id.Cluster.ID:
 		return true, fmt.Errorf("this directory belongs to cluster %s, but the bucket belongs to cluster %s", id.Cluster.ID, claim.ID)
-	case claim.Epoch > id.Epoch:
-		return true, fmt.Errorf("%w: it is from before the restore that began epoch %d", voter.ErrStartOver, claim.Epoch)
+	case claim.Ends(id.Cluster), claim.Epoch == id.Epoch && claim.Seed != "" && id.Seed != "" && claim.Seed != id.Seed:
+		return true, n.endedBy(claim.Cluster, id)
 	case claim.Epoch < id.Epoch:
 		return true, fmt.Errorf("this directory is from epoch %d, but the bucket has gone back to epoch %d", id.Epoch, claim.Epoch)
 	}
 	return true, nil
+}
+
+// endedBy returns the error of a directory whose bucket holds a later epoch. In any place but its own that
+// may be a second cluster on a copy, while the first runs on and needs the directory.
+func (n *Node) endedBy(restored discovery.Cluster, id identity) error {
+	if id.Bucket != "" && id.Bucket != n.cfg.Place.String() {
+		return fmt.Errorf("this directory's cluster uses %s, and %v holds a restored copy of it: correct the bucket, "+
+			"or start on an empty directory to join the copy", id.Bucket, n.cfg.Place)
+	}
+	return fmt.Errorf("%w: it is from before the restore that began epoch %d", voter.ErrStartOver, restored.Epoch)
 }
 
 // checkTraces is checkClaim for a bucket that has lost its claim.
@@ -60,7 +75,7 @@ func (n *Node) checkTraces(ctx context.Context, own discovery.Cluster) (reached 
 // checkLatest returns an error unless the traces leave the bucket to this cluster and epoch.
 func checkLatest(own discovery.Cluster, traces []discovery.Cluster) error {
 	for _, other := range traces {
-		if other.ID == own.ID && other.Epoch > own.Epoch || !slices.ContainsFunc(traces, func(c discovery.Cluster) bool { return c.ID == own.ID }) {
+		if other.Ends(own) || !slices.ContainsFunc(traces, func(c discovery.Cluster) bool { return c.ID == own.ID }) {
 			return fmt.Errorf("this directory belongs to cluster %v, but %s is lost and the bucket holds objects of cluster %v", own, discovery.ClaimKey, other)
 		}
 	}
@@ -112,7 +127,8 @@ func (n *Node) traces(ctx context.Context) (clusters []discovery.Cluster, err er
 
 // keepClaim has the leader put a lost claim back. It also keeps the claim's level up with the cluster's,
 // so that an older build is refused as it starts. Every writer does that, so no crash leaves it undone.
-func (w *writer) keepClaim(ctx context.Context) error {
+// A leader that finds its epoch ended starts over, and so does each one after it.
+func (w *writer) keepClaim(ctx context.Context, id identity) error {
 	runtime := w.cfg.Runtime
 	claimed, due := level.Oldest, runtime.Now()
 	for runtime.Sleep(ctx, levelInterval) == nil {
@@ -122,10 +138,14 @@ func (w *writer) keepClaim(ctx context.Context) error {
 		}
 		attempt, cancel := runtime.WithTimeout(ctx, tracesTimeout)
 		own := discovery.Claim{Cluster: w.cluster, ExpectWriters: members.ExpectWriters, Level: max(members.Level, level.One)}
-		if discovery.KeepClaim(attempt, w.records, own, func() error { return w.checkOwnBucket(attempt) }) == nil {
+		owner, err := discovery.KeepClaim(attempt, w.records, own, func() error { return w.checkOwnBucket(attempt) })
+		cancel()
+		if owner.Ends(w.cluster) {
+			return w.node.endedBy(owner, id)
+		}
+		if err == nil {
 			claimed = own.Level
 		}
-		cancel()
 		due = runtime.Now().Add(claimInterval)
 	}
 	return nil

@@ -32,6 +32,8 @@ type cluster struct {
 	writers int
 	nodes   map[string]*member
 	saved   []model.ID
+	// sockets, if it is not nil, keeps each node's address across restarts, as writers with no bucket need.
+	sockets map[string]*os.File
 }
 
 // flakyBucket fails every read while it is down.
@@ -87,9 +89,8 @@ func (c *cluster) start(name string, role model.Role) *member {
 }
 
 func (c *cluster) open(name string, role model.Role, dir string) (*member, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	c.must(err)
-	n := &member{replica: replica.New(), ended: make(chan error, 1)}
+	listener, n := c.listen(name), &member{replica: replica.New(), ended: make(chan error, 1)}
+	var err error
 	n.Node, err = node.Open(node.Config{
 		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers,
 		Runtime: machine.System(), Disk: disk.OS{}, Network: peer.TCP{}, Bucket: c.bucket, Place: c.place,
@@ -109,6 +110,23 @@ func (c *cluster) open(name string, role model.Role, dir string) (*member, error
 		<-returned
 	}
 	return n, nil
+}
+
+func (c *cluster) listen(name string) net.Listener {
+	if kept := c.sockets[name]; kept != nil {
+		listener, err := net.FileListener(kept)
+		c.must(err)
+		return listener
+	}
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	c.must(err)
+	if c.sockets != nil {
+		kept, err := listener.File()
+		c.must(err)
+		c.Cleanup(func() { _ = kept.Close() })
+		c.sockets[name] = kept
+	}
+	return listener
 }
 
 func (c *cluster) stop(name string) {

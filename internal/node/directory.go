@@ -43,6 +43,8 @@ type identity struct {
 	discovery.Cluster
 	// Bucket is the bucket.Place in which it has last seen its cluster at work, if any.
 	Bucket string `json:"bucket,omitempty"`
+	// Seed tells its restored epoch from another of the same number, on a bucket that was copied anew.
+	Seed string `json:"seed,omitempty"`
 	// ExpectWriters is what a writer was given when it joined a restored epoch.
 	ExpectWriters int `json:"expectWriters,omitempty"`
 	// Writers lets a reader or compactor that restarts find the cluster while the bucket is down.

@@ -92,10 +92,23 @@ func (w *writer) doErrand(ctx context.Context, e errand) (r errandResult, err er
 	case e.Look:
 		r.Stands, err = discovery.ReadLedger(ctx, w.records, w.cluster)
 		r.Records.Ledger = r.Stands.Ledger
-	default: // Each object gets a few tries of its own, or a bucket that fails now and then would never give all.
-		r.Records, err = discovery.ReadRecords(ctx, w.cfg.Runtime, w.node.records.Trying(3), w.cluster, w.cfg.Replica.Roster().Writers()...)
+	default:
+		r.Records, err = w.readOwnRecords(ctx)
 	}
 	return r, err
+}
+
+// readOwnRecords fails if a restore may have ended the epoch, whose records would still be there.
+func (w *writer) readOwnRecords(ctx context.Context) (trust.Records, error) {
+	var unconfirmed error
+	group := w.cfg.Runtime.NewGroup()
+	if w.node.checkConfirmed() != nil {
+		group.Go(func() { unconfirmed = w.node.ConfirmEpoch(ctx) })
+	}
+	// Each object gets a few tries of its own, or a bucket that fails now and then would never give all.
+	records, err := discovery.ReadRecords(ctx, w.cfg.Runtime, w.node.records.Trying(3), w.cluster, w.cfg.Replica.Roster().Writers()...)
+	group.Wait()
+	return records, cmp.Or(err, unconfirmed)
 }
 
 func (w *writer) sendErrand(ctx context.Context, to roster.Member, e errand) (r errandResult, err error) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -125,7 +126,7 @@ func (w *writer) receiveFeed(from rights.Learner, message proto.Message, out *ou
 			done := func(at model.Position, err error) {
 				out.Send(&peerpb.Answers{Answers: []*peerpb.Answer{peerpb.NewAnswer(op.GetSeq(), at, err)}})
 			}
-			if err := from.Check(view, op); err != nil {
+			if err := cmp.Or(from.Check(view, op), w.node.checkOrder(op.GetCommand())); err != nil {
 				done(model.Position{}, err)
 				continue
 			}

@@ -37,7 +37,11 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 	if err != nil {
 		return id, false, err
 	}
+	n.unconfirmed.Store(nil)
 	if id.Epoch != 0 {
+		if id.Role == model.Writer {
+			n.unconfirmed.Store(new(id))
+		}
 		return id, false, n.resume(ctx, id)
 	}
 	// An identity with no cluster may be an early copy of one that went on to vote, so it is not fresh.
@@ -98,7 +102,7 @@ func (n *Node) bind(id identity, claim discovery.Claim) (identity, error) {
 	if claim.Founder == id.ID {
 		id.Bucket = n.cfg.Place.String()
 	}
-	if claim.Seed != "" {
+	if id.Seed = claim.Seed; id.Seed != "" {
 		id.ExpectWriters = n.cfg.ExpectWriters
 	}
 	if id.Cluster = claim.Cluster; id.Role == model.Writer {
@@ -170,7 +174,10 @@ func (n *Node) genesisOf(ctx context.Context, claim discovery.Claim, founder ros
 
 // newBoot returns who this process is to its peers.
 func (n *Node) newBoot(id identity) peer.Identity {
-	return peer.Identity{Member: n.cfg.member(id.ID), Boot: n.randomID(), Cluster: id.String(), Bucket: strconv.QuoteToASCII(n.cfg.Place.Location.String())}
+	return peer.Identity{
+		Member: n.cfg.member(id.ID), Boot: n.randomID(), Cluster: id.String(),
+		Bucket: strconv.QuoteToASCII(n.cfg.Place.Location.String()), Place: strconv.QuoteToASCII(n.cfg.Place.String()),
+	}
 }
 
 // randomID avoids zero and the highest values, which the Raft library reserves.

@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,11 @@ type Node struct {
 	amending machine.Semaphore
 	// doubt is nil unless the bucket may be a copy.
 	doubt atomic.Pointer[doubt]
+	// sharing holds the places of peers that are shown to lead to this node's store, and apart says of one that it does not.
+	sharing sync.Map
+	apart   atomic.Pointer[string]
+	// unconfirmed is the identity of a writer that has started without a sight of its claim, or nil.
+	unconfirmed atomic.Pointer[identity]
 	// The one for the node's role is set, except while the node starts or starts over.
 	writer atomic.Pointer[writer]
 	reader atomic.Pointer[reader]
@@ -137,6 +143,11 @@ func (n *Node) dial(ctx context.Context, self peer.Identity, to roster.Member, p
 		return nil, errNotShown
 	}
 	conn, err := n.cfg.Network.Dial(ctx, self, to, purpose)
+	if err == nil && conn.Place() != "" && conn.Place() != self.Place {
+		if err = n.checkSameStore(ctx, to, conn.Place()); err != nil {
+			conn.Close()
+		}
+	}
 	if rejection, ok := errors.AsType[*peer.Rejection](err); ok {
 		now, last := n.cfg.Runtime.Now(), n.lastRejected.Load()
 		if (last == nil || now.Sub(*last) >= rejectionInterval) && n.lastRejected.CompareAndSwap(last, &now) {
@@ -167,6 +178,8 @@ func (n *Node) Status() roster.Status {
 	status := *n.status.Load()
 	if d := n.doubt.Load(); d != nil && d.complaint != "" && status.Waiting != "" {
 		status.Waiting += "; " + d.complaint
+	} else if apart := n.apart.Load(); apart != nil && status.Waiting != "" {
+		status.Waiting += "; " + *apart
 	}
 	return status
 }

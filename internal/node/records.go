@@ -38,7 +38,9 @@ func (w *writer) readRecords(ctx context.Context) error {
 		for err == nil && w.alone() && !w.tenured.Load() && w.cfg.Runtime.Sleep(ctx, timers.Tick) == nil {
 			continue // The records would clear it to take part.
 		}
-		w.recordsRead.Store(err == nil)
+		if w.recordsRead.Store(err == nil); err == nil { // Whoever read them has seen the claim.
+			w.node.unconfirmed.Store(nil)
+		}
 		if !w.tell(func(c *voter.Core) { c.RecordsRead(result.Records, err) }) || err == nil || w.cfg.Runtime.Sleep(ctx, pause) != nil {
 			return nil
 		}

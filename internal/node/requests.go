@@ -106,6 +106,9 @@ func (n *Node) Resign(ctx context.Context) error {
 // Submit passes any request to the Core, and waits for its answer.
 func (n *Node) Submit(ctx context.Context, op *peerpb.Op) (model.Position, error) {
 	if w := n.writer.Load(); w != nil {
+		if err := n.checkOrder(op.GetCommand()); err != nil {
+			return model.Position{}, err
+		}
 		return w.call(ctx, func(c *voter.Core, done requests.Done) { c.Submit(op, done) })
 	}
 	if r := n.reader.Load(); r != nil {

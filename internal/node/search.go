@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
@@ -36,6 +38,28 @@ func (n *Node) doubtBucket(doubted bool) {
 func (n *Node) mayTalkTo(m roster.Member) bool {
 	d := n.doubt.Load()
 	return d == nil || d.users.Has(m) || n.led()
+}
+
+// checkSameStore rejects a writer that reaches its bucket by another endpoint, unless its witness in this
+// node's store names that place. After a move to a copy the old store has only witnesses from before it, so
+// a node that was left there talks to nobody. A store that does not answer proves nothing.
+func (n *Node) checkSameStore(ctx context.Context, writer roster.Member, place string) error {
+	if _, shown := n.sharing.Load(place); shown {
+		return nil
+	}
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, movedClaimPatience)
+	defer cancel()
+	switch witness, err := discovery.ReadWitness(ctx, n.records, writer.ID); {
+	case err != nil:
+	case strconv.QuoteToASCII(witness.Bucket) == place:
+		n.sharing.Store(place, true)
+		n.apart.Store(nil)
+	default:
+		reason := fmt.Sprintf("%s uses %s, and has not written to %v from there: one of the two is a copy", writer.Name, place, n.cfg.Place)
+		n.apart.Store(&reason)
+		return &peer.Rejection{Reason: reason}
+	}
+	return nil
 }
 
 // led reports whether this node has reached a leader and a majority, which ends any doubt.

@@ -73,6 +73,12 @@ func EncodeRoster(cmd *logpb.RosterCommand) []byte {
 	return mustEncode(&logpb.Command{Kind: &logpb.Command_Roster{Roster: cmd}})
 }
 
+// IsOrder reports whether a command is an operator's order to maintenance.
+func IsOrder(data []byte) bool {
+	var cmd logpb.Command
+	return proto.Unmarshal(data, &cmd) == nil && cmd.GetJobs().GetOrder() != nil
+}
+
 // MayPropose reports whether a reader or compactor may cause a command: any that a client may, and
 // for a compactor its claims. Those all carry an id. A leader's own commands never do.
 func MayPropose(role model.Role, data []byte) bool {

@@ -37,6 +37,10 @@ func (s *State) BeginEpoch(e Epoch, lost []model.File) {
 // FreezeWaiting follows BeginEpoch, so that no rollup shrinks by the lost files below level 3 either.
 func (s *State) FreezeWaiting(lost []model.File) { s.jobs.FreezeWaiting(lost, s.env()) }
 
+// EndJobs closes the jobs that a restored state has open. They may have landed in the lost history, so their
+// outputs are not written in vain: like every unlisted object, those are left to take-back and the sweep.
+func (s *State) EndJobs() { s.jobs.EndAll(s.env()) }
+
 // Repeat runs a function that applies the lost history's later orders to the first state of an epoch.
 func (s *State) Repeat(apply func()) { s.jobs.Repeat(apply) }
 

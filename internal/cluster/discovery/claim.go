@@ -39,6 +39,9 @@ type Cluster struct {
 
 func (c Cluster) String() string { return fmt.Sprintf("%s/%d", c.ID, c.Epoch) }
 
+// Ends reports whether c is a later epoch of the other cluster, which only a restore begins.
+func (c Cluster) Ends(other Cluster) bool { return c.ID == other.ID && c.Epoch > other.Epoch }
+
 // Claim says which cluster owns the bucket.
 type Claim struct {
 	Cluster
@@ -100,17 +103,17 @@ func Replace(ctx context.Context, store bucket.Store, claim Claim, etag string) 
 
 // KeepClaim makes the claim say what a running cluster knows of itself. It raises the level, and puts
 // a lost claim back unless vacant returns an error. It leaves the claim of another cluster or epoch
-// alone, since a restore may have gone back to a lower level. It is safe to repeat.
-func KeepClaim(ctx context.Context, store bucket.Store, own Claim, vacant func() error) error {
+// alone, since a restore may have gone back to a lower level. It returns the claim's cluster, and is safe to repeat.
+func KeepClaim(ctx context.Context, store bucket.Store, own Claim, vacant func() error) (Cluster, error) {
 	claim, etag, err := ReadClaimToReplace(ctx, store)
 	if errors.Is(err, bucket.ErrNotFound) {
 		claim, err = Claim{Cluster: own.Cluster, Founder: longGone, ExpectWriters: own.ExpectWriters}, vacant()
 	}
 	if err != nil || claim.Cluster != own.Cluster || claim.Level >= own.Level {
-		return err
+		return claim.Cluster, err
 	}
 	claim.Level = own.Level
-	return Replace(ctx, store, claim, etag)
+	return claim.Cluster, Replace(ctx, store, claim, etag)
 }
 
 // versioned is the stored form of an object.

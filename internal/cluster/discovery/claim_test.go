@@ -26,7 +26,7 @@ func TestOnlyItsOwnClusterRaisesAClaimAndNoneLowersIt(t *testing.T) {
 		{own, level.Two, level.Two},
 		{own, level.One, level.Two},
 	} {
-		raising := discovery.KeepClaim(t.Context(), store, discovery.Claim{Cluster: step.by, Level: step.to}, vacant)
+		_, raising := discovery.KeepClaim(t.Context(), store, discovery.Claim{Cluster: step.by, Level: step.to}, vacant)
 		claim, err := discovery.ReadClaim(t.Context(), store)
 		if err = errors.Join(raising, err); err != nil || claim != (discovery.Claim{Cluster: own, Founder: 1, Level: step.want}) {
 			t.Fatalf("after %v asked for level %d: %+v, %v", step.by, step.to, claim, err)
@@ -46,10 +46,10 @@ func TestAClaimThatIsPutBackMakesNobodyAFounder(t *testing.T) {
 		if _, err := discovery.Stake(t.Context(), store, joiner, occupied); !errors.Is(err, errTraces) {
 			t.Errorf("over %q a joiner got %v", body, err)
 		}
-		if err := discovery.KeepClaim(t.Context(), store, own, occupied); !errors.Is(err, errTraces) {
+		if _, err := discovery.KeepClaim(t.Context(), store, own, occupied); !errors.Is(err, errTraces) {
 			t.Errorf("over %q a writer with no right to the bucket got %v", body, err)
 		}
-		keeping := discovery.KeepClaim(t.Context(), store, own, vacant)
+		_, keeping := discovery.KeepClaim(t.Context(), store, own, vacant)
 		claim, err := discovery.Stake(t.Context(), store, joiner, occupied)
 		if err = errors.Join(keeping, err); err != nil || claim.Cluster != ours || claim.Level != level.Two || claim.Founder == joiner.Founder {
 			t.Errorf("over %q the claim is now %+v, %v", body, claim, err)

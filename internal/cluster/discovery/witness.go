@@ -66,6 +66,12 @@ func Witnesses(ctx context.Context, runtime machine.Runtime, store bucket.Store,
 	return slices.DeleteFunc(append(early, late...), func(w Witness) bool { return w.Cluster != cluster }), cmp.Or(listErr, earlyErr, lateErr)
 }
 
+// ReadWitness returns a writer's witness, which is zero if it has none.
+func ReadWitness(ctx context.Context, store bucket.Store, writer uint64) (Witness, error) {
+	witness, _, err := readOwn[Witness](ctx, store, witnessKey(writer))
+	return witness, err
+}
+
 // AllWitnesses returns the witnesses of every cluster and epoch.
 func AllWitnesses(ctx context.Context, runtime machine.Runtime, store bucket.Store) ([]Witness, error) {
 	keys, err := listWitnesses(ctx, store)

@@ -24,6 +24,8 @@ const (
 	PathPrefix = "/keelson.peer/"
 	// protocol names the version of the handshake and of every frame.
 	protocol = "keelson-peer/2"
+	// placeHeader is in the answer to a call.
+	placeHeader = "Keelson-Place"
 )
 
 // Credentials prove each node's role to the others.
@@ -49,6 +51,7 @@ func (t TCP) Dial(ctx context.Context, from Identity, to roster.Member, purpose 
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", to.Name, err)
 	}
+	conn.place = answer.Get(placeHeader)
 	if name := answer.Get(routeHeader); name != "" && canHold {
 		for range lifelinesPerRoute {
 			go func() { _ = t.openLifeline(conn, name, from, to) }() // Without it, a crash is noticed later.
@@ -174,9 +177,9 @@ func (c httpCall) Accept(self Identity, roles ...model.Role) (Conn, Identity, er
 		return nil, from, err
 	}
 	conn.fromLearner = from.Role != model.Writer
-	var offer string
+	offer := placeHeader + ": " + self.Place + "\r\n"
 	if kind := c.Purpose().Kind; kind == Control || kind == Data {
-		offer = routeHeader + ": " + c.routes.add(conn) + "\r\n"
+		offer += routeHeader + ": " + c.routes.add(conn) + "\r\n"
 	}
 	if err := conn.switchProtocols(offer); err != nil {
 		conn.Close()

@@ -50,6 +50,9 @@ type Conn interface {
 	// arrived. On a narrow link one message can take seconds, and its sender must not seem silent.
 	OnProgress(report func())
 
+	// Place is the Identity.Place of the node that was dialed. It is empty at the end that accepted.
+	Place() string
+
 	// Close ends the connection, and any call that is blocked on it.
 	Close()
 }
@@ -91,6 +94,8 @@ type Identity struct {
 	Cluster string
 	// Bucket names its bucket and prefix. The first release names none.
 	Bucket string
+	// Place also names the endpoint. Its callers are told it. The first three releases name none.
+	Place string
 	// Certified is set on a caller whose certificate proved its role.
 	Certified bool
 	// Host is where a caller's connection comes from, which it cannot choose as it can its address.

@@ -26,6 +26,8 @@ type socket struct {
 	input, output []byte
 	// fromLearner is set if a reader or compactor opened it.
 	fromLearner bool
+	// place is what the node that was dialed has named.
+	place string
 	// open ends when the socket is closed.
 	open   context.Context
 	closed context.CancelFunc
@@ -57,6 +59,8 @@ func (c impatient) Write(p []byte) (written int, err error) {
 }
 
 func (c *socket) OnProgress(report func()) { c.report = report }
+
+func (c *socket) Place() string { return c.place }
 
 func (c *socket) Read(p []byte) (int, error) {
 	n, err := c.reader.Read(p)

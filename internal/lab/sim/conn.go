@@ -255,3 +255,6 @@ func (e *conn) Read(into []byte) (int, error) {
 	e.unread = e.unread[n:]
 	return n, nil
 }
+
+// Place implements peer.Conn. Every node has the same.
+func (*conn) Place() string { return "" }

@@ -173,6 +173,14 @@ func reserve(job *logpb.Job, catalog Catalog) error {
 	return nil
 }
 
+// EndAll closes every open job, with no result.
+func (s *State) EndAll(env Env) {
+	for _, job := range s.open {
+		_ = s.end(&logpb.JobEnd{Id: job.Id}, env) // only a result can be refused
+	}
+	s.mirror()
+}
+
 // LatestIntent returns the index of the last intent that a leader committed under a nonce.
 func (v *View) LatestIntent(term, nonce uint64) (index uint64, found bool) {
 	for _, intent := range slices.Backward(v.intents) {

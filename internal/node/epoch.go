@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// A restore ends an epoch while its writers are down, and only the claim says so. Writers that then start
+// without the bucket cannot tell that from a power cut, after which they must go on. So they take changes to
+// the catalog. But until it has seen the claim, a writer takes no order and no upload. Neither is of use without
+// the bucket, and an ended epoch would confirm points, or a delete, that the restored one never hears of.
+
+// ConfirmEpoch returns nil unless this is a writer that has yet to see its epoch in the bucket, and cannot now.
+func (n *Node) ConfirmEpoch(ctx context.Context) error {
+	if id := n.unconfirmed.Load(); id != nil {
+		if _, err := n.checkClaim(ctx, *id); errors.Is(err, errNoCluster) { // The writers fill an emptied bucket again.
+			n.unconfirmed.Store(nil)
+		}
+	}
+	return n.checkConfirmed()
+}
+
+func (n *Node) checkConfirmed() error {
+	if n.unconfirmed.Load() == nil {
+		return nil
+	}
+	return model.Refuse(model.Unreachable, "%s has restarted, and the bucket has not yet shown that no restore has ended its cluster", n.cfg.Name)
+}
+
+// checkOrder refuses an order on a writer that has yet to see its epoch. It never waits.
+func (n *Node) checkOrder(command []byte) error {
+	if err := n.checkConfirmed(); err != nil && state.IsOrder(command) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+package node_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// newSettledCluster has three writers whose addresses never change, and whose directories know the bucket.
+func newSettledCluster(t *testing.T) *cluster {
+	t.Parallel()
+	c := newSite(t, bucket.NewMemory(time.Now), 3)
+	c.sockets = map[string]*os.File{}
+	c.startWriters(threeWriters...)
+	c.awaitReady()
+	c.save("w1")
+	c.checkSaved()
+	for _, name := range threeWriters {
+		c.await(name+" has recorded its bucket", func() bool {
+			identity, _ := os.ReadFile(filepath.Join(c.dir, name, "identity.json"))
+			return bytes.Contains(identity, []byte(`"bucket"`))
+		})
+	}
+	return c
+}
+
+func (c *cluster) order(through string) error {
+	command, err := state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{
+		Order: &logpb.Order{Action: &logpb.Order_HoldSweep{HoldSweep: true}},
+	}})
+	c.must(err)
+	_, err = c.nodes[through].Propose(c.Context(), command)
+	return err
+}
+
+// restartEnded restores a backup, and starts the writers on their old directories while the bucket is down.
+func (c *cluster) restartEnded() {
+	backup := c.backUp("w1")
+	c.stopAll()
+	c.restore(backup, 0)
+	c.bucket.down.Store(true)
+	c.startWriters(threeWriters...)
+	c.leader()
+}
+
+func (c *cluster) awaitEpoch(epoch uint64) {
+	for name, n := range c.nodes {
+		c.await(name+" is in the restored epoch", func() bool { return n.replica.Roster().Epoch == epoch && n.Status().Waiting == "" })
+	}
+}
+
+func TestAnEndedClusterTakesNoOrderOrUploadAndJoinsTheRestoredOne(t *testing.T) {
+	c := newSettledCluster(t)
+	c.restartEnded()
+	for name, n := range c.nodes {
+		if err := c.order(name); !refusedFor(err, model.Unreachable) {
+			t.Errorf("an order through %s got %v", name, err)
+		}
+		if n.ConfirmEpoch(t.Context()) == nil {
+			t.Errorf("%s may upload", name)
+		}
+	}
+	c.bucket.down.Store(false)
+	c.awaitEpoch(2)
+	c.checkSaved()
+	c.await("an order is saved", func() bool { return c.order("w1") == nil })
+}
+
+func TestWritersThatStartedWithoutTheBucketTakeOrdersOnceItIsBack(t *testing.T) {
+	c := newSettledCluster(t)
+	c.stopAll()
+	c.bucket.down.Store(true)
+	c.startWriters(threeWriters...)
+	c.save("w1")
+	c.bucket.down.Store(false)
+	for name, n := range c.nodes {
+		c.await("an order is saved through "+name, func() bool { return c.order(name) == nil })
+		c.must(n.ConfirmEpoch(t.Context()))
+	}
+}
+
+func TestAStartOnARestoredCopyCostsNoDirectory(t *testing.T) {
+	c := newSettledCluster(t)
+	backup := c.backUp("w1")
+	c.stopAll()
+	second := c.copyBucket()
+	second.restore(backup, 0)
+	for _, name := range threeWriters {
+		n := second.start(name, model.Writer)
+		second.await(name+" stops or joins", func() bool { return len(n.ended) > 0 || n.replica.Roster().Epoch == 2 })
+		if len(n.ended) == 0 {
+			t.Fatalf("%s has joined the copy", name)
+		}
+		if err := <-n.ended; err == nil || !strings.Contains(err.Error(), "restored copy") {
+			t.Errorf("%s ended with %v", name, err)
+		}
+	}
+	second.stopAll()
+	if aside, _ := filepath.Glob(filepath.Join(c.dir, "*", "set-aside")); len(aside) > 0 {
+		t.Errorf("these were set aside: %v", aside)
+	}
+	c.startWriters(threeWriters...)
+	c.checkSaved()
+}
+
+func TestADirectoryOfAnEarlierRestoreOfTheSameNumberIsSetAside(t *testing.T) {
+	c := newCluster(t, 1)
+	c.save("w1")
+	early := c.backUp("w1")
+	c.save("w1")
+	late := c.backUp("w1")
+	c.stopAll()
+	for _, backup := range []*state.State{early, late} {
+		files := backup.View().Catalog().Len()
+		staging := c.copyBucket()
+		staging.dir = filepath.Join(c.dir, "staging")
+		staging.restore(backup, 0)
+		staging.startWriters("w1")
+		staging.awaitEpoch(2)
+		if got := staging.nodes["w1"].replica.View().Catalog().Len(); got != files {
+			t.Errorf("%d files are listed, and %d were restored", got, files)
+		}
+		staging.stopAll()
+	}
+}
+
+func TestAWriterThatAMoveLeftOnTheOldStoreTalksToNobody(t *testing.T) {
+	c := newSettledCluster(t)
+	c.stopAll()
+	moved := c.copyBucket()
+	moved.sockets = c.sockets
+	moved.startWriters("w1", "w2")
+	moved.save("w1")
+
+	left := c.start("w3", model.Writer)
+	c.await("it is ready or complains", func() bool {
+		waiting := left.Status().Waiting
+		return waiting == "" || strings.Contains(waiting, "one of the two is a copy")
+	})
+	if left.Status().Waiting == "" {
+		t.Fatal("it has joined")
+	}
+	c.stop("w3")
+	moved.startWriters("w3")
+	moved.awaitReady()
+	moved.checkSaved()
+}
