@@ -39,6 +39,7 @@ commits. For today's product, read [the docs](../README.md#documentation). "The 
 - [The takeover](takeover.md)
 - [Rollup windows](rollup-windows.md)
 - [Frozen windows, and what a file has seen](rollup-records.md)
+- [Whole only on evidence](wholeness.md)
 - [Deletes, expiry and collection](deletes.md)
 - [The scheduler of maintenance](scheduler.md)
 - [Measuring maintenance](measuring-maintenance.md)

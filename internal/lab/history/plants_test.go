@@ -10,7 +10,7 @@ const (
 	overwrites = "which was overwritten"
 )
 
-// plants holds each fault of levels 1 and 2 that a history can show, and then each rule of level 3 taken out.
+// plants holds each fault of levels 1 and 2 that a history can show, and then each later rule taken out.
 var plants = []plant{
 	{"a late point is taken under a middle tier that has expired", uncounted, []edit{
 		{jobs + "door.go", "v.closedIn(r, span, files); found {", "v.closedIn(r, span, files); found && r.Source == table {"},
@@ -118,5 +118,36 @@ var plants = []plant{
 	}},
 	{"the raise forgets what a cleared rollup must keep", shrunk, []edit{
 		{jobs + "raise.go", "s.edit(r.Into).Rollup.frozen.add(r.align(expired.Span))", ""},
+	}},
+
+	{"a late point makes one stripe of a window that has lost the others", uncounted, []edit{
+		{jobs + "tier.go", "change.Striping = model.Striping{} //", "//"},
+	}},
+	{"a raw table forgets where it has lost rows", uncounted, []edit{
+		{jobs + "whole.go", "s.markGone(table, rows)", ""},
+	}},
+	{"a window stays whole when its own retention takes it", uncounted, []edit{
+		{jobs + "whole.go", "s.edit(table).Rollup.whole.cut(t.Rollup.align(rows))", ""},
+	}},
+	{"a tier is whole where the one below is not", uncounted, []edit{
+		{jobs + "whole.go", "return t.Rollup.whole.gaps(span, 1)", "return t.gone.spans(span)"},
+	}},
+	{"a table is forgotten with its loss", uncounted, []edit{
+		{jobs + "table.go", " && t.gone.len() == 0", ""},
+	}},
+	{"windows with no row freeze and stay closed", "which it could count|never counts", []edit{
+		{jobs + "whole.go", "rows := s.shown(env.Catalog, r.Into, r.align(span))", "rows := r.align(span)\n\ts.edit(r.Into).Rollup.sealed.add(rows)"},
+	}},
+	{"a restore vouches for the time that it lost", uncounted, []edit{
+		{jobs + "vouch.go", "s.doubt(t.Name, model.Span{", "_ = (model.Span{"},
+	}},
+	{"a reopen shrinks a cleared rollup", shrunk, []edit{
+		{jobs + "reopen.go", "s.keepRows(above, frozen, env)", "_ = frozen"},
+	}},
+	{"the raise vouches for all that was not short", uncounted, []edit{
+		{jobs + "raise4.go", "Min: m.watchedFrom(r)", "Min: math.MinInt64"},
+	}},
+	{"a tier above a kept window is called erased", "said to be erased", []edit{
+		{"internal/server/erasures.go", "r != nil && slices.Contains(kept, r.Source)", "r != nil && false"},
 	}},
 }

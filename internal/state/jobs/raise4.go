@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -26,6 +28,7 @@ func (s *State) RaiseToFour(reachedThree uint64, withFiles iter.Seq[string], env
 	m.eachTier(m.unlinkGuess)
 	m.eachTier(m.keepOldRows)
 	m.eachTier(m.keepUnreached)
+	m.eachTier(m.doubtOldDeletes)
 	m.recallExpiries()
 	for _, t := range s.SortedTables() {
 		m.guessGone(t)
@@ -153,6 +156,44 @@ func (m *mending) keepUnreached(r *Tier) {
 			}
 		}
 	}
+}
+
+// doubtOldDeletes stops vouching for the windows that may have been frozen when a delete came below level 3. It did
+// not reach them, so unless it has been repeated they count its rows.
+func (m *mending) doubtOldDeletes(r *Tier) {
+	for below := range m.chain(r.Into) {
+		orders := m.orders[below.Source]
+		for i, order := range orders {
+			d := order.GetDelete()
+			repeats := func(later *logpb.Order) bool {
+				again := later.GetDelete()
+				return again != nil && later.Index > m.reachedThree && again.Cut != logpb.RowDelete_CUT_KEEP && SpanOf(again).Covers(SpanOf(d)) &&
+					slices.EqualFunc(again.Tags, d.Tags, func(a, b *logpb.RowDelete_Tag) bool { return proto.Equal(a, b) })
+			}
+			if d == nil || order.Index > m.reachedThree || slices.ContainsFunc(orders[:i], repeats) {
+				continue
+			}
+			if expired := m.expiredBy(r.Source, order); expired != nowhere && expired.Overlaps(SpanOf(d)) {
+				for _, frozen := range slices.Collect(r.frozenWithin(Clip(expired, SpanOf(d)))) {
+					m.markShort(r, frozen)
+				}
+			}
+		}
+	}
+}
+
+// expiredBy returns what a table's retention may have taken by the time of an order.
+func (m *mending) expiredBy(table string, order *logpb.Order) model.Span {
+	if m.forgotten {
+		return Through(order.At)
+	}
+	expired := nowhere
+	for _, earlier := range m.orders[table] {
+		if policy := earlier.GetSet(); earlier.Index < order.Index && policy.GetKind() == Retention {
+			expired = Hull(expired, Through(Cutoff(policy, order.At)))
+		}
+	}
+	return expired
 }
 
 // recallExpiries is for the raw tables that were forgotten once all of their rows had expired, and were not dropped since.

@@ -137,3 +137,22 @@ func TestTheFinishVouchesForNoPastOfARestoredCluster(t *testing.T) {
 	p.Pass(time.Hour)
 	p.equal("whole", []bool{p.isWhole("minutes", past), p.isWhole("minutes", p.minuteAgo(5*time.Minute))}, []bool{false, true})
 }
+
+func TestTheFinishDoesNotVouchForWindowsThatAnOldDeleteMissed(t *testing.T) {
+	for name, c := range map[string]struct{ frozen, repeated, whole bool }{
+		"it reached the window": {false, false, true}, "the window was frozen": {true, false, false}, "it was repeated": {true, true, true},
+	} {
+		p, hour := rolledUpAtLevel2(t)
+		if c.frozen {
+			p.expire("raw", day)
+		}
+		p.must(p.erase("raw", hour, 0))
+		p.land("minutes")
+		p.expire("raw", day)
+		if p.raise(); c.repeated {
+			p.must(p.erase("raw", hour, 0))
+		}
+		p.raiseToFour()
+		p.equal(name, p.isWhole("minutes", hour), c.whole)
+	}
+}
