@@ -244,3 +244,26 @@ func TestALongAnswerNeedsRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestAQueryOfManyFilesNeedsRoomForThem(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const files = 2 * fewFiles
+		n := newFakeNode()
+		for first := 0; first < files; first += fewFiles {
+			var lines strings.Builder
+			for hour := range fewFiles {
+				fmt.Fprintf(&lines, "wind kw=1 %d\n", time.Duration(first+hour)*time.Hour)
+			}
+			n.mustWrite(t, lines.String())
+		}
+		listed := n.filesOf("wind", model.AllTime())
+		if got := n.total(t, "wind", "kw"); len(listed) != files || got.Count != files {
+			t.Fatalf("%d files hold %v", len(listed), got)
+		}
+		n.queries.memory = semaphore.NewWeighted(smallQueryBytes*5/4 + int64(bytesOf(listed)))
+		if _, err := n.query(&api.QueryRequest{Table: "wind", Field: "kw"}); connect.CodeOf(err) != connect.CodeResourceExhausted {
+			t.Errorf("with room for all but its files: %v", err)
+		}
+	})
+}

@@ -31,6 +31,9 @@ const (
 	largeQueryBytes = 192 << 20
 	queryAheadBytes = 32 << 20
 	cacheBytes      = 256 << 20
+	// A file takes listedFileBytes in a query. One that has no reservation yet keeps only a few.
+	listedFileBytes = 768
+	fewFiles        = 1024
 )
 
 // The reasons for which a query fails whole rather than give part of an answer.
@@ -132,12 +135,13 @@ func (s *queries) attempt(ctx context.Context, q question, answer answerer) (mod
 	began := time.Now()
 	waiting, cancel := patience(ctx, queryPatience)
 	defer cancel()
-	if l.files, err = onCore(waiting, s.cores, func() ([]*model.File, error) { return collectReadable(listing, &l.selection) }); err != nil {
+	found, err := onCore(waiting, s.cores, func() (readable, error) { return collectReadable(listing, &l.selection, fewFiles) })
+	if err != nil {
 		return label, err
 	}
-	if err = s.read(ctx, l, answer); errors.Is(err, model.ErrTooLarge) {
+	if err = s.read(ctx, l, found, answer); errors.Is(err, model.ErrTooLarge) {
 		l.memory, l.large = s.large, true
-		err = s.read(ctx, l, answer)
+		err = s.read(ctx, l, found, answer)
 	}
 	if err != nil {
 		return label, err
@@ -145,47 +149,61 @@ func (s *queries) attempt(ctx context.Context, q question, answer answerer) (mod
 	return aged(label, time.Since(began), q.freshness)
 }
 
-func (s *queries) read(ctx context.Context, l listed, answer answerer) error {
-	var stored int64
-	for _, file := range l.files {
-		stored += int64(file.Bytes)
-	}
+func (s *queries) read(ctx context.Context, l listed, found readable, answer answerer) (err error) {
 	l.reader = reading.Reader{Objects: s.objects, Cores: s.cores, Ahead: queryAheadBytes}
-	if stored <= cacheBytes/2 { // A larger one would push out all else, and its own start too.
+	if found.stored <= cacheBytes/2 { // A larger one would push out all else, and its own start too.
 		l.reader.Objects = s.cache
 	}
 	waiting, cancel := patience(ctx, queryPatience)
 	defer cancel()
-	memory := l.memory + l.memory/4 + min(stored, queryAheadBytes)
+	memory := l.memory + l.memory/4 + min(found.stored, queryAheadBytes) + int64(found.count)*listedFileBytes
 	if s.memory.Acquire(waiting, memory) != nil {
 		return context.Cause(waiting)
 	}
 	defer s.memory.Release(memory)
+	if len(found.files) < found.count {
+		if found, err = onCore(ctx, s.cores, func() (readable, error) { return collectReadable(found.listing, &l.selection, found.count) }); err != nil {
+			return err
+		}
+	}
+	l.files = found.files
 	if !l.large {
 		l.room = &room{memory: s.memory}
 		defer l.room.release()
 	}
-	err := answer(ctx, l)
+	err = answer(ctx, l)
 	if unread := new(reading.FileError); errors.As(err, &unread) && ctx.Err() == nil {
 		s.cache.Forget(unread.Key) // It may have been damaged on the way.
 	}
 	return err
 }
 
-func collectReadable(listing iter.Seq[model.File], selection *reading.Selection) (files []*model.File, err error) {
+// readable is the files of a listing that bear on a selection.
+type readable struct {
+	listing iter.Seq[model.File]
+	// files holds the first of so many, which have so many bytes.
+	files  []*model.File
+	count  int
+	stored int64
+}
+
+func collectReadable(listing iter.Seq[model.File], selection *reading.Selection, most int) (readable, error) {
+	found := readable{listing: listing}
 	for file := range listing {
 		switch {
 		case allHidden(&file):
 		case !owns(file):
-			return nil, model.Refuse(ForeignFile, "the query's range holds %s, which the built-in engine did not write and cannot read", file.Key)
+			return found, model.Refuse(ForeignFile, "the query's range holds %s, which the built-in engine did not write and cannot read", file.Key)
 		case !selection.MayPick(&file):
-		case len(files) == maxQueryFiles:
-			return nil, model.Refuse(model.Invalid, "the query reads over %d files: narrow its time range or query a rollup", maxQueryFiles)
+		case found.count == maxQueryFiles:
+			return found, model.Refuse(model.Invalid, "the query reads over %d files: narrow its time range or query a rollup", maxQueryFiles)
 		default:
-			files = append(files, new(file))
+			if found.count, found.stored = found.count+1, found.stored+int64(file.Bytes); found.count <= most {
+				found.files = append(found.files, new(file))
+			}
 		}
 	}
-	return files, nil
+	return found, nil
 }
 
 // allHidden reports whether one delete or expiry has taken every row of a file, whoever wrote it.
