@@ -52,15 +52,23 @@ func (c *Client) listPages(ctx context.Context, request *api.ListFilesRequest) (
 }
 
 // Tables returns, in order, the tables that have a file.
-func (c *Client) Tables(ctx context.Context) (tables []string, err error) {
-	err = c.try(ctx, 0, func(ctx context.Context) error {
-		res, err := c.catalog.ListTables(ctx, connect.NewRequest(&api.ListTablesRequest{}))
+func (c *Client) Tables(ctx context.Context) ([]string, error) {
+	tables, _, err := c.ListTables(ctx, model.Freshness{})
+	return tables, err
+}
+
+// ListTables is Tables with the read options, and the answer's label.
+func (c *Client) ListTables(ctx context.Context, fresh model.Freshness) (tables []string, read model.Read, err error) {
+	options := api.ListFilesRequestOf(model.Selection{}, fresh)
+	request := &api.ListTablesRequest{Linearizable: options.Linearizable, MinIndex: options.MinIndex, MaxStaleness: options.MaxStaleness}
+	err = c.try(ctx, fresh.MinIndex, func(ctx context.Context) error {
+		res, err := c.catalog.ListTables(ctx, connect.NewRequest(request))
 		if err == nil {
-			tables = res.Msg.Tables
+			tables, read = res.Msg.Tables, res.Msg.Read.Model()
 		}
 		return err
 	})
-	return tables, err
+	return tables, read, err
 }
 
 // Watch yields every change to a table after the given index, in order, and resumes on another node

@@ -47,16 +47,18 @@ type filesCommand struct {
 func (c *filesCommand) Run(ctx context.Context, s *session) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
+	fresh := model.Freshness{Linearizable: c.Linearizable, MinIndex: c.MinIndex, MaxStaleness: c.MaxStaleness}
 	if c.Table == "" {
-		return listTables(ctx, s)
+		if c.From != nil || c.To != nil || c.Shard != nil {
+			return usageError("--from, --to and --shard need a table")
+		}
+		return listTables(ctx, s, fresh)
 	}
 	span, err := api.ParseSpan(optionalTime(c.From), optionalTime(c.To))
 	if err != nil {
 		return usageError("--from is after --to")
 	}
-	listing, err := s.List(ctx,
-		model.Selection{Table: c.Table, Shard: c.Shard, Span: span},
-		model.Freshness{Linearizable: c.Linearizable, MinIndex: c.MinIndex, MaxStaleness: c.MaxStaleness})
+	listing, err := s.List(ctx, model.Selection{Table: c.Table, Shard: c.Shard, Span: span}, fresh)
 	if err != nil {
 		return explain(err)
 	}
@@ -98,14 +100,15 @@ func printListing(to io.Writer, listing model.Listing) error {
 	return out.Flush()
 }
 
-func listTables(ctx context.Context, s *session) error {
-	tables, err := s.Tables(ctx)
+func listTables(ctx context.Context, s *session, fresh model.Freshness) error {
+	tables, read, err := s.ListTables(ctx, fresh)
 	if err != nil {
 		return explain(err)
 	}
-	return s.show(&api.ListTablesResponse{Tables: tables}, func() {
+	return s.show(&api.ListTablesResponse{Tables: tables, Read: api.ReadOf(read)}, func() {
 		for _, table := range tables {
 			fmt.Fprintln(s.Out, printable(table))
 		}
+		fmt.Fprintf(s.Err, "%s (%s)\n", count(len(tables), "table"), describeRead(read))
 	})
 }

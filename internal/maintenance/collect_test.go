@@ -193,10 +193,10 @@ func TestTheSweepTouchesOnlyThisClustersOrphans(t *testing.T) {
 		c.elect()
 		kept = append(kept,
 			c.put("theirs/"+idAged(time.Hour), "x"), c.put("database/"+idAged(time.Hour), "x"), c.put(model.OwnPrefix+idAged(time.Hour), "x"),
-			c.put(own+"notes.txt", "x"), c.put(own+"seal/"+idAged(SealLife-time.Hour), ""), c.put(own+"fast/"+idAged(-time.Hour), "x"),
+			c.put(own+"notes.txt", "x"), c.put(own+"seal/"+idAged(SealLife-time.Hour), ""),
 			c.put("data/guest/"+HeadKey, "x"), c.put("data/guest/data/"+idAged(time.Hour), "x"),
 			c.put("invoices/00000000000000000000012345.pdf", "x"), c.put("hashes/00A1F3C2D4E5B6978812345678ABCDEF", "x"),
-			c.put("data/"+model.OwnPrefix+idAged(-time.Hour), "x"), c.write("raw", point(0, "a", 1)).Key)
+			c.put("data/"+model.OwnPrefix+idAged(-2*longestLead), "x"), c.write("raw", point(0, "a", 1)).Key)
 		orphans := []string{c.put(own+"seal/"+idAged(SealLife+time.Hour), ""), c.put("zebra/inner/"+idAged(time.Hour), "x")}
 		for range jobs.MaxFiles {
 			orphans = append(orphans, c.put("data/"+idAged(time.Hour), "x"), c.put(own+idAged(time.Hour), "x"))
@@ -204,6 +204,7 @@ func TestTheSweepTouchesOnlyThisClustersOrphans(t *testing.T) {
 
 		time.Sleep(5 * settings.Horizon)
 		c.equal("orphans while the sweep is held", len(c.present(orphans...)), len(orphans))
+		kept = append(kept, c.put(own+"fast/"+idAged(-6*time.Minute), "x"))
 		c.holdSweep(false)
 		time.Sleep(5 * settings.Horizon)
 		c.equal("orphans left", c.present(orphans...), []string{})

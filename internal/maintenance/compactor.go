@@ -222,20 +222,23 @@ func (c *compactor) claim(ctx context.Context, view *state.View, merge model.Mer
 	c.tasks.Go(func() {
 		defer c.merges.Release()
 		defer c.disown(job.Id)
-		_ = c.finish(ctx, job, c.prepareMerge(ctx, claimed, view.Position().Index, job, task)) // the period is looked at again
+		_ = c.finish(ctx, job, c.prepareMerge(ctx, claimed, job, task)) // the period is looked at again
 	})
 	return true
 }
 
-// prepareMerge rewrites inputs that were listed at readIndex, unless another compactor has merged
-// one of them between then and the claim.
-func (c *compactor) prepareMerge(ctx context.Context, claimed *state.View, readIndex uint64, job *logpb.Job, task model.RewriteTask) effects {
-	e := effects{result: &logpb.JobResult{ReadIndex: readIndex}}
-	for _, file := range task.Inputs {
-		if _, live := claimed.Catalog().Lookup(file.Table, file.ID, file.Span); !live {
+// prepareMerge rewrites the inputs as they are since the claim, unless one of them has gone. A delete waits only
+// for the claims that came before it, so a later one must not copy its rows.
+func (c *compactor) prepareMerge(ctx context.Context, claimed *state.View, job *logpb.Job, task model.RewriteTask) effects {
+	e, picked := effects{result: &logpb.JobResult{ReadIndex: claimed.Position().Index}}, task.Inputs
+	task.Inputs = nil
+	for _, file := range picked {
+		file, live := claimed.Catalog().Lookup(file.Table, file.ID, file.Span)
+		if !live {
 			return effects{}
 		}
-		e.result.Rewritten = append(e.result.Rewritten, jobs.InputOf(file))
+		claimed.Jobs().Table(file.Table).Annotate(&file)
+		task.Inputs, e.result.Rewritten = append(task.Inputs, file), append(e.result.Rewritten, jobs.InputOf(file))
 	}
 	outputs, account, err := c.rewrite(ctx, call{job: job, limit: jobs.Lease, shard: job.Shard, keys: job.Outputs}, task)
 	if err != nil {

@@ -186,3 +186,16 @@ func TestALaterBackupStaysWholeWhenAnEarlierOneIsRestored(t *testing.T) {
 		c.equal("its objects after its hold", c.present(second.keys...), []string{})
 	})
 }
+
+func TestAnObjectThatCannotBeDeletedBlocksNoOtherHold(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		var files []model.File
+		for range 2 {
+			files = append(files, c.write("raw", point(0, "a", 1)))
+			c.hold(c.view(), 5*settings.Grace)
+			c.remove(files[len(files)-1])
+		}
+		c.elect(func(n *node) { n.locked = files[0].Key })
+		c.until("the second hold's object goes", 10*settings.Grace, func() bool { return c.size(files[1].Key) < 0 })
+	})
+}

@@ -3,12 +3,9 @@ package maintenance
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -23,6 +20,10 @@ const (
 	sweepPages = 100
 	// sweepPace is the rest after a pass for each object and file that it read.
 	sweepPace = time.Millisecond
+	// leastRestShare is the part of the id horizon for which it rests even if an erasure waits.
+	leastRestShare = 16
+	// longestLead is how far ahead a clock may be for its uploads under a declared prefix to count as the cluster's.
+	longestLead = 366 * 24 * time.Hour
 )
 
 // sweeper is what a leader remembers between the jobs of one pass over the bucket.
@@ -30,20 +31,62 @@ type sweeper struct {
 	*worker
 	known *knownFiles
 	read  int
+	// rested is when a pass may next begin before its time, by Clock.Now.
+	rested int64
 }
 
 func sweepDue(view *state.View) bool {
 	sweep := view.Jobs().Sweep()
-	return !sweep.Held && sweep.Next <= view.Clock().Now
+	return !sweep.Held && (sweep.Next <= view.Clock().Now || erasureAwaitsPass(view))
+}
+
+// erasureAwaitsPass reports whether a pass that began now would get further for some finished delete than the last
+// did. That one may have been held back by an upload, which is barred two horizons later.
+func erasureAwaitsPass(view *state.View) bool {
+	var last int64
+	if passes := view.Jobs().Sweep().Passes; len(passes) > 0 {
+		last = passes[len(passes)-1].Horizon
+	}
+	settings, horizon := view.Settings(), view.Clock().Horizon
+	if view.Level() < level.Three || last+int64(settings.Horizon) >= horizon {
+		return false
+	}
+	for erasure := range view.Jobs().Erasures() {
+		// The margin is for the uploads that are under way as the pass begins.
+		if needed := jobs.HorizonNeeded(erasure, settings); erasure.Finished != 0 && needed < horizon-int64(settings.Horizon/leastRestShare) {
+			return needed >= last
+		}
+	}
+	return false
 }
 
 // sweep lists the next part of its territory, and condemns the orphans in it.
 func (l *leader) sweep(ctx context.Context) time.Duration {
-	if view := l.Replica.View(); !sweepDue(view) || len(l.obstacles(view, jobs.Sweep, "")) > 0 {
+	view := l.Replica.View()
+	if now := view.Clock().Now; now < view.Jobs().Sweep().Next {
+		if now < l.sweeper.rested {
+			return idleRest
+		}
+		l.sweeper.rest(view)
+	}
+	if !sweepDue(view) || len(l.obstacles(view, jobs.Sweep, "")) > 0 || maySpare(view) {
 		return idleRest
 	}
 	_ = l.do(ctx, l.newJob(jobs.Sweep, "", model.Span{}), l.sweeper.prepare) // the next turn tries again
+	l.sweeper.rest(l.Replica.View())
 	return time.Second
+}
+
+func (s *sweeper) rest(view *state.View) {
+	s.rested = view.Clock().Now + int64(view.Settings().Horizon/leastRestShare)
+}
+
+// maySpare reports whether a collection is open that may have been prepared while the sweep was held, or lacked
+// a prefix. A pass would take the orphans that it spares for being on their way out.
+func maySpare(view *state.View) bool {
+	return slices.ContainsFunc(view.Jobs().Open(), func(job *logpb.Job) bool {
+		return job.Kind == jobs.Collection && view.Jobs().SweepOrderedSince(job.Index)
+	})
 }
 
 func (s *sweeper) prepare(ctx context.Context, view *state.View, job *logpb.Job) effects {
@@ -74,6 +117,9 @@ func (s *sweeper) prepare(ctx context.Context, view *state.View, job *logpb.Job)
 			}
 		}
 	}
+	if s.Replica.View().Jobs().SweepOrderedSince(job.Index) { // Below level 4 the log would count it toward the new pass.
+		return effects{}
+	}
 	if len(rest) == 0 {
 		clock := view.Clock()
 		result.Cursor, result.Next = "", clock.Now+max((clock.Now-clock.Horizon)/2, int64(s.read)*int64(sweepPace))
@@ -82,47 +128,62 @@ func (s *sweeper) prepare(ctx context.Context, view *state.View, job *logpb.Job)
 	return effects{result: result}
 }
 
-// judge adds the orphans of a page to the result, and moves its cursor.
+// judge goes through a page, and moves the result's cursor.
 func (s *sweeper) judge(ctx context.Context, view *state.View, claims *Claims, page []bucket.Object, result *logpb.JobResult) error {
 	s.read += len(page)
 	for _, o := range page {
 		result.Cursor = o.Key
-		postdated := isPostdated(o, view)
-		if !postdated && !view.Jobs().Barred(o.Key, clockOf(view)) {
+		id, err := model.KeyID(o.Key)
+		if err != nil || isKeptSeal(o, id, view) || isForeign(o.Key, id, view) {
 			continue
 		}
 		if s.known == nil {
 			s.known = newKnownFiles(view, random(s.Runtime))
 			s.read += len(s.known.hashes)
 		}
-		if postdated && !s.known.has(o.Key) {
-			ours, err := claims.Owns(ctx, o.Key)
-			if err != nil {
-				return err
-			}
-			if uploaded := o.Modified.UnixNano(); ours { // The pass vouches only for what came before it.
-				result.Horizon = min(cmp.Or(result.Horizon, uploaded), uploaded)
-			}
-		}
-		if !s.known.rulesOut(o.Key) {
+		if s.known.has(o.Key, id) {
 			continue
 		}
-		ours, err := claims.Sweeps(ctx, o)
+		ours, err := claims.Owns(ctx, o.Key)
 		if err != nil {
 			return err
 		}
 		if ours {
-			result.Orphans = append(result.Orphans, o.Key)
+			judgeUpload(s.known.view, o, id, result)
 		}
 	}
 	return nil
 }
 
-// isPostdated reports whether an upload is older than the horizon and its id is not, as after the clocks
-// were ahead. It could still be committed, so it has to stay.
-func isPostdated(o bucket.Object, view *state.View) bool {
-	_, err := model.KeyID(o.Key)
-	return view.Level() >= level.Three && err == nil && o.Size > 0 && o.Modified.UnixNano() < view.Clock().Horizon && !view.Jobs().Barred(o.Key, clockOf(view))
+// judgeUpload takes an object of the cluster's that a view did not know. It is an orphan if it was also barred in
+// that view, since it can then never be live. Age alone would prove nothing: a writer may be paused between its
+// upload and its commit. Any other may yet prove one, so the pass vouches only for what came before it.
+func judgeUpload(view *state.View, o bucket.Object, id model.ID, result *logpb.JobResult) {
+	clock, uploaded := view.Clock(), id.Timestamp()
+	old := o.Modified.UnixNano() < clock.Horizon
+	// One from a fast clock would not pass the horizon for long. No commit can name it now, so its id is spent at no cost.
+	postdated := old && view.Level() >= level.Four && id.Timestamp().After(clock.Present().Add(state.MaxAhead))
+	switch {
+	case view.Jobs().Barred(o.Key, clockOf(view)), postdated && view.Spent(id):
+		result.Orphans = append(result.Orphans, o.Key)
+		return
+	case view.Level() < level.Three:
+		return
+	case postdated && len(result.Spent) < jobs.MaxFiles:
+		result.Spent = append(result.Spent, id[:])
+	}
+	if old && o.Modified.Before(uploaded) {
+		uploaded = o.Modified
+	}
+	if uploaded.Before(time.Unix(0, clock.Now)) {
+		horizon := max(1, uploaded.UnixNano()-(clock.Now-clock.Horizon))
+		result.Horizon = min(cmp.Or(result.Horizon, horizon), horizon)
+	}
+}
+
+// isForeign tells a name under a declared prefix that merely reads as an id, such as a hash, from that of a fast clock.
+func isForeign(key string, id model.ID, view *state.View) bool {
+	return id.Timestamp().After(view.Clock().Present().Add(longestLead)) && !strings.HasPrefix(key, jobs.Folder(view.Roster().Cluster))
 }
 
 // watchedLister makes each listing a step of a job.
@@ -136,46 +197,4 @@ func (l watchedLister) List(ctx context.Context, prefix, after string) ([]bucket
 	ctx, cancel := l.Runtime.WithTimeout(ctx, maxPatience)
 	defer cancel()
 	return l.Bucket.List(ctx, prefix, after)
-}
-
-// knownFiles is the files that were live, in grace or held in one view, as a hash each. A collision would
-// spare an orphan until the next pass, and let a delete be called erased meanwhile, so fewer than 64 bits will not do.
-type knownFiles struct {
-	jobs   *jobs.View
-	clock  jobs.Clock
-	seed   uint64
-	hashes []uint64
-}
-
-func newKnownFiles(view *state.View, seed uint64) *knownFiles {
-	k := &knownFiles{jobs: view.Jobs(), clock: clockOf(view), seed: seed}
-	dead, deadCount := k.jobs.DeadKeys()
-	k.hashes = make([]uint64, 0, uint64(view.Catalog().Len())+deadCount)
-	for id := range view.Catalog().IDs() {
-		k.hashes = append(k.hashes, k.hash(id))
-	}
-	for key := range dead {
-		if id, err := model.KeyID(key); err == nil {
-			k.hashes = append(k.hashes, k.hash(id))
-		}
-	}
-	slices.Sort(k.hashes)
-	return k
-}
-
-func (k *knownFiles) hash(id model.ID) uint64 {
-	var input [24]byte
-	copy(input[:], id[:])
-	binary.LittleEndian.PutUint64(input[len(id):], k.seed)
-	return xxhash.Sum64(input[:])
-}
-
-// rulesOut reports whether a key was both unknown and barred in the same view. Then it can never be
-// live. Age alone would prove nothing: a writer may be paused between its upload and its commit.
-func (k *knownFiles) rulesOut(key string) bool { return !k.has(key) && k.jobs.Barred(key, k.clock) }
-
-func (k *knownFiles) has(key string) bool {
-	id, _ := model.KeyID(key) // the caller has seen that there is one
-	_, known := slices.BinarySearch(k.hashes, k.hash(id))
-	return known
 }

@@ -21,9 +21,6 @@ import (
 // listedErasures bounds the finished deletes in a list. An older one is still found by its index.
 const listedErasures = 1000
 
-// idLead is how far ahead of the cluster's last tick a node's new ids may be.
-const idLead = time.Second
-
 func (s maintenanceService) ListDeletes(ctx context.Context, req *connect.Request[api.ListDeletesRequest]) (*connect.Response[api.ListDeletesResponse], error) {
 	view, read, err := s.node.Read(ctx, model.Freshness{MinIndex: req.Msg.Index})
 	if err == nil {
@@ -99,12 +96,12 @@ func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 // include orphans, such as the first upload of a write that was sent again.
 func objectsLeft(view *state.View, erasure *logpb.Erasure) string {
 	work, backups := view.Jobs(), backupsBefore(view, erasure.Finished)
-	switch swept := work.SweptBefore() > erasure.FinishedAt+int64(idLead); {
+	switch swept := work.Swept(erasure, view.Settings()); {
 	case len(backups) > 0:
 		return "the end of the backups that keep its old objects: " + strings.Join(backups, ", ")
 	case !swept && work.Sweep().Held:
 		return "the sweep, which is held"
-	case work.Collected() < erasure.Tombstones:
+	case !work.Deleted(erasure):
 		return "the delete grace, and then the deletion of the old objects"
 	case !swept:
 		return "the id horizon, and then the sweep for uploads that were never committed"

@@ -126,8 +126,12 @@ func continues(later, first model.Selection) bool {
 		(later.Span == model.AllTime() || later.Span == first.Span)
 }
 
-func (c catalogService) ListTables(ctx context.Context, _ *connect.Request[api.ListTablesRequest]) (*connect.Response[api.ListTablesResponse], error) {
-	return list(ctx, c.s, func(view *state.View, read *api.Read) *api.ListTablesResponse {
+func (c catalogService) ListTables(ctx context.Context, req *connect.Request[api.ListTablesRequest]) (*connect.Response[api.ListTablesResponse], error) {
+	fresh, err := api.ParseFreshness(req.Msg)
+	if err != nil {
+		return nil, err
+	}
+	return listAs(ctx, c.s, fresh, func(view *state.View, read *api.Read) *api.ListTablesResponse {
 		return &api.ListTablesResponse{Tables: slices.Collect(view.Tables()), Read: read}
 	})
 }

@@ -81,6 +81,21 @@ func TestAHaltedClusterCallsNoReadFresh(t *testing.T) {
 	r.expectRefusal(err, model.Stale)
 }
 
+func TestTheListOfTablesHeedsTheReadOptions(t *testing.T) {
+	r := start(t)
+	_, at := r.add("wind", 1)
+	c := r.client(client.Config{})
+	tables, read, err := c.ListTables(t.Context(), model.Freshness{Linearizable: true, MinIndex: at.Index})
+	if r.check(err); len(tables) != 1 || !read.Linearizable {
+		t.Errorf("got %v labeled %+v", tables, read)
+	}
+	r.solo.change(func(s *solo) { s.cutOff = true })
+	_, _, err = c.ListTables(t.Context(), model.Freshness{Linearizable: true})
+	r.expectRefusal(err, model.NoMajority)
+	_, _, err = c.ListTables(t.Context(), model.Freshness{MaxStaleness: new(time.Second)})
+	r.expectRefusal(err, model.Stale)
+}
+
 func TestMinIndexWaits(t *testing.T) {
 	r := start(t)
 	next := model.Freshness{MinIndex: r.solo.replica.Position().Index + 1}

@@ -48,8 +48,13 @@ func (s maintenanceService) ListOrders(ctx context.Context, req *connect.Request
 
 // list answers with what build makes of the node's own state.
 func list[T any](ctx context.Context, s *Server, build func(*state.View, *api.Read) *T) (*connect.Response[T], error) {
+	return listAs(ctx, s, model.Freshness{}, build)
+}
+
+// listAs is list for a request that has the read options.
+func listAs[T any](ctx context.Context, s *Server, fresh model.Freshness, build func(*state.View, *api.Read) *T) (*connect.Response[T], error) {
 	asked := time.Now()
-	view, read, err := s.node.Read(ctx, model.Freshness{})
+	view, read, err := s.node.ReadCatalog(ctx, fresh)
 	if err == nil {
 		err = s.building.Acquire(ctx, 1)
 	}
@@ -130,6 +135,10 @@ func describeOrder(order *logpb.Order) string {
 		return "delete: " + describeDelete(action.Delete)
 	case *logpb.Order_Reopen:
 		return "reopen: " + describeSpan(jobs.SpanOf(action.Reopen))
+	case *logpb.Order_Vouch:
+		return "vouch: " + describeSpan(jobs.SpanOf(action.Vouch))
+	case *logpb.Order_LeftBehind:
+		return "not taken back: " + describeSpan(jobs.SpanOf(action.LeftBehind))
 	case *logpb.Order_Lost:
 		return "drop the lost file " + model.ID(action.Lost.Id).String()
 	case *logpb.Order_Priority:

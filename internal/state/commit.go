@@ -112,6 +112,10 @@ func (j jobFiles) Extent(table string) (model.Span, bool) {
 
 func (j jobFiles) Swap(add, remove []model.File) { j.s.catalog.Swap(add, remove) }
 
+func (j jobFiles) SpendAhead(id model.ID) { j.s.ids.use(id) }
+
+func (j jobFiles) Spent(id model.ID) bool { return j.s.ids.used(id) }
+
 func (j jobFiles) Spend(id model.ID) error {
 	err := j.s.checkUnused(id)
 	if err == nil {

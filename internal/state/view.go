@@ -72,6 +72,13 @@ func (v *View) Answered(id model.ID) bool {
 	return ok
 }
 
+// Spent reports whether a writer remembers that no new file may have this id.
+func (v *View) Spent(id model.ID) bool {
+	key := memoryKey(id, fileKind)
+	_, ok := v.ids.Get(key[:])
+	return ok
+}
+
 // Tables yields, in order, the tables that have a file.
 func (v *View) Tables() iter.Seq[string] { return v.catalog.Tables() }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -15,6 +16,13 @@ import (
 
 // MaxCollect bounds the tombstones of one collection.
 const MaxCollect = 32_000
+
+const (
+	// maxFronts bounds the queues that share one turn of collection.
+	maxFronts = 8
+	// maxRequeuedTables bounds the tables that are known to have objects which cannot be deleted. Past that, any may.
+	maxRequeuedTables = 256
+)
 
 // BatchOf returns the tombstones of a collection that has been opened. One from before level 3 has their numbers as its span.
 func BatchOf(job *logpb.Job) *logpb.Collection {
@@ -39,14 +47,16 @@ func shareTombstones(a, b *logpb.Job) bool {
 	return bytes.Equal(x.Hold, y.Hold) && x.First < y.Below && y.First < x.Below
 }
 
-// Collectable returns an empty batch at the front of each queue that may be collected: the first, and that of
-// one hold which has ended.
+// Collectable returns an empty batch at the front of each queue that may be collected: the first, and those of
+// some holds which have ended. So an object that cannot be deleted blocks no other hold.
 func (v *View) Collectable(clock Clock) (fronts []*logpb.Collection) {
 	if v.tombstones.len() > 0 {
 		fronts = append(fronts, &logpb.Collection{First: v.tombstones.first, Now: clock.Now})
 	}
-	if i := slices.IndexFunc(v.holds, func(h hold) bool { return !Stands(h.Hold, clock.Now) && h.kept.len() > 0 }); i >= 0 {
-		fronts = append(fronts, &logpb.Collection{Hold: v.holds[i].Id, First: v.holds[i].kept.first, Now: clock.Now})
+	for _, h := range v.holds {
+		if !Stands(h.Hold, clock.Now) && h.kept.len() > 0 && len(fronts) < maxFronts {
+			fronts = append(fronts, &logpb.Collection{Hold: h.Id, First: h.kept.first, Now: clock.Now})
+		}
 	}
 	return fronts
 }
@@ -67,6 +77,24 @@ func (v *View) Queued(batch *logpb.Collection) iter.Seq2[Tombstone, bool] {
 	return func(yield func(Tombstone, bool) bool) {
 		for t := range tombstonesIn(*v.queueOf(batch)) {
 			if keeper, _ := v.keeperOf(t, batch); !yield(t, keeper >= 0) {
+				return
+			}
+		}
+	}
+}
+
+// HeldKeys yields the keys that a hold keeps, or has kept and not yet given up.
+func (v *View) HeldKeys(clock Clock) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, h := range v.holds {
+			for t := range tombstonesIn(h.kept) {
+				if !yield(t.Key) {
+					return
+				}
+			}
+		}
+		for t, held := range v.Queued(&logpb.Collection{Now: clock.Now}) {
+			if len(v.holds) == 0 || held && !yield(t.Key) {
 				return
 			}
 		}
@@ -155,12 +183,22 @@ func (s *State) landCollection(job *logpb.Job) {
 // requeue moves the tombstones of a parked collection to the back, so that an object which the bucket
 // will not delete blocks no other. The setback goes with them, and stays until they are deleted. It
 // belongs to no term, since a new grace takes the place of its back-off.
-func (s *State) requeue(parked *logpb.Setback, clock Clock) {
+//
+// If the bucket has named the keys that it left, the others are collected.
+func (s *State) requeue(parked *logpb.Setback, undeleted []string, clock Clock) {
 	batch := BatchOf(parked.Job)
-	first := s.queueOf(batch).end
-	s.takeBatch(batch, func(_ int, t Tombstone) {
-		t.At = graceStart(clock)
-		s.pushTombstone(s.queueOf(batch), t)
+	first, left, tables := s.queueOf(batch).end, map[string]bool{}, map[string]bool{}
+	for _, key := range undeleted {
+		left[key] = true
+	}
+	s.takeBatch(batch, func(keeper int, t Tombstone) {
+		switch {
+		case len(left) == 0 || left[t.Key]:
+			t.At, tables[t.Burial.GetTable()] = graceStart(clock), true
+			s.pushTombstone(s.queueOf(batch), t)
+		case keeper >= 0:
+			s.pushTombstone(&s.holds[keeper].kept, t)
+		}
 	})
 	below := s.queueOf(batch).end
 	parked.Job, parked.Term = proto.CloneOf(parked.Job), 0
@@ -170,6 +208,17 @@ func (s *State) requeue(parked *logpb.Setback, clock Clock) {
 	}
 	parked.Job.Collection.First, parked.Job.Collection.Below = first, below
 	if len(batch.Hold) == 0 {
-		s.requeued = &logpb.Requeued{Since: cmp.Or(s.requeued, &logpb.Requeued{Since: batch.First}).Since, End: below}
+		s.requeued = &logpb.Requeued{Since: cmp.Or(s.requeued, &logpb.Requeued{Since: batch.First}).Since, End: below, Tables: withTables(s.requeued, tables)}
 	}
+}
+
+// withTables returns the tables of what has been requeued, with more. One with no name stands for any, as does no table at all.
+func withTables(before *logpb.Requeued, more map[string]bool) []string {
+	for _, table := range before.GetTables() {
+		more[table] = true
+	}
+	if more[""] || len(more) > maxRequeuedTables || before != nil && len(before.Tables) == 0 {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(more))
 }

@@ -110,10 +110,10 @@ func fallsUnder(b *logpb.Burial, h *logpb.Hold) bool {
 }
 
 func widened(b *logpb.Burial, index uint64) *logpb.Burial {
-	if b == nil {
-		return &logpb.Burial{HeldFrom: index, HeldTo: index}
+	if b.GetHeldTo() == 0 {
+		return &logpb.Burial{HeldFrom: index, HeldTo: index, Table: b.GetTable()}
 	}
-	return &logpb.Burial{HeldFrom: min(b.HeldFrom, index), HeldTo: max(b.HeldTo, index)}
+	return &logpb.Burial{HeldFrom: min(b.HeldFrom, index), HeldTo: max(b.HeldTo, index), Table: b.Table}
 }
 
 // earliestUse returns a time before which no history can have listed a key.

@@ -25,7 +25,7 @@ func BenchmarkPassingToAHold(b *testing.B) {
 				for i := range holds {
 					s.holds = append(s.holds, hold{Hold: &logpb.Hold{Id: model.NewID().Bytes(), Index: 1e9 + uint64(i), Until: 1}})
 				}
-				s.bury(files, Clock{})
+				s.bury(files, Env{})
 				b.StartTimer()
 				s.landCollection(&logpb.Job{Collection: &logpb.Collection{Below: MaxFiles}})
 				b.ReportMetric(float64(len(s.holds[0].kept.tail))/MaxFiles, "bytes/object")

@@ -15,7 +15,7 @@ func (s *State) end(end *logpb.JobEnd, env Env) error {
 		return model.Refuse(model.Fenced, "the job is not open")
 	}
 	if end.Unsealed {
-		s.setBack(job, end.Failure, env)
+		s.setBack(job, end, env)
 		return nil
 	}
 	if end.Result != nil {
@@ -25,13 +25,13 @@ func (s *State) end(end *logpb.JobEnd, env Env) error {
 		s.noteProgress(job, env)
 		s.gated = s.gated || job.Kind != Compaction
 	} else {
-		s.buryWritten(job, end.Written, env.Clock)
+		s.buryWritten(job, end.Written, env)
 	}
 	s.open = without(s.open, func(open *logpb.Job) bool { return open == job })
 	s.finishErasures(written(job), env)
 	switch {
 	case end.Failure != "":
-		s.setBack(job, end.Failure, env)
+		s.setBack(job, end, env)
 	case end.Result != nil:
 		s.clearSetbacks(job, env.Clock)
 	}
@@ -58,7 +58,7 @@ func (s *State) land(job *logpb.Job, result *logpb.JobResult, env Env) error {
 	case Checkpoint:
 		return s.landCheckpoint(job, result, env)
 	case Sweep:
-		return s.landSweep(result, env)
+		return s.landSweep(job, result, env)
 	}
 	return model.Refuse(model.Invalid, "a job of kind %s cannot land", KindName(job.Kind))
 }
@@ -83,7 +83,7 @@ func (s *State) changedFiles(add, remove []model.File, env Env) {
 			s.touch(name)
 		}
 	}
-	s.bury(remove, env.Clock)
+	s.bury(remove, env)
 	s.hastenRollups(remove)
 }
 

@@ -515,6 +515,15 @@ func TestAPassCountsOnlyIfItsOrphansWent(t *testing.T) {
 		collection := p.job(jobs.Collection, "", model.Span{})
 		collection.Collection = &logpb.Collection{Below: p.jobs().NextTombstone()}
 		p.must(p.end(p.open(collection), &logpb.JobResult{}))
-		p.equal(name, p.jobs().SweptBefore() == horizon, order == nil)
+		p.equal(name, p.jobs().SweptBefore(p.jobs().Collected()) == horizon, order == nil)
 	}
+}
+
+func TestASweepThatBeganBeforeAPrefixWasDeclaredDoesNotLand(t *testing.T) {
+	p := newPlanner(t)
+	p.Pass(time.Hour)
+	sweep := p.open(p.job(jobs.Sweep, "", model.Span{}))
+	p.must(p.order(&logpb.Order{Action: &logpb.Order_SweptPrefix{SweptPrefix: &logpb.SweptPrefix{Prefix: "old/", Swept: true}}}))
+	p.end(sweep, &logpb.JobResult{Horizon: p.State.View().Clock().Horizon})
+	p.equal("swept before", p.jobs().SweptBefore(p.jobs().Collected()), int64(0))
 }

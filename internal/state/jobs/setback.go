@@ -73,9 +73,9 @@ func (v *View) Obstacles(kind Kind, table string, term uint64, clock Clock) []*l
 	return obstacles
 }
 
-func (s *State) setBack(job *logpb.Job, failure string, env Env) {
+func (s *State) setBack(job *logpb.Job, end *logpb.JobEnd, env Env) {
 	clock := env.Clock
-	setback := &logpb.Setback{Id: job.Id, Job: job, Attempts: 1, Failure: Brief(failure), At: clock.Wall, Term: env.At.Term}
+	setback := &logpb.Setback{Id: job.Id, Job: job, Attempts: 1, Failure: Brief(end.Failure), At: clock.Wall, Term: env.At.Term}
 	for earlier := range s.Setbacks(clock) {
 		if Collide(earlier.Job, job) && earlier.Attempts >= setback.Attempts {
 			setback.Id, setback.Attempts = earlier.Id, earlier.Attempts+1
@@ -84,7 +84,7 @@ func (s *State) setBack(job *logpb.Job, failure string, env Env) {
 	s.clearSetbacks(job, clock)
 	s.setbacks = appendLatest(s.setbacks, setback, maxSetbacks)
 	if job.Kind == Collection && Parked(setback) {
-		s.requeue(setback, clock)
+		s.requeue(setback, end.Undeleted, clock)
 	}
 }
 

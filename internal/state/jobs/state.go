@@ -87,6 +87,9 @@ type Catalog interface {
 	Extent(table string) (model.Span, bool)
 	// Spend marks a fresh file id as used, so that nothing else can take it.
 	Spend(model.ID) error
+	// SpendAhead is Spend for an id that is far ahead of the clock, and Spent reports whether such a one is used.
+	SpendAhead(model.ID)
+	Spent(model.ID) bool
 	// Swap removes live files and adds valid ones.
 	Swap(add, remove []model.File)
 	// Revise stores a live file's new AsOf.

@@ -83,17 +83,47 @@ func (v *View) Barred(key string, clock Clock) bool {
 
 func (v *View) barred(key string, id model.ID, clock Clock) bool {
 	// Ids count milliseconds, and one of the horizon's own millisecond is still accepted.
-	return id.Timestamp().Before(time.Unix(0, clock.Horizon).Truncate(time.Millisecond)) &&
-		!slices.ContainsFunc(v.open, func(job *logpb.Job) bool { return slices.Contains(job.Outputs, key) })
+	return id.Timestamp().Before(time.Unix(0, clock.Horizon).Truncate(time.Millisecond)) && !v.Reserved(key)
+}
+
+// Reserved reports whether an open job may write a key.
+func (v *View) Reserved(key string) bool {
+	return slices.ContainsFunc(v.open, func(job *logpb.Job) bool { return slices.Contains(job.Outputs, key) })
+}
+
+// SweepOrderedSince reports whether the sweep has been held, released or given other prefixes after an index.
+func (v *View) SweepOrderedSince(index uint64) bool {
+	for order := range v.Orders() {
+		if order.Index <= index {
+			break
+		}
+		switch order.Action.(type) {
+		case *logpb.Order_HoldSweep, *logpb.Order_SweptPrefix:
+			return true
+		}
+	}
+	return false
+}
+
+// spentAhead reports whether a key is barred because its id was spent ahead of the clock. Only writers remember
+// an id once the clock is near it.
+func (s *State) spentAhead(key string, env Env) bool {
+	id, err := model.KeyID(key)
+	return err == nil && env.Level >= level.Four && id.Timestamp().After(time.Unix(0, env.Clock.Now).Add(time.Minute)) && env.Catalog.Spent(id) && !s.Reserved(key)
 }
 
 // landSweep condemns orphans. The catalog has no index by key, so that they are neither live nor in
 // grace is the finding of this term's leader, made in a state in which they were already barred.
-func (s *State) landSweep(result *logpb.JobResult, env Env) error {
+func (s *State) landSweep(job *logpb.Job, result *logpb.JobResult, env Env) error {
 	if err := s.checkSweep(); err != nil {
 		return err
 	}
-	if len(result.Orphans) > MaxFiles || slices.ContainsFunc(result.Orphans, func(key string) bool { return !s.Barred(key, env.Clock) }) {
+	if env.Level >= level.Four && s.SweepOrderedSince(job.Index) {
+		return model.Refuse(model.Conflict, "the sweep has begun again since the job opened")
+	}
+	registrable := func(key string) bool { return !s.Barred(key, env.Clock) && !s.spentAhead(key, env) }
+	malformed := func(id []byte) bool { return len(id) != len(model.ID{}) }
+	if max(len(result.Orphans), len(result.Spent)) > MaxFiles || slices.ContainsFunc(result.Orphans, registrable) || slices.ContainsFunc(result.Spent, malformed) {
 		return model.Refuse(model.Invalid, "the sweep names too many keys, or one that could still be registered")
 	}
 	if err := s.checkBurial(len(result.Orphans)); err != nil {
@@ -105,6 +135,9 @@ func (s *State) landSweep(result *logpb.JobResult, env Env) error {
 	}
 	for _, key := range result.Orphans {
 		s.buryKey(key, burial, env.Clock)
+	}
+	for _, id := range result.Spent {
+		env.Catalog.SpendAhead(model.ID(id))
 	}
 	s.sweep = proto.CloneOf(s.sweep)
 	if env.Level >= level.Three {
@@ -132,11 +165,11 @@ func (s *State) notePass(result *logpb.JobResult) {
 	}
 }
 
-// SweptBefore returns a time such that the sweep has found every orphan with an earlier id, and they have
-// been deleted or passed to a hold.
-func (v *View) SweptBefore() (horizon int64) {
+// SweptBefore returns a time such that the sweep has found every orphan with an earlier id, and their tombstones
+// are below a number.
+func (v *View) SweptBefore(collected uint64) (horizon int64) {
 	for _, pass := range v.sweep.Passes {
-		if pass.Condemned <= v.Collected() {
+		if pass.Condemned <= collected {
 			horizon = max(horizon, pass.Horizon)
 		}
 	}

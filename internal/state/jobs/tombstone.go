@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -24,7 +25,7 @@ type Tombstone struct {
 	Key    string
 	// At is when its grace starts, on the destructive clock.
 	At int64
-	// Burial is nil for most.
+	// Burial may be nil.
 	Burial *logpb.Burial
 }
 
@@ -64,6 +65,17 @@ func (v *View) TombstoneCount() uint64 { return v.tombstones.len() }
 
 // NextTombstone returns the number that the next tombstone will get.
 func (v *View) NextTombstone() uint64 { return v.tombstones.end }
+
+// LastBurial returns the stamp of the newest tombstone that waits out its grace, or zero.
+func (v *View) LastBurial() (at int64) {
+	if q := v.tombstones; q.len() > 0 {
+		q.chunk((q.end-1)/chunkRecords, func(record []byte) bool {
+			at = int64(binary.BigEndian.Uint64(record))
+			return true
+		})
+	}
+	return at
+}
 
 // DeadKeys yields every key that has left the catalog and is not yet deleted, held or not, and counts them.
 func (v *View) DeadKeys() (keys iter.Seq[string], count uint64) {
@@ -109,26 +121,34 @@ func (s *State) checkBurial(keys int) error {
 
 // bury takes each key from the catalog's record, so no request can name another object. A file was live
 // in the state of every hold from its own index on.
-func (s *State) bury(files []model.File, clock Clock) {
+func (s *State) bury(files []model.File, env Env) {
 	var newest uint64
 	for _, h := range s.holds {
 		newest = max(newest, h.Index)
 	}
 	for i := range files {
-		var burial *logpb.Burial
+		burial := burialIn(files[i].Table, env)
 		if len(s.holds) > 0 && files[i].Index <= newest {
-			burial = &logpb.Burial{HeldFrom: files[i].Index, HeldTo: newest}
+			burial = &logpb.Burial{HeldFrom: files[i].Index, HeldTo: newest, Table: burial.GetTable()}
 		}
-		s.buryKey(files[i].Key, burial, clock)
+		s.buryKey(files[i].Key, burial, env.Clock)
 	}
+}
+
+// burialIn names the table of an object, so that one which cannot be deleted holds up no erasure in another.
+func burialIn(table string, env Env) *logpb.Burial {
+	if env.Level < level.Four {
+		return nil
+	}
+	return &logpb.Burial{Table: table}
 }
 
 // buryWritten condemns what a job has uploaded in vain. Left to the sweep, a copy of rows would outlast their
 // erasure, and outside the swept prefixes would stay for good.
-func (s *State) buryWritten(job *logpb.Job, written []string, clock Clock) {
+func (s *State) buryWritten(job *logpb.Job, keys []string, env Env) {
 	for _, key := range job.Outputs {
-		if slices.Contains(written, key) && s.checkBurial(1) == nil {
-			s.buryKey(key, nil, clock)
+		if slices.Contains(keys, key) && s.checkBurial(1) == nil {
+			s.buryKey(key, burialIn(written(job), env), env.Clock)
 		}
 	}
 }

@@ -22,6 +22,15 @@ var (
 // that a request answered with a 5xx had no effect.
 var ErrThrottled = errors.New("bucket is throttling")
 
+// UndeletedError is that of a batch delete which has removed every key but some.
+type UndeletedError struct {
+	Keys []string
+	Err  error
+}
+
+func (e *UndeletedError) Error() string { return e.Err.Error() }
+func (e *UndeletedError) Unwrap() error { return e.Err }
+
 // MaxBatch is the most keys in one page of a listing or one batch delete.
 const MaxBatch = 1000
 

@@ -1,0 +1,127 @@
+package maintenance
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// erased reports whether the delete at an index would be called so.
+func (c *cluster) erased(index uint64) bool {
+	view := c.view()
+	for erasure := range view.Jobs().Erasures() {
+		if erasure.Delete.Index == index {
+			return erasure.Finished != 0 && view.Jobs().Deleted(erasure) && view.Jobs().Swept(erasure, view.Settings())
+		}
+	}
+	return false
+}
+
+// awaitErased demands that none of some objects is left by then.
+func (c *cluster) awaitErased(index uint64, limit time.Duration, keys ...string) {
+	c.t.Helper()
+	c.until("the delete is erased", limit, func() bool { return c.erased(index) })
+	c.equal("objects that hold its rows", c.present(keys...), []string{})
+}
+
+// fromLevelThree plays a scenario at each level that follows deletes.
+func fromLevelThree(t *testing.T, play func(c *cluster)) {
+	for name, at := range map[string]level.Level{"level 3": level.Three, "the newest": level.Newest} {
+		t.Run(name, func(t *testing.T) { scenarioAt(t, at, play) })
+	}
+}
+
+func TestNoDeleteIsErasedWhileAnUncommittedCopyHoldsItsRows(t *testing.T) {
+	fromLevelThree(t, func(c *cluster) {
+		c.elect()
+		c.write("raw", point(0, "a", 1))
+		at := c.delete("raw", model.AllTime(), "a")
+		time.Sleep(settings.Grace - time.Second) // Another database has read the file, and its swap will be refused.
+		c.awaitErased(at.Index, 5*settings.Horizon, c.upload("raw", point(0, "a", 1)).Key)
+	})
+}
+
+func TestASecondUploadOfAFilesIDGoesWithTheFile(t *testing.T) {
+	fromLevelThree(t, func(c *cluster) {
+		c.elect()
+		file := c.write("raw", point(0, "a", 1))
+		second := c.put(file.Key+"-2", "the same rows")
+		time.Sleep(5 * settings.Horizon)
+		c.equal("objects beside a live file", c.present(second), []string{second})
+
+		leader := c.elect(func(n *node) { n.locked = file.Key })
+		at := c.delete("raw", model.AllTime(), "a")
+		c.until("a pass has seen both", 10*settings.Horizon, func() bool {
+			return c.view().Jobs().SweptBefore(^uint64(0)) > time.Now().Add(-2*settings.Horizon).UnixNano()
+		})
+		time.Sleep(5 * settings.Horizon)
+		leader.set(func(n *node) { n.locked = "" })
+		c.awaitErased(at.Index, 5*settings.Horizon, file.Key, second)
+	})
+}
+
+func TestAPassThatBeganBeforeAPrefixWasDeclaredErasesNothing(t *testing.T) {
+	fromLevelThree(t, func(c *cluster) {
+		orphan, freezer := c.put("theirs/"+idAged(0), "the same rows"), c.newFreezer()
+		c.write("raw", point(0, "a", 1))
+		at := c.delete("raw", model.AllTime(), "a")
+		leader := c.elect()
+		c.awaitErased(at.Index, 5*settings.Horizon)
+		leader.set(freezer.after("list data/"))
+		freezer.await()
+		c.declare("theirs/", true)
+		freezer.thaw()
+		c.awaitErased(at.Index, 5*settings.Horizon, orphan)
+	})
+}
+
+func TestAMergeThatWasPickedBeforeADeleteAndClaimedAfterCopiesNoDeletedRow(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.write("raw", point(0, "a", 1), point(0, "b", 2))
+		c.write("raw", point(1, "a", 4), point(1, "b", 8))
+		freezer := c.newFreezer()
+		c.compactor("compactor", freezer.before("propose"))
+		freezer.await()
+		c.delete("raw", model.AllTime(), "a")
+		freezer.thaw()
+		c.awaitMerge()
+		c.equal("rows in its output", c.files("raw")[0].Rows, uint64(2))
+	})
+}
+
+func TestAnUploadFromAFastClockHoldsUpNoErasure(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.elect()
+		file := c.write("raw", point(0, "a", 1))
+		early := file
+		early.Key = c.put("data/"+idAged(-time.Hour), "the same rows")
+		early.ID, _ = model.KeyID(early.Key)
+		at := c.delete("raw", model.AllTime(), "a")
+		c.awaitErased(at.Index, 5*settings.Horizon, file.Key, early.Key)
+
+		time.Sleep(time.Until(early.ID.Timestamp()))
+		_, err := c.commit([]model.File{early}, nil)
+		c.refused(err, model.Conflict, "has been used")
+	})
+}
+
+func TestAnErasureDoesNotWaitOutTheRestOfALargeSweep(t *testing.T) {
+	fromLevelThree(t, func(c *cluster) {
+		c.elect()
+		c.write("old", point(0, "a", 1))
+		for range 20 {
+			files := make([]model.File, model.MaxChangeFiles)
+			for i := range files {
+				files[i] = foreign("archive", 0, 1)
+			}
+			_, err := c.commit(files, nil)
+			c.check(err)
+		}
+		c.until("the sweep takes a long rest", 5*settings.Horizon, func() bool { return c.view().Jobs().Sweep().Next > time.Now().Add(6*time.Minute).UnixNano() })
+		file := c.write("raw", point(0, "a", 1))
+		first := c.upload("raw", point(0, "a", 1))
+		c.awaitErased(c.delete("raw", model.AllTime(), "a").Index, 2*settings.Horizon+settings.Grace, file.Key, first.Key)
+	})
+}
