@@ -12,6 +12,7 @@ Row groups were bounded in rows and cells only. A merge held all rows of one ins
 - A merge divides one instant by series, and writes summaries as they come. One series with over 384 MiB of raw points at one instant fails its merge, and the files stay as they are.
 
 **What went wrong first.** Cutting a slice of sorted rows again would have dropped a tag whose first value was not the empty one, which only a pile promises. `Slice` now looks at the values.
+And dividing an instant by series at first saved nothing, 2.4 GiB as before: each string that was kept held its whole page. A pile now copies them.
 
 **Cost.** A footer of over 2 MiB takes one more request.
 

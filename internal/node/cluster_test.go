@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,8 @@ type cluster struct {
 	saved   []model.ID
 	// sockets, if it is not nil, keeps each node's address across restarts, as writers with no bucket need.
 	sockets map[string]*os.File
+	// disk is that of the nodes that start from now on. Nil is the machine's.
+	disk disk.FS
 }
 
 // flakyBucket fails every read while it is down.
@@ -93,7 +96,7 @@ func (c *cluster) open(name string, role model.Role, dir string) (*member, error
 	var err error
 	n.Node, err = node.Open(node.Config{
 		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers,
-		Runtime: machine.System(), Disk: disk.OS{}, Network: peer.TCP{}, Bucket: c.bucket, Place: c.place,
+		Runtime: machine.System(), Disk: cmp.Or[disk.FS](c.disk, disk.OS{}), Network: peer.TCP{}, Bucket: c.bucket, Place: c.place,
 		Replica: n.replica, Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 	})
 	if err != nil {

@@ -8,9 +8,16 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
 )
 
-const damageInterval = 500 * time.Millisecond
+const (
+	damageInterval = 500 * time.Millisecond
+	// A read may have failed for a passing cause, so a directory that is still needed is read again after so many looks at the bucket.
+	looksPerRead = 20
+)
+
+var errReadAgain = errors.New("the directory is to be read again")
 
 // damaged is a voter.ErrStartOver that a node has found by itself. Every other comes from a leader or
 // a restore, and so shows that the cluster has gone on without the directory.
@@ -34,9 +41,12 @@ func (n *Node) awaitDispensable(ctx context.Context, damage error) error {
 	n.cfg.Logger.Error("the data directory is damaged", "dir", n.dir.path, "error", damage)
 	n.announce(waiting)
 	id, _ := n.dir.readIdentity(n.cfg.Name, n.cfg.Role) // If that is what is damaged, it names no cluster.
-	for pace := new(discovery.Pace); ; {
+	for pace, looks := new(discovery.Pace), 1; ; looks++ {
 		if dispensable, err := n.dispensable(ctx, id, pace); dispensable || err != nil {
 			return err
+		}
+		if looks == looksPerRead && disk.Unreadable(damage) {
+			return errReadAgain
 		}
 		if n.cfg.Runtime.Sleep(ctx, damageInterval) != nil {
 			return nil

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
@@ -29,7 +30,6 @@ const (
 	logDir       = "log"
 	snapshotDir  = "snapshot"
 	keepFile     = "keep"
-	setAsideDir  = "set-aside"
 )
 
 // identity binds a directory to one name, role and cluster, and a writer's to one Raft id.
@@ -107,6 +107,8 @@ func (d directory) readIdentity(name string, role model.Role) (identity, error) 
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && (d.has(logDir) || d.has(snapshotDir)):
 		err = damaged{fmt.Errorf("%w: %s is missing", voter.ErrStartOver, identityFile)}
+	case disk.Unreadable(err):
+		err = damaged{fmt.Errorf("%w: %w", voter.ErrStartOver, err)}
 	case err != nil:
 	case json.Unmarshal(data, &stored) != nil || !stored.open(&id):
 		err = damaged{fmt.Errorf("%w: %s is damaged", voter.ErrStartOver, identityFile)}
@@ -164,15 +166,34 @@ func (d directory) setAside(now time.Time) error {
 }
 
 func (d directory) moveAside(now time.Time, names ...string) error {
-	aside := filepath.Join(d.path, setAsideDir, now.UTC().Format("20060102T150405.000000000"))
 	for _, name := range names {
 		if !d.has(name) {
 			continue
 		}
-		err := errors.Join(disk.MakeDir(d.files, aside), d.files.Rename(d.join(name), filepath.Join(aside, name)), d.files.SyncDir(d.path))
+		err := d.moveInto(d.path, now, name)
+		if name == logDir && (errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EXDEV)) {
+			err = d.emptyVolume(d.join(name), now)
+		}
 		if err != nil {
 			return fmt.Errorf("set %s aside: %w", name, err)
 		}
 	}
 	return nil
+}
+
+// moveInto moves something in a directory to that directory's own place for what is set aside.
+func (d directory) moveInto(path string, now time.Time, name string) error {
+	aside := filepath.Join(path, disk.SetAsideDir, now.UTC().Format("20060102T150405.000000000"))
+	return errors.Join(disk.MakeDir(d.files, aside), d.files.Rename(filepath.Join(path, name), filepath.Join(aside, name)), d.files.SyncDir(path))
+}
+
+// emptyVolume sets the content of a mount point aside, since that cannot be renamed.
+func (d directory) emptyVolume(path string, now time.Time) error {
+	names, err := d.files.List(path)
+	for _, name := range names {
+		if err == nil && disk.InUse(name) {
+			err = d.moveInto(path, now, name)
+		}
+	}
+	return err
 }

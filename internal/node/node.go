@@ -100,7 +100,9 @@ func (n *Node) takePart(ctx context.Context) error {
 			return err
 		}
 		if _, ok := errors.AsType[damaged](err); ok && n.cfg.Role == model.Writer {
-			if err := n.awaitDispensable(ctx, err); err != nil || ctx.Err() != nil {
+			if err := n.awaitDispensable(ctx, err); errors.Is(err, errReadAgain) {
+				continue
+			} else if err != nil || ctx.Err() != nil {
 				return err
 			}
 		}

@@ -1,6 +1,9 @@
 package points
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Pile gathers the rows of one table in order of arrival, from line protocol or from files, until they
 // are sorted. Its memory follows the points that it holds, and not the width of the table. The zero
@@ -92,7 +95,7 @@ func (p *Pile) Add(v *Vectors, runs []Run, version uint64) {
 		if places == nil {
 			places = placesOf(runs, first, len(v.Times))
 		}
-		p.addCells(c, places)
+		p.addCells(c, places, rowsIn(runs) < len(v.Times))
 	}
 	p.Times = appendRuns(p.Times, v.Times, runs)
 }
@@ -167,7 +170,8 @@ func (p *Pile) columnNumber(field string, kind Kind) int {
 	return i
 }
 
-func (p *Pile) addCells(from *Column, places []uint32) {
+// addCells copies the texts of a part of some rows, each of which would otherwise keep its whole page.
+func (p *Pile) addCells(from *Column, places []uint32, part bool) {
 	var to *Column
 	for i, bits := range from.Bits {
 		place := places[from.Row(i)]
@@ -177,7 +181,9 @@ func (p *Pile) addCells(from *Column, places []uint32) {
 		if to == nil {
 			to = p.column(from.Field, from.Kind)
 		}
-		if to.push(place-1, bits); from.Kind == Text {
+		if to.push(place-1, bits); from.Kind == Text && part {
+			p.pushText(to, strings.Clone(from.Texts[i]))
+		} else if from.Kind == Text {
 			p.pushText(to, from.Texts[i])
 		}
 	}

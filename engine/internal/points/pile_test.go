@@ -5,6 +5,7 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"unsafe"
 	"time"
 
 	"pgregory.net/rapid"
@@ -71,4 +72,16 @@ func TestASortedPileHoldsTheLastValueOfEachPointInOrder(t *testing.T) {
 			t.Fatalf("got %v\nwant %v", got, want)
 		}
 	})
+}
+
+func TestAPileDoesNotKeepThePageOfTheRowsThatItLeavesOut(t *testing.T) {
+	page, rows := "firstsecond", &Vectors{Times: []int64{1, 2}}
+	texts := rows.AddColumn("note", Text)
+	texts.AddText(0, page[:5])
+	texts.AddText(1, page[5:])
+	var p Pile
+	p.Add(rows, []Run{{0, 1}}, 0)
+	if kept := p.Columns[0].Texts[0]; kept != "first" || unsafe.StringData(kept) == unsafe.StringData(page) {
+		t.Errorf("it holds %q, in the page itself", kept)
+	}
 }

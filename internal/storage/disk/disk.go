@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"syscall"
 )
 
 // ErrLocked says that somebody else holds a lock.
@@ -65,14 +66,33 @@ func CheckRoom(files FS, path string, needed int64) error {
 	return err
 }
 
+// Unreadable reports whether an error says that something which was stored cannot be got back: a bad sector, a failed
+// checksum of the file system, or a file where a directory was. A failure to write is not that.
+func Unreadable(err error) bool {
+	const needsCleaning = syscall.Errno(117) // EUCLEAN, which only Linux names
+	failure, ok := errors.AsType[*fs.PathError](err)
+	if !ok {
+		return false
+	}
+	errno, _ := errors.AsType[syscall.Errno](failure)
+	return slices.Contains([]syscall.Errno{syscall.EBADMSG, needsCleaning, syscall.ENOTDIR, syscall.EISDIR}, errno) ||
+		errno == syscall.EIO && (failure.Op == "read" || failure.Op == "stat")
+}
+
+// SetAsideDir is where what was damaged is kept. A volume has its own, since nothing can be renamed out of one.
+const SetAsideDir = "set-aside"
+
+// InUse reports whether a name in a directory is neither what a new volume has, nor what was set aside.
+func InUse(name string) bool { return name != "lost+found" && name != SetAsideDir }
+
 // Holds reports whether a path may hold anything. It does not if it is absent, or is a directory with
-// nothing in it but what a new volume has.
+// nothing in use.
 func Holds(files FS, path string) bool {
 	names, err := files.List(path)
 	if err != nil {
 		return !errors.Is(err, fs.ErrNotExist)
 	}
-	return slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" })
+	return slices.ContainsFunc(names, InUse)
 }
 
 // ReadFile returns the content of a file.
