@@ -126,7 +126,7 @@ func (p probe) createFresh(ctx context.Context, key, body string) (string, error
 			return "", unfit("a PUT with If-None-Match: * was refused although its key is absent")
 		}
 	}
-	if err == nil && etag == "" {
+	if errors.Is(err, errForeignReply) || err == nil && etag == "" {
 		return "", unfit("it sends no ETag")
 	}
 	return etag, err

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
@@ -31,6 +32,9 @@ type S3 struct {
 	clock    *storeClock
 	traffic  *traffic
 }
+
+// errForeignReply leaves the outcome unknown. A gateway that answers in the store's place may well say 200.
+var errForeignReply = errors.New("the reply has no ETag, so it is not the store's")
 
 func sendOnce(o *s3.Options) { o.Retryer = aws.NopRetryer{} }
 
@@ -55,7 +59,10 @@ func (s *S3) Get(ctx context.Context, key string) ([]byte, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	return body, aws.ToString(out.ETag), nil
+	if aws.ToString(out.ETag) == "" {
+		return nil, "", fmt.Errorf("get %s: %w", key, errForeignReply)
+	}
+	return body, *out.ETag, nil
 }
 
 // GetRange implements Store.
@@ -115,11 +122,14 @@ func (s *S3) put(ctx context.Context, key string, body []byte, in *s3.PutObjectI
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	in.Bucket, in.Key, in.Body = &s.location.Bucket, s.absolute(key), bytes.NewReader(body)
-	out, err := s.client.PutObject(ctx, in, sendOnce)
+	out, err := s.client.PutObject(ctx, in, sendOnce, withContentMD5)
 	if err != nil {
 		return "", fmt.Errorf("put %s: %w", key, classify(err))
 	}
-	return aws.ToString(out.ETag), nil
+	if aws.ToString(out.ETag) == "" {
+		return "", fmt.Errorf("put %s: %w", key, errForeignReply)
+	}
+	return *out.ETag, nil
 }
 
 // Delete implements Store.
@@ -136,6 +146,10 @@ func (s *S3) Delete(ctx context.Context, keys []string) error {
 	out, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &s.location.Bucket, Delete: batch}, sendOnce, withContentMD5)
 	if err != nil {
 		return fmt.Errorf("delete %d keys: %w", len(keys), classify(err))
+	}
+	// The SDK reads any page as a result with no errors.
+	if reply, ok := awsmiddleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response); ok && strings.HasPrefix(reply.Header.Get("Content-Type"), "text/html") {
+		return errors.New("delete: the reply is a web page, and not the store's")
 	}
 	// A 200 says only that the batch was read; each key has its own outcome.
 	for _, failure := range out.Errors {

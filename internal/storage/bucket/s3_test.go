@@ -38,6 +38,24 @@ func refuse(status int, code string) http.HandlerFunc {
 	}
 }
 
+func gatewayPage(w http.ResponseWriter, _ *http.Request) {
+	fmt.Fprint(w, "<html><body>Down for maintenance</body></html>")
+}
+
+func TestAGatewaysPageIsNoObject(t *testing.T) {
+	store, _ := scripted(t, gatewayPage)
+	if body, _, err := store.Get(t.Context(), "k"); err == nil || errors.Is(err, bucket.ErrNotFound) {
+		t.Errorf("got %q, %v", body, err)
+	}
+}
+
+func TestAnUploadCarriesItsChecksum(t *testing.T) {
+	store, _ := scripted(t, func(w http.ResponseWriter, r *http.Request) { w.Header().Set("ETag", r.Header.Get("Content-MD5")) })
+	if sum, err := store.Create(t.Context(), "k", []byte("body")); sum != "hBotaJrYa9FhFEdFPCLG/A==" || err != nil {
+		t.Errorf("it was sent with %q: %v", sum, err)
+	}
+}
+
 func TestWritesAreSentOnceAndClaimOnlyProvenOutcomes(t *testing.T) {
 	t.Setenv("AWS_MAX_ATTEMPTS", "5")
 	t.Setenv("AWS_RETRY_MODE", "adaptive")
@@ -56,6 +74,7 @@ func TestWritesAreSentOnceAndClaimOnlyProvenOutcomes(t *testing.T) {
 		"skewed clock":    {refuse(403, "RequestTimeTooSkewed"), nil},
 		"request timeout": {refuse(400, "RequestTimeout"), nil},
 		"500":             {refuse(500, "InternalError"), nil},
+		"a gateway's 200": {gatewayPage, nil},
 		"lost reply":      {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -78,10 +97,11 @@ func TestWritesAreSentOnceAndClaimOnlyProvenOutcomes(t *testing.T) {
 
 // net/http itself resends some requests when a pooled connection dies under them.
 func TestWriteIsNotResentWhenPooledConnectionDies(t *testing.T) {
-	store, requests := scripted(t, func(_ http.ResponseWriter, r *http.Request) {
+	store, requests := scripted(t, func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "/lost") {
 			panic(http.ErrAbortHandler)
 		}
+		w.Header().Set("ETag", `"e"`)
 	})
 	create(t, store, "warm", "x")
 	if _, err := store.Create(t.Context(), "lost", nil); err == nil || requests.Load() != 2 {
