@@ -135,6 +135,10 @@ func (n *Node) Policy(table string) model.Policy { return n.service.Policy(table
 // moves in steps of 250 ms, and stands still while the node has no leader.
 func (n *Node) Now() time.Time { return n.service.Now() }
 
+// Wall is the clock by which to stamp rows. It is Now, unless the writers' clocks have been set back: Now then
+// waits for them, and Wall goes back with them.
+func (n *Node) Wall() time.Time { return n.service.Wall() }
+
 // NewID is model.NewID by the cluster's clock, so it works on a machine whose own is wrong.
 func (n *Node) NewID() model.ID { return model.NewIDAt(n.Now()) }
 

@@ -37,6 +37,7 @@ type catalog interface {
 	Overloaded() bool
 	Level() int
 	Now() time.Time
+	Wall() time.Time
 	Folder() string
 }
 

@@ -34,6 +34,8 @@ type fakeNode struct {
 	unreservable error
 	// skew is added to the cluster's clock.
 	skew atomic.Int64
+	// wall is the writers' clock, if that is not the cluster's.
+	wall func() time.Time
 	// onCommit and onUpload stand between the engine and the real effect, if they are set.
 	onCommit func(change model.Change, apply func()) error
 	onUpload func(apply func()) error
@@ -68,6 +70,13 @@ func (n *fakeNode) Policy(table string) model.Policy {
 }
 
 func (n *fakeNode) Now() time.Time { return time.Now().Add(time.Duration(n.skew.Load())) }
+
+func (n *fakeNode) Wall() time.Time {
+	if n.wall != nil {
+		return n.wall()
+	}
+	return n.Now()
+}
 
 func (n *fakeNode) Arrived(*http.Request) time.Time { return n.Now() }
 

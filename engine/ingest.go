@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -29,11 +30,13 @@ type ingest struct {
 	buffer  *semaphore.Weighted
 	cores   cores
 	queue   *flushQueue
+	// correction is what stamp adds to the machine's clock.
+	correction atomic.Int64
 }
 
 func newIngest(c catalog, objects uploader) *ingest {
 	cores := quarterOfCores()
-	return &ingest{c, semaphore.NewWeighted(bufferBytes), cores, newFlushQueue((&flusher{c, objects, cores}).flush)}
+	return &ingest{catalog: c, buffer: semaphore.NewWeighted(bufferBytes), cores: cores, queue: newFlushQueue((&flusher{c, objects, cores}).flush)}
 }
 
 func (in *ingest) handler(d *dialect) http.HandlerFunc {
@@ -74,7 +77,7 @@ func (in *ingest) write(r *http.Request, o options) error {
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since
 // they passed the door, and that must cost only the lines which it turns away.
 func (in *ingest) saveLines(w write, text []byte, o options) error {
-	parser := points.Parser{Precision: o.precision, Now: stampFor(in.catalog.Now())}
+	parser := points.Parser{Precision: o.precision, Now: in.stamp()}
 	parser.Door = func(table string) func(int64) error { return doorOf(table, in.catalog.Policy(table), o) }
 	var refusal error
 	for tried := -1; ; {
@@ -100,11 +103,16 @@ func (in *ingest) saveLines(w write, text []byte, o options) error {
 	}
 }
 
-// stampFor returns the time of lines that name none. The cluster's clock moves in steps, within which
-// writes would overwrite each other, so it only corrects a writer's own clock that is far off.
-func stampFor(cluster time.Time) time.Time {
+// stamp returns the time of lines that name none. The cluster's clock moves in steps, within which writes would
+// overwrite each other, so it only corrects a writer's own clock that is far off. A correction stays until it is
+// far off itself, since stamps that went back and forth would overwrite each other too.
+func (in *ingest) stamp() time.Time {
+	const farOff, step = 15 * time.Second, 10 * time.Second
 	own := time.Now()
-	return own.Add(cluster.Sub(own).Round(30 * time.Second))
+	if off := in.catalog.Wall().Sub(own); (off - time.Duration(in.correction.Load())).Abs() > farOff {
+		in.correction.Store(int64(off.Round(step)))
+	}
+	return own.Add(time.Duration(in.correction.Load()))
 }
 
 func (in *ingest) parse(client context.Context, parser *points.Parser, text []byte) (points.Batch, error) {

@@ -224,7 +224,7 @@ func (w *worker) commit(ctx context.Context, command *logpb.JobsCommand) (*state
 
 // newID takes its time from the log, so that a node with a wrong clock makes ids that are accepted.
 func (w *worker) newID() model.ID {
-	return ulid.MustNew(ulid.Timestamp(time.Unix(0, w.Replica.View().Clock().Wall)), w.Runtime)
+	return ulid.MustNew(ulid.Timestamp(w.Replica.View().Clock().Present()), w.Runtime)
 }
 
 func (w *worker) newJob(kind jobs.Kind, table string, span model.Span) *logpb.Job {

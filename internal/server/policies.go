@@ -180,7 +180,7 @@ func policiesOf(view *state.View, tables []*jobs.Table, now time.Time) (policies
 }
 
 func retentionOf(view *state.View, t *jobs.Table, now time.Time) *api.Policy {
-	late, heldBy := view.Jobs().RetentionLate(t, view, now)
+	late, heldBy := view.Jobs().RetentionLate(t, view, now.Add(-view.Clock().Lag())) // the lag is a problem of its own
 	policy := &api.Policy{
 		Kind: jobs.KindName(jobs.Retention), Table: t.Name, Paused: t.Retention.Paused, Index: t.Retention.Index,
 		Keep: durationpb.New(time.Duration(t.Retention.Keep)), Late: durationpb.New(late),

@@ -47,7 +47,7 @@ func (p *problems) inClock(status *api.GetStatusResponse) {
 	}
 	ahead := status.Time.AsTime().Sub(status.ClusterTime.AsTime())
 	if ahead < -maxSkew || ahead > maxSkew && ahead-maxSkew > status.Staleness.AsDuration() {
-		p.add(clockWrong, "The clock of %s is %v from that of most writers. Set it.",
+		p.add(clockWrong, "The clock of %s is %v from the cluster's. Set it.",
 			status.Name, ahead.Abs().Round(time.Second))
 	}
 }

@@ -16,7 +16,7 @@ type Clock struct {
 	// either way, so nothing is destroyed by it.
 	Wall int64
 	// Now is destructive time. It never goes back, and moves only as far as two sources agree: Wall,
-	// and either the time that has elapsed under a leader, the bucket's clock, or an operator.
+	// and either elapsed time, which no setting of a clock moves, or an operator.
 	Now int64
 	// Horizon is the time of the oldest id that is accepted. It never moves back, since the ids
 	// behind it are forgotten.
@@ -38,8 +38,9 @@ func (c Clock) Present() time.Time { return time.Unix(0, max(c.Wall, c.Now, c.Ho
 type Tick struct {
 	// Wall is the time that a majority of the voters' clocks has reached.
 	Wall time.Time
-	// Bucket is a time that the bucket's clock has reached, or zero.
-	Bucket time.Time
+	// Vouched is a time that has come by a second source, or zero. That is elapsed time, or before the first
+	// tick the bucket's clock. The bucket will not do after that, since it may be set by the same time server.
+	Vouched time.Time
 	// Elapsed is the monotonic time since this leader's previous tick. So a tick must be proposed in
 	// its own term only, never twice, and only once the term's previous tick has been applied.
 	Elapsed  time.Duration
@@ -52,8 +53,8 @@ func (t Tick) Encode(at level.Level) []byte {
 	tick := &logpb.Tick{Wall: t.Wall.UnixNano(), Elapsed: int64(t.Elapsed)}
 	if at < level.Three {
 		tick.Horizon, tick.Grace = int64(settings.Horizon), int64(settings.Grace)
-	} else if tick.Settings = settings.Proto(); !t.Bucket.IsZero() {
-		tick.Bucket = t.Bucket.UnixNano()
+	} else if tick.Settings = settings.Proto(); !t.Vouched.IsZero() {
+		tick.Bucket = t.Vouched.UnixNano()
 	}
 	return mustEncode(&logpb.Command{Kind: &logpb.Command_Tick{Tick: tick}})
 }
@@ -71,6 +72,8 @@ func (s *State) tick(t *logpb.Tick) {
 		return
 	case s.clock.Now == 0:
 		s.clock.Now, s.clock.Grace = max(0, min(s.clock.Wall, t.GetBucket())), s.settings.Grace
+	case s.Level() >= level.Four && s.clock.wrapped():
+		s.clock.Now, s.clock.Horizon, s.clock.Grace, s.graces = s.clock.Wall, 0, math.MaxInt64, graces{}
 	default:
 		s.graces, s.clock = s.graces.tick(s.clock, s.position.Term, elapsed, s.settings.Grace)
 		s.clock = s.clock.advance(s.clock.step(elapsed, t.GetBucket()))
@@ -78,9 +81,8 @@ func (s *State) tick(t *logpb.Tick) {
 	s.clock.Horizon = max(s.clock.Horizon, s.clock.Now-int64(s.settings.Horizon))
 }
 
-// step returns how far a tick moves destructive time. What that has lost, as in an outage, it makes
-// up only as far as the bucket vouches for, and no faster than time passes. So the changes that are
-// in doubt outlast an outage, and a bucket that shares the voters' wrong clock does damage only slowly.
+// step returns how far a tick moves destructive time. What that has lost, as in an election, it makes
+// up only as far as is vouched for, and no faster than time passes. So the changes that are in doubt outlast an outage.
 func (c Clock) step(elapsed time.Duration, bucket int64) time.Duration {
 	step := min(elapsed, c.Lag())
 	vouched := time.Duration(min(max(0, bucket), c.Wall) - c.Now)
@@ -97,6 +99,9 @@ func (c Clock) advance(by time.Duration) Clock {
 // confirmClock jumps to a time that both an operator and the voters vouch for. The horizon keeps
 // its distance, by which the sweep paces itself, unless a restore has put it ahead already.
 func (s *State) confirmClock(wall int64) {
+	if s.Level() >= level.Four && wall < s.clock.Now {
+		wall = s.clock.Now // At the earlier levels the subtraction may overflow: see wrapped.
+	}
 	jump := max(0, min(wall, s.clock.Wall)-s.clock.Now)
 	if s.clock.Horizon < s.clock.Now {
 		s.clock.Horizon += jump
@@ -106,4 +111,22 @@ func (s *State) confirmClock(wall int64) {
 	} else {
 		s.clock, s.graces.term = s.clock.advance(time.Duration(jump)), 0
 	}
+}
+
+// wrapped reports that an ancient time was confirmed below level 4. That put Now before 1970, and the horizon
+// there or at the end of time, where no id is accepted.
+func (c Clock) wrapped() bool { return c.Now < 0 || c.Horizon > math.MaxInt64-int64(365*24*time.Hour) }
+
+// Mend returns the tick to propose in place of another. At level 3 two ticks bring a wrapped clock back by that
+// level's own rules, which cannot span the centuries in one. Every grace then begins again.
+func (c Clock) Mend(t Tick, at level.Level) Tick {
+	const halfway = 1 // zero is a clock that has not started
+	switch {
+	case at != level.Three:
+	case c.Now < 0 && halfway-c.Now > 0:
+		t.Wall, t.Elapsed = time.Unix(0, halfway), math.MaxInt64
+	case c.Now == halfway:
+		t.Elapsed = math.MaxInt64
+	}
+	return t
 }

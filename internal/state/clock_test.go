@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/model"
@@ -35,7 +36,7 @@ func TestDestructiveTimeNeedsTwoSources(t *testing.T) {
 	l := statetest.New(t)
 	start, s := l.Now, time.Second
 	tick := func(wall, bucket, elapsed time.Duration) []byte {
-		return state.Tick{Wall: start.Add(wall), Bucket: start.Add(bucket), Elapsed: elapsed}.Encode(level.Three)
+		return state.Tick{Wall: start.Add(wall), Vouched: start.Add(bucket), Elapsed: elapsed}.Encode(level.Three)
 	}
 	checkDestructiveTime(t, l, start, []clockStep{
 		{"follows the wall", tick(s, 0, s), s},
@@ -70,13 +71,46 @@ func TestDestructiveTimeAtLevel2(t *testing.T) {
 	})
 }
 
+func TestAnAncientTimeConfirmsNothing(t *testing.T) {
+	l := statetest.New(t)
+	order, before := confirmClock(l, time.Date(1700, 1, 1, 0, 0, 0, 0, time.UTC)), l.State.View().Clock()
+	if l.Apply(order); l.State.View().Clock() != before || state.CheckProposal(level.Three, order) == nil {
+		t.Errorf("it may be proposed, or has moved the clock to %+v", l.State.View().Clock())
+	}
+}
+
+func TestAClockThatAnAncientTimeHasWrappedIsMended(t *testing.T) {
+	for ancient, at := range map[int64]level.Level{math.MinInt64 + int64(year): level.Three, math.MinInt64: level.Four} {
+		l := statetest.NewAt(t, level.Three)
+		l.Pass(time.Second)
+		stamp := l.State.View().Clock().Now
+		l.Apply(confirmClock(l, time.Unix(0, ancient)))
+		if l.Pass(time.Second); l.State.View().Clock().Now > 0 {
+			t.Fatal("level 3 no longer decides as its release does")
+		}
+		l.State = throughSnapshot(t, l.State)
+		l.Apply(state.EncodeRaise(at))
+		for waited := time.Duration(0); waited < roster.DefaultGrace+time.Minute; waited += time.Second {
+			l.Now = l.Now.Add(time.Second)
+			l.Apply(l.State.View().Clock().Mend(state.Tick{Wall: l.Now, Elapsed: time.Second}, at).Encode(at))
+			if clock := l.State.View().Clock(); waited < roster.DefaultGrace && (jobs.Tombstone{At: stamp}).Due(jobs.Clock(clock)) {
+				t.Fatalf("at level %d an object goes after %v", at, waited)
+			}
+		}
+		if clock := l.State.View().Clock(); clock.Now != l.Now.UnixNano() || !(jobs.Tombstone{At: stamp}).Due(jobs.Clock(clock)) {
+			t.Errorf("at level %d the clock is %+v", at, clock)
+		}
+		l.Commit(l.Traffic(1), nil)
+	}
+}
+
 func TestAClusterFoundedWithWrongClocksStartsAtTheBucketsTime(t *testing.T) {
 	l := statetest.New(t)
 	l.State = statetest.Genesis()
 	if l.Apply(state.Tick{Wall: l.Now.Add(year)}.Encode(level.Three)); l.State.View().Started() {
 		t.Fatal("the voters alone started the clock")
 	}
-	l.Apply(state.Tick{Wall: l.Now.Add(year), Bucket: l.Now}.Encode(level.Three))
+	l.Apply(state.Tick{Wall: l.Now.Add(year), Vouched: l.Now}.Encode(level.Three))
 	if now := l.State.View().Clock().Now; now != l.Now.UnixNano() {
 		t.Fatalf("the clock starts at %v", time.Unix(0, now))
 	}
@@ -87,7 +121,7 @@ func TestIDsWorkWhileTheClocksAreWrongAndOnceTheyArePutRight(t *testing.T) {
 	for _, wrong := range []time.Duration{year, -year} {
 		l := statetest.New(t)
 		l.Now = l.Now.Add(time.Hour)
-		l.Apply(state.Tick{Wall: l.Now.Add(wrong), Bucket: l.Now, Elapsed: time.Hour}.Encode(level.Three))
+		l.Apply(state.Tick{Wall: l.Now.Add(wrong), Vouched: l.Now, Elapsed: time.Hour}.Encode(level.Three))
 		mustSave(t, l.Apply(state.EncodeMark(l.IDAt(l.State.View().Clock().Present()))))
 		l.Pass(time.Second)
 		l.Commit(l.Traffic(1), nil)
@@ -134,7 +168,7 @@ func TestNoClockShortensAGrace(t *testing.T) {
 			if step == 500 {
 				skew = 2 * time.Hour
 			}
-			l.Apply(state.Tick{Wall: truth.Add(skew), Bucket: truth.Add(skew), Elapsed: elapsed, Settings: roster.Settings{Grace: grace}}.Encode(level.Three))
+			l.Apply(state.Tick{Wall: truth.Add(skew), Vouched: truth.Add(skew), Elapsed: elapsed, Settings: roster.Settings{Grace: grace}}.Encode(level.Three))
 			clock, rest := l.State.View().Clock(), waiting[:0]
 			for _, r := range waiting {
 				if r.ticksLeft--; r.ticksLeft >= 0 {

@@ -115,6 +115,9 @@ func CheckProposal(at level.Level, data []byte) error {
 	if err := unsupported(cmd); err != nil {
 		return model.Refuse(model.Invalid, "the command cannot be saved: %v", err)
 	}
+	if cmd.GetJobs().GetOrder().GetConfirmClock() < 0 {
+		return model.Refuse(model.Invalid, "a time before 1970 confirms nothing")
+	}
 	if cmd.Version < formatOf(needs(cmd.ProtoReflect())) {
 		return model.Refuse(model.Invalid, "the command holds more than its format %d has", cmd.Version)
 	}

@@ -71,7 +71,7 @@ func Load(summary *logpb.Summary, maps []*packed.Map, jobParts [][]byte) (*State
 	if err != nil {
 		return nil, fmt.Errorf("roster: %w", err)
 	}
-	if min(summary.GetWall(), summary.GetNow(), summary.GetHorizon(), summary.GetIdFloor()) < 0 {
+	if summary.GetWall() < 0 { // The other instants may have wrapped, which a tick mends.
 		return nil, errors.New("the clock is before 1970")
 	}
 	maintenance, err := jobs.Load(jobParts)

@@ -275,8 +275,10 @@ type Pulse struct {
 	// Nanoseconds.
 	Staleness int64 `protobuf:"varint,5,opt,name=staleness,proto3" json:"staleness,omitempty"`
 	// Unix nanoseconds.
-	Wall  int64  `protobuf:"varint,6,opt,name=wall,proto3" json:"wall,omitempty"`
-	Build *Build `protobuf:"bytes,28,opt,name=build,proto3" json:"build,omitempty"`
+	Wall int64 `protobuf:"varint,6,opt,name=wall,proto3" json:"wall,omitempty"`
+	// A time that has certainly come, by the sender's monotonic clock. Builds of levels 1 to 3 send none.
+	Reckoned int64  `protobuf:"varint,70,opt,name=reckoned,proto3" json:"reckoned,omitempty"`
+	Build    *Build `protobuf:"bytes,28,opt,name=build,proto3" json:"build,omitempty"`
 	// What the sender was started with. Builds of levels 1 and 2 send none.
 	Settings *logpb.Settings `protobuf:"bytes,60,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The sender's configuration, and the index that set it.
@@ -428,6 +430,13 @@ func (x *Pulse) GetStaleness() int64 {
 func (x *Pulse) GetWall() int64 {
 	if x != nil {
 		return x.Wall
+	}
+	return 0
+}
+
+func (x *Pulse) GetReckoned() int64 {
+	if x != nil {
+		return x.Reckoned
 	}
 	return 0
 }
@@ -1135,7 +1144,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\xaa\v\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\xc6\v\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
@@ -1145,7 +1154,8 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\fapplied_term\x18\x1a \x01(\x04R\vappliedTerm\x12/\n" +
 	"\x05saved\x18+ \x01(\v2\x19.keelson.peer.v1.PositionR\x05saved\x12\x1c\n" +
 	"\tstaleness\x18\x05 \x01(\x03R\tstaleness\x12\x12\n" +
-	"\x04wall\x18\x06 \x01(\x03R\x04wall\x12,\n" +
+	"\x04wall\x18\x06 \x01(\x03R\x04wall\x12\x1a\n" +
+	"\breckoned\x18F \x01(\x03R\breckoned\x12,\n" +
 	"\x05build\x18\x1c \x01(\v2\x16.keelson.peer.v1.BuildR\x05build\x124\n" +
 	"\bsettings\x18< \x01(\v2\x18.keelson.log.v1.SettingsR\bsettings\x12\x16\n" +
 	"\x06voters\x18\v \x03(\x06R\x06voters\x12\x1d\n" +

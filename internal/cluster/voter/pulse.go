@@ -43,6 +43,7 @@ func (c *Core) pulse() *peerpb.Pulse {
 		AppliedTerm: c.applied.Term,
 		Staleness:   int64(c.staleness()),
 		Wall:        c.wall.UnixNano(),
+		Reckoned:    c.reckoned,
 		Build:       peerpb.NewBuild(c.Build),
 		Settings:    c.Settings.Proto(),
 

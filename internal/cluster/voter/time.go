@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,24 +8,80 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
+// slowClock is how far the voters' clock may be behind two other sources before those overrule it.
+const slowClock = 2 * time.Second
+
 // tickCommand returns what this leader knows of the time. A majority must be live.
 func (c *Core) tickCommand(elapsed time.Duration) []byte {
-	return state.Tick{Wall: c.majorityClock(), Bucket: c.bucketClock, Elapsed: elapsed, Settings: c.longestSettings()}.Encode(c.roster.Level)
+	vouched := c.vouchedTime(elapsed)
+	tick := state.Tick{Wall: c.majorityClock(vouched), Vouched: vouched, Elapsed: elapsed, Settings: c.longestSettings()}
+	if c.appliedOwnEntry() { // or else the clock may have been mended already
+		tick = c.Replica.View().Clock().Mend(tick, c.roster.Level)
+	}
+	return tick.Encode(c.roster.Level)
 }
 
-// majorityClock returns the latest time that a majority of the voters' clocks has reached.
-func (c *Core) majorityClock() time.Time {
-	var readings []int64
+// reckon carries destructive time forward by this process's monotonic clock, which runs through elections and
+// outages, and which nobody sets. A time that no writer lived through is never reckoned: from inside, it looks
+// just like a jump of every clock.
+func (c *Core) reckon(elapsed time.Duration) {
+	if c.reckoned != 0 {
+		c.reckoned += int64(elapsed)
+	}
+	if view := c.Replica.View(); view != nil {
+		c.reckoned = max(c.reckoned, view.Clock().Now)
+	}
+}
+
+// vouchedTime returns the latest time that a live voter has reckoned, or at the founding the bucket's.
+func (c *Core) vouchedTime(sinceTick time.Duration) time.Time {
+	now := c.Replica.View().Clock().Now
+	if now == 0 {
+		return c.bucketClock
+	}
+	c.reckoned = max(c.reckoned, now+int64(sinceTick)) // Only a leader knows how old that was when it was applied.
+	reckoned := c.reckoned
 	for _, id := range c.quorums.New {
-		if id == c.Self.ID {
-			readings = append(readings, c.wall.UnixNano())
-		} else if p := c.peers.byID[id]; p.live() {
-			readings = append(readings, p.pulse.GetWall())
+		if p := c.peers.byID[id]; p.live() {
+			reckoned = max(reckoned, p.pulse.GetReckoned())
 		}
 	}
-	slices.SortFunc(readings, func(a, b int64) int { return cmp.Compare(b, a) })
-	return time.Unix(0, readings[roster.Majority(len(c.quorums.New))-1])
+	return time.Unix(0, reckoned)
 }
+
+// majorityClock returns the latest time that a majority of the voters' clocks has reached, unless that is slow.
+// The cluster's time would then stand still, and in a bare majority one slow clock would be enough for that.
+//
+// So a voter that is down counts as having reached what any live one has, as far as the bucket's clock or the
+// vouched time agrees. And where those two agree with each other, they need no voter.
+func (c *Core) majorityClock(vouched time.Time) time.Time {
+	var readings []time.Time
+	for _, id := range c.quorums.New {
+		if id == c.Self.ID {
+			readings = append(readings, c.wall.Round(0))
+		} else if p := c.peers.byID[id]; p.live() {
+			readings = append(readings, time.Unix(0, p.pulse.GetWall()))
+		}
+	}
+	reached := func() time.Time {
+		slices.SortFunc(readings, func(a, b time.Time) int { return b.Compare(a) })
+		return readings[roster.Majority(len(c.quorums.New))-1]
+	}
+	live := reached()
+	if c.Replica.View().Clock().Now == 0 { // The two other sources are one.
+		return live
+	}
+	for len(readings) < len(c.quorums.New) {
+		readings = append(readings, earlier(readings[0], later(vouched, c.bucketClock)))
+	}
+	if better := later(reached(), earlier(vouched, c.bucketClock)); better.Sub(live) > slowClock {
+		return better
+	}
+	return live
+}
+
+func earlier(times ...time.Time) time.Time { return slices.MinFunc(times, time.Time.Compare) }
+func later(times ...time.Time) time.Time   { return slices.MaxFunc(times, time.Time.Compare) }
 
 // longestSettings returns the longest that any voter was started with. One that has not said is
 // taken to have the cluster's, so a setting shortens only once every voter has asked for that.

@@ -3,6 +3,9 @@ package voter_test
 import (
 	"testing"
 	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
 
 // The simulator fails any step at which destructive time is ahead of the true time.
@@ -17,4 +20,44 @@ func TestClocksThatAllJumpDestroyNothingAndStopNothing(t *testing.T) {
 	}
 	s.Run(2 * time.Second)
 	atMost(t, "the lag of destructive time", s.View().Clock().Lag(), 10*ms)
+}
+
+func TestClocksThatJumpWithTheBucketsGainNoDestructiveTime(t *testing.T) {
+	s, _, _ := start(t, writers(3))
+	before := s.View().Clock().Now
+	s.Leap(time.Hour)
+	s.Run(10 * time.Second)
+	atMost(t, "the destructive time that has passed", time.Duration(s.View().Clock().Now-before), 10*time.Second+timers.Clock)
+}
+
+func TestAnOutageThatAWriterLivedThroughIsMadeUp(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	leader.Crash()
+	followers[0].Crash()
+	s.Run(10 * time.Second)
+	leader.Start()
+	followers[0].Start()
+	s.Run(15 * time.Second)
+	atMost(t, "the lag of destructive time", s.View().Clock().Lag(), timers.Clock)
+}
+
+func TestSlowClocksDoNotStopTheClustersTime(t *testing.T) {
+	for name, fault := range map[string]func(leader, one, other *sim.Node){
+		"one in a bare majority": func(_, slow, down *sim.Node) {
+			slow.Skew = -time.Hour
+			down.Crash()
+		},
+		"all": func(leader, one, other *sim.Node) {
+			leader.Skew, one.Skew, other.Skew = -time.Hour, -time.Hour, -time.Hour
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, followers := start(t, writers(3))
+			before := s.View().Clock()
+			fault(leader, followers[0], followers[1])
+			s.Run(time.Minute)
+			atMost(t, "what the writers' time has lost", time.Minute-time.Duration(s.View().Clock().Wall-before.Wall), time.Second)
+			atMost(t, "what destructive time has lost", time.Minute-time.Duration(s.View().Clock().Now-before.Now), time.Second)
+		})
+	}
 }

@@ -105,7 +105,7 @@ func (c *cluster) setSkew(skew time.Duration) {
 func (c *cluster) tick(elapsed time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	tick := state.Tick{Wall: time.Now().Add(c.skew), Bucket: c.store.Time(), Elapsed: elapsed, Settings: settings}
+	tick := state.Tick{Wall: time.Now().Add(c.skew), Vouched: c.store.Time(), Elapsed: elapsed, Settings: settings}
 	c.apply(tick.Encode(c.replica.Roster().Level))
 }
 

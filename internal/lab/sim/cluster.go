@@ -101,6 +101,9 @@ func (c *Cluster) Now() time.Duration { return c.now }
 
 func (c *Cluster) trueTime() time.Time { return epoch.Add(c.now + c.leapt) }
 
+// Leap moves the clocks of all nodes and of the bucket, and no monotonic one.
+func (c *Cluster) Leap(d time.Duration) { c.leapt += d }
+
 // Run lets time pass, unless a promise has been broken.
 func (c *Cluster) Run(d time.Duration) {
 	defer c.catchPanic()

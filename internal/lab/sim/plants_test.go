@@ -51,7 +51,7 @@ var basicPlants = []plant{
 		{"state/jobs/rollup.go", "case left.Index <= read && !partly:", "case !partly:"},
 	}},
 	{"destructive time by the leader's clock alone", Once, nil, []edit{
-		{"cluster/voter/time.go", "Wall: c.majorityClock(), Bucket: c.bucketClock,", "Wall: c.wall, Bucket: c.wall,"},
+		{"cluster/voter/time.go", "Wall: c.majorityClock(vouched), Vouched: vouched,", "Wall: c.wall, Vouched: c.wall,"},
 	}},
 	{"a follower that never gives up on its leader", Lead, nil, []edit{
 		{"cluster/lead/policy.go", "case p.gone(", "case false && p.gone("},

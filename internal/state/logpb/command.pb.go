@@ -279,7 +279,7 @@ type Tick struct {
 	// Below level 3, in place of settings.
 	Horizon int64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Grace   int64 `protobuf:"varint,4,opt,name=grace,proto3" json:"grace,omitempty"`
-	// A time that the bucket's clock has reached, or zero.
+	// A time that has come by a second source, or zero: by elapsed time, or for the first tick by the bucket's clock.
 	Bucket        int64     `protobuf:"varint,5,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Settings      *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields

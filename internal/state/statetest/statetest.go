@@ -77,7 +77,7 @@ func (l *Log) Pass(d time.Duration) {
 
 // Tick returns a tick with the default settings, in which all clocks agree.
 func Tick(at level.Level, now time.Time, elapsed time.Duration) []byte {
-	return state.Tick{Wall: now, Bucket: now, Elapsed: elapsed}.Encode(at)
+	return state.Tick{Wall: now, Vouched: now, Elapsed: elapsed}.Encode(at)
 }
 
 // ID returns a new id.

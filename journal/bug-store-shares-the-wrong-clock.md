@@ -1,0 +1,15 @@
+# A store that shared the writers' wrong clock made retention run fast
+
+**Found** by its authors, who [wrote it down](time.md) as a limit. A later review (by a model) showed that it need not be one.
+
+**How it showed.** With the writers' and the store's clocks all ahead, as on one machine or behind one time server, rows expired a second early for each second that it lasted.
+
+**Cause.** The bucket's clock vouched for time that no leader had counted, so two sources could be one.
+
+**Fix.** Only elapsed time vouches. Each writer adds its monotonic time to the last destructive time that it saw, and says the sum in its pulse. So elections, rolling restarts and a lost majority are still made up.
+The state machine is the same: only the source of one field of the tick has changed. The bucket's clock serves the first tick alone.
+
+**Cost.** What no writer lived through, such as a total outage or the age of a restored backup, waits for `keelson job confirm-clock`. Retention and the sweep run late by that much, and
+`clock_behind` says so from 15 minutes on. Late retention costs space, and early retention costs rows.
+
+**Tests.** `TestClocksThatJumpWithTheBucketsGainNoDestructiveTime`, `TestAnOutageThatAWriterLivedThroughIsMadeUp`.
