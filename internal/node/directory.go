@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
@@ -171,7 +170,7 @@ func (d directory) moveAside(now time.Time, names ...string) error {
 			continue
 		}
 		err := d.moveInto(d.path, now, name)
-		if name == logDir && (errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EXDEV)) {
+		if name == logDir && disk.IsVolume(err) {
 			err = d.emptyVolume(d.join(name), now)
 		}
 		if err != nil {

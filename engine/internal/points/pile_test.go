@@ -5,8 +5,8 @@ import (
 	"maps"
 	"strings"
 	"testing"
-	"unsafe"
 	"time"
+	"unsafe"
 
 	"pgregory.net/rapid"
 

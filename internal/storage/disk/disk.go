@@ -79,6 +79,9 @@ func Unreadable(err error) bool {
 		errno == syscall.EIO && (failure.Op == "read" || failure.Op == "stat")
 }
 
+// IsVolume reports whether an error of Rename says that the path is a mount point.
+func IsVolume(err error) bool { return errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EXDEV) }
+
 // SetAsideDir is where what was damaged is kept. A volume has its own, since nothing can be renamed out of one.
 const SetAsideDir = "set-aside"
 
