@@ -59,12 +59,57 @@ func (v *View) holders(t *Table) []*Tier {
 }
 
 // ExpirableSpans yields, in order, the spans that retention may take now.
+//
+// Where a table's rollups have windows of which none is a multiple of the others, a span's edge cuts one. That
+// freezes all of it, so a span stops short of an edge whose cut windows still wait for rows from below.
 func (v *View) ExpirableSpans(t *Table, now int64) iter.Seq[model.Span] {
+	return func(yield func(model.Span) bool) {
+		for span := range v.currentSpans(t, now) {
+			first, last := Window(span.Min, v.ExpiryGrain(t)), Window(span.Max, v.ExpiryGrain(t))
+			if v.awaitsRows(t, last) {
+				span.Max = plus(last.Min, -1)
+			}
+			if v.awaitsRows(t, first) {
+				if v.trusting { // Its landing would reach back to that edge all the same.
+					continue
+				}
+				span.Min = plus(first.Max, 1)
+			}
+			if span.Min <= span.Max && !yield(span) {
+				return
+			}
+		}
+	}
+}
+
+// currentSpans yields, in order, the spans that a table's retention is past, and in which no holder is dirty.
+func (v *View) currentSpans(t *Table, now int64) iter.Seq[model.Span] {
 	return func(yield func(model.Span) bool) {
 		if t.Retention != nil {
 			yieldCurrent(v.holders(t), v.Past(t, t.Retention, now), v.ExpiryGrain(t), yield)
 		}
 	}
+}
+
+// awaitsRows reports whether rows have yet to be delivered to a table in a window of its rollups that a span touches.
+func (v *View) awaitsRows(t *Table, span model.Span) bool {
+	for below := range v.feeders(t.Name) {
+		if below.dirty.overlaps(v.touched(t, span)) {
+			return true
+		}
+	}
+	return false
+}
+
+// touched widens a span to the windows of each of a table's standing rollups.
+func (v *View) touched(t *Table, span model.Span) model.Span {
+	wide := span
+	for r := range v.RollupsOf(t.Name) {
+		if !r.Cleared {
+			wide = Hull(wide, r.align(span))
+		}
+	}
+	return wide
 }
 
 func yieldCurrent(rollups []*Tier, span model.Span, grain int64, yield func(model.Span) bool) bool {
@@ -109,11 +154,11 @@ func (v *View) RetentionLate(t *Table, files Lister, now time.Time) (late time.D
 	}
 	past := v.Past(t, t.Retention, now.UnixNano())
 	for _, r := range v.holders(t) {
-		waiting, found := r.dirty.first(past)
+		waiting, found := r.dirty.first(v.touched(t, past))
 		if !found {
 			continue
 		}
-		if held, found := v.shows(files, t.Name, Clip(align(waiting.Span, v.ExpiryGrain(t)), past)); found {
+		if held, found := v.shows(files, t.Name, Clip(align(v.touched(t, waiting.Span), v.ExpiryGrain(t)), past)); found {
 			if wait := min(waited(model.Span{Min: held.Min, Max: held.Min}, waiting.since), v.RollupLate(r, now)); wait > late {
 				late, heldBy = wait, r
 			}
@@ -169,7 +214,11 @@ func (v *View) expirableAround(t *Table, span model.Span, now int64) (model.Span
 	if !v.Past(t, t.Retention, now).Covers(span) {
 		return span, model.Refuse(model.Conflict, "rows up to %s have not expired", FormatTime(span.Max))
 	}
-	for expirable := range v.ExpirableSpans(t, now) {
+	spans := v.ExpirableSpans(t, now)
+	if v.trusting {
+		spans = v.currentSpans(t, now)
+	}
+	for expirable := range spans {
 		if expirable.Covers(span) {
 			return Clip(expirable, Through(Window(span.Max, v.ExpiryGrain(t)).Max)), nil
 		}
