@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -157,5 +159,24 @@ func TestAWriterShowsWithNoCredentialThatItAppliesChanges(t *testing.T) {
 		if applied, err := recovery.AskOverHTTP(c.ctx(), address); applied != "" || err != nil {
 			t.Errorf("a writer that has stopped gives %q, %v", applied, err)
 		}
+	}
+}
+
+func TestABackupThatFailsHoldsNothingAndTouchesNoOtherFile(t *testing.T) {
+	t.Parallel()
+	c, dir := start(t, local.Config{Writers: 1}), t.TempDir()
+	c.try("backup", filepath.Join(dir, "absent", "failed.backup")).expect(t, 1, "no such file")
+	c.eventually("its hold is gone", func(context.Context) error {
+		if listed := c.keelson("backups"); strings.Contains(listed, "failed.backup") {
+			return errors.New(listed)
+		}
+		return nil
+	})
+
+	users := filepath.Join(dir, "nightly.backup.tmp")
+	c.check(os.WriteFile(users, []byte("notes"), 0o600))
+	c.keelson("backup", filepath.Join(dir, "nightly.backup"))
+	if left, _ := filepath.Glob(filepath.Join(dir, "*")); len(left) != 2 || !slices.Contains(left, users) {
+		t.Errorf("the folder holds %q", left)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -72,7 +73,11 @@ func TestRunbookReplaceTheAuthority(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Writers: 3, Readers: 1, TLS: true})
 	next, oldToken := filepath.Join(t.TempDir(), "next"), c.issue("token", "grafana", "--right", "read")
-	run(t, c.Environ(), os.Args[0], "init", next).expect(t, 0)
+	const host = "writer-1.keelson.example"
+	manual, err := os.ReadFile("../docs/operating.md")
+	c.check(err)
+	flags := regexp.MustCompile("`keelson init next([^`]*)`").FindSubmatch(manual)[1]
+	run(t, c.Environ(), append([]string{os.Args[0], "init", next}, strings.Fields(strings.ReplaceAll(string(flags), "HOST", host))...)...).expect(t, 0)
 	read := func(dir, name string) []byte {
 		data, err := os.ReadFile(filepath.Join(dir, name))
 		c.check(err)
@@ -96,6 +101,9 @@ func TestRunbookReplaceTheAuthority(t *testing.T) {
 	c.try("status", "--token", oldToken).expect(t, 0)
 	step(renewed, identity.CAFile)
 	c.try("status", "--token", oldToken).expect(t, 1, "not signed by this cluster's authority")
+	pair, err := tls.LoadX509KeyPair(filepath.Join(c.Credentials("writer"), identity.CertFile), filepath.Join(c.Credentials("writer"), identity.KeyFile))
+	c.check(err)
+	c.check(pair.Leaf.VerifyHostname(host))
 }
 
 func TestRevokingANodeCutsItsOpenLinks(t *testing.T) {
@@ -117,4 +125,14 @@ func TestRevokingANodeCutsItsOpenLinks(t *testing.T) {
 	c.eventually("the revoked reader is cut off", stalenessIs(func(d time.Duration) bool { return d > 3*time.Second }))
 	c.check(os.Remove(revoked))
 	c.eventually("the reader is back", stalenessIs(func(d time.Duration) bool { return d < 3*time.Second }))
+}
+
+func TestARenewalKeepsTheNameOfTheCertificate(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "credentials")
+	keelson := func(args ...string) outcome { return run(t, nil, append([]string{os.Args[0]}, args...)...) }
+	keelson("init", dir).expect(t, 0)
+	renew := []string{"issue", "--authority", filepath.Join(dir, identity.AuthorityDir), "node", "writer", "--out", filepath.Join(dir, "writer")}
+	keelson(append(renew, "--name", "writer-2027")...).expect(t, 0)
+	keelson(renew...).expect(t, 0, "credential of writer-2027")
 }

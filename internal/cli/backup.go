@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -27,35 +29,26 @@ type backupCommand struct {
 
 func (c *backupCommand) Run(ctx context.Context, s *session) (err error) {
 	if _, err := os.Lstat(c.File); err == nil {
-		return fmt.Errorf("%s exists, and a backup never replaces a file", c.File)
+		return c.exists()
 	}
 	if c.Stale {
 		if s, err = s.furthest(ctx); err != nil {
 			return err
 		}
 	}
-	content, stream := io.Pipe()
-	defer content.Close()
-	request := &api.BackupRequest{Stale: c.Stale, Name: strings.ToValidUTF8(filepath.Base(c.File), ""), Keep: optionalDuration(c.Keep)}
-	var hold *api.BackupHold // set before the stream ends
-	go func() {
-		var err error
-		hold, err = s.BackupWith(ctx, stream, request)
-		if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.Invalid && c.Keep == nil {
-			request.Name = "" // An upgrade begins with a backup, and a node of an older build knows no name.
-			hold, err = s.BackupWith(ctx, stream, request)
-		}
-		stream.CloseWithError(err)
-	}()
-	if err := disk.WriteFile(disk.OS{}, c.File, content); err != nil {
-		if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.NoMajority {
-			return fmt.Errorf("%w; --stale saves what the surviving nodes have", refusal)
-		}
-		return explain(err)
+	// Each run has a file of its own until that is checked, since a slow one may be run again.
+	partial := fmt.Sprintf("%s.%s.partial", c.File, model.NewID())
+	defer os.Remove(partial)
+	hold, err := c.fetch(ctx, s, partial)
+	var saved *state.State
+	if err == nil {
+		saved, err = readBackup(partial)
 	}
-	saved, err := readBackup(c.File)
+	if err == nil {
+		err = c.publish(partial)
+	}
 	if err != nil {
-		return errors.Join(err, os.Remove(c.File))
+		return errors.Join(err, s.releaseUnused(ctx, hold))
 	}
 	view := saved.View()
 	index, files, at := view.Position().Index, view.Catalog().Len(), time.Unix(0, view.Clock().Wall).UTC()
@@ -71,6 +64,62 @@ func (c *backupCommand) Run(ctx context.Context, s *session) (err error) {
 		fmt.Fprintf(s.Out, "It restores whole until %s: the cluster keeps its objects in the bucket, as backup %s.\n", formatCell(hold.Until.AsTime()), hold.Id)
 	} else {
 		fmt.Fprintf(s.Out, "It may not restore whole: %s.\n", printable(hold.Caveat))
+	}
+	return nil
+}
+
+func (c *backupCommand) exists() error {
+	return fmt.Errorf("%s exists, and a backup never replaces a file", c.File)
+}
+
+// fetch writes the backup to a path. It returns the hold after an error too.
+func (c *backupCommand) fetch(ctx context.Context, s *session, path string) (hold *api.BackupHold, err error) {
+	content, stream := io.Pipe()
+	request := &api.BackupRequest{Stale: c.Stale, Name: strings.ToValidUTF8(filepath.Base(c.File), ""), Keep: optionalDuration(c.Keep)}
+	var fetching sync.WaitGroup
+	fetching.Go(func() {
+		var err error
+		hold, err = s.BackupWith(ctx, stream, request)
+		if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.Invalid && c.Keep == nil {
+			request.Name = "" // An upgrade begins with a backup, and a node of an older build knows no name.
+			hold, err = s.BackupWith(ctx, stream, request)
+		}
+		stream.CloseWithError(err)
+	})
+	err = disk.WriteFile(disk.OS{}, path, content)
+	content.Close()
+	fetching.Wait()
+	if refusal := api.RefusalIn(err); refusal != nil && refusal.Reason == model.NoMajority {
+		return hold, fmt.Errorf("%w; --stale saves what the surviving nodes have", refusal)
+	}
+	return hold, explain(err)
+}
+
+// publish gives a checked backup its name. It takes the name first, since a rename would replace a file,
+// and not every file system has links.
+func (c *backupCommand) publish(partial string) error {
+	taken, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return c.exists()
+	}
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(taken.Close(), os.Rename(partial, c.File), disk.OS{}.SyncDir(filepath.Dir(c.File))); err != nil {
+		return errors.Join(err, os.Remove(c.File))
+	}
+	return nil
+}
+
+// releaseUnused ends the hold of a backup that has failed, also after an interrupt. It would pass for a backup,
+// keep erased rows, and take one of the limited places.
+func (s *session) releaseUnused(ctx context.Context, hold *api.BackupHold) error {
+	if hold.GetId() == "" {
+		return nil
+	}
+	request := &api.ReleaseBackupRequest{Id: model.NewID().String(), Backup: hold.Id}
+	if _, err := call(context.WithoutCancel(ctx), s, s.Recovery.ReleaseBackup, request); err != nil {
+		return fmt.Errorf("its objects may still be held, until `keelson backups release %s`: %w", hold.Id, err)
 	}
 	return nil
 }

@@ -102,12 +102,12 @@ func (c *issueClient) Run(issue *issueCommand, console *Console) error {
 
 type issueNode struct {
 	Role string `arg:"" help:"writer, reader or compactor."`
-	Name string `help:"The name to revoke it by. The default is the role."`
+	Name string `help:"The name to revoke it by. The default is the name of the certificate that is renewed, or else the role."`
 	Out  string `required:"" type:"path" placeholder:"DIR" help:"The credential directory to write. Renewing keeps the hosts of the certificate there, unless --host is given."`
 	hosts
 }
 
 func (c *issueNode) Run(issue *issueCommand, console *Console) error {
 	role := strings.ToLower(c.Role)
-	return issue.certificate(console, c.Out, identity.Holder{Name: cmp.Or(c.Name, role), Role: model.Role(role)}, c.Host)
+	return issue.certificate(console, c.Out, identity.Holder{Name: cmp.Or(c.Name, identity.NameIn(c.Out), role), Role: model.Role(role)}, c.Host)
 }

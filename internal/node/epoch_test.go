@@ -43,7 +43,7 @@ func (c *cluster) order(through string) error {
 
 // restartEnded restores a backup, and starts the writers on their old directories while the bucket is down.
 func (c *cluster) restartEnded() {
-	backup := c.backUp("w1")
+	backup := c.backUp()
 	c.stopAll()
 	c.restore(backup, 0)
 	c.bucket.down.Store(true)
@@ -89,7 +89,7 @@ func TestWritersThatStartedWithoutTheBucketTakeOrdersOnceItIsBack(t *testing.T) 
 
 func TestAStartOnARestoredCopyCostsNoDirectory(t *testing.T) {
 	c := newSettledCluster(t)
-	backup := c.backUp("w1")
+	backup := c.backUp()
 	c.stopAll()
 	second := c.copyBucket()
 	second.restore(backup, 0)
@@ -114,9 +114,9 @@ func TestAStartOnARestoredCopyCostsNoDirectory(t *testing.T) {
 func TestADirectoryOfAnEarlierRestoreOfTheSameNumberIsSetAside(t *testing.T) {
 	c := newCluster(t, 1)
 	c.save("w1")
-	early := c.backUp("w1")
+	early := c.backUp()
 	c.save("w1")
-	late := c.backUp("w1")
+	late := c.backUp()
 	c.stopAll()
 	for _, backup := range []*state.State{early, late} {
 		files := backup.View().Catalog().Len()

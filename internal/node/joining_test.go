@@ -227,7 +227,7 @@ func TestARestoreSetsADamagedDirectoryAside(t *testing.T) {
 		t.Run(part, func(t *testing.T) {
 			c := newCluster(t, 1)
 			c.save("w1")
-			backup := c.backUp("w1")
+			backup := c.backUp()
 			c.stopAll()
 			c.must(os.RemoveAll(filepath.Join(c.dir, "w1", part)))
 			c.startWriters("w1")
@@ -241,7 +241,7 @@ func TestARestoreSetsADamagedDirectoryAside(t *testing.T) {
 
 func TestOnlyAChangedSettingCorrectsTheNumberThatARestoreGave(t *testing.T) {
 	c := newCluster(t, 1)
-	backup := c.backUp("w1")
+	backup := c.backUp()
 	c.stopAll()
 	c.restore(backup, 3)
 	c.startWriters("w1", "w2")
@@ -253,13 +253,13 @@ func TestOnlyAChangedSettingCorrectsTheNumberThatARestoreGave(t *testing.T) {
 	c.awaitReady()
 }
 
-// backUp returns a writer's state, and puts an object in the bucket for each saved file.
-func (c *cluster) backUp(name string) *state.State {
+// backUp returns the first writer's state, and puts an object in the bucket for each saved file.
+func (c *cluster) backUp() *state.State {
 	for _, id := range c.saved {
 		c.put("t/"+id.String(), nil)
 	}
 	var stream bytes.Buffer
-	c.must(snapshot.Write(&stream, c.nodes[name].replica.View()))
+	c.must(snapshot.Write(&stream, c.nodes["w1"].replica.View()))
 	backup, err := snapshot.Read(&stream)
 	c.must(err)
 	return backup

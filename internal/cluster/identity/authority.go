@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -103,10 +104,27 @@ func OpenAuthority(dir string) (*Authority, error) {
 	return &Authority{cert: pair.Leaf, key: key, trusted: trusted}, nil
 }
 
+// NameIn returns whom the certificate in a credential directory names, or nothing if there is none.
+func NameIn(dir string) string {
+	if leaf := leafIn(dir); leaf != nil {
+		return leaf.Subject.CommonName
+	}
+	return ""
+}
+
+func leafIn(dir string) *x509.Certificate {
+	pair, _ := tls.LoadX509KeyPair(filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile)) // a damaged one is replaced
+	return pair.Leaf
+}
+
 // Issue writes a credential directory for h. It renews one that is there, but only for the same role,
-// and keeps its hosts unless others are given.
+// and keeps its hosts unless others are given. It never changes whom a directory trusts.
 func (a *Authority) Issue(dir string, h Holder, hosts []string, validFor time.Duration) error {
 	notAfter, err := a.expiry(h, validFor)
+	if err != nil {
+		return err
+	}
+	trusted, err := a.trustedIn(dir, h)
 	if err != nil {
 		return err
 	}
@@ -119,12 +137,12 @@ func (a *Authority) Issue(dir string, h Holder, hosts []string, validFor time.Du
 	if err := addHosts(template, append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)); err != nil {
 		return err
 	}
-	if old, err := tls.LoadX509KeyPair(filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile)); err == nil {
-		if was, _ := holderOf(old.Leaf); was.Role != h.Role || was.Name == "" {
-			return fmt.Errorf("%s holds a certificate of another kind, for %q", dir, old.Leaf.Subject)
+	if old := leafIn(dir); old != nil {
+		if was, _ := holderOf(old); was.Role != h.Role || was.Name == "" {
+			return fmt.Errorf("%s holds a certificate of another kind, for %q", dir, old.Subject)
 		}
 		if len(hosts) == 0 {
-			template.DNSNames, template.IPAddresses = old.Leaf.DNSNames, old.Leaf.IPAddresses
+			template.DNSNames, template.IPAddresses = old.DNSNames, old.IPAddresses
 		}
 	}
 	if h.Role != "" {
@@ -140,7 +158,30 @@ func (a *Authority) Issue(dir string, h Holder, hosts []string, validFor time.Du
 	if err != nil {
 		return err
 	}
-	return writeDir(dir, key, KeyFile, map[string][]byte{CAFile: a.trusted, CertFile: cert})
+	return writeDir(dir, key, KeyFile, map[string][]byte{CAFile: trusted, CertFile: cert})
+}
+
+// trustedIn returns the CAFile for a directory: its own, if it has one. It refuses a credential that the directory
+// would turn away, since the nodes that get it would lose their peers, or trust a replaced authority again.
+func (a *Authority) trustedIn(dir string, h Holder) ([]byte, error) {
+	f, err := readFiles(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return a.trusted, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if revoked, _ := parseRevoked(f.revoked); revoked[strings.ToLower(h.Name)] {
+		return nil, fmt.Errorf("%s lists %q: give the credential another name", filepath.Join(dir, RevokedFile), h.Name)
+	}
+	m, err := parse(files{ca: f.ca})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	if !slices.ContainsFunc(m.authorities, a.cert.Equal) {
+		return nil, fmt.Errorf("%s does not trust this authority, which may have been replaced: name the present one with --authority", dir)
+	}
+	return []byte(f.ca), nil
 }
 
 // expiry checks a request for a credential. None outlives its authority.

@@ -72,6 +72,9 @@ func (c *Credentials) load() error {
 	if old != nil && m.holder.Role != old.holder.Role {
 		return fmt.Errorf("%s is no longer for the role %q, and a role never changes", CertFile, old.holder.Role)
 	}
+	if old != nil && f.cert != old.source.cert && m.revokes(m.holder.Name) {
+		return fmt.Errorf("%s is for %q, which %s lists", CertFile, m.holder.Name, RevokedFile)
+	}
 	c.material.Store(m)
 	return nil
 }
@@ -84,10 +87,13 @@ func (c *Credentials) current() *material {
 	return c.material.Load()
 }
 
-// Problem says why the files on disk are not the ones in use, if they are not.
+// Problem says why the files on disk are not the ones in use, or why peers will turn those away.
 func (c *Credentials) Problem() error {
-	c.current()
-	return *c.problem.Load()
+	m := c.current()
+	if err := *c.problem.Load(); err != nil || !m.revokes(m.holder.Name) {
+		return err
+	}
+	return fmt.Errorf("credentials in %s: the certificate is for %q, which %s lists", c.dir, m.holder.Name, RevokedFile)
 }
 
 // Holder returns whom the certificate names. It is zero if there is none.
@@ -200,20 +206,13 @@ type Expiry struct {
 // inUse is how lately a token must have been shown for its end to matter.
 const inUse = 15 * time.Minute
 
-// Expiring returns the tokens in use that end within some time, or have ended, the soonest first. Of each name
-// it knows the token that was shown last, so a renewal ends the warning.
+// Expiring returns the tokens in use that end within some time, or have ended, the soonest first. A renewal
+// hides none, since another holder of the name may have missed it.
 func (c *Credentials) Expiring(now time.Time, within time.Duration) (ending []Expiry) {
-	last := map[string]Expiry{}
-	shownAt := map[string]time.Time{}
 	for key, value := range c.used.Range {
-		if token, at := key.(Expiry), value.(time.Time); now.Sub(at) > inUse {
+		if token := key.(Expiry); now.Sub(value.(time.Time)) > inUse {
 			c.used.Delete(key)
-		} else if at.After(shownAt[token.Name]) {
-			last[token.Name], shownAt[token.Name] = token, at
-		}
-	}
-	for _, token := range last {
-		if token.Expires.Sub(now) < within {
+		} else if token.Expires.Sub(now) < within {
 			ending = append(ending, token)
 		}
 	}

@@ -245,3 +245,52 @@ func TestIssuingLosesNothing(t *testing.T) {
 		t.Errorf("the key has mode %v", mode)
 	}
 }
+
+func TestARenewalBringsBackNoAuthorityAndDropsNone(t *testing.T) {
+	c, next := newCluster(t), newCluster(t)
+	writer, both := Holder{Name: "writer", Role: model.Writer}, c.writers(CAFile)+next.writers(CAFile)
+	c.write("writer", CAFile, both)
+	c.expect(c.Issue(c.path("writer"), writer, nil, time.Hour), "")
+	if c.writers(CAFile) != both {
+		t.Error("the renewal changed whom the directory trusts")
+	}
+	for _, file := range []string{CAFile, CertFile, KeyFile} {
+		c.write("writer", file, next.writers(file))
+	}
+	c.expect(c.Issue(c.path("writer"), writer, nil, time.Hour), "does not trust this authority")
+	c.expect(next.Issue(c.path("writer"), writer, nil, time.Hour), "")
+}
+
+func TestNoRenewalGoesBackToARevokedName(t *testing.T) {
+	c := newCluster(t)
+	leaked := map[string]string{CertFile: c.writers(CertFile), KeyFile: c.writers(KeyFile)}
+	node := c.load("writer")
+	c.write("writer", RevokedFile, "Writer\n")
+	c.expect(node.Reload(), "")
+	c.expect(node.Problem(), "which revoked lists")
+	c.expect(c.Issue(c.path("writer"), Holder{Name: "writer", Role: model.Writer}, nil, time.Hour), "another name")
+
+	c.expect(c.Issue(c.path("writer"), Holder{Name: "writer-2027", Role: model.Writer}, nil, time.Hour), "")
+	c.expect(errors.Join(node.Reload(), node.Problem()), "")
+	for file, content := range leaked {
+		c.write("writer", file, content)
+	}
+	c.expect(node.Reload(), "which revoked lists")
+	if name := node.Holder().Name; name != "writer-2027" {
+		t.Errorf("the node is now %q", name)
+	}
+}
+
+func TestARenewalHidesNoTokenThatIsInUse(t *testing.T) {
+	c := newCluster(t)
+	node, gateway := c.load("writer"), Holder{Name: "gateway", Rights: []model.Right{model.IngestRight}}
+	for _, validFor := range []time.Duration{time.Hour, 1000 * time.Hour} {
+		must(node.Authenticate(bearing("Bearer " + must(c.Token(gateway, validFor)))))
+	}
+	if ending := node.Expiring(time.Now(), 24*time.Hour); len(ending) != 1 {
+		t.Errorf("these are ending: %v", ending)
+	}
+	if ending := node.Expiring(time.Now().Add(inUse+time.Minute), 24*time.Hour); len(ending) != 0 {
+		t.Errorf("long after their last use, these are ending: %v", ending)
+	}
+}
