@@ -7,12 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/rights"
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -33,6 +35,8 @@ const (
 // landing once its claim is closed, and the bucket refuses its upload once its key is sealed.
 type compactor struct {
 	worker
+	// member is the process's id in the roster.
+	member uint64
 	tasks  machine.Group
 	merges machine.Semaphore
 	// watched holds the periods that may have files to merge. None is due before the wall time next.
@@ -49,14 +53,15 @@ type watch struct {
 	backlog int
 }
 
-// Compact merges files until ctx ends.
-func (w *Runner) Compact(ctx context.Context, log Log) error {
+// Compact merges files until ctx ends, for the member of an id.
+func (w *Runner) Compact(ctx context.Context, log Log, member uint64) error {
 	if err := w.Probe(ctx); err != nil {
 		return err
 	}
 	deps := w.deps
 	c := &compactor{
 		worker:  newWorker(deps, log, w.calls),
+		member:  member,
 		tasks:   deps.Runtime.NewGroup(),
 		merges:  deps.Runtime.NewSemaphore(maxMerges),
 		watched: make(map[period]watch),
@@ -85,7 +90,7 @@ func (c *compactor) run(ctx context.Context, view *state.View) {
 // opening or end got no answer. Each would hold up the deletes on its files until its lease ran out.
 func (c *compactor) settleStrays(ctx context.Context, view *state.View) {
 	for _, job := range view.Jobs().Open() {
-		if job.Kind == jobs.Compaction && job.Node == c.Node {
+		if job.Kind == jobs.Compaction && rights.MayEnd(view, roster.Member{ID: c.member, Name: c.Node}, job) {
 			c.settle(ctx, c.tasks, view, job)
 		}
 	}
@@ -207,7 +212,9 @@ func (c *compactor) pick(view *state.View, o offers) (merge model.Merge) {
 func (c *compactor) claim(ctx context.Context, view *state.View, merge model.Merge, stripeTag string) bool {
 	task := model.RewriteTask{Inputs: merge.Inputs}
 	job := c.newJob(jobs.Compaction, task.Inputs[0].Table, jobs.HullOf(task.Inputs))
-	job.Shard = task.Inputs[0].Shard
+	if job.Shard = task.Inputs[0].Shard; view.Level() >= level.Four {
+		job.Member = c.member
+	}
 	if c.merger(view) != nil {
 		task.StripeTag, job.Striping = stripeTag, jobs.StripingProto(jobs.StripingOver(task.Inputs))
 	}

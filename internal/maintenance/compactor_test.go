@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -175,6 +177,27 @@ func TestARestartedCompactorGivesUpItsClaims(t *testing.T) {
 		c.compactor("compactor", freezer.before("create"))
 		freezer.await()
 		c.compactor("compactor")
+		c.until("the merge", 5*time.Second, func() bool { return len(c.files("raw")) == 1 })
+	})
+}
+
+func TestACompactorLeavesTheClaimOfALiveNamesake(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		enrol := func(change *logpb.Enrol) {
+			_, err := c.apply(state.EncodeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: change}}), nil)
+			c.check(err)
+		}
+		as := func(member uint64) option { return func(n *node) { n.member = member } }
+		enrol(&logpb.Enrol{Add: []*logpb.Member{roster.Member{ID: 71, Name: "compactor", Role: model.Compactor, Address: "host:1"}.Proto()}})
+		c.write("raw", point(0, "a", 1))
+		c.write("raw", point(1, "a", 2))
+		freezer := c.newFreezer()
+		c.compactor("compactor", as(71), freezer.before("create"))
+		freezer.await()
+		c.compactor("compactor", as(72))
+		time.Sleep(5 * time.Second)
+		c.equal("files", len(c.files("raw")), 2)
+		enrol(&logpb.Enrol{Remove: []uint64{71}})
 		c.until("the merge", 5*time.Second, func() bool { return len(c.files("raw")) == 1 })
 	})
 }

@@ -275,6 +275,7 @@ type node struct {
 	calls  []answer
 	// behind is all that the node has said of its maintenance as leader.
 	behind []string
+	member uint64
 	// failure is what its maintenance returned.
 	failure error
 }
@@ -322,7 +323,7 @@ func (n *node) lead() *node {
 
 func (c *cluster) compactor(name string, options ...option) *node {
 	n := c.newNode(name, append(options, forwarding)...)
-	return n.start(func(ctx context.Context) error { return n.runner.Compact(ctx, n) })
+	return n.start(func(ctx context.Context) error { return n.runner.Compact(ctx, n, n.member) })
 }
 
 func (n *node) set(o option) {

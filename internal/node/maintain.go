@@ -53,7 +53,7 @@ func (m *maintainer) lead(ctx context.Context, t *term) {
 }
 
 // compact starts a compactor's maintenance, which runs until ctx ends.
-func (m *maintainer) compact(ctx context.Context) {
+func (m *maintainer) compact(ctx context.Context, member uint64) {
 	m.start(func() error {
 		// A compactor starts from a checkpoint, which shows claims that have long ended and lacks newer ones.
 		for m.node.confirm(ctx) != nil {
@@ -61,7 +61,7 @@ func (m *maintainer) compact(ctx context.Context) {
 				return nil
 			}
 		}
-		return m.runner.Compact(ctx, compactorLog{m.node})
+		return m.runner.Compact(ctx, compactorLog{m.node}, member)
 	})
 }
 

@@ -54,7 +54,7 @@ func (n *Node) runReader(ctx context.Context, id identity) error {
 	loops.start(func(ctx context.Context) error { return n.search(ctx, id, r.introduce) })
 	loops.start(func(ctx context.Context) error { return r.rememberWriters(ctx, id) })
 	if n.cfg.Role == model.Compactor {
-		n.maintainer.compact(loops.ctx)
+		n.maintainer.compact(loops.ctx, self.ID)
 	}
 	return loops.wait()
 }

@@ -68,7 +68,7 @@ func (l Learner) Check(view *state.View, op *peerpb.Op) error {
 			case *logpb.JobsCommand_Claim:
 				return l.checkClaim(work.Claim, view.Level())
 			case *logpb.JobsCommand_End:
-				return l.checkEnd(view.Jobs().Job(work.End.GetId()))
+				return l.checkEnd(view, view.Jobs().Job(work.End.GetId()))
 			}
 		}
 	}
@@ -83,7 +83,7 @@ func (l Learner) checkClaim(claim *logpb.Job, at level.Level) error {
 		most = model.StripeCount
 	}
 	switch keys := len(claim.GetOutputs()); {
-	case claim.GetNode() != l.Name:
+	case claim.GetNode() != l.Name, claim.GetMember() != 0 && claim.GetMember() != l.ID:
 		return model.Refuse(model.Denied, "%s may claim only in its own name", l.Name)
 	case keys == 0 || keys > most || proto.Size(claim) > maxClaimBytes+(keys-1)*keyBytes:
 		return model.Refuse(model.Invalid, "a claim reserves 1 to %d keys, and takes at most %d bytes with one", most, maxClaimBytes)
@@ -91,11 +91,18 @@ func (l Learner) checkClaim(claim *logpb.Job, at level.Level) error {
 	return nil
 }
 
+// MayEnd reports whether a claim is a compactor's to end: it has made it, or it has the name of a maker that is no member
+// any more, as after a restart. Below level 4 a claim has only the name, which any compactor can take.
+func MayEnd(view *state.View, compactor roster.Member, claim *logpb.Job) bool {
+	_, present := view.Roster().Member(claim.GetMember())
+	return claim.GetNode() == compactor.Name && (claim.GetMember() == compactor.ID || !present)
+}
+
 // checkEnd passes the end of a job that is not open, so that a resent landing gets its first answer.
 // The state machine refuses any other, and any request to end a job of the leader.
-func (l Learner) checkEnd(job *logpb.Job) error {
-	if job != nil && job.GetNode() != l.Name {
-		return model.Refuse(model.Denied, "the job is that of %s, and %s may end only its own", job.GetNode(), l.Name)
+func (l Learner) checkEnd(view *state.View, job *logpb.Job) error {
+	if job != nil && !MayEnd(view, l.Member, job) {
+		return model.Refuse(model.Denied, "the job is that of another process, named %s, and %s may end only its own", job.GetNode(), l.Name)
 	}
 	return nil
 }

@@ -17,9 +17,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-func certified(name string, role model.Role) rights.Learner {
+func certified(role model.Role) rights.Learner {
 	const boot = 7
-	return rights.Learner{Member: roster.Member{ID: rights.LearnerID(boot), Name: name, Role: role}, Boot: boot, Certified: true}
+	return rights.Learner{Member: roster.Member{ID: rights.LearnerID(boot), Name: "me", Role: role}, Boot: boot, Certified: true}
 }
 
 func viewAt(l level.Level) *state.View {
@@ -85,7 +85,7 @@ func TestAFeedCarriesOnlyItsRolesWork(t *testing.T) {
 		{"a removal beside a claim", &peerpb.Op{Remove: 1, Command: claim(job("me", "hydro")).Command}, false, false},
 	} {
 		for role, want := range map[model.Role]bool{model.Reader: c.reader, model.Compactor: c.compactor} {
-			err := certified("me", role).Check(log.State.View(), c.op)
+			err := certified(role).Check(log.State.View(), c.op)
 			if _, refused := errors.AsType[*model.Refusal](err); refused == want {
 				t.Errorf("%s from a %s: got %v", c.name, role, err)
 			}
@@ -98,7 +98,7 @@ func TestALearnerIsBoundOnlyWithCredentialsFromLevelTwo(t *testing.T) {
 		level            level.Level
 		certified, bound bool
 	}{{level.One, true, false}, {level.Two, false, false}, {level.Two, true, true}} {
-		view, honest := viewAt(c.level), certified("me", model.Reader)
+		view, honest := viewAt(c.level), certified(model.Reader)
 		honest.Certified = c.certified
 		impostor := honest
 		impostor.ID = rights.LearnerID(honest.Boot + 1)
@@ -108,5 +108,34 @@ func TestALearnerIsBoundOnlyWithCredentialsFromLevelTwo(t *testing.T) {
 		if err := honest.Check(view, &peerpb.Op{Remove: 1}); (err != nil) != c.bound {
 			t.Errorf("%+v: a removal got %v", c, err)
 		}
+	}
+}
+
+func TestACompactorCannotEndTheClaimOfANamesake(t *testing.T) {
+	log, maker, namesake := statetest.New(t), certified(model.Compactor), certified(model.Compactor)
+	maker.Address, namesake.Boot, namesake.ID = "host:1", 8, rights.LearnerID(8)
+	apply := func(command []byte, err error) {
+		t.Helper()
+		if err = errors.Join(err, log.Apply(command).Err()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	enrol := func(change *logpb.Enrol) {
+		apply(state.EncodeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: change}}), nil)
+	}
+	enrol(&logpb.Enrol{Add: []*logpb.Member{maker.Proto()}})
+	job := &logpb.Job{Id: log.ID().Bytes(), Kind: jobs.Compaction, Node: "me", Member: maker.ID, Table: "wind", Outputs: []string{log.ID().String()}}
+	claim, err := state.EncodeJobs(log.ID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Claim{Claim: job}})
+	apply(claim, err)
+	end, err := state.EncodeJobs(log.ID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: &logpb.JobEnd{Id: job.Id}}})
+	may := func(l rights.Learner, command []byte) bool {
+		return l.Check(log.State.View(), &peerpb.Op{Command: command}) == nil
+	}
+	if err != nil || !may(maker, claim) || !may(maker, end) || may(namesake, claim) || may(namesake, end) {
+		t.Errorf("the maker may end it: %v; the namesake may claim for it: %v, and end it: %v", may(maker, end), may(namesake, claim), may(namesake, end))
+	}
+	enrol(&logpb.Enrol{Remove: []uint64{maker.ID}})
+	if !may(namesake, end) {
+		t.Error("a restarted compactor may not give up its old claim")
 	}
 }

@@ -62,7 +62,7 @@ func newNode(c *cluster, logger *slog.Logger) *node {
 
 func (n *node) maintain() {
 	n.elect()
-	n.running.Go(func() { _ = n.runner("compactor-1").Compact(n.ctx, proposer{n.cluster, n.work, anyTerm}) })
+	n.running.Go(func() { _ = n.runner("compactor-1").Compact(n.ctx, proposer{n.cluster, n.work, anyTerm}, 0) })
 }
 
 func (n *node) stop() {
