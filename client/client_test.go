@@ -312,6 +312,16 @@ func TestAnObjectThatIsGoneForOneNodeIsAskedOfTheNext(t *testing.T) {
 	}
 }
 
+func TestARefusedCredentialIsShownOnceMore(t *testing.T) {
+	for want, second := range map[model.Reason]reply{saved: saves, model.Unauthenticated: refuses(model.Unauthenticated)} {
+		only := node(t, refuses(model.Unauthenticated), second)
+		_, err := connectTo(t, only).Commit(t.Context(), model.Change{ID: model.NewID()})
+		if got := outcomeOf(err); got != want || len(only.requests()) != 2 {
+			t.Errorf("after %d attempts it is %s, want %s", len(only.requests()), got, want)
+		}
+	}
+}
+
 func TestURLsAsPeopleTypeThem(t *testing.T) {
 	n := node(t, saves)
 	for _, url := range []string{n.url + "/", " " + n.url + "\r\n", strings.TrimPrefix(n.url, "http://"), strings.ToUpper(n.url)} {

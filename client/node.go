@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -136,8 +137,11 @@ func (n *node) send(batch []attempt) ([]*api.CommitResult, error) {
 	if len(res.Msg.Results) != len(batch) {
 		return nil, fmt.Errorf("%s answered %d of %d changes", n.url.Host, len(res.Msg.Results), len(batch))
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.latency += (time.Since(began) - n.latency) / 8
+	// If others have answered it all, this node was frozen or cut off, which says nothing of its usual time.
+	if slices.ContainsFunc(batch, func(a attempt) bool { return a.ctx.Err() == nil }) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.latency += (time.Since(began) - n.latency) / 8
+	}
 	return res.Msg.Results, nil
 }

@@ -216,7 +216,7 @@ func allHidden(file *model.File) bool {
 
 // aged adds the time spent reading to a listing's staleness, so that the label is true of the answer.
 func aged(label model.Read, spent time.Duration, demand model.Freshness) (model.Read, error) {
-	if label.Linearizable || label.Staleness == model.UnknownStaleness {
+	if label.Staleness == model.UnknownStaleness {
 		return label, nil
 	}
 	label.Staleness += spent

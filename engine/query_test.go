@@ -165,6 +165,9 @@ func TestStalenessIncludesTheTimeSpentReading(t *testing.T) {
 	if _, err := aged(model.Read{Staleness: time.Second}, limit, demand); err == nil {
 		t.Error("an answer staler than the limit was given")
 	}
+	if _, err := aged(model.Read{Linearizable: true}, 2*limit, demand); err == nil {
+		t.Error("an answer that was linearizable as it began was given, though it was staler than the limit")
+	}
 	if label, _ := aged(model.Read{Staleness: model.UnknownStaleness}, time.Second, model.Freshness{}); label.Staleness != model.UnknownStaleness {
 		t.Errorf("an unknown bound became %v", label.Staleness)
 	}

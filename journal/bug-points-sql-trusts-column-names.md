@@ -1,6 +1,6 @@
 # `points.sql` took a column's name for its meaning
 
-**Found** at e50b777 by testers (models): `duckdb-after-a-stray-float-is-deleted` and `points-sql-mixes-names-by-case`.
+**Found** at e50b777 by testers (models): `duckdb-after-a-stray-float-is-deleted`, `points-sql-mixes-names-by-case` and `points-sql-skips-a-packed-file`.
 
 **How it showed.** After one stray float was deleted, DuckDB found none of a field's 100 integers. It added `kW` to `kw`. A field named `_version` let an overwritten value win.
 

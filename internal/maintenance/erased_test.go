@@ -36,10 +36,13 @@ func fromLevelThree(t *testing.T, play func(c *cluster)) {
 func TestNoDeleteIsErasedWhileAnUncommittedCopyHoldsItsRows(t *testing.T) {
 	fromLevelThree(t, func(c *cluster) {
 		c.elect()
-		c.write("raw", point(0, "a", 1))
-		at := c.delete("raw", model.AllTime(), "a")
-		time.Sleep(settings.Grace - time.Second) // Another database has read the file, and its swap will be refused.
-		c.awaitErased(at.Index, 5*settings.Horizon, c.upload("raw", point(0, "a", 1)).Key)
+		for phase := time.Duration(0); phase < settings.Horizon/2; phase += 7 * time.Second { // of the sweep's passes
+			time.Sleep(phase)
+			c.write("raw", point(0, "a", 1))
+			at := c.delete("raw", model.AllTime(), "a")
+			time.Sleep(settings.Grace - time.Second) // Another database has read the file, and its swap will be refused.
+			c.awaitErased(at.Index, 5*settings.Horizon, c.upload("raw", point(0, "a", 1)).Key)
+		}
 	})
 }
 

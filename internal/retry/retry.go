@@ -25,14 +25,18 @@ const (
 	maxPause = time.Second
 )
 
-// objectGone is the engine's reason for a query on a node that is staler than the delete grace.
-const objectGone model.Reason = "object_gone"
+// The engine refuses a query for these reasons by the files that one node lists, which may be long gone.
+const (
+	objectGone  model.Reason = "object_gone"
+	foreignFile model.Reason = "foreign_file"
+)
 
 // Tally holds the failed attempts of one call.
 type Tally struct {
 	nodes    int
 	began    time.Time
 	failures int
+	redials  int
 	refusal  *model.Refusal // the most telling one
 	doubt    error          // the latest failure after which the request may yet be applied
 	final    bool           // some answer is one that every node would give
@@ -45,9 +49,16 @@ func Begin(nodes int) Tally { return Tally{nodes: nodes, began: time.Now()} }
 func (t *Tally) Restart(nodes int) { t.nodes, t.failures = nodes, 0 }
 
 // Add records a failed attempt.
+//
+// A connection shows the certificate that opened it, and a node closes it on refusing that. The next
+// shows the renewed one, so one such refusal for each node does not count.
 func (t *Tally) Add(err error) {
-	t.failures++
 	refusal := api.RefusalIn(err)
+	if refusal != nil && refusal.Reason == model.Unauthenticated && t.redials < t.nodes {
+		t.redials, t.refusal = t.redials+1, refusal
+		return
+	}
+	t.failures++
 	if refusal == nil {
 		t.doubt = err
 		t.final = t.final || !worthRetrying(err)
@@ -116,7 +127,7 @@ func Do(ctx context.Context, repeatable func() bool, attempt func() error) error
 
 func particularToNode(reason model.Reason) bool {
 	switch reason {
-	case model.Unreachable, model.NoMajority, model.Overloaded, model.Stale, model.OutOfRange, objectGone:
+	case model.Unreachable, model.NoMajority, model.Overloaded, model.Stale, model.OutOfRange, objectGone, foreignFile:
 		return true
 	default:
 		return false

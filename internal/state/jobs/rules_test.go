@@ -524,6 +524,6 @@ func TestASweepThatBeganBeforeAPrefixWasDeclaredDoesNotLand(t *testing.T) {
 	p.Pass(time.Hour)
 	sweep := p.open(p.job(jobs.Sweep, "", model.Span{}))
 	p.must(p.order(&logpb.Order{Action: &logpb.Order_SweptPrefix{SweptPrefix: &logpb.SweptPrefix{Prefix: "old/", Swept: true}}}))
-	p.end(sweep, &logpb.JobResult{Horizon: p.State.View().Clock().Horizon})
+	p.equal("it is refused", p.end(sweep, &logpb.JobResult{Horizon: p.State.View().Clock().Horizon}) != nil, true)
 	p.equal("swept before", p.jobs().SweptBefore(p.jobs().Collected()), int64(0))
 }
