@@ -32,8 +32,8 @@ type Member struct {
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	// The latest news of the member, if there is any. A learner passes on a writer's.
 	Report *Report `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
-	// Whether the other voters could save changes without it. A bare majority needs the bucket too.
-	// Always true of a non-voter.
+	// Whether the other voters are known to be able to save changes without it. They must hear each other, and
+	// not be stopping. A bare majority needs the ledger too. Always true of a reader or compactor.
 	SafeToStop bool `protobuf:"varint,6,opt,name=safe_to_stop,json=safeToStop,proto3" json:"safe_to_stop,omitempty"`
 	// Of a writer.
 	Priority      *uint32 `protobuf:"varint,7,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
@@ -136,7 +136,16 @@ type Report struct {
 	// Absent if it is not known.
 	Build *Build `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
 	// What a writer was started with. Absent if it is not known.
-	Settings      *Settings `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *Settings `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The writer has been told to stop.
+	Leaving bool `protobuf:"varint,9,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The voters that the writer has not heard for seconds, though they are live.
+	Unheard []string `protobuf:"bytes,10,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	// The bucket fails the writer's uploads of data, or its writes of the ledger.
+	UploadsFail bool `protobuf:"varint,11,opt,name=uploads_fail,json=uploadsFail,proto3" json:"uploads_fail,omitempty"`
+	LedgerFails bool `protobuf:"varint,12,opt,name=ledger_fails,json=ledgerFails,proto3" json:"ledger_fails,omitempty"`
+	// From a leader: what has held up all of its maintenance for 30 s.
+	Holdup        string `protobuf:"bytes,13,opt,name=holdup,proto3" json:"holdup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +234,41 @@ func (x *Report) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Report) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
+func (x *Report) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
+func (x *Report) GetUploadsFail() bool {
+	if x != nil {
+		return x.UploadsFail
+	}
+	return false
+}
+
+func (x *Report) GetLedgerFails() bool {
+	if x != nil {
+		return x.LedgerFails
+	}
+	return false
+}
+
+func (x *Report) GetHoldup() string {
+	if x != nil {
+		return x.Holdup
+	}
+	return ""
 }
 
 // Settings say how long the cluster keeps what it could destroy.
@@ -475,7 +519,9 @@ type Term struct {
 	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	Since  *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
 	// The last time that it is known to have worked. Absent while it lasts, and below level 3.
-	Until         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
+	Until *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
+	// The latest times in which the term lasted and nothing was saved, among the entries that this process has applied.
+	Gaps          []*Gap `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +591,65 @@ func (x *Term) GetUntil() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Term) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until         *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Gap) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Gap) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -553,7 +658,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +670,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[7]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +683,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 type GetStatusResponse struct {
@@ -601,7 +706,7 @@ type GetStatusResponse struct {
 	Version string `protobuf:"bytes,11,opt,name=version,proto3" json:"version,omitempty"`
 	// Why the node fails /readyz; empty when it is ready.
 	Waiting string `protobuf:"bytes,12,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	// How many more voters can fail with a majority left; negative with no majority.
+	// How many more voters can fail, whichever they are, with the rest still saving; negative with no majority.
 	// Absent on a learner that can reach no writer.
 	FailureTolerance *int32 `protobuf:"varint,13,opt,name=failure_tolerance,json=failureTolerance,proto3,oneof" json:"failure_tolerance,omitempty"`
 	// Empty when nothing needs a person.
@@ -624,7 +729,7 @@ type GetStatusResponse struct {
 	Settings *Settings `protobuf:"bytes,22,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The time that most voters' clocks had reached at applied_index.
 	ClusterTime *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
-	// The store's last error, while it fails every read or every write of the answering node.
+	// The store's last error, while it fails every read or every write that the answering node makes of one kind of object.
 	BucketError string `protobuf:"bytes,24,opt,name=bucket_error,json=bucketError,proto3" json:"bucket_error,omitempty"`
 	// The readers and compactors that fell silent in the last day, and that none has replaced.
 	Lost []*LostMember `protobuf:"bytes,25,rep,name=lost,proto3" json:"lost,omitempty"`
@@ -636,7 +741,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +753,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[8]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +766,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetStatusResponse) GetName() string {
@@ -864,7 +969,7 @@ type LostMember struct {
 
 func (x *LostMember) Reset() {
 	*x = LostMember{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +981,7 @@ func (x *LostMember) String() string {
 func (*LostMember) ProtoMessage() {}
 
 func (x *LostMember) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[9]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +994,7 @@ func (x *LostMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostMember.ProtoReflect.Descriptor instead.
 func (*LostMember) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LostMember) GetName() string {
@@ -922,7 +1027,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1039,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[10]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1052,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TransferLeadershipRequest) GetTo() string {
@@ -967,7 +1072,7 @@ type TransferLeadershipResponse struct {
 
 func (x *TransferLeadershipResponse) Reset() {
 	*x = TransferLeadershipResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1084,7 @@ func (x *TransferLeadershipResponse) String() string {
 func (*TransferLeadershipResponse) ProtoMessage() {}
 
 func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[11]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1097,7 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransferLeadershipResponse) GetLeader() string {
@@ -1022,7 +1127,7 @@ type SetPriorityRequest struct {
 
 func (x *SetPriorityRequest) Reset() {
 	*x = SetPriorityRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1139,7 @@ func (x *SetPriorityRequest) String() string {
 func (*SetPriorityRequest) ProtoMessage() {}
 
 func (x *SetPriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[12]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1152,7 @@ func (x *SetPriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPriorityRequest.ProtoReflect.Descriptor instead.
 func (*SetPriorityRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetPriorityRequest) GetId() string {
@@ -1080,7 +1185,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1197,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[13]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1210,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -1124,7 +1229,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1241,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[14]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1254,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveMemberResponse) GetIndex() uint64 {
@@ -1167,7 +1272,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1284,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[15]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1297,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type FinishUpgradeResponse struct {
@@ -1206,7 +1311,7 @@ type FinishUpgradeResponse struct {
 
 func (x *FinishUpgradeResponse) Reset() {
 	*x = FinishUpgradeResponse{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1323,7 @@ func (x *FinishUpgradeResponse) String() string {
 func (*FinishUpgradeResponse) ProtoMessage() {}
 
 func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[16]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1336,7 @@ func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FinishUpgradeResponse) GetLevel() uint32 {
@@ -1259,7 +1364,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1376,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_cluster_proto_msgTypes[17]
+	mi := &file_keelson_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1389,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -1316,7 +1421,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\fsafe_to_stop\x18\x06 \x01(\bR\n" +
 	"safeToStop\x12\x1f\n" +
 	"\bpriority\x18\a \x01(\rH\x00R\bpriority\x88\x01\x01B\v\n" +
-	"\t_priority\"\xc8\x02\n" +
+	"\t_priority\"\xda\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x123\n" +
 	"\asilence\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asilence\x12#\n" +
@@ -1325,7 +1430,13 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\tstaleness\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tstaleness\x12*\n" +
 	"\x06health\x18\x06 \x01(\v2\x12.keelson.v1.HealthR\x06health\x12'\n" +
 	"\x05build\x18\a \x01(\v2\x11.keelson.v1.BuildR\x05build\x120\n" +
-	"\bsettings\x18\b \x01(\v2\x14.keelson.v1.SettingsR\bsettings\"\x82\x01\n" +
+	"\bsettings\x18\b \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12\x18\n" +
+	"\aleaving\x18\t \x01(\bR\aleaving\x12\x18\n" +
+	"\aunheard\x18\n" +
+	" \x03(\tR\aunheard\x12!\n" +
+	"\fuploads_fail\x18\v \x01(\bR\vuploadsFail\x12!\n" +
+	"\fledger_fails\x18\f \x01(\bR\vledgerFails\x12\x16\n" +
+	"\x06holdup\x18\r \x01(\tR\x06holdup\"\x82\x01\n" +
 	"\bSettings\x12<\n" +
 	"\fdelete_grace\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vdeleteGrace\x128\n" +
 	"\n" +
@@ -1341,13 +1452,17 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\x04sick\x18\x05 \x01(\tR\x04sick\"7\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xae\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xd3\x01\n" +
 	"\x04Term\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x120\n" +
 	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
-	"\x05until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x12\n" +
+	"\x05until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12#\n" +
+	"\x04gaps\x18\x06 \x03(\v2\x0f.keelson.v1.GapR\x04gaps\"i\n" +
+	"\x03Gap\x120\n" +
+	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
+	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x12\n" +
 	"\x10GetStatusRequest\"\xa6\b\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1423,7 +1538,7 @@ func file_keelson_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_cluster_proto_rawDescData
 }
 
-var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_keelson_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_keelson_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                     // 0: keelson.v1.Member
 	(*Report)(nil),                     // 1: keelson.v1.Report
@@ -1432,64 +1547,68 @@ var file_keelson_v1_cluster_proto_goTypes = []any{
 	(*Health)(nil),                     // 4: keelson.v1.Health
 	(*Problem)(nil),                    // 5: keelson.v1.Problem
 	(*Term)(nil),                       // 6: keelson.v1.Term
-	(*GetStatusRequest)(nil),           // 7: keelson.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),          // 8: keelson.v1.GetStatusResponse
-	(*LostMember)(nil),                 // 9: keelson.v1.LostMember
-	(*TransferLeadershipRequest)(nil),  // 10: keelson.v1.TransferLeadershipRequest
-	(*TransferLeadershipResponse)(nil), // 11: keelson.v1.TransferLeadershipResponse
-	(*SetPriorityRequest)(nil),         // 12: keelson.v1.SetPriorityRequest
-	(*RemoveMemberRequest)(nil),        // 13: keelson.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),       // 14: keelson.v1.RemoveMemberResponse
-	(*FinishUpgradeRequest)(nil),       // 15: keelson.v1.FinishUpgradeRequest
-	(*FinishUpgradeResponse)(nil),      // 16: keelson.v1.FinishUpgradeResponse
-	(*Upgrade)(nil),                    // 17: keelson.v1.Upgrade
-	(*durationpb.Duration)(nil),        // 18: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 19: google.protobuf.Timestamp
-	(*Policy)(nil),                     // 20: keelson.v1.Policy
-	(*ListJobsResponse)(nil),           // 21: keelson.v1.ListJobsResponse
-	(*Run)(nil),                        // 22: keelson.v1.Run
-	(*OrderResponse)(nil),              // 23: keelson.v1.OrderResponse
+	(*Gap)(nil),                        // 7: keelson.v1.Gap
+	(*GetStatusRequest)(nil),           // 8: keelson.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 9: keelson.v1.GetStatusResponse
+	(*LostMember)(nil),                 // 10: keelson.v1.LostMember
+	(*TransferLeadershipRequest)(nil),  // 11: keelson.v1.TransferLeadershipRequest
+	(*TransferLeadershipResponse)(nil), // 12: keelson.v1.TransferLeadershipResponse
+	(*SetPriorityRequest)(nil),         // 13: keelson.v1.SetPriorityRequest
+	(*RemoveMemberRequest)(nil),        // 14: keelson.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),       // 15: keelson.v1.RemoveMemberResponse
+	(*FinishUpgradeRequest)(nil),       // 16: keelson.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),      // 17: keelson.v1.FinishUpgradeResponse
+	(*Upgrade)(nil),                    // 18: keelson.v1.Upgrade
+	(*durationpb.Duration)(nil),        // 19: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 20: google.protobuf.Timestamp
+	(*Policy)(nil),                     // 21: keelson.v1.Policy
+	(*ListJobsResponse)(nil),           // 22: keelson.v1.ListJobsResponse
+	(*Run)(nil),                        // 23: keelson.v1.Run
+	(*OrderResponse)(nil),              // 24: keelson.v1.OrderResponse
 }
 var file_keelson_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: keelson.v1.Member.report:type_name -> keelson.v1.Report
-	18, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
-	18, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
+	19, // 1: keelson.v1.Report.silence:type_name -> google.protobuf.Duration
+	19, // 2: keelson.v1.Report.staleness:type_name -> google.protobuf.Duration
 	4,  // 3: keelson.v1.Report.health:type_name -> keelson.v1.Health
 	3,  // 4: keelson.v1.Report.build:type_name -> keelson.v1.Build
 	2,  // 5: keelson.v1.Report.settings:type_name -> keelson.v1.Settings
-	18, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
-	18, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
-	19, // 8: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
-	19, // 9: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
-	0,  // 10: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
-	6,  // 11: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
-	18, // 12: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
-	5,  // 13: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	20, // 14: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
-	21, // 15: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
-	22, // 16: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
-	19, // 17: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
-	2,  // 18: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
-	19, // 19: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
-	9,  // 20: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
-	19, // 21: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
-	19, // 22: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
-	0,  // 23: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
-	7,  // 24: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	10, // 25: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
-	13, // 26: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
-	12, // 27: keelson.v1.ClusterService.SetPriority:input_type -> keelson.v1.SetPriorityRequest
-	15, // 28: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
-	8,  // 29: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	11, // 30: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
-	14, // 31: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
-	23, // 32: keelson.v1.ClusterService.SetPriority:output_type -> keelson.v1.OrderResponse
-	16, // 33: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
-	29, // [29:34] is the sub-list for method output_type
-	24, // [24:29] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	19, // 6: keelson.v1.Settings.delete_grace:type_name -> google.protobuf.Duration
+	19, // 7: keelson.v1.Settings.id_horizon:type_name -> google.protobuf.Duration
+	20, // 8: keelson.v1.Term.since:type_name -> google.protobuf.Timestamp
+	20, // 9: keelson.v1.Term.until:type_name -> google.protobuf.Timestamp
+	7,  // 10: keelson.v1.Term.gaps:type_name -> keelson.v1.Gap
+	20, // 11: keelson.v1.Gap.since:type_name -> google.protobuf.Timestamp
+	20, // 12: keelson.v1.Gap.until:type_name -> google.protobuf.Timestamp
+	0,  // 13: keelson.v1.GetStatusResponse.members:type_name -> keelson.v1.Member
+	6,  // 14: keelson.v1.GetStatusResponse.terms:type_name -> keelson.v1.Term
+	19, // 15: keelson.v1.GetStatusResponse.staleness:type_name -> google.protobuf.Duration
+	5,  // 16: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
+	21, // 17: keelson.v1.GetStatusResponse.policies:type_name -> keelson.v1.Policy
+	22, // 18: keelson.v1.GetStatusResponse.work:type_name -> keelson.v1.ListJobsResponse
+	23, // 19: keelson.v1.GetStatusResponse.runs:type_name -> keelson.v1.Run
+	20, // 20: keelson.v1.GetStatusResponse.time:type_name -> google.protobuf.Timestamp
+	2,  // 21: keelson.v1.GetStatusResponse.settings:type_name -> keelson.v1.Settings
+	20, // 22: keelson.v1.GetStatusResponse.cluster_time:type_name -> google.protobuf.Timestamp
+	10, // 23: keelson.v1.GetStatusResponse.lost:type_name -> keelson.v1.LostMember
+	20, // 24: keelson.v1.GetStatusResponse.checkpoint_time:type_name -> google.protobuf.Timestamp
+	20, // 25: keelson.v1.LostMember.since:type_name -> google.protobuf.Timestamp
+	0,  // 26: keelson.v1.Upgrade.members:type_name -> keelson.v1.Member
+	8,  // 27: keelson.v1.ClusterService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	11, // 28: keelson.v1.ClusterService.TransferLeadership:input_type -> keelson.v1.TransferLeadershipRequest
+	14, // 29: keelson.v1.ClusterService.RemoveMember:input_type -> keelson.v1.RemoveMemberRequest
+	13, // 30: keelson.v1.ClusterService.SetPriority:input_type -> keelson.v1.SetPriorityRequest
+	16, // 31: keelson.v1.ClusterService.FinishUpgrade:input_type -> keelson.v1.FinishUpgradeRequest
+	9,  // 32: keelson.v1.ClusterService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	12, // 33: keelson.v1.ClusterService.TransferLeadership:output_type -> keelson.v1.TransferLeadershipResponse
+	15, // 34: keelson.v1.ClusterService.RemoveMember:output_type -> keelson.v1.RemoveMemberResponse
+	24, // 35: keelson.v1.ClusterService.SetPriority:output_type -> keelson.v1.OrderResponse
+	17, // 36: keelson.v1.ClusterService.FinishUpgrade:output_type -> keelson.v1.FinishUpgradeResponse
+	32, // [32:37] is the sub-list for method output_type
+	27, // [27:32] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_cluster_proto_init() }
@@ -1499,14 +1618,14 @@ func file_keelson_v1_cluster_proto_init() {
 	}
 	file_keelson_v1_maintenance_proto_init()
 	file_keelson_v1_cluster_proto_msgTypes[0].OneofWrappers = []any{}
-	file_keelson_v1_cluster_proto_msgTypes[8].OneofWrappers = []any{}
+	file_keelson_v1_cluster_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_cluster_proto_rawDesc), len(file_keelson_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

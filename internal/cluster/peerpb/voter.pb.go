@@ -204,6 +204,67 @@ func (x *Health) GetLoad() float64 {
 	return 0
 }
 
+// Faults is a roster.Faults.
+type Faults struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uploads       bool                   `protobuf:"varint,1,opt,name=uploads,proto3" json:"uploads,omitempty"`
+	Ledger        bool                   `protobuf:"varint,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Holdup        string                 `protobuf:"bytes,3,opt,name=holdup,proto3" json:"holdup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Faults) Reset() {
+	*x = Faults{}
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Faults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Faults) ProtoMessage() {}
+
+func (x *Faults) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Faults.ProtoReflect.Descriptor instead.
+func (*Faults) Descriptor() ([]byte, []int) {
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Faults) GetUploads() bool {
+	if x != nil {
+		return x.Uploads
+	}
+	return false
+}
+
+func (x *Faults) GetLedger() bool {
+	if x != nil {
+		return x.Ledger
+	}
+	return false
+}
+
+func (x *Faults) GetHoldup() string {
+	if x != nil {
+		return x.Holdup
+	}
+	return ""
+}
+
 // Build is a roster.Build. The first release sends none.
 type Build struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -215,7 +276,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[2]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +288,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[2]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +301,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{2}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Build) GetVersion() string {
@@ -295,6 +356,9 @@ type Pulse struct {
 	Leaving  bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The voters that the sender hears, and whose disks work, could save nothing with it as leader.
 	Outnumbered bool `protobuf:"varint,22,opt,name=outnumbered,proto3" json:"outnumbered,omitempty"`
+	// The other voters that the sender does not count as live. Builds of levels 1 to 3 name none, and send no faults.
+	Unheard []uint64 `protobuf:"fixed64,80,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
+	Faults  *Faults  `protobuf:"bytes,81,opt,name=faults,proto3" json:"faults,omitempty"`
 	// A write to the sender's disk is under way; it has been for so long that the disk counts as dead.
 	Writing bool `protobuf:"varint,29,opt,name=writing,proto3" json:"writing,omitempty"`
 	Stalled bool `protobuf:"varint,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
@@ -343,7 +407,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[3]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +419,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[3]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +432,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{3}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Pulse) GetTerm() uint64 {
@@ -516,6 +580,20 @@ func (x *Pulse) GetOutnumbered() bool {
 		return x.Outnumbered
 	}
 	return false
+}
+
+func (x *Pulse) GetUnheard() []uint64 {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
+func (x *Pulse) GetFaults() *Faults {
+	if x != nil {
+		return x.Faults
+	}
+	return nil
 }
 
 func (x *Pulse) GetWriting() bool {
@@ -692,7 +770,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[4]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +782,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[4]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +795,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{4}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pass) GetWork() string {
@@ -763,7 +841,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[5]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +853,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[5]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +866,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{5}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Op) GetSeq() uint64 {
@@ -838,7 +916,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[6]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +928,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[6]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +941,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{6}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Transfer) GetTo() string {
@@ -891,7 +969,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[7]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +981,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[7]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +994,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{7}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Forward) GetTerm() uint64 {
@@ -950,7 +1028,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[8]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1040,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[8]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1053,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{8}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answer) GetSeq() uint64 {
@@ -1036,7 +1114,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[9]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1126,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[9]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1139,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{9}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Answers) GetBoot() uint64 {
@@ -1101,7 +1179,7 @@ type Keepalive struct {
 
 func (x *Keepalive) Reset() {
 	*x = Keepalive{}
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[10]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1191,7 @@ func (x *Keepalive) String() string {
 func (*Keepalive) ProtoMessage() {}
 
 func (x *Keepalive) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_peer_v1_voter_proto_msgTypes[10]
+	mi := &file_keelson_peer_v1_voter_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1204,7 @@ func (x *Keepalive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepalive.ProtoReflect.Descriptor instead.
 func (*Keepalive) Descriptor() ([]byte, []int) {
-	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{10}
+	return file_keelson_peer_v1_voter_proto_rawDescGZIP(), []int{11}
 }
 
 var File_keelson_peer_v1_voter_proto protoreflect.FileDescriptor
@@ -1141,10 +1219,14 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x03cpu\x18\x01 \x01(\x01R\x03cpu\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x01R\x04disk\x12\x16\n" +
 	"\x06bucket\x18\x03 \x01(\x01R\x06bucket\x12\x12\n" +
-	"\x04load\x18\x04 \x01(\x01R\x04load\"7\n" +
+	"\x04load\x18\x04 \x01(\x01R\x04load\"R\n" +
+	"\x06Faults\x12\x18\n" +
+	"\auploads\x18\x01 \x01(\bR\auploads\x12\x16\n" +
+	"\x06ledger\x18\x02 \x01(\bR\x06ledger\x12\x16\n" +
+	"\x06holdup\x18\x03 \x01(\tR\x06holdup\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\xc6\v\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\x91\f\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
@@ -1169,6 +1251,8 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\aleaving\x18\n" +
 	" \x01(\bR\aleaving\x12 \n" +
 	"\voutnumbered\x18\x16 \x01(\bR\voutnumbered\x12\x18\n" +
+	"\aunheard\x18P \x03(\x06R\aunheard\x12/\n" +
+	"\x06faults\x18Q \x01(\v2\x17.keelson.peer.v1.FaultsR\x06faults\x12\x18\n" +
 	"\awriting\x18\x1d \x01(\bR\awriting\x12\x18\n" +
 	"\astalled\x18\x14 \x01(\bR\astalled\x12\"\n" +
 	"\rdisk_in_doubt\x18# \x01(\bR\vdiskInDoubt\x12&\n" +
@@ -1246,39 +1330,41 @@ func file_keelson_peer_v1_voter_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_peer_v1_voter_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_peer_v1_voter_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_keelson_peer_v1_voter_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_keelson_peer_v1_voter_proto_goTypes = []any{
 	(Objection)(0),         // 0: keelson.peer.v1.Objection
 	(*Position)(nil),       // 1: keelson.peer.v1.Position
 	(*Health)(nil),         // 2: keelson.peer.v1.Health
-	(*Build)(nil),          // 3: keelson.peer.v1.Build
-	(*Pulse)(nil),          // 4: keelson.peer.v1.Pulse
-	(*Pass)(nil),           // 5: keelson.peer.v1.Pass
-	(*Op)(nil),             // 6: keelson.peer.v1.Op
-	(*Transfer)(nil),       // 7: keelson.peer.v1.Transfer
-	(*Forward)(nil),        // 8: keelson.peer.v1.Forward
-	(*Answer)(nil),         // 9: keelson.peer.v1.Answer
-	(*Answers)(nil),        // 10: keelson.peer.v1.Answers
-	(*Keepalive)(nil),      // 11: keelson.peer.v1.Keepalive
-	(*logpb.Settings)(nil), // 12: keelson.log.v1.Settings
+	(*Faults)(nil),         // 3: keelson.peer.v1.Faults
+	(*Build)(nil),          // 4: keelson.peer.v1.Build
+	(*Pulse)(nil),          // 5: keelson.peer.v1.Pulse
+	(*Pass)(nil),           // 6: keelson.peer.v1.Pass
+	(*Op)(nil),             // 7: keelson.peer.v1.Op
+	(*Transfer)(nil),       // 8: keelson.peer.v1.Transfer
+	(*Forward)(nil),        // 9: keelson.peer.v1.Forward
+	(*Answer)(nil),         // 10: keelson.peer.v1.Answer
+	(*Answers)(nil),        // 11: keelson.peer.v1.Answers
+	(*Keepalive)(nil),      // 12: keelson.peer.v1.Keepalive
+	(*logpb.Settings)(nil), // 13: keelson.log.v1.Settings
 }
 var file_keelson_peer_v1_voter_proto_depIdxs = []int32{
 	1,  // 0: keelson.peer.v1.Pulse.last:type_name -> keelson.peer.v1.Position
 	1,  // 1: keelson.peer.v1.Pulse.saved:type_name -> keelson.peer.v1.Position
-	3,  // 2: keelson.peer.v1.Pulse.build:type_name -> keelson.peer.v1.Build
-	12, // 3: keelson.peer.v1.Pulse.settings:type_name -> keelson.log.v1.Settings
+	4,  // 2: keelson.peer.v1.Pulse.build:type_name -> keelson.peer.v1.Build
+	13, // 3: keelson.peer.v1.Pulse.settings:type_name -> keelson.log.v1.Settings
 	2,  // 4: keelson.peer.v1.Pulse.health:type_name -> keelson.peer.v1.Health
-	5,  // 5: keelson.peer.v1.Pulse.pass:type_name -> keelson.peer.v1.Pass
-	1,  // 6: keelson.peer.v1.Pulse.your_match:type_name -> keelson.peer.v1.Position
-	0,  // 7: keelson.peer.v1.Pulse.objection:type_name -> keelson.peer.v1.Objection
-	7,  // 8: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
-	6,  // 9: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
-	9,  // 10: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 5: keelson.peer.v1.Pulse.faults:type_name -> keelson.peer.v1.Faults
+	6,  // 6: keelson.peer.v1.Pulse.pass:type_name -> keelson.peer.v1.Pass
+	1,  // 7: keelson.peer.v1.Pulse.your_match:type_name -> keelson.peer.v1.Position
+	0,  // 8: keelson.peer.v1.Pulse.objection:type_name -> keelson.peer.v1.Objection
+	8,  // 9: keelson.peer.v1.Op.transfer:type_name -> keelson.peer.v1.Transfer
+	7,  // 10: keelson.peer.v1.Forward.ops:type_name -> keelson.peer.v1.Op
+	10, // 11: keelson.peer.v1.Answers.answers:type_name -> keelson.peer.v1.Answer
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_keelson_peer_v1_voter_proto_init() }
@@ -1292,7 +1378,7 @@ func file_keelson_peer_v1_voter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_peer_v1_voter_proto_rawDesc), len(file_keelson_peer_v1_voter_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
