@@ -5,6 +5,6 @@
 **Cause.** A feed took any kind of frame at any size, and decoded it before anything looked at it.
 
 **Fix.** From a reader or compactor a writer takes only the four kinds that one sends, at their real sizes, with at most 64 fields. It checks that before it decodes.
-Every release sends one operation to a frame.
+Every release sends one operation to a frame. The long frames that are arriving from one role share 128 MiB, and past that the feed is closed.
 
-**Test.** `TestALearnersFrameIsCheckedBeforeItIsDecoded`.
+**Tests.** `TestALearnersFrameIsCheckedBeforeItIsDecoded`, `TestTheLongFramesOfLearnersShareTheirRoom`.

@@ -89,11 +89,17 @@ func (c *compactor) run(ctx context.Context, view *state.View) {
 // settleStrays gives up this node's claims that no task has: those from before a restart, and those whose
 // opening or end got no answer. Each would hold up the deletes on its files until its lease ran out.
 func (c *compactor) settleStrays(ctx context.Context, view *state.View) {
+	self := roster.Member{ID: c.member, Name: c.Node}
 	for _, job := range view.Jobs().Open() {
-		if job.Kind == jobs.Compaction && rights.MayEnd(view, roster.Member{ID: c.member, Name: c.Node}, job) {
+		if job.Kind == jobs.Compaction && rights.MayEnd(view, self, job) && (job.Member != 0 || !hasNamesake(view, self)) {
 			c.settle(ctx, c.tasks, view, job)
 		}
 	}
+}
+
+// hasNamesake reports whether a claim that has only a name may be another process's.
+func hasNamesake(view *state.View, self roster.Member) bool {
+	return slices.ContainsFunc(view.Roster().Members, func(m roster.Member) bool { return m.Name == self.Name && m.ID != self.ID })
 }
 
 // merger returns nil unless the executor plans its own merges, and the cluster can land them.

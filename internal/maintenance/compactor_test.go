@@ -182,24 +182,29 @@ func TestARestartedCompactorGivesUpItsClaims(t *testing.T) {
 }
 
 func TestACompactorLeavesTheClaimOfALiveNamesake(t *testing.T) {
-	scenario(t, func(c *cluster) {
-		enrol := func(change *logpb.Enrol) {
-			_, err := c.apply(state.EncodeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: change}}), nil)
-			c.check(err)
-		}
-		as := func(member uint64) option { return func(n *node) { n.member = member } }
-		enrol(&logpb.Enrol{Add: []*logpb.Member{roster.Member{ID: 71, Name: "compactor", Role: model.Compactor, Address: "host:1"}.Proto()}})
-		c.write("raw", point(0, "a", 1))
-		c.write("raw", point(1, "a", 2))
-		freezer := c.newFreezer()
-		c.compactor("compactor", as(71), freezer.before("create"))
-		freezer.await()
-		c.compactor("compactor", as(72))
-		time.Sleep(5 * time.Second)
-		c.equal("files", len(c.files("raw")), 2)
-		enrol(&logpb.Enrol{Remove: []uint64{71}})
-		c.until("the merge", 5*time.Second, func() bool { return len(c.files("raw")) == 1 })
-	})
+	// A maker with no id leaves only its name, as all do below level 4.
+	for _, maker := range []uint64{71, 0} {
+		t.Run(fmt.Sprint(maker), func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				enrol := func(change *logpb.Enrol) {
+					_, err := c.apply(state.EncodeRoster(&logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: change}}), nil)
+					c.check(err)
+				}
+				as := func(member uint64) option { return func(n *node) { n.member = member } }
+				enrol(&logpb.Enrol{Add: []*logpb.Member{roster.Member{ID: 71, Name: "compactor", Role: model.Compactor, Address: "host:1"}.Proto()}})
+				c.write("raw", point(0, "a", 1))
+				c.write("raw", point(1, "a", 2))
+				freezer := c.newFreezer()
+				c.compactor("compactor", as(maker), freezer.before("create"))
+				freezer.await()
+				c.compactor("compactor", as(72))
+				time.Sleep(5 * time.Second)
+				c.equal("files", len(c.files("raw")), 2)
+				enrol(&logpb.Enrol{Remove: []uint64{71}})
+				c.until("the merge", 5*time.Second, func() bool { return len(c.files("raw")) == 1 })
+			})
+		})
+	}
 }
 
 func TestACompactorGivesUpAClaimThatGotNoAnswer(t *testing.T) {

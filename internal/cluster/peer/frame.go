@@ -2,12 +2,14 @@ package peer
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"reflect"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -52,8 +54,9 @@ func AppendFrame(buffer []byte, m proto.Message) ([]byte, error) {
 	return buffer, nil
 }
 
-// readFrame reads one message through buffer, which it returns for the next call.
-func readFrame(r io.Reader, buffer []byte, fromLearner bool) (proto.Message, []byte, error) {
+// readFrame reads one message through buffer, which it returns for the next call. learners is nil unless the sender
+// is a reader or compactor: it is then the room for the long frames that are arriving from all of that role.
+func readFrame(r io.Reader, buffer []byte, learners *semaphore.Weighted) (proto.Message, []byte, error) {
 	buffer = slices.Grow(buffer, headerSize)[:headerSize]
 	if _, err := io.ReadFull(r, buffer); err != nil {
 		return nil, nil, err
@@ -62,8 +65,15 @@ func readFrame(r io.Reader, buffer []byte, fromLearner bool) (proto.Message, []b
 	if size > maxFrame || kind >= len(kinds) {
 		return nil, nil, fmt.Errorf("a frame of kind %d and %d bytes is not part of %s", kind, size, protocol)
 	}
+	fromLearner := learners != nil
 	if fromLearner && size > maxFromLearner(kinds[kind]) {
 		return nil, nil, fmt.Errorf("a reader or compactor may send no %T of %d bytes", kinds[kind], size)
+	}
+	if fromLearner && size > smallFrame {
+		if !learners.TryAcquire(int64(size)) { // It sends its request again on a new feed.
+			return nil, nil, errors.New("too many long frames are arriving from readers or compactors")
+		}
+		defer learners.Release(int64(size))
 	}
 	buffer = slices.Grow(buffer[:0], size)[:size]
 	if _, err := io.ReadFull(r, buffer); err != nil {
@@ -81,6 +91,7 @@ func readFrame(r io.Reader, buffer []byte, fromLearner bool) (proto.Message, []b
 const (
 	maxLearnerFields = 64
 	smallFrame       = 64 << 10
+	longFramesBytes  = 128 << 20
 )
 
 // maxFromLearner returns the longest frame of a kind that a reader or compactor has cause to send, or -1.

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine/names"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -143,8 +145,9 @@ func (c *socket) upgrade(url string, header http.Header) (http.Header, error) {
 // Handler passes each call to serve, which returns when it is done with it. Mount it at PathPrefix.
 func (t TCP) Handler(serve func(Call)) http.Handler {
 	accepted := new(routes)
+	frames := map[model.Role]*semaphore.Weighted{model.Reader: semaphore.NewWeighted(longFramesBytes), model.Compactor: semaphore.NewWeighted(longFramesBytes)}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if call := (httpCall{t, accepted, w, r}); call.Purpose().Kind == lifeline {
+		if call := (httpCall{t, accepted, frames, w, r}); call.Purpose().Kind == lifeline {
 			accepted.serveLifeline(w, r)
 		} else {
 			serve(call)
@@ -155,6 +158,7 @@ func (t TCP) Handler(serve func(Call)) http.Handler {
 type httpCall struct {
 	network  TCP
 	routes   *routes
+	frames   map[model.Role]*semaphore.Weighted
 	response http.ResponseWriter
 	request  *http.Request
 }
@@ -176,7 +180,7 @@ func (c httpCall) Accept(self Identity, roles ...model.Role) (Conn, Identity, er
 	if err != nil {
 		return nil, from, err
 	}
-	conn.fromLearner = from.Role != model.Writer
+	conn.learners = c.frames[from.Role]
 	offer := placeHeader + ": " + self.Place + "\r\n"
 	if kind := c.Purpose().Kind; kind == Control || kind == Data {
 		offer += routeHeader + ": " + c.routes.add(conn) + "\r\n"

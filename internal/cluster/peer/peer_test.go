@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
@@ -134,7 +135,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	request := httptest.NewRequest(http.MethodGet, PathPrefix+"control", nil)
 	request.Header.Set("Upgrade", "keelson-peer/99")
 	response := httptest.NewRecorder()
-	if _, _, err := (httpCall{TCP{}, nil, response, request}).Accept(Identity{}, model.Writer); err == nil || !strings.Contains(response.Body.String(), "speaks "+protocol) {
+	if _, _, err := (httpCall{TCP{}, nil, nil, response, request}).Accept(Identity{}, model.Writer); err == nil || !strings.Contains(response.Body.String(), "speaks "+protocol) {
 		t.Fatalf("got %v and %q", err, response.Body)
 	}
 }
@@ -149,7 +150,7 @@ func FuzzFrames(f *testing.F) {
 	}
 	f.Add([]byte{255, 255, 255, 255, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		m, _, err := readFrame(bytes.NewReader(data), nil, false)
+		m, _, err := readFrame(bytes.NewReader(data), nil, nil)
 		if err != nil {
 			return
 		}
@@ -157,7 +158,7 @@ func FuzzFrames(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if again, _, err := readFrame(bytes.NewReader(frame), nil, false); err != nil || !proto.Equal(again, m) {
+		if again, _, err := readFrame(bytes.NewReader(frame), nil, nil); err != nil || !proto.Equal(again, m) {
 			t.Fatalf("%v was read back as %v, %v", m, again, err)
 		}
 	})
@@ -202,5 +203,24 @@ func TestALearnersFrameIsCheckedBeforeItIsDecoded(t *testing.T) {
 			t.Errorf("a %T of %d bytes: %v", message, proto.Size(message), err)
 		}
 		conn.Close()
+	}
+}
+
+func TestTheLongFramesOfLearnersShareTheirRoom(t *testing.T) {
+	const size = 1 << 20
+	room := semaphore.NewWeighted(size * 3 / 2)
+	read := func(m proto.Message) error {
+		frame, err := AppendFrame(nil, m)
+		if err == nil {
+			_, _, err = readFrame(bytes.NewReader(frame), nil, room)
+		}
+		return err
+	}
+	long := &peerpb.Forward{Ops: []*peerpb.Op{{Command: make([]byte, size)}}}
+	if err := errors.Join(read(long), read(long)); err != nil || !room.TryAcquire(size) {
+		t.Fatalf("one after the other: %v", err)
+	}
+	if ofLong, ofShort := read(long), read(&peerpb.Ask{Seq: 1}); ofLong == nil || ofShort != nil {
+		t.Errorf("beside another: %v, and a short one: %v", ofLong, ofShort)
 	}
 }

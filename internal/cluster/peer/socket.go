@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -24,8 +25,8 @@ type socket struct {
 	reader        *bufio.Reader
 	writer        *bufio.Writer
 	input, output []byte
-	// fromLearner is set if a reader or compactor opened it.
-	fromLearner bool
+	// learners is as in readFrame.
+	learners *semaphore.Weighted
 	// place is what the node that was dialed has named.
 	place string
 	// open ends when the socket is closed.
@@ -92,7 +93,7 @@ func (c *socket) Send(m proto.Message) error {
 }
 
 func (c *socket) Receive() (m proto.Message, err error) {
-	m, c.input, err = readFrame(c, reuse(c.input), c.fromLearner)
+	m, c.input, err = readFrame(c, reuse(c.input), c.learners)
 	return m, err
 }
 
