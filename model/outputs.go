@@ -27,9 +27,7 @@ type heldOutput struct {
 }
 
 func (h *heldOutput) Finish(output Output) error {
-	if h.Len() > 0 {
-		output.Body = append(h.Bytes(), output.Body...)
-	}
+	output.Body, output.Meta = append(h.Bytes(), output.Body...), bytes.Clone(output.Meta)
 	h.sink.mu.Lock()
 	defer h.sink.mu.Unlock()
 	h.sink.finished = append(h.sink.finished, output)

@@ -41,7 +41,7 @@ type Sink interface {
 // OutputWriter takes the bytes of one output. Write may wait for the bucket.
 type OutputWriter interface {
 	io.Writer
-	// Finish appends the output's Body, which may be empty, and ends it.
+	// Finish appends the output's Body, which may be empty, and ends it. Like Write, it keeps none of the caller's memory.
 	Finish(Output) error
 }
 

@@ -72,3 +72,14 @@ func TestAPlainExecutorStreamsWholeOutputs(t *testing.T) {
 		t.Error("it took one stripe, and would have rolled up them all")
 	}
 }
+
+func TestAnOutputKeepsNoneOfItsMakersMemory(t *testing.T) {
+	var sink Outputs
+	buffer := []byte("a")
+	if err := put(&sink, Output{Body: buffer, Meta: buffer}); err != nil {
+		t.Fatal(err)
+	}
+	if buffer[0] = 'b'; string(sink.All()[0].Body)+string(sink.All()[0].Meta) != "aa" {
+		t.Errorf("it is now %+v", sink.All()[0])
+	}
+}

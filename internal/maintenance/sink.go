@@ -81,9 +81,7 @@ type outputWriter struct {
 }
 
 func (o *outputWriter) Finish(output model.Output) error {
-	if o.Len() > 0 {
-		output.Body = append(o.Bytes(), output.Body...)
-	}
+	output.Body, output.Meta = append(o.Bytes(), output.Body...), bytes.Clone(output.Meta)
 	if len(output.Body) == 0 {
 		return fmt.Errorf("output %s is empty", o.key) // it would pass for a seal
 	}
