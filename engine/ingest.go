@@ -47,8 +47,8 @@ func (in *ingest) handler(d *dialect) http.HandlerFunc {
 			err = in.write(r, o)
 		}
 		if err != nil {
-			// A client that is still sending would see a reset connection in place of the answer.
-			_, _ = io.CopyN(io.Discard, r.Body, maxBodyBytes)
+			// A client that is still sending would see a reset connection in place of the answer. The deadline bounds this.
+			_, _ = io.Copy(io.Discard, r.Body)
 			d.writeError(w, err)
 			return
 		}

@@ -356,3 +356,11 @@ func TestUntimedLinesOverwriteNoOther(t *testing.T) {
 		})
 	}
 }
+
+// A client that reads only once it has sent would see a reset connection.
+func TestAnOversizedBodyIsReadToItsEnd(t *testing.T) {
+	body := bytes.NewReader(make([]byte, 2*maxBodyBytes))
+	if reply := newFakeNode().serve(httptest.NewRequest(http.MethodPost, version2.path, body)); reply.Code != http.StatusRequestEntityTooLarge || body.Len() > 0 {
+		t.Errorf("%d, with %d bytes unread", reply.Code, body.Len())
+	}
+}

@@ -24,7 +24,7 @@ func (v *View) CheckOrigins(origins map[string]string, at level.Level) error {
 // as it does not to the catalog's: reaching it must not stop ingest.
 func (s *State) RecordOrigins(origins map[string]string) {
 	for _, table := range inOrder(origins) {
-		if !narrows(s.Table(table).Origin, origins[table]) {
+		if first := s.Table(table).Origin; first != origins[table] && !narrows(first, origins[table]) {
 			s.edit(strings.Clone(table)).Origin = strings.Clone(origins[table]) // they are slices of the whole change
 		}
 	}
