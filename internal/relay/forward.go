@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httputil"
 	"strconv"
@@ -24,11 +23,17 @@ const maxWait = 10 * time.Second
 // Forward returns a handler that passes any request on to a writer, as it arrives. The writer sees a
 // caller that hangs up. Without credentials, give nil.
 func Forward(node *service.Service, arrivals *Arrivals, credentials *identity.Credentials) http.Handler {
-	f := &forwarder{node: node, arrivals: arrivals, scheme: "http", transport: rpc.NewTransport(nil)}
+	f := &forwarder{node: node, arrivals: arrivals, scheme: "http", transport: transportToWriters(node, nil)}
 	if credentials != nil {
-		f.scheme, f.transport = "https", transportToWriters(credentials)
+		f.scheme, f.transport = "https", transportToWriters(node, credentials.WriterTLS())
 	}
-	return &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: f, ErrorHandler: f.fail}
+	return &httputil.ReverseProxy{Rewrite: declineUpgrade, Transport: f, ErrorHandler: f.fail}
+}
+
+// declineUpgrade drops an offer of another protocol, such as h2c. HTTP/2, which the writers are called by, forbids one.
+func declineUpgrade(r *httputil.ProxyRequest) {
+	r.Out.Header.Del("Connection")
+	r.Out.Header.Del("Upgrade")
 }
 
 type forwarder struct {
@@ -38,7 +43,7 @@ type forwarder struct {
 	transport http.RoundTripper
 }
 
-// RoundTrip tries the writers in random order, until one takes a connection. The body is read only then.
+// RoundTrip tries the writers until one takes a connection. The body is read only then.
 func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 	switch {
 	case r.Header.Get(rpc.FromHeader) != "":
@@ -46,17 +51,17 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 	case f.scheme == "https" && r.Header.Get("Authorization") == "":
 		return nil, errors.New("a certificate proves nothing beyond its own connection: use a token, or call a writer")
 	}
-	writers, failure := writersOf(f.node), errors.New("it knows of no writer yet")
-	for _, i := range rand.Perm(len(writers)) {
+	began, failure := time.Now(), errors.New("it knows of no writer yet")
+	for _, writer := range writersOf(f.node) {
 		attempt := r.Clone(r.Context())
-		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = f.scheme, writers[i].Address, ""
+		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = f.scheme, writer.Address, ""
 		attempt.Header.Set(rpc.FromHeader, f.node.Status().Self.Name)
 		if r.Body != nil {
 			attempt.ContentLength, attempt.Trailer = -1, http.Header{arrivedTrailer: nil}
 			attempt.Body = io.NopCloser(vouchedBody{f, r, attempt.Trailer})
 		}
 		response, err := f.transport.RoundTrip(attempt)
-		if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Unreachable {
+		if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Unreachable || hopeless(f.node, began, err) {
 			return response, err
 		}
 		failure = err

@@ -54,3 +54,38 @@ func TestAReaderVouchesForTheAgeOfWhatItPassesOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOfferOfAnotherProtocolIsDeclined(t *testing.T) {
+	reader := readerOf(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }, time.Now())
+	request, reply := httptest.NewRequest(http.MethodPost, "/write", nil), httptest.NewRecorder()
+	request.Header = http.Header{"Connection": {"Upgrade, HTTP2-Settings"}, "Upgrade": {"h2c"}, "Http2-Settings": {""}}
+	if Forward(reader, &Arrivals{Now: time.Now}, nil).ServeHTTP(reply, request); reply.Code != http.StatusNoContent {
+		t.Errorf("%d %s", reply.Code, reply.Body)
+	}
+}
+
+type knowing struct {
+	service.Consensus
+	status roster.Status
+}
+
+func (k knowing) Status() roster.Status { return k.status }
+
+func TestARoundTriesLiveWritersFirstAndEndsWithNoLeader(t *testing.T) {
+	own := replica.New()
+	members := roster.Found("test", 3, roster.Member{ID: 1, Name: "frozen", Role: model.Writer, Address: "a:1", Seat: roster.Voter}, 1)
+	members.Members = append(members.Members, roster.Member{ID: 2, Name: "live", Role: model.Writer, Address: "b:1", Seat: roster.Voter})
+	own.Restore(state.New(members))
+	silent := model.Refuse(model.Unreachable, "it is silent")
+	for _, leader := range []string{"live", ""} {
+		node := service.New(service.Config{Replica: own, Consensus: knowing{status: roster.Status{Leader: leader, Near: map[uint64]roster.Report{2: {Live: true}}}}})
+		for range 20 {
+			if writers := writersOf(node); len(writers) != 2 || writers[0].Name != "live" {
+				t.Fatalf("the order is %v", writers)
+			}
+		}
+		if ends := hopeless(node, time.Now().Add(-time.Minute), silent); ends != (leader == "") {
+			t.Errorf("with the leader %q, the round ends: %v", leader, ends)
+		}
+	}
+}

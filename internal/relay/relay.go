@@ -7,6 +7,8 @@ package relay
 
 import (
 	"context"
+	"crypto/tls"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,8 +29,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// leaderlessAfter ends a round of the writers once one has waited for a leader in vain. Each of the
-// others would wait as long, and the refusal is due within 2 s.
+// leaderlessAfter ends a round of the writers once one has waited for a leader in vain, or was silent while this node
+// knows of none. Each of the others would take as long, and the refusal is due within 2 s.
 const leaderlessAfter = time.Second
 
 // Relay is safe for concurrent use.
@@ -40,11 +42,11 @@ type Relay struct {
 
 // New returns the relay of a node that has credentials.
 func New(node *service.Service, credentials *identity.Credentials) *Relay {
-	return &Relay{node, credentials, &http.Client{Transport: transportToWriters(credentials)}}
+	return &Relay{node, credentials, &http.Client{Transport: transportToWriters(node, credentials.WriterTLS())}}
 }
 
-func transportToWriters(credentials *identity.Credentials) *http.Transport {
-	return rpc.NewTransport(credentials.WriterTLS())
+func transportToWriters(node *service.Service, config *tls.Config) *http.Transport {
+	return rpc.NewPatientTransport(config, func() bool { return node.Status().Leader != "" })
 }
 
 // Commit saves a change of the program that embeds the node, with the token beside the node's certificate.
@@ -106,19 +108,35 @@ func nameWriters(w http.ResponseWriter, node *service.Service) {
 	w.Header().Set(rpc.WritersHeader, strings.Join(addresses, ","))
 }
 
-// writersOf returns the voters, the leader first.
+// writersOf returns the voters in random order, but those last that the node does not know to be live.
 func writersOf(node *service.Service) []roster.Member {
-	leader := node.Status().Leader
-	writers := slices.DeleteFunc(node.Replica().Roster().Writers(), func(m roster.Member) bool { return !m.Votes() })
-	if i := slices.IndexFunc(writers, func(m roster.Member) bool { return m.Name == leader }); i > 0 {
-		writers[0], writers[i] = writers[i], writers[0]
+	reports := node.Status().Near
+	var live, others []roster.Member
+	writers := node.Replica().Roster().Writers()
+	for _, i := range rand.Perm(len(writers)) {
+		switch writer := writers[i]; {
+		case !writer.Votes():
+		case reports[writer.ID].Live:
+			live = append(live, writer)
+		default:
+			others = append(others, writer)
+		}
 	}
-	return writers
+	return append(live, others...)
+}
+
+// hopeless reports whether a round of the writers is to end after an error.
+func hopeless(node *service.Service, began time.Time, err error) bool {
+	refusal := api.RefusalIn(err)
+	return time.Since(began) > leaderlessAfter && (node.Status().Leader == "" || refusal != nil && refusal.Reason == model.NoMajority)
 }
 
 // call tries each writer at most once. Further retries are the caller's.
 func (r *Relay) call(ctx context.Context, authorization, procedure string, request, response proto.Message) error {
-	writers := writersOf(r.node)
+	writers, leader := writersOf(r.node), r.node.Status().Leader
+	if i := slices.IndexFunc(writers, func(m roster.Member) bool { return m.Name == leader }); i > 0 {
+		writers[0], writers[i] = writers[i], writers[0]
+	}
 	if len(writers) == 0 {
 		return model.Refuse(model.NoMajority, "this node knows of no writer yet: %s", r.node.Waiting())
 	}
@@ -131,9 +149,7 @@ func (r *Relay) call(ctx context.Context, authorization, procedure string, reque
 			return nil
 		}
 		tally.Add(err)
-		refusal := api.RefusalIn(err)
-		leaderless := refusal != nil && refusal.Reason == model.NoMajority && time.Since(began) > leaderlessAfter
-		if leaderless || refusal == nil && !repeatable || tally.Exhausted(ctx) {
+		if hopeless(r.node, began, err) || api.RefusalIn(err) == nil && !repeatable || tally.Exhausted(ctx) {
 			break
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine/names"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -25,19 +26,34 @@ const (
 // NewTransport returns an HTTP/2 transport that soon gives up on a frozen node, and whose failure to
 // connect is a refusal.
 func NewTransport(config *tls.Config) *http.Transport {
+	return newTransport(config, func() time.Duration { return connectTimeout }, http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout})
+}
+
+// NewPatientTransport is NewTransport between nodes, whose links may have the longest round trip. It pings sooner, so
+// it still leaves a frozen node within 2 s. It gives a handshake its two round trips only while the node is hopeful.
+func NewPatientTransport(config *tls.Config, hopeful func() bool) *http.Transport {
+	return newTransport(config, func() time.Duration {
+		if hopeful() {
+			return connectTimeout + timers.MaxRoundTrip
+		}
+		return Silence
+	}, http.HTTP2Config{SendPingTimeout: pingAfter / 2, PingTimeout: timers.MaxRoundTrip + pingAfter/4})
+}
+
+func newTransport(config *tls.Config, connectLimit func() time.Duration, pings http.HTTP2Config) *http.Transport {
 	secure := cmp.Or(config, &tls.Config{}).Clone()
 	secure.NextProtos = []string{"h2"}
 	t := &http.Transport{
 		DialContext: unreachableOnError(func(ctx context.Context, _, address string) (net.Conn, error) {
-			return names.Dial(ctx, address, connectTimeout)
+			return names.Dial(ctx, address, connectLimit())
 		}),
 		DialTLSContext: unreachableOnError(func(ctx context.Context, _, address string) (net.Conn, error) {
-			return names.DialTLS(ctx, address, connectTimeout, secure)
+			return names.DialTLS(ctx, address, connectLimit(), secure)
 		}),
 		DisableCompression: true,
 		IdleConnTimeout:    time.Minute,
 		Protocols:          new(http.Protocols),
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+		HTTP2:              &pings,
 	}
 	t.Protocols.SetHTTP2(true)
 	t.Protocols.SetUnencryptedHTTP2(true)

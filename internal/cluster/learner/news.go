@@ -10,7 +10,11 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const maxAsks = 64
+const (
+	maxAsks = 64
+	// dialTrips is the round trips of a dial: to connect, for TLS, and to greet.
+	dialTrips = 3
+)
 
 type ask struct {
 	seq uint64
@@ -45,6 +49,7 @@ func (c *Core) receiveNews(m *peerpb.News) {
 	if bound := time.Duration(m.GetStaleness()); c.loading.held && bound >= 0 && bound != model.UnknownStaleness {
 		c.Replica.Confirm(m.GetIndex(), c.asks[i].at.Add(-bound))
 	}
+	c.sources.dialTime = min(c.sources.dialTime, dialTrips*c.now.Sub(c.asks[i].at)) // That dial may have been slow for another reason.
 	c.asks = c.asks[i+1:]
 	c.news, c.newsAt = m, c.awake
 	if m.GetLeader() != "" {

@@ -28,9 +28,11 @@ type sources struct {
 	all     []*source
 	current *source
 	feed    Feed
-	// opened is when the feed opened, and heard when it last carried anything.
+	// opened is when the feed could first carry anything, and heard when it last carried anything.
 	opened, heard time.Duration
 	patience      time.Duration
+	// dialTime is how long the last feed took to open, which is at least a round trip.
+	dialTime time.Duration
 }
 
 // Introduce tells the Core of a writer, with an address that is likely more recent than the roster's.
@@ -104,7 +106,7 @@ func (c *Core) bestSource() *source {
 func (c *Core) steer() {
 	c.judgeFeed()
 	for _, s := range c.sources.all {
-		if s.dialing && c.awake-s.dialed >= timers.SecondDial && c.awake >= s.shunnedUntil {
+		if s.dialing && c.awake-s.dialed >= timers.SecondDial+c.sources.dialTime && c.awake >= s.shunnedUntil {
 			c.shun(s)
 		}
 	}
@@ -148,6 +150,7 @@ func (c *Core) Dialed(id uint64, feed Feed) {
 			c.shun(s)
 			c.steer()
 		} else if c.sources.feed == nil || s == c.bestSource() {
+			c.sources.dialTime = min(c.awake-s.dialed, timers.MaxRoundTrip)
 			c.replaceFeed(s, feed)
 			return
 		}
@@ -179,7 +182,8 @@ func (c *Core) replaceFeed(s *source, feed Feed) {
 	if ss.feed != nil {
 		ss.feed.Close()
 	}
-	ss.current, ss.feed, ss.opened, ss.heard = s, feed, c.awake, c.awake
+	due := c.awake + ss.dialTime // Nothing can come on a new feed before a round trip has passed.
+	ss.current, ss.feed, ss.opened, ss.heard = s, feed, due, due
 	c.asks = nil
 	c.requests.Recall()
 	c.subscribe()
