@@ -158,7 +158,7 @@ type Row struct {
 	Max   float64                `protobuf:"fixed64,5,opt,name=max,proto3" json:"max,omitempty"`
 	// How many of the counted points are strings, which the sum, the minimum and the maximum leave out.
 	Strings uint64 `protobuf:"varint,6,opt,name=strings,proto3" json:"strings,omitempty"`
-	// Each is set, in decimal digits, only if the value is an integer that the double above had to round.
+	// Each is set, in decimal digits, only if the value is an integer of 2^53 or more, of either sign.
 	ExactSum string `protobuf:"bytes,7,opt,name=exact_sum,json=exactSum,proto3" json:"exact_sum,omitempty"`
 	ExactMin string `protobuf:"bytes,8,opt,name=exact_min,json=exactMin,proto3" json:"exact_min,omitempty"`
 	ExactMax string `protobuf:"bytes,9,opt,name=exact_max,json=exactMax,proto3" json:"exact_max,omitempty"`

@@ -126,7 +126,7 @@ func TestAnObjectThatCannotBeDeletedBlocksNoOther(t *testing.T) {
 		c.elect(on("delete 1000 from "+files[0].Key, failWith(errors.New("object is locked"))))
 		c.until("it is parked", time.Minute, func() bool { return slices.ContainsFunc(c.setbacks(), jobs.Parked) })
 		c.until("the others go", time.Minute, func() bool { return c.size(files[len(files)-1].Key) < 0 })
-		c.equal("tombstones kept", c.buriedData(), firstCollectRate)
+		c.equal("tombstones kept", c.buriedData(), bucket.MaxBatch)
 	})
 }
 

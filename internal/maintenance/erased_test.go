@@ -1,10 +1,12 @@
 package maintenance
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -126,5 +128,16 @@ func TestAnErasureDoesNotWaitOutTheRestOfALargeSweep(t *testing.T) {
 		file := c.write("raw", point(0, "a", 1))
 		first := c.upload("raw", point(0, "a", 1))
 		c.awaitErased(c.delete("raw", model.AllTime(), "a").Index, 2*settings.Horizon+settings.Grace, file.Key, first.Key)
+	})
+}
+
+func TestAnObjectThatCannotBeDeletedHoldsUpOnlyTheErasuresOfItsTable(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		locked, beside := c.write("audit", point(0, "a", 1)), c.write("raw", point(0, "a", 1))
+		held, other := c.delete("audit", model.AllTime(), "a"), c.delete("raw", model.AllTime(), "a")
+		c.elect(func(n *node) { n.refusesOnly = locked.Key })
+		c.awaitErased(other.Index, 5*settings.Horizon, beside.Key)
+		c.equal("the locked table's delete is erased", c.erased(held.Index), false)
+		c.equal("the job is parked", slices.ContainsFunc(c.setbacks(), jobs.Parked), true)
 	})
 }

@@ -272,7 +272,9 @@ type node struct {
 	forwards bool
 	// locked is a key that the bucket refuses to delete, and with it the rest of its batch.
 	locked string
-	calls  []answer
+	// refusesOnly is such a key too, but the bucket deletes the rest of its batch.
+	refusesOnly string
+	calls       []answer
 	// behind is all that the node has said of its maintenance as leader.
 	behind []string
 	member uint64
@@ -434,6 +436,10 @@ func (n *node) Delete(ctx context.Context, keys []string) error {
 	var locked bool
 	if n.set(func(n *node) { locked = slices.Contains(keys, n.locked) }); locked {
 		return errors.New("object is locked")
+	}
+	if slices.Contains(keys, n.refusesOnly) {
+		n.c.check(n.c.store.Delete(n.c.ctx, slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return key == n.refusesOnly })))
+		return &bucket.UndeletedError{Keys: []string{n.refusesOnly}, Err: errors.New("object is locked")}
 	}
 	return n.through(ctx, "delete", fmt.Sprint(len(keys), " from ", keys[0]), func() error { return n.c.store.Delete(n.c.ctx, keys) })
 }

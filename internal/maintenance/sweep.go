@@ -193,8 +193,7 @@ type watchedLister struct {
 }
 
 func (l watchedLister) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
-	defer l.progress.begin(l.job, "a listing", 0).end()
-	ctx, cancel := l.Runtime.WithTimeout(ctx, maxPatience)
-	defer cancel()
-	return l.Bucket.List(ctx, prefix, after)
+	step := l.progress.begin(l.job, "a listing", 0)
+	defer step.end()
+	return bucket.ListPatiently(ctx, l.Runtime, l.Bucket, prefix, after, maxPatience, func() { step.advance(0) })
 }

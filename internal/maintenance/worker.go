@@ -136,12 +136,23 @@ func (w *worker) act(ctx context.Context, job *logpb.Job, e effects) error {
 const keyTime = 5 * time.Millisecond
 
 func (w *worker) deleteKeys(ctx context.Context, job *logpb.Job, keys []string) error {
-	return machine.Each(w.Runtime, slices.Collect(slices.Chunk(keys, bucket.MaxBatch)), func(_ int, batch []string) error {
+	left := slices.Collect(slices.Chunk(keys, bucket.MaxBatch))
+	err := machine.Each(w.Runtime, left, func(i int, batch []string) error {
 		defer w.progress.begin(job, "a delete in the bucket", time.Duration(len(batch))*keyTime).end()
 		ctx, cancel := w.Runtime.WithTimeout(ctx, maxPatience)
 		defer cancel()
-		return w.Bucket.Delete(ctx, batch)
+		err := w.Bucket.Delete(ctx, batch)
+		if partial, named := errors.AsType[*bucket.UndeletedError](err); named {
+			left[i] = partial.Keys
+		} else if err == nil {
+			left[i] = nil
+		}
+		return err
 	})
+	if err != nil {
+		return &bucket.UndeletedError{Keys: slices.Concat(left...), Err: err}
+	}
+	return nil
 }
 
 // abandon closes a job whose writes may be under way, here or on another node.
@@ -180,6 +191,9 @@ func (w *worker) close(ctx context.Context, job *logpb.Job, failure error, writt
 	end := &logpb.JobEnd{}
 	if w.Replica.View().Level() >= level.Three {
 		end.Written = written
+	}
+	if left, named := errors.AsType[*bucket.UndeletedError](failure); named && len(left.Keys) <= bucket.MaxBatch && w.Replica.View().Level() >= level.Four {
+		end.Undeleted = left.Keys
 	}
 	_ = w.end(ctx, job, end, failure)
 }

@@ -190,6 +190,9 @@ func TestNoClockShortensAGrace(t *testing.T) {
 
 func TestAnObjectKeepsTheGraceUnderWhichItsFileWasRemoved(t *testing.T) {
 	l := statetest.New(t)
+	files := l.Traffic(1)
+	l.Commit(files, nil)
+	l.Commit(nil, files)
 	stamp := l.State.View().Clock().Now
 	l.Pass(time.Second)
 	for waited := time.Second; waited <= roster.DefaultGrace; waited += 250 * time.Millisecond {
@@ -202,5 +205,25 @@ func TestAnObjectKeepsTheGraceUnderWhichItsFileWasRemoved(t *testing.T) {
 		}
 		l.Now = l.Now.Add(250 * time.Millisecond)
 		l.Apply(state.Tick{Wall: l.Now, Elapsed: 250 * time.Millisecond, Settings: roster.Settings{Grace: time.Second}}.Encode(level.Three))
+	}
+}
+
+func TestALongGraceUnderWhichNothingWasRemovedHoldsUpNothing(t *testing.T) {
+	l := statetest.New(t)
+	pass := func(ticks int, grace time.Duration) {
+		for range ticks {
+			l.Now = l.Now.Add(time.Second)
+			l.Apply(state.Tick{Wall: l.Now, Elapsed: time.Second, Settings: roster.Settings{Grace: grace}}.Encode(level.Three))
+		}
+	}
+	files := l.Traffic(1)
+	l.Commit(files, nil)
+	pass(3, 360*time.Hour)
+	pass(1, time.Second)
+	l.Commit(nil, files)
+	stamp := l.State.View().Clock().Now
+	pass(4, time.Second)
+	if clock := l.State.View().Clock(); stamp+int64(clock.Grace) > clock.Now {
+		t.Errorf("an object that was removed under a grace of 1 s waits for %v", l.State.View().Summary().Graces.Running)
 	}
 }

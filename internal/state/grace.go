@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -44,6 +45,27 @@ func (g graces) tick(clock Clock, term uint64, elapsed, grace time.Duration) (gr
 		next.start(countdown{clock.Now, grace})
 	}
 	return next, clock
+}
+
+// shortenIdle cuts to the present grace each countdown that began under a longer one and has no tombstone to
+// wait for. Countdowns end in order, so a moment of a wrong setting would otherwise hold up all that come later.
+func (g graces) shortenIdle(clock Clock, grace time.Duration, lastBurial func() int64) graces {
+	if !slices.ContainsFunc(g.running, func(c countdown) bool { return c.left > grace }) {
+		return g
+	}
+	next, last, from := graces{term: g.term}, lastBurial(), clock.Now-int64(clock.Grace)+1
+	for _, c := range g.running {
+		if last < from {
+			c.left = min(c.left, grace)
+		}
+		if n := len(next.running); n > 0 && next.running[n-1].left >= c.left {
+			next.running[n-1].before = c.before // It would end with that one anyway.
+		} else {
+			next.running = append(next.running, c)
+		}
+		from = c.before
+	}
+	return next
 }
 
 // start adds a countdown, in place of the last one if that ends soon after the one ahead of it.

@@ -110,6 +110,9 @@ func (s *State) applyOwn(cmd *logpb.Command, reconfigures bool) (err error) {
 	switch kind := cmd.Kind.(type) {
 	case *logpb.Command_Tick:
 		s.tick(kind.Tick)
+		if s.Level() >= level.Four {
+			s.graces = s.graces.shortenIdle(s.clock, s.settings.Grace, s.jobs.LastBurial)
+		}
 		s.ids.forget(s.clock)
 		s.forgetVoids()
 	case *logpb.Command_Roster:

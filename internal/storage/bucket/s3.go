@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -152,15 +153,21 @@ func (s *S3) Delete(ctx context.Context, keys []string) error {
 		return errors.New("delete: the reply is a web page, and not the store's")
 	}
 	// A 200 says only that the batch was read; each key has its own outcome.
-	for _, failure := range out.Errors {
-		code := aws.ToString(failure.Code)
-		if code == "NoSuchKey" {
-			continue
-		}
-		err := classify(&smithy.GenericAPIError{Code: code, Message: aws.ToString(failure.Message)})
-		return fmt.Errorf("delete %d keys: %d failed, among them %s: %w", len(keys), len(out.Errors), aws.ToString(failure.Key), err)
+	failures := slices.DeleteFunc(out.Errors, func(failure types.Error) bool { return aws.ToString(failure.Code) == "NoSuchKey" })
+	if len(failures) == 0 {
+		return nil
 	}
-	return nil
+	first := failures[0]
+	cause := classify(&smithy.GenericAPIError{Code: aws.ToString(first.Code), Message: aws.ToString(first.Message)})
+	left := &UndeletedError{Err: fmt.Errorf("delete %d keys: %d failed, among them %s: %w", len(keys), len(failures), aws.ToString(first.Key), cause)}
+	for _, failure := range failures {
+		key, ours := strings.CutPrefix(aws.ToString(failure.Key), s.location.Prefix)
+		if !ours || !slices.Contains(keys, key) {
+			return left.Err // It may be any of them.
+		}
+		left.Keys = append(left.Keys, key)
+	}
+	return left
 }
 
 // List implements Store.
@@ -181,6 +188,8 @@ func (s *S3) List(ctx context.Context, prefix, after string) ([]Object, bool, er
 		return nil, false, nil
 	}
 	// S3 may send an empty page that is not the last, as it does over a run of delete markers.
+	run := emptyRunOf(ctx)
+	in.ContinuationToken = run.token.Load()
 	for pages := s3.NewListObjectsV2Paginator(s.client, in); pages.HasMorePages(); {
 		out, err := pages.NextPage(ctx)
 		if err != nil {
@@ -189,6 +198,7 @@ func (s *S3) List(ctx context.Context, prefix, after string) ([]Object, bool, er
 		if page, err := s.relative(out); err != nil || len(page) > 0 {
 			return page, aws.ToBool(out.IsTruncated), err
 		}
+		run.pass(out.NextContinuationToken)
 	}
 	return nil, false, nil
 }

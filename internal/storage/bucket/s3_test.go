@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
 )
@@ -140,6 +141,9 @@ func TestBatchDeleteReportsFailedKeys(t *testing.T) {
 	if err := answer("AccessDenied"); err == nil || !strings.Contains(err.Error(), "p/b") {
 		t.Errorf("got %v, want an error that names the key", err)
 	}
+	if left, named := errors.AsType[*bucket.UndeletedError](answer("AccessDenied")); !named || fmt.Sprint(left.Keys) != "[b]" {
+		t.Errorf("the keys that are left are %v", left)
+	}
 	store, _ := scripted(t, refuse(http.StatusOK, "InternalError"))
 	if store.Delete(t.Context(), []string{"a"}) == nil {
 		t.Error("an error inside a 200 passed for success")
@@ -155,6 +159,29 @@ func TestListReadsPastEmptyPages(t *testing.T) {
 		fmt.Fprintf(w, "<ListBucketResult>%s</ListBucketResult>", page)
 	})
 	wantKeys(t, store, "", "", "a b\x01")
+}
+
+func TestAPatientListingGoesOnFromItsLastEmptyPage(t *testing.T) {
+	var failed atomic.Bool
+	store, _ := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+		token := r.URL.Query().Get("continuation-token")
+		switch {
+		case token == "" && failed.Load():
+			t.Error("it started again")
+			fallthrough
+		case token == "xx" && !failed.Swap(true):
+			refuse(http.StatusForbidden, "AccessDenied")(w, r)
+		case token == "xxx":
+			fmt.Fprint(w, "<ListBucketResult><Contents><Key>p/a</Key></Contents></ListBucketResult>")
+		default:
+			fmt.Fprintf(w, "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>%sx</NextContinuationToken></ListBucketResult>", token)
+		}
+	})
+	var empty int
+	page, _, err := bucket.ListPatiently(t.Context(), machine.System(), store, "", "", time.Minute, func() { empty++ })
+	if err != nil || len(page) != 1 || empty != 3 {
+		t.Errorf("got %v, %v after %d empty pages", page, err, empty)
+	}
 }
 
 func TestWrongBytesAreNeverReturned(t *testing.T) {

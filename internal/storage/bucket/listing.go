@@ -1,0 +1,46 @@
+package bucket
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+)
+
+// emptyRun is how far one List has come through pages that are empty and not the last.
+type emptyRun struct {
+	token atomic.Pointer[string]
+	alive func()
+}
+
+type emptyRunKey struct{}
+
+// emptyRunOf returns the run that ListPatiently keeps for a call, or a new one.
+func emptyRunOf(ctx context.Context) *emptyRun {
+	if run, ok := ctx.Value(emptyRunKey{}).(*emptyRun); ok {
+		return run
+	}
+	return &emptyRun{alive: func() {}}
+}
+
+// pass records an empty page, and the token of the next.
+func (r *emptyRun) pass(token *string) {
+	r.token.Store(token)
+	r.alive()
+}
+
+// ListPatiently is List for a bucket that may have any number of delete markers ahead of the next key. An attempt
+// has a limit, but one that has passed an empty page is followed by another, from there. Each such page calls alive.
+func ListPatiently(ctx context.Context, runtime machine.Runtime, store Store, prefix, after string, limit time.Duration, alive func()) ([]Object, bool, error) {
+	run := &emptyRun{alive: alive}
+	for {
+		from := run.token.Load()
+		attempt, cancel := runtime.WithTimeout(context.WithValue(ctx, emptyRunKey{}, run), limit)
+		page, more, err := store.List(attempt, prefix, after)
+		cancel()
+		if err == nil || ctx.Err() != nil || run.token.Load() == from {
+			return page, more, err
+		}
+	}
+}

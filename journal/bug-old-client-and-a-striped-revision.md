@@ -1,0 +1,14 @@
+# The second release's client misreads a revision by stripes
+
+**Found** at e50b777 by a tester (a model): `old-client-and-a-striped-revision`. **Not fixed in the program.**
+
+**How it shows.** A revision by stripes is a pending delete that only its field `striping` narrows. A program from before that field drops it, and hides the whole window of that file until it is rewritten.
+
+| Tried on paper | Why not |
+|---|---|
+| Refuse a client that does not say that it knows the field | The third release's client knows it and does not say so. Its requests are the same as the second's, byte for byte, so programs that are right would fail now and then. |
+| A form that the second release cannot parse | Both parse a pending delete with the same checks. |
+| Spell the stripe out as tags | The catalog does not know the tag's values. |
+| Never leave such a delete pending | Every late point would make its whole window again, which is what stripes are there to avoid. |
+
+So it is a break, which the changelog of the third release failed to list, and now does: build such a program again.
