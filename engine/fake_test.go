@@ -22,6 +22,9 @@ import (
 
 // fakeNode is a catalog and a bucket in memory, with the engine's three services on top.
 type fakeNode struct {
+	// refused holds the keys that have been marked.
+	refused sync.Map
+
 	ingest   *ingest
 	queries  *queries
 	executor *executor
@@ -157,6 +160,10 @@ func (n *fakeNode) filesOf(table string, span model.Span) []model.File {
 }
 
 func (n *fakeNode) Upload(_ context.Context, key string, body []byte) error {
+	if marked, ok := strings.CutSuffix(key, model.RefusedSuffix); ok {
+		n.refused.Store(marked, true)
+		return nil
+	}
 	if n.onUpload != nil {
 		return n.onUpload(func() { n.put(key, body) })
 	}

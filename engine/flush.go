@@ -29,7 +29,7 @@ const (
 )
 
 // flusher saves writes: it uploads their points, then commits all of the files as one change.
-// It never deletes an object. One that was not committed is left to Keelson's orphan sweep.
+// It never deletes an object. One that was not committed is marked, and left to Keelson's orphan sweep.
 type flusher struct {
 	catalog catalog
 	objects uploader
@@ -39,6 +39,7 @@ type flusher struct {
 var (
 	errAbandoned = errors.New("nothing was written: the client left")
 	errTooLate   = fmt.Errorf("nothing was written: the points could not be saved within %v", flushTimeout)
+	errInDoubt   = errors.New("the points may or may not have been saved, and writing them again is safe")
 	// errUnwanted says that one of some writes has been abandoned, or has waited too long.
 	errUnwanted = errors.New("a write is no longer to be saved")
 	// errNotTogether says that each of some writes could be saved, but not in one change.
@@ -99,8 +100,16 @@ func (f *flusher) save(ctx context.Context, at *place, writes []write) (err erro
 			return err
 		}
 	}
+	defer func() {
+		if err != nil && !errors.Is(err, errInDoubt) {
+			f.markRefused(ctx, change.Add)
+		}
+	}()
 	for uploaded := 0; ; {
 		tables, rows := at.standing(writes)
+		if rows != uploaded {
+			f.markRefused(ctx, change.Add)
+		}
 		if rows == 0 {
 			return nil
 		}
@@ -123,7 +132,7 @@ func (f *flusher) store(ctx context.Context, tables map[string][]*points.Pile, v
 	}
 	files, err := f.uploadAll(ctx, objects)
 	if err != nil {
-		return nil, fmt.Errorf("nothing was written: uploading to the bucket: %w", err)
+		return files, fmt.Errorf("nothing was written: uploading to the bucket: %w", err)
 	}
 	return files, nil
 }
@@ -169,8 +178,11 @@ func (f *flusher) upload(ctx context.Context, object tableObject) (model.File, e
 		file := object.File(id, objectKey(f.catalog, object.table, id), object.table)
 		file.Striping = model.Striping{Tag: object.stripeTag, Stripes: object.Stripes}
 		err := f.objects.Upload(ctx, file.Key, object.Body)
-		if err == nil || attempt == uploadAttempts || !pause(ctx, retryPause<<(attempt-1)) {
-			return file, err
+		if err == nil {
+			return file, nil
+		}
+		if attempt == uploadAttempts || !pause(ctx, retryPause<<(attempt-1)) {
+			return model.File{}, err
 		}
 	}
 }
@@ -201,7 +213,7 @@ func (f *flusher) commit(ctx context.Context, change model.Change, writes []writ
 		case err == nil:
 			return nil
 		case reasonOf(err) == "":
-			return fmt.Errorf("the points may or may not have been saved, and writing them again is safe: %w", err)
+			return fmt.Errorf("%w: %w", errInDoubt, err)
 		case reasonOf(err) != model.Precondition || change.NotAfter == 0 || f.catalog.Now().UnixNano() <= change.NotAfter:
 			return fmt.Errorf("%w: %w", errCommitRefused, err)
 		}

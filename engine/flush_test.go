@@ -126,6 +126,11 @@ func TestFailedCommitIsNeitherRepeatedNorCleanedUp(t *testing.T) {
 				t.Errorf("%v: %d %s after %d commits, with %d objects", answer, reply.Code, reply.Body, commits, len(n.objects))
 			}
 		}
+		for key := range n.objects {
+			if _, marked := n.refused.Load(key); marked != strings.Contains(want, "nothing was written") {
+				t.Errorf("%v: the object's mark as refused is %v", answer, marked)
+			}
+		}
 	}
 }
 

@@ -49,6 +49,10 @@ type Describer interface {
 	Describe(ctx context.Context, objects Objects, key string, size int64) (File, error)
 }
 
+// RefusedSuffix follows an object's key in that of an empty one, which says that the object will never be
+// committed. It is then not taken back after a restore.
+const RefusedSuffix = ".refused"
+
 // OriginDescriber is a Describer whose objects can say where their rows come from. See Change.Origins.
 type OriginDescriber interface {
 	// DescribeOrigin returns "" if a file that Describe has returned does not say.

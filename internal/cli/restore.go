@@ -133,6 +133,12 @@ func printLosses(out io.Writer, r recovery.Report) {
 	if r.Newer != nil || len(r.Deletes) > 0 {
 		printFindings(out, "Later deletes, which are applied again unless --undo-delete names them", uint64(len(r.Deletes)), r.Deletes, describeLaterDelete)
 	}
+	if len(r.Unheld) > 0 {
+		printFindings(out, "Backups that are no longer held, as none can be below level 3, and that may lose objects once the sweep is released", uint64(len(r.Unheld)), r.Unheld,
+			func(b recovery.Backup) string {
+				return fmt.Sprintf("%s  (%s, which was held until %s)", printable(b.Name), b.ID, formatCell(b.Until))
+			})
+	}
 	printFindings(out, "Files that are left out, because their objects have been deleted since", uint64(len(r.Missing)), r.Missing, describeMissing)
 	if len(r.Vanished) > 0 {
 		printFindings(out, "Later files whose objects are gone too, so that only a merge can give their rows", uint64(len(r.Vanished)), r.Vanished, describeMissing)
@@ -146,6 +152,12 @@ func printNextSteps(out io.Writer, r recovery.Report) {
 	fmt.Fprintf(out, "Restored as epoch %d, from index %d and term %d. The full report is %s in the bucket.\n", r.Start.Epoch, r.Start.Index, r.Start.Term, recovery.ReportKey(r.Start.Epoch))
 	if back := slices.DeleteFunc(slices.Clone(r.Deletes), func(d recovery.Delete) bool { return d.NotApplied == "" }); len(back) > 0 {
 		printFindings(out, "Deletes whose rows are back", uint64(len(back)), back, describeLaterDelete)
+	}
+	for _, d := range r.Deletes {
+		if len(d.Widened) > 0 {
+			fmt.Fprintln(out, printable(fmt.Sprintf("%s had yet to make windows again after a delete when %s was dropped, so the deleted series are gone from all of those windows.",
+				strings.Join(d.Widened, " and "), d.Table)))
+		}
 	}
 	fmt.Fprintf(out, `Next:
   1. Start the writers as usual. Old data directories are set aside, and readers reload by themselves.

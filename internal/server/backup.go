@@ -25,8 +25,8 @@ const (
 	defaultBackupKeep = 7 * 24 * time.Hour
 	// staleHoldPatience bounds the attempt to hold a stale backup, whose cluster probably has no majority.
 	staleHoldPatience = 2 * time.Second
-	// receiptPatience lets a backup be taken while the bucket hangs.
-	receiptPatience = 5 * time.Second
+	// receiptPatience lets an order be answered while the bucket hangs.
+	receiptPatience = 2 * time.Second
 )
 
 // Backup holds the objects before it sends a byte, so no whole file exists whose objects are not held.
@@ -123,18 +123,26 @@ func (r recoveryService) hold(ctx context.Context, id string, hold *logpb.Hold) 
 		return &api.BackupHold{Caveat: "its hold has ended already"}, nil
 	}
 	backup := backupOf(placed, 0, view)
-	ctx, cancel := context.WithTimeout(ctx, receiptPatience)
-	defer cancel()
-	if err := recovery.LeaveReceipt(ctx, r.store, view, index, placed); err != nil && backup.Caveat == "" {
+	if err := r.leaveReceipt(ctx, index); err != nil && backup.Caveat == "" {
 		backup.Caveat = jobs.Brief(fmt.Sprintf("it is held, but a restore before the next checkpoint would end its hold: %v", err))
 	}
 	return backup, nil
 }
 
+// leaveReceipt tells any later restore of the order that was saved at an index.
+func (r recoveryService) leaveReceipt(ctx context.Context, index uint64) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), receiptPatience)
+	defer cancel()
+	if err := r.s.node.Replica().WaitApplied(ctx, index); err != nil {
+		return err
+	}
+	return recovery.LeaveReceipt(ctx, r.store, r.s.node.Replica().View(), index)
+}
+
 // holdNoted places the holds of the backups that were taken below level 3. The last of those is the way back
 // from the upgrade.
 func (r recoveryService) holdNoted(ctx context.Context) error {
-	return recovery.TakeNotedHolds(ctx, r.store, r.s.node.Replica().View(), func(hold *logpb.Hold) error {
+	return recovery.TakeNotedHolds(ctx, r.store, r.s.node.Replica().View, func(hold *logpb.Hold) error {
 		_, err := r.hold(ctx, model.NewIDAt(r.s.node.Now()).String(), hold)
 		return err
 	})

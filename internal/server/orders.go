@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -60,6 +61,9 @@ func (s maintenanceService) order(ctx context.Context, idText string, order *log
 		return 0, err
 	}
 	at, err := s.node.Propose(ctx, command)
+	if err == nil && recovery.NeedsReceipt(order) {
+		_ = s.recovery.leaveReceipt(ctx, at.Index) // The order stands, and the next checkpoint will have it.
+	}
 	return at.Index, err
 }
 

@@ -13,7 +13,8 @@ import (
 // make seven allocations a file. Numbers are uvarints, and text follows its length.
 //
 //	command   0, with which no protobuf message starts; the format as a byte; the id; from level 3 on, terms; change
-//	terms     NotAfter, number of origins, each one's table and origin, in order of table; from level 4 on, AsOf
+//	terms     NotAfter, number of origins, each one's table and origin, in order of table; from level 4 on, AsOf,
+//	          and 1 if its rows are taken back or else 0
 //	change    number of additions, number of removals, additions, removals
 //	span      minTime as 8 bytes, maxTime - minTime
 //	identity  id, table, span
@@ -26,7 +27,7 @@ const (
 	minFileBytes = len(model.ID{}) + 1 + minSpanBytes + 1
 )
 
-func encodeChange(c model.Change) []byte {
+func encodeChange(c model.Change, takenBack uint64) []byte {
 	data := append(append(make([]byte, 0, 48+128*len(c.Add)+64*len(c.Remove)), 0, level1Format), c.ID[:]...)
 	modern := c.AsOf != 0 || c.NotAfter != 0 || len(c.Origins) > 0 || slices.ContainsFunc(c.Add, func(f model.File) bool { return !f.Striping.All() })
 	if modern {
@@ -38,7 +39,7 @@ func encodeChange(c model.Change) []byte {
 	}
 	if c.AsOf != 0 {
 		data[1] = byte(formatOf(level.Four))
-		data = binary.AppendUvarint(data, c.AsOf)
+		data = binary.AppendUvarint(binary.AppendUvarint(data, c.AsOf), takenBack)
 	}
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(len(c.Add))), uint64(len(c.Remove)))
 	for i := range c.Add {
@@ -94,14 +95,14 @@ func cutChange(data []byte) (c encodedChange, ok bool) {
 }
 
 // change decodes a change, and reports whether it was well formed. The next call overwrites the files.
-func (d *decoder) change(encoded encodedChange) (c model.Change, ok bool) {
+func (d *decoder) change(encoded encodedChange) (c model.Change, takenBack, ok bool) {
 	clear(d.files)
 	*d = decoder{data: encoded.rest, text: string(encoded.rest), files: d.files[:0]}
 	if c.ID = encoded.id; encoded.format != level1Format {
 		c.NotAfter, c.Origins = int64(d.number()), d.origins()
 	}
 	if encoded.format >= formatOf(level.Four) {
-		c.AsOf = d.number()
+		c.AsOf, takenBack = d.number(), d.number() != 0
 	}
 	added, removed := d.count(minFileBytes), d.count(minFileBytes)
 	d.files = slices.Grow(d.files, added+removed)[:added+removed]
@@ -123,7 +124,7 @@ func (d *decoder) change(encoded encodedChange) (c model.Change, ok bool) {
 		}
 	}
 	c.Add, c.Remove = d.files[:added], d.files[added:]
-	return c, !d.failed && d.at == len(d.data)
+	return c, takenBack, !d.failed && d.at == len(d.data)
 }
 
 func (d *decoder) striping() (s model.Striping) {

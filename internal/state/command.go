@@ -42,7 +42,16 @@ func EncodeCommit(change model.Change) ([]byte, error) {
 	if err := change.Validate(); err != nil {
 		return nil, err
 	}
-	return bounded(encodeChange(change))
+	return bounded(encodeChange(change, 0))
+}
+
+// EncodeTakeBack is EncodeCommit for rows that a history which a restore has ended had saved. If the change has
+// an AsOf, a frozen window does not refuse them: it is too late to tell their client, so it lacks them.
+func EncodeTakeBack(change model.Change) ([]byte, error) {
+	if err := change.Validate(); err != nil {
+		return nil, err
+	}
+	return bounded(encodeChange(change, 1))
 }
 
 // EncodeReserve returns the command that only takes up an index.

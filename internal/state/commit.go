@@ -14,7 +14,7 @@ func (s *State) commit(encoded encodedChange) error {
 	if err := checkFormat(encoded.format, s.Level()); err != nil {
 		return err
 	}
-	change, ok := s.decoder.change(encoded)
+	change, takenBack, ok := s.decoder.change(encoded)
 	if !ok {
 		return model.Refuse(model.Invalid, "the change is malformed")
 	}
@@ -42,7 +42,9 @@ func (s *State) commit(encoded encodedChange) error {
 	if err := s.jobs.CheckOrigins(change.Origins, s.Level()); err != nil {
 		return err
 	}
-	if err := s.jobs.Admit(change.Add, change.Remove, s.env()); err != nil {
+	env := s.env()
+	env.TakenBack = takenBack
+	if err := s.jobs.Admit(change.Add, change.Remove, env); err != nil {
 		return err
 	}
 	if err := s.backdate(change); err != nil {

@@ -27,6 +27,13 @@ func (s *State) InheritOrigins(later *View) {
 
 // DeleteBelow is jobs.State.DeleteBelow, at an index of its own. It needs level 3.
 func (s *State) DeleteBelow(order *logpb.Order, rollup string, through []string) error {
+	return s.jobs.DeleteBelow(order, rollup, through, s.nextEnv())
+}
+
+// Forgo is jobs.State.Forgo, at an index of its own. It needs level 3.
+func (s *State) Forgo(rollup string) { s.jobs.Forgo(rollup, s.nextEnv()) }
+
+func (s *State) nextEnv() jobs.Env {
 	s.Apply(Entry{Index: s.position.Index + 1, Term: s.position.Term})
-	return s.jobs.DeleteBelow(order, rollup, through, s.env())
+	return s.env()
 }

@@ -34,11 +34,12 @@ type cluster struct {
 	// follower applies the same entries and never loads a snapshot, so it shows what one leaves out.
 	follower *state.State
 	// skew is how far the writers' clocks are ahead of the true time, which the bucket keeps.
-	skew time.Duration
+	skew     time.Duration
+	settings roster.Settings
 }
 
 func newCluster(at level.Level) *cluster {
-	c := &cluster{store: bucket.NewMemory(time.Now), replica: replica.New()}
+	c := &cluster{store: bucket.NewMemory(time.Now), replica: replica.New(), settings: settings}
 	members := roster.Found("history", 1, founder, 1)
 	members.Level = at
 	c.begin(state.New(members))
@@ -102,10 +103,16 @@ func (c *cluster) setSkew(skew time.Duration) {
 	c.skew = skew
 }
 
+func (c *cluster) setGrace(grace time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.settings.Grace = grace
+}
+
 func (c *cluster) tick(elapsed time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	tick := state.Tick{Wall: time.Now().Add(c.skew), Vouched: c.store.Time(), Elapsed: elapsed, Settings: settings}
+	tick := state.Tick{Wall: time.Now().Add(c.skew), Vouched: c.store.Time(), Elapsed: elapsed, Settings: c.settings}
 	c.apply(tick.Encode(c.replica.Roster().Level))
 }
 

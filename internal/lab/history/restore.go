@@ -121,21 +121,26 @@ func (p *player) lose(missing []recovery.MissingFile, victims []string) error {
 	return err
 }
 
-// eraseAgain holds a restore to its report: it repeats every delete up to some index, and says where that fails.
+// eraseAgain holds a restore to its report: it repeats every delete, and says where that fails.
 func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
 	switch i := slices.IndexFunc(report.Deletes, func(d recovery.Delete) bool { return d.ID == e.id }); {
-	case i < 0 && e.index <= report.DeletesKnown:
-		return fmt.Errorf("the restore forgot a delete from %s", e.table)
 	case i < 0:
+		return fmt.Errorf("the restore forgot a delete from %s", e.table)
 	case report.Deletes[i].NotApplied != "":
 		p.note("%s", report.Deletes[i].NotApplied)
 		if !e.drops { // A drop is repeated in full or not at all.
 			p.model.Doubt(e.table, e.span, e.picks)
 		}
 	default:
-		if e.drops {
+		switch d := report.Deletes[i]; {
+		case e.drops:
 			p.model.ClearRollupsOf(e.table)
-		} else {
+			for _, rollup := range d.Widened {
+				p.model.Forgo(rollup)
+			}
+		case d.TookBelow: // Those rows had gone when it was first saved.
+			p.model.Doubt(d.Below[len(d.Below)-1], e.span, e.picks)
+		default:
 			p.model.Seal(e.table, e.span)
 		}
 		p.Reached["a restore repeats a delete"] = true
@@ -171,10 +176,16 @@ func (p *player) restoreCluster(from *backup, destroy []string) (*recovery.Repor
 	if err := restore.Apply(ctx, 1); err != nil {
 		return nil, err
 	}
+	p.refound()
+	return &restore.Report, nil
+}
+
+// refound does what the first writer does after a restore.
+func (p *player) refound() {
+	ctx, store := context.Background(), p.cluster.store
 	claim := must(discovery.ReadClaim(ctx, store))
 	first := must(checkpoint.LoadKey(ctx, machine.System(), store, claim.Seed))
 	first.Refound(roster.Found(claim.ID, claim.Epoch, founder, 1))
 	p.cluster.begin(first)
 	time.Sleep(time.Second) // Ids from before the restore are refused.
-	return &restore.Report, nil
 }

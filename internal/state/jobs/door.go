@@ -42,7 +42,7 @@ func (s *State) admit(add, _ []model.File, env Env) error {
 				return model.Refuse(model.Precondition, "file %s has already expired: it ends at %s, and table %q keeps nothing before %s",
 					files[i].ID, FormatTime(files[i].Span.Max), name, FormatTime(cutoff))
 			}
-			if _, reason := s.closed(name, files[i].Span, env.Catalog); reason != nil {
+			if _, reason := s.closed(name, files[i].Span, env.Catalog); reason != nil && (!env.TakenBack || t.Rollup != nil) {
 				return model.Refuse(model.Precondition, "file %s cannot be added: %v", files[i].ID, reason)
 			}
 		}
@@ -154,7 +154,7 @@ func (s *State) markAbove(f *model.File, env Env) {
 }
 
 // thaw opens the frozen windows that a new file reaches. Those that hold rows, which only a cleared
-// rollup lets it reach, stay frozen and lack it.
+// rollup or taking back lets it reach, stay frozen and lack it.
 func (s *State) thaw(r *Tier, span model.Span, env Env) {
 	for _, frozen := range slices.Collect(r.frozenWithin(span)) {
 		if _, held := s.protected(r, frozen, earlier{env.Catalog, env.At.Index}); held {

@@ -26,6 +26,12 @@ func WholeWindows(span model.Span, size time.Duration, widen bool) model.Span {
 // HasFrozen reports whether a window of a span is frozen. It is false of nil.
 func (r *Tier) HasFrozen(span model.Span) bool { return r != nil && r.frozen.overlaps(span) }
 
+// IsFrozen reports whether every window of a span is frozen. It is false of nil.
+func (r *Tier) IsFrozen(span model.Span) bool { return r != nil && r.allFrozen(r.align(span)) }
+
+// Owes reports whether a window must be made again after a delete or a loss.
+func (r *Tier) Owes() bool { return r.owes(model.AllTime()) }
+
 // ExpiredAfter yields the spans that retention has taken from the table after an index.
 func (t *Table) ExpiredAfter(index uint64) iter.Seq[model.Span] {
 	return slices.Values(t.expiredOf(&model.File{Span: model.AllTime(), Index: index}))
@@ -51,4 +57,30 @@ func (s *State) DeleteBelow(order *logpb.Order, rollup string, through []string,
 	s.erase(d, slices.DeleteFunc(reaches, func(reach Reach) bool { return spared[reach.Table] }), env)
 	s.recordOrder(order, env)
 	return nil
+}
+
+// Forgo lets a rollup be cleared before it has made its owed windows again, as its source is about to be dropped. The
+// series that were deleted there go from those windows altogether, which then lack points.
+func (s *State) Forgo(rollup string, env Env) {
+	r := s.Table(rollup).Rollup
+	for _, owed := range slices.Collect(r.dirty.within(model.AllTime())) {
+		if !owed.isOwed() {
+			continue
+		}
+		for _, erasure := range s.erasures {
+			if d := erasure.Delete; partOf(erasure, rollup) >= 0 && r.align(SpanOf(d)).Overlaps(owed.Span) {
+				span := Clip(r.align(SpanOf(d)), owed.Span)
+				wide := &logpb.RowDelete{Id: d.Id, MinTime: span.Min, MaxTime: span.Max, Revision: true, Erases: true}
+				if !d.Opaque {
+					wide.Tags = d.Tags
+				}
+				s.hide(rollup, wide, env)
+			}
+		}
+		s.markShort(r, owed.Span)
+		s.deliver(r, owed, model.Striping{}, env)
+		owed.owed = 0
+		s.edit(rollup).Rollup.dirty.put(owed)
+	}
+	s.finishErasures(rollup, env)
 }

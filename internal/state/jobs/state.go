@@ -108,6 +108,8 @@ type Env struct {
 	Restored bool
 	// Requested is set if any node may have sent the command. Otherwise the leader made it.
 	Requested bool
+	// TakenBack is set for a change whose rows were saved before a restore.
+	TakenBack bool
 }
 
 // View is the state at one index. It never changes.

@@ -1,18 +1,17 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"path"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -27,6 +26,8 @@ type outcome struct {
 	// left says why some of its rows, or all, were not taken, and safe that to delete it loses nothing all the same.
 	left string
 	safe bool
+	// lacking holds where the rows that are left lie, as far as that is known.
+	lacking []Range
 	// doubt says why its rows may not be as they were answered.
 	doubt string
 }
@@ -34,7 +35,7 @@ type outcome struct {
 // take returns an error only if it is worth trying again.
 func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error) {
 	file, err := t.describer.Describe(ctx, t.reader, o.Key, o.Bytes)
-	if isRefusal(err) && (o.Fate == Replaced || o.Fate != Listed && t.rollups[path.Dir(o.Key)]) {
+	if isRefusal(err) && (o.Fate == Replaced || o.Fate != Listed && t.rollups[path.Dir(o.Key)] && !t.mayOutlive(now, o, file)) {
 		return outcome{}, nil
 	}
 	var result outcome
@@ -42,9 +43,21 @@ func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error
 		result, err = t.add(ctx, now, o, file)
 	}
 	if isRefusal(err) || errors.Is(err, model.ErrNoObject) {
-		return outcome{left: err.Error()}, nil
+		if result = (outcome{left: err.Error()}); o.Holds != nil {
+			result.lacking = []Range{*o.Holds}
+		} else if file.Table != "" {
+			result.lacking = []Range{rangeOf(file.Table, file.Span)}
+		}
+		return result, nil
 	}
 	return result, err
+}
+
+// mayOutlive reports whether the raw rows of a rollup's object may have been deleted before the restore. The
+// operator may have repeated a retention that no state knew of.
+func (t *taker) mayOutlive(now present, o Object, file model.File) bool {
+	retention := now.view.Jobs().Table(now.view.Jobs().Root(file.Table)).Retention
+	return o.Sole && (meets(t.report.Outliving, file) || retention != nil && file.Span.Min < jobs.Cutoff(retention, t.report.Start.Time.UnixNano()))
 }
 
 func isRefusal(err error) bool {
@@ -66,7 +79,7 @@ func isMerge(file model.File) bool { return file.Index != 0 && file.AsOf == 0 }
 // unless a state has listed it, so its inputs are the better record.
 func (t *taker) wanted(o Object, file model.File) bool {
 	if o.Fate == Replaced {
-		return slices.ContainsFunc(t.report.Returning, func(r Range) bool { return r.Table == file.Table && r.span().Overlaps(file.Span) })
+		return meets(t.report.Returning, file)
 	}
 	return o.Fate == Listed || o.Sole || !isMerge(file)
 }
@@ -79,20 +92,13 @@ func (t *taker) add(ctx context.Context, now present, o Object, described model.
 	}
 	var stale []model.File // a copy that has missed a delete
 	for range copyAttempts {
-		file, result := now.prepare(o, described)
-		copied, err := t.rewrite(ctx, file)
-		result.rows, result.taken = copied.Rows, copied.Rows > 0 || result.left == ""
-		if err != nil || t.dryRun {
-			return result, missed(stale, err)
-		}
+		file, open, result := now.prepare(o, described)
 		change := model.Change{Remove: stale}
-		if len(copied.Body) > 0 {
-			id := model.NewIDAt(t.host.Now())
-			change.Add = []model.File{copied.File(id, t.executor.Key(file.Table, file.Shard, id), file.Table)}
-			change.Add[0].Shard, change.Origins = file.Shard, origins
-			if _, err := t.store.Create(ctx, change.Add[0].Key, copied.Body); err != nil {
-				return result, missed(stale, err)
-			}
+		if change.Add, result.rows, err = t.copy(ctx, file, open); len(change.Add) > 0 {
+			change.Origins = origins
+		}
+		if result.taken = result.rows > 0 || result.left == ""; err != nil || t.dryRun {
+			return result, missed(stale, err)
 		}
 		var done bool
 		if now, stale, done, err = t.commit(ctx, now, file, change); done || err != nil {
@@ -100,6 +106,29 @@ func (t *taker) add(ctx context.Context, now present, o Object, described model.
 		}
 	}
 	return outcome{}, missed(stale, model.Refuse(model.Conflict, "deletes keep coming while %s is being copied", o.Key))
+}
+
+// copy uploads a file for each span in which another shows rows.
+func (t *taker) copy(ctx context.Context, file model.File, spans []model.Span) (copies []model.File, rows uint64, _ error) {
+	for _, span := range spans {
+		part := file
+		part.Expired = append(slices.Clip(file.Expired), without(file.Span, span)...)
+		output, err := t.rewrite(ctx, part)
+		if err != nil {
+			return nil, 0, err
+		}
+		if rows += output.Rows; len(output.Body) == 0 || t.dryRun {
+			continue
+		}
+		id := model.NewIDAt(t.host.Now())
+		added := output.File(id, t.executor.Key(file.Table, file.Shard, id), file.Table)
+		added.Shard = file.Shard
+		if _, err := t.store.Create(ctx, added.Key, output.Body); err != nil {
+			return nil, 0, err
+		}
+		copies = append(copies, added)
+	}
+	return copies, rows, nil
 }
 
 // originsOf returns the origin of a write, if its table has none: the lost history had kept the table to it.
@@ -141,7 +170,11 @@ func (t *taker) commit(ctx context.Context, heeded present, file model.File, cha
 	if change.ID = model.NewIDAt(t.host.Now()); now.view.Level() >= level.Four && len(change.Remove) == 0 {
 		change.AsOf = now.view.Position().Index
 	}
-	at, err := t.host.Commit(ctx, change)
+	command, err := state.EncodeTakeBack(change)
+	if err != nil {
+		return now, change.Remove, false, err
+	}
+	at, err := t.host.Propose(ctx, command)
 	switch {
 	case reasonOf(err) == model.Conflict:
 		return now, change.Remove, false, nil
@@ -150,7 +183,9 @@ func (t *taker) commit(ctx context.Context, heeded present, file model.File, cha
 	case change.AsOf != 0 || len(change.Add) == 0:
 		return now, nil, true, nil
 	}
-	change.Add[0].Index = at.Index
+	for i := range change.Add {
+		change.Add[i].Index = at.Index
+	}
 	if now, err = t.look(ctx); err != nil || now.overtakes(heeded, file, at.Index) {
 		return now, change.Add, false, err
 	}
@@ -163,86 +198,6 @@ func (p present) overtakes(earlier present, file model.File, before uint64) bool
 		_, reaches := d.spanIn(file)
 		return reaches && earlier.view.Position().Index < d.Index && d.Index < before
 	})
-}
-
-// spanIn returns where the delete takes rows of a file that is older than it.
-func (d *Delete) spanIn(file model.File) (span model.Span, reaches bool) {
-	switch {
-	case d.Table == file.Table && (d.Shard == nil || *d.Shard == file.Shard):
-		span = d.span()
-	case d.root() == file.Table:
-		span = d.windows(d.Window)
-	default:
-		return span, false
-	}
-	return span, span.Min <= span.Max && span.Overlaps(file.Span)
-}
-
-// prepare ranks a described file, and hides what may not be taken of it.
-func (p present) prepare(o Object, described model.File) (file model.File, result outcome) {
-	var doubts, left []string
-	switch ranked := described.Index != 0; {
-	case o.Fate == Listed:
-	case isMerge(described):
-		if o.Seen = 0; o.Fate != Replaced {
-			doubts = append(doubts, "it is a merge that no checkpoint lists, and some of its inputs may be gone, so a write of the same seconds may rank wrongly against it")
-		}
-	case o.Fate == Unsure:
-		doubts = append(doubts, "nothing shows whether its write was saved")
-	case o.Fate == Replaced && !ranked:
-		doubts = append(doubts, "its place among the other writes is not known")
-	}
-	if o.Fate != Listed {
-		o.Seen = cmp.Or(described.AsOf, o.Seen)
-	}
-	file = described
-	file.Index, file.AsOf = o.Index, 0
-	for i := range p.deletes {
-		d := &p.deletes[i]
-		span, reaches := d.spanIn(file)
-		if !reaches || !d.follows(o) {
-			continue
-		}
-		file.PendingDeletes = append(file.PendingDeletes, model.Delete{ID: d.id(), Index: d.Index, Span: span, Tags: d.Tags})
-		if d.Table != file.Table && len(d.Beside) > 0 {
-			doubts = append(doubts, fmt.Sprintf("%q lack what the delete at index %d took from %q", d.Beside, d.Index, d.Table))
-		}
-	}
-	for _, expired := range o.Expired {
-		file.Expired = append(file.Expired, expired.span())
-	}
-	policy := p.view.Jobs().Policy(file.Table, p.view, jobs.Clock(p.view.Clock()))
-	open := file.Span
-	if policy.Cutoff > open.Min {
-		open.Min, file.Expired = policy.Cutoff, append(file.Expired, jobs.Through(policy.Cutoff-1))
-		left = append(left, "its rows before "+jobs.FormatTime(policy.Cutoff)+" have expired")
-	}
-	if closed, why := closedSpans(policy.Door, open); why != nil {
-		file.Expired, left = append(file.Expired, closed...), append(left, why.Error())
-	}
-	return file, outcome{left: strings.Join(left, "; "), doubt: strings.Join(doubts, "; ")}
-}
-
-// closedSpans returns the parts of a span that take no more rows, and the reason for one of them.
-func closedSpans(door model.Door, span model.Span) (closed []model.Span, why error) {
-	for rest := []model.Span{span}; len(rest) > 0; {
-		span, rest = rest[len(rest)-1], rest[:len(rest)-1]
-		if span.Min > span.Max {
-			continue
-		}
-		part, reason := door.Closed(span)
-		if reason == nil {
-			continue
-		}
-		closed, why = append(closed, part), cmp.Or(why, reason)
-		if part.Min > span.Min {
-			rest = append(rest, model.Span{Min: span.Min, Max: part.Min - 1})
-		}
-		if part.Max < span.Max {
-			rest = append(rest, model.Span{Min: part.Max + 1, Max: span.Max})
-		}
-	}
-	return closed, why
 }
 
 // rewrite returns a refusal if the fault is the object's: every read of it was answered.

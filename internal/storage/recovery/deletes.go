@@ -47,6 +47,9 @@ type Delete struct {
 
 	// TookBelow is set if the restored state could keep the rows out of the rollup only by deleting those below.
 	TookBelow bool `json:"tookBelow,omitempty"`
+	// Widened are the rollups of a dropped table that had yet to make a window again after an earlier delete. They
+	// cannot any more, so that delete's series go from all of the window.
+	Widened []string `json:"widened,omitempty"`
 
 	// obeyed is set if the source has obeyed it.
 	obeyed bool
@@ -157,6 +160,7 @@ func (c chains) lower(d *Delete) {
 // which those after the source are complete.
 func (p *past) deletes() (all []Delete, knownUpTo uint64) {
 	found, knownUpTo := p.deletesOfLatest()
+	obeyedAt := map[string]uint64{}
 	for _, view := range []*state.View{p.source, p.fork} {
 		if view == nil {
 			continue
@@ -168,14 +172,20 @@ func (p *past) deletes() (all []Delete, knownUpTo uint64) {
 				}
 				// The source may have forgotten an order that a fork remembers.
 				d.obeyed = d.obeyed || view == p.source || d.Index <= view.Jobs().Checkpoint().GetIndex()
+				if _, met := obeyedAt[d.ID]; !met && view == p.source {
+					obeyedAt[d.ID] = order.Index
+				}
 				found[d.ID] = d
 			}
 		}
 	}
 	for _, report := range slices.Backward(p.reports) {
 		knownUpTo = min(knownUpTo, report.DeletesKnown)
-		for _, first := range slices.Concat(report.EarlierDeletes, report.Deletes) {
+		for i, first := range slices.Concat(report.EarlierDeletes, report.Deletes) {
 			again, repeated := found[first.ID]
+			if repeated && again.Index == first.Index && i < len(report.EarlierDeletes) { // That restore had nothing to add.
+				continue
+			}
 			if repeated && report.Format < reportFormat {
 				first.Drop, first.Cut, first.Opaque = again.Drop, again.Cut, again.Opaque
 				if again.Index < first.Index {
@@ -183,13 +193,16 @@ func (p *past) deletes() (all []Delete, knownUpTo uint64) {
 				}
 			}
 			first.obeyed = again.obeyed || p.fork != p.source && first.Index <= p.source.Position().Index
+			if obeyedAt[first.ID] == first.Index { // The source is of the history that saved it.
+				first.NotApplied = ""
+			}
 			found[first.ID] = first
 		}
 	}
 	return slices.SortedFunc(maps.Values(found), func(a, b Delete) int { return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.ID, b.ID)) }), knownUpTo
 }
 
-// deletesOfLatest returns, by id, the deletes that the latest state remembers, each with the rollups that it met.
+// deletesOfLatest returns, by id, the deletes that the latest state remembers or that have receipts, each with the rollups that it met.
 func (p *past) deletesOfLatest() (found map[string]Delete, knownUpTo uint64) {
 	source := p.source.Position().Index
 	reached := map[string][]string{} // by the deletes that level 3 accepted
@@ -203,7 +216,8 @@ func (p *past) deletesOfLatest() (found map[string]Delete, knownUpTo uint64) {
 	if p.latest.Roster().Epoch != p.source.Roster().Epoch {
 		maps.Copy(tiers, last) // The source may be on another branch.
 	}
-	orders := ordersAfter(p.latest, 0)
+	orders := slices.Concat(ordersAfter(p.latest, 0), p.receipts)
+	slices.SortStableFunc(orders, func(a, b *logpb.Order) int { return cmp.Compare(a.Index, b.Index) })
 	for i, order := range orders {
 		d, is := deleteIn(order)
 		d.obeyed = order.Index <= source && p.fork != p.source
@@ -233,14 +247,12 @@ func (p *past) deletesOfLatest() (found map[string]Delete, knownUpTo uint64) {
 func (r *Restore) sortDeletes() {
 	var all []Delete
 	all, r.DeletesKnown = r.past.deletes()
-	oldest := Object{Seen: math.MaxUint64}
-	var undated []Object
-	for _, o := range r.Unlisted {
-		if o.Seen != 0 {
-			oldest.Seen = min(oldest.Seen, o.Seen)
-		}
-		if len(undated) == 0 && o.Fate != NeverSaved && o.Fate != Released && (o.Seen == 0 || o.Sole) {
-			undated = append(undated, Object{Key: o.Key})
+	seen, since := uint64(math.MaxUint64), instant(math.MaxInt64)
+	for _, o := range r.unlistedBut(func(o Object) bool { return o.Fate == NeverSaved || o.Fate == Released }) {
+		if o.Fate == Listed {
+			seen = min(seen, o.Seen)
+		} else if made := o.id().Timestamp().Add(-commitWithin); made.Before(since) { // A write's index is older than its id.
+			since = made
 		}
 	}
 	r.Deletes = []Delete{}
@@ -248,7 +260,7 @@ func (r *Restore) sortDeletes() {
 		switch {
 		case !d.obeyed || d.NotApplied != "":
 			r.Deletes = append(r.Deletes, d)
-		case d.follows(oldest) || slices.ContainsFunc(undated, d.follows):
+		case d.Index > seen || d.Time.After(since):
 			r.EarlierDeletes = append(r.EarlierDeletes, d)
 		}
 	}
@@ -256,10 +268,7 @@ func (r *Restore) sortDeletes() {
 
 // follows reports whether the delete came after an object's rows. Where the clocks cannot tell, it did.
 func (d *Delete) follows(o Object) bool {
-	if o.Seen != 0 {
-		return d.Index > o.Seen
-	}
-	return d.Time.After(o.id().Timestamp().Add(-orderSlack))
+	return d.Index > o.Seen && (o.Fate == Listed || d.Time.After(o.id().Timestamp().Add(-orderSlack)))
 }
 
 // Undo leaves out the later delete that was first saved at an index, so that its rows return.

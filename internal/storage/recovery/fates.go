@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -22,11 +23,11 @@ const (
 	Replaced Fate = "replaced"
 	// Remade is a rollup's, and its raw rows were still there.
 	Remade Fate = "remade"
-	// Late was made after the latest state. It ranks last, and no known delete follows it.
+	// Late was made after the latest state. It ranks last, and none of that state's deletes follows it.
 	Late Fate = "late"
 	// Unsure was made just before the latest state, which does not know it. It was on its way, or was never saved.
 	Unsure Fate = "unsure"
-	// NeverSaved was made long before the latest state, which does not know it.
+	// NeverSaved was refused, or made long before the latest state, which does not know it.
 	NeverSaved Fate = "never saved"
 	// Released was left by an earlier restore, and the operator has let it go since.
 	Released Fate = "released"
@@ -41,6 +42,8 @@ type judge struct {
 	past *past
 	// thinned is set if objects may have been deleted since the latest state.
 	thinned bool
+	// refused holds the keys that their writers have marked.
+	refused map[string]bool
 
 	byKey map[string]*Object
 	// recent holds, by folder, the files that were saved just before the latest state.
@@ -60,6 +63,7 @@ func (j judge) decide() {
 	for i := range j.Unlisted {
 		j.byKey[j.Unlisted[i].Key] = &j.Unlisted[i]
 	}
+	j.findExpired()
 	j.findListed()
 	j.findReplaced()
 	j.carryOver()
@@ -74,12 +78,19 @@ func (j judge) decide() {
 			j.judgeUnknown(o, j.lastRank(i), reserved[o.Key])
 		}
 	}
-	for table := range j.past.latest.Jobs().Tables() {
-		// The restored retention has yet to take those rows, and their rollups to count them.
-		for span := range table.ExpiredAfter(j.Source.Index) {
-			if table.Rollup == nil {
+}
+
+// findExpired notes the raw rows that retention has taken since the source, or may have.
+func (j judge) findExpired() {
+	latest := j.past.latest.Jobs()
+	for _, table := range latest.SortedTables() {
+		if table.Rollup == nil {
+			// The restored retention has yet to take those rows, and their rollups to count them.
+			for span := range table.ExpiredAfter(j.Source.Index) {
 				j.Returning = append(j.Returning, rangeOf(table.Name, span))
 			}
+		} else if retention := latest.Table(latest.Root(table.Name)).Retention; j.thinned && retention != nil {
+			j.Outliving = append(j.Outliving, rangeOf(table.Name, jobs.Through(jobs.Cutoff(retention, j.past.ended.UnixNano()))))
 		}
 	}
 }
@@ -94,23 +105,37 @@ func (j judge) noteSaved(key string, id model.ID, index uint64) {
 }
 
 func (j judge) findListed() {
-	source, latest := j.past.source.Jobs(), j.past.latest.Jobs()
+	source := j.past.source.Jobs()
 	for file := range filesOf(j.past.latest) {
 		j.noteSaved(file.Key, file.ID, file.Index)
 		o := j.byKey[file.Key]
 		if o == nil {
 			continue
 		}
-		o.Fate, o.Index, o.Seen = Listed, file.Index, file.Seen()
+		o.Fate, o.Index, o.Seen, o.Holds = Listed, file.Index, file.Seen(), new(rangeOf(file.Table, file.Span))
 		for span := range source.Table(file.Table).ExpiredAfter(o.Seen) {
 			if span.Overlaps(file.Span) {
 				o.Expired = append(o.Expired, rangeOf(file.Table, span))
 			}
 		}
-		if file.Shard == model.RollupShard && (!latest.Table(file.Table).Rollup.HasFrozen(file.Span) || source.Table(file.Table).Rollup.HasFrozen(file.Span)) {
+		if file.Shard == model.RollupShard && !j.mayOutlive(file) {
 			o.Fate = Remade
 		}
 	}
+}
+
+// mayOutlive reports whether a rollup's file may count raw rows that have gone since the source.
+func (j judge) mayOutlive(file model.File) bool {
+	source, latest := j.past.source.Jobs(), j.past.latest.Jobs()
+	if source.Table(file.Table).Rollup.IsFrozen(file.Span) {
+		return false
+	}
+	for span := range latest.Table(latest.Root(file.Table)).ExpiredAfter(0) {
+		if span.Overlaps(file.Span) {
+			return true
+		}
+	}
+	return meets(j.Outliving, file) || latest.Table(file.Table).Rollup.HasFrozen(file.Span)
 }
 
 // findReplaced counts out ranks by folder, since a tombstone has no index. Those matter only for an object whose rows carry none.
@@ -158,20 +183,20 @@ func (j judge) carryOver() {
 			}
 		}
 		if held {
-			j.Returning = append(j.Returning, report.Returning...)
+			j.Returning, j.Outliving = append(j.Returning, report.Returning...), append(j.Outliving, report.Outliving...)
 		}
 	}
 }
 
 func (j judge) judgeUnknown(o *Object, last uint64, reserved bool) {
 	switch made := o.id().Timestamp(); {
+	case j.refused[o.Key], !reserved && made.Before(j.ended().Add(-commitWithin)):
+		o.Fate, o.Index = NeverSaved, unranked
 	case reserved || !made.Before(j.ended()):
 		o.Fate, o.Index, o.Sole = Late, last, j.thinned
 		if j.past.fork == nil {
 			o.Seen = j.past.latest.Position().Index
 		}
-	case made.Before(j.ended().Add(-commitWithin)):
-		o.Fate, o.Index = NeverSaved, unranked
 	default:
 		o.Fate, o.Index, o.Sole = Unsure, j.rankUnsure(*o), j.thinned
 	}

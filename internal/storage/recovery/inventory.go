@@ -11,6 +11,7 @@ import (
 	"iter"
 	"path"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,6 +33,8 @@ type Inventory struct {
 	Objects uint64
 	// Omitted counts the live files that the listing left out, and that are there.
 	Omitted int
+	// Refused holds the keys whose writers have marked them as never to be committed.
+	Refused map[string]bool
 
 	view *state.View
 	seed maphash.Seed
@@ -48,7 +51,7 @@ type known struct {
 // TakeInventory lists the whole bucket. It passes to unknown each object that looks like a file's,
 // but is not live, in grace, held or a seal.
 func TakeInventory(ctx context.Context, store bucket.Store, view *state.View, unknown func(bucket.Object) error) (*Inventory, error) {
-	v := &Inventory{view: view, seed: maphash.MakeSeed()}
+	v := &Inventory{Refused: map[string]bool{}, view: view, seed: maphash.MakeSeed()}
 	dead, deadCount := view.Jobs().DeadKeys()
 	v.keys = make([]known, 0, uint64(view.Catalog().Len())+deadCount)
 	for file := range filesOf(view) {
@@ -86,6 +89,8 @@ func (v *Inventory) list(ctx context.Context, store bucket.Store, after string, 
 			v.Objects, v.last = v.Objects+1, max(v.last, o.Key)
 			if k := v.find(o.Key); k != nil {
 				k.size = o.Size
+			} else if key, marks := strings.CutSuffix(o.Key, model.RefusedSuffix); marks && o.Size == 0 {
+				v.Refused[key] = true
 			} else if _, err := model.KeyID(o.Key); err == nil && o.Size > 0 {
 				if err := unknown(o); err != nil {
 					return err

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
@@ -25,6 +28,10 @@ type past struct {
 	// fork is a backup of rolled-back disks, or nil. Its index and its time went on rising after it had left
 	// the true history, so neither says what it has seen.
 	fork *state.View
+	// ended is the last time at which a leader may have deleted objects.
+	ended time.Time
+	// receipts are those of the orders after the source that latest does not remember, oldest first.
+	receipts []*logpb.Order
 	// reports are those of the restores that led to latest, newest first, as far as they still matter.
 	reports []*Report
 	// released is set if the operator has let go of the objects that the last of those restores left.
@@ -56,7 +63,57 @@ func (r *Restore) learnPast(ctx context.Context) error {
 		r.past.latest, r.past.whole = newest.View(), pointOf(newest.View().Summary())
 		r.Newer = new(r.past.whole)
 	}
+	if r.past.receipts, err = readReceipts(ctx, r.store, r.past.latest, r.past.sourceWhole()); err != nil {
+		return err
+	}
+	slices.SortFunc(r.past.receipts, func(a, b *logpb.Order) int { return cmp.Compare(a.Index, b.Index) })
+	if err := r.learnEnd(ctx); err != nil {
+		return err
+	}
 	return r.readReports(ctx)
+}
+
+// sourceWhole returns an index up to which the source lacks nothing.
+func (p *past) sourceWhole() uint64 {
+	if p.fork == p.source {
+		return p.source.Jobs().Checkpoint().GetIndex()
+	}
+	return p.source.Position().Index
+}
+
+// newerHolds returns the holds that were placed after the latest state.
+func (p *past) newerHolds() (holds []*logpb.Hold) {
+	for _, order := range p.receipts {
+		if hold := order.GetHold(); hold != nil && order.Index > p.whole.Index {
+			holds = append(holds, hold)
+		}
+	}
+	return holds
+}
+
+// standingHolds returns those that had not ended by the latest state.
+func (p *past) standingHolds() []*logpb.Hold {
+	holds, clock := p.newerHolds(), jobs.Clock(p.latest.Clock())
+	for hold := range p.latest.Jobs().Holds(clock) {
+		if jobs.Stands(hold, clock.Now+1) {
+			holds = append(holds, hold)
+		}
+	}
+	return holds
+}
+
+// learnEnd goes by the head, which a leader swaps before it deletes.
+func (r *Restore) learnEnd(ctx context.Context) error {
+	r.past.ended = time.Now()
+	for o, err := range bucket.Objects(ctx, r.store, maintenance.HeadKey) {
+		if err != nil {
+			return err
+		}
+		if o.Key == maintenance.HeadKey {
+			r.past.ended = o.Modified.Add(time.Second) // The bucket counts whole seconds.
+		}
+	}
+	return nil
 }
 
 func isGone(err error) bool {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -32,13 +34,19 @@ func NoteHold(ctx context.Context, store bucket.Store, view *state.View, hold *l
 	return err
 }
 
-// TakeNotedHolds has each noted hold placed for what is left of its time, and deletes its note.
-func TakeNotedHolds(ctx context.Context, store bucket.Store, view *state.View, place func(*logpb.Hold) error) error {
-	for note, err := range bucket.Objects(ctx, store, notePrefix(view)) {
-		if err == nil {
-			err = takeNote(ctx, store, view, note.Key, place)
-		}
+// TakeNotedHolds has each noted hold placed for what is left of its time, and deletes its note. Nothing bounded
+// the notes, so the newest go first, and those that find no room are given up. current returns the present state.
+func TakeNotedHolds(ctx context.Context, store bucket.Store, current func() *state.View, place func(*logpb.Hold) error) error {
+	var keys []string
+	for note, err := range bucket.Objects(ctx, store, notePrefix(current())) {
 		if err != nil {
+			return err
+		}
+		keys = append(keys, note.Key)
+	}
+	slices.Sort(keys)
+	for _, key := range slices.Backward(keys) {
+		if err := takeNote(ctx, store, current(), key, place); err != nil {
 			return err
 		}
 	}
@@ -55,10 +63,24 @@ func takeNote(ctx context.Context, store bucket.Store, view *state.View, key str
 		return nil //nolint:nilerr // it is not Keelson's
 	}
 	hold.Keep -= max(0, view.Clock().Wall-model.ID(hold.Id).Timestamp().UnixNano())
-	if hold.Keep > 0 && view.Jobs().Hold(hold.Id) == nil {
+	if hold.Keep > 0 && view.Jobs().Hold(hold.Id) == nil && hasRoom(view, &hold) {
 		if err := place(&hold); err != nil {
 			return err
 		}
 	}
 	return store.Delete(ctx, []string{key})
+}
+
+// hasRoom leaves half of the places to new backups, unless the noted one is within the grace and so still whole.
+func hasRoom(view *state.View, hold *logpb.Hold) bool {
+	clock, room := jobs.Clock(view.Clock()), jobs.MaxHolds
+	if (jobs.Tombstone{At: hold.Now}).Due(clock) {
+		room /= 2
+	}
+	for placed := range view.Jobs().Holds(clock) {
+		if jobs.Stands(placed, clock.Now) {
+			room--
+		}
+	}
+	return room > 0
 }

@@ -7,65 +7,83 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A hold is saved after the state that it keeps, so a backup does not have its own, and no checkpoint has it for
-// some seconds. Until one does, a copy waits in the bucket as a receipt, under the index at which it was saved.
+// A receipt is a copy of an order that a restore must not lose. It is put into the bucket once the order is saved and
+// before it is answered. So a restore knows of it before any checkpoint does, and after the last has forgotten it.
+// Receipts stay, since a backup of any age may be restored.
+
+// NeedsReceipt reports whether an order erases rows, or ends a backup's hold. A hold needs one too, and its backup says if it has none.
+func NeedsReceipt(order *logpb.Order) bool {
+	return order.GetDelete() != nil || order.GetDrop() != nil || order.GetReleaseHold() != nil
+}
 
 func receiptPrefix(view *state.View) string {
-	return model.OwnPrefix + "holds/" + view.Roster().Cluster + "/"
+	return model.OwnPrefix + "orders/" + view.Roster().Cluster + "/"
 }
 
-// LeaveReceipt is for a hold that was saved at an index. It is safe to repeat, and clears away the receipts
-// that a checkpoint has made needless.
-func LeaveReceipt(ctx context.Context, store bucket.Store, view *state.View, index uint64, hold *logpb.Hold) error {
-	body, err := proto.Marshal(hold)
+// receiptKey has the time too, since disks that are rolled back use an index twice.
+func receiptKey(view *state.View, order *logpb.Order) string {
+	return fmt.Sprintf("%s%020d-%d", receiptPrefix(view), order.Index, order.At)
+}
+
+// LeaveReceipt is for the order that a view has applied at an index. It is safe to repeat.
+func LeaveReceipt(ctx context.Context, store bucket.Store, view *state.View, index uint64) error {
+	orders := ordersAfter(view, index-1)
+	if len(orders) == 0 || orders[0].Index != index {
+		return fmt.Errorf("no order is remembered at index %d", index)
+	}
+	body, err := proto.Marshal(orders[0])
 	if err == nil {
-		_, err = store.Create(ctx, receiptPrefix(view)+strconv.FormatUint(index, 10), body)
+		_, err = store.Create(ctx, receiptKey(view, orders[0]), body)
 	}
-	if err != nil && !errors.Is(err, bucket.ErrPrecondition) {
-		return err
+	if errors.Is(err, bucket.ErrPrecondition) {
+		return nil
 	}
-	if old, _, _ := listReceipts(ctx, store, view, view.Jobs().Checkpoint().GetIndex()); len(old) > 0 {
-		_ = store.Delete(ctx, old[:min(len(old), bucket.MaxBatch)]) // or the next backup does
-	}
-	return nil
+	return err
 }
 
-// listReceipts returns the keys of the receipts up to an index, and of those after it.
-func listReceipts(ctx context.Context, store bucket.Store, view *state.View, index uint64) (upTo, after []string, _ error) {
+// readReceipts returns, in no order, those of the orders after an index that a state does not remember.
+func readReceipts(ctx context.Context, store bucket.Store, view *state.View, after uint64) (orders []*logpb.Order, _ error) {
+	remembered := map[string]bool{}
+	for _, order := range ordersAfter(view, after) {
+		remembered[receiptKey(view, order)] = true
+	}
+	var keys []string
 	for o, err := range bucket.Objects(ctx, store, receiptPrefix(view)) {
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		switch saved, err := strconv.ParseUint(strings.TrimPrefix(o.Key, receiptPrefix(view)), 10, 64); {
-		case err != nil: // it is not Keelson's
-		case saved <= index:
-			upTo = append(upTo, o.Key)
-		default:
-			after = append(after, o.Key)
+		digits, _, _ := strings.Cut(strings.TrimPrefix(o.Key, receiptPrefix(view)), "-")
+		if index, _ := strconv.ParseUint(digits, 10, 64); index > after && !remembered[o.Key] {
+			keys = append(keys, o.Key)
 		}
 	}
-	return upTo, after, nil
-}
-
-// readReceipts returns the holds that were saved after a state.
-func readReceipts(ctx context.Context, store bucket.Store, view *state.View) (holds []*logpb.Hold, _ error) {
-	_, keys, err := listReceipts(ctx, store, view, view.Position().Index)
-	for _, key := range keys {
-		body, _, err := store.Get(ctx, key)
-		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-			return nil, fmt.Errorf("read %s: %w", key, err)
-		}
-		if hold := new(logpb.Hold); proto.Unmarshal(body, hold) == nil && len(hold.Id) == len(model.ID{}) {
-			holds = append(holds, hold)
+	bodies := make([][]byte, len(keys))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(askWidth)
+	for i, key := range keys {
+		group.Go(func() (err error) {
+			bodies[i], _, err = store.Get(ctx, key)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("read the receipts of later orders: %w", err)
+	}
+	for i, body := range bodies {
+		// Anything else is not Keelson's.
+		if order := new(logpb.Order); proto.Unmarshal(body, order) == nil && keys[i] == receiptKey(view, order) && jobs.ValidateOrder(order) == nil {
+			orders = append(orders, order)
 		}
 	}
-	return holds, err
+	return orders, nil
 }

@@ -20,12 +20,22 @@ func (s repeater) repeatAll(deletes []Delete) {
 	s.Repeat(func() {
 		for i := range deletes {
 			if d := &deletes[i]; !d.obeyed && d.NotApplied != undone {
-				d.TookBelow = false
+				d.TookBelow, d.Widened = false, nil
 				// The rows that an earlier restore brought back may have been merged since.
 				d.NotApplied = cmp.Or(s.repeat(d), d.NotApplied)
 			}
 		}
 	})
+}
+
+// inheritHolds keeps every backup that the past knows of as good as it was.
+func (s repeater) inheritHolds(index uint64, p *past) {
+	s.InheritHolds(index, p.latest, p.newerHolds()...)
+	for _, order := range p.receipts {
+		if order.GetReleaseHold() != nil {
+			_ = s.obey(&logpb.Order{By: order.By, Action: order.Action}) // It may have ended already.
+		}
+	}
 }
 
 func (s repeater) repeat(d *Delete) (shortfall string) {
@@ -57,7 +67,7 @@ func clearOrder(d *Delete, table string, kind jobs.Kind, into string) *logpb.Ord
 }
 
 // drop first clears the table's rollups, as the later history had to. They outlive a drop, so no delete
-// that reaches them may stand in for it. After a refusal nothing has changed.
+// that reaches them may stand in for it.
 func (s repeater) drop(d *Delete) error {
 	view := s.View()
 	var orders []*logpb.Order
@@ -65,11 +75,11 @@ func (s repeater) drop(d *Delete) error {
 		if rollup.Cleared || view.Jobs().Table(d.Table).Rollup != nil { // the drop of a middle tier is refused
 			continue
 		}
-		order := clearOrder(d, d.Table, jobs.Rollup, rollup.Into)
-		if _, err := view.Jobs().Check(order, view, jobs.Clock(view.Clock())); err != nil {
-			return err
+		if rollup.Owes() {
+			s.Forgo(rollup.Into)
+			d.Widened = append(d.Widened, rollup.Into)
 		}
-		orders = append(orders, order)
+		orders = append(orders, clearOrder(d, d.Table, jobs.Rollup, rollup.Into))
 	}
 	return s.obey(append(orders, &logpb.Order{By: d.By, Table: d.Table, Action: &logpb.Order_Drop{Drop: d.id().Bytes()}})...)
 }
@@ -144,10 +154,11 @@ func (s repeater) deleteEarly(d *Delete) error {
 			continue
 		}
 		windows, direct := d.windows(grain), d.Shard == nil && (len(d.Tags) == 0 || !d.Opaque)
+		remade := []model.Span{d.span()}
 		if direct && windows.Min <= windows.Max {
-			orders = append(orders, deleteOrder(d, table, d.rows(windows, nil)))
+			orders, remade = append(orders, deleteOrder(d, table, d.rows(windows, nil))), without(d.span(), windows)
 		}
-		for _, span := range leftOver(d.span(), windows, direct) {
+		for _, span := range remade {
 			if d.Cut == logpb.RowDelete_CUT_UNSPECIFIED && (restored.Table(table).Rollup == nil || slices.Contains(restored.FrozenRollups(foot, span), table)) {
 				kept = append(kept, table)
 				break
@@ -158,20 +169,6 @@ func (s repeater) deleteEarly(d *Delete) error {
 		return err
 	}
 	return fmt.Errorf("the table's rows are deleted, but below level 3 %q may still count some in windows that are not made again", kept)
-}
-
-// leftOver returns the parts of a delete's span that a rollup must make again, if it has hidden some windows directly.
-func leftOver(span, windows model.Span, direct bool) (parts []model.Span) {
-	if !direct || windows.Min > windows.Max {
-		return []model.Span{span}
-	}
-	if span.Min < windows.Min {
-		parts = append(parts, model.Span{Min: span.Min, Max: windows.Min - 1})
-	}
-	if span.Max > windows.Max {
-		parts = append(parts, model.Span{Min: windows.Max + 1, Max: span.Max})
-	}
-	return parts
 }
 
 func (s repeater) obey(orders ...*logpb.Order) error {

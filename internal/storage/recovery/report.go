@@ -39,6 +39,8 @@ type Report struct {
 	DeletesKnown uint64   `json:"deletesKnownUpTo"`
 	// EarlierDeletes are those that the source has obeyed, and that an unlisted object may not have.
 	EarlierDeletes []Delete `json:"earlierDeletes,omitempty"`
+	// Unheld are the backups whose holds end with the restore.
+	Unheld []Backup `json:"unheld,omitempty"`
 	// Missing are the source's files whose objects have been deleted since. They are left out.
 	Missing []MissingFile `json:"missing"`
 	// Vanished are the files that only Newer lists, and whose objects are gone.
@@ -50,6 +52,8 @@ type Report struct {
 	Unlisted []Object `json:"unlisted"`
 	// Returning says where a replaced object may hold rows that are wanted, and that no other has.
 	Returning []Range `json:"returning,omitempty"`
+	// Outliving says where a rollup's object that no state lists may count raw rows whose objects are gone.
+	Outliving []Range `json:"outliving,omitempty"`
 	// Start is where the new epoch begins.
 	Start Point `json:"start"`
 	// Orders counts those that the first state of the epoch has ever obeyed.
@@ -64,6 +68,13 @@ type Point struct {
 	Time  time.Time `json:"time,omitzero"`
 }
 
+// Backup is one that was to be whole until some time.
+type Backup struct {
+	ID    string    `json:"id"`
+	Name  string    `json:"name"`
+	Until time.Time `json:"until"`
+}
+
 // Range is a table's rows from one instant to another, with both.
 type Range struct {
 	Table string    `json:"table"`
@@ -76,6 +87,11 @@ func rangeOf(table string, span model.Span) Range {
 }
 
 func (r Range) span() model.Span { return model.Span{Min: r.From.UnixNano(), Max: r.To.UnixNano()} }
+
+// meets reports whether some of the ranges may hold rows of a file.
+func meets(ranges []Range, file model.File) bool {
+	return slices.ContainsFunc(ranges, func(r Range) bool { return r.Table == file.Table && r.span().Overlaps(file.Span) })
+}
 
 // MissingFile is a file whose object is gone, or may be going.
 type MissingFile struct {
@@ -98,8 +114,11 @@ type Object struct {
 	Fate     Fate      `json:"fate,omitempty"`
 	// Index ranks its rows among those of the lost history, unless they carry their own ranks.
 	Index uint64 `json:"index,omitempty"`
-	// Seen is the index after which a delete takes its rows. If it is zero, only the clocks can tell.
+	// Seen is an index up to which no delete takes its rows. Of the later ones each does if it is Listed, and
+	// otherwise the object itself or the clocks must tell.
 	Seen uint64 `json:"seen,omitempty"`
+	// Holds is set if it is known where its rows lie.
+	Holds *Range `json:"holds,omitempty"`
 	// Expired holds what had expired of it by the source.
 	Expired []Range `json:"expired,omitempty"`
 	// Sole is set if it may be a merge whose inputs have been deleted.

@@ -49,8 +49,9 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	epoch.Began = r.now()
 	r.Start.Time = epoch.Began.UTC()
 	r.source.BeginEpoch(epoch, r.lost)
+	r.source.EndJobs()
 	r.source.FreezeWaiting(r.lost)
-	r.source.InheritHolds(r.Source.Index, r.past.latest, r.holds...)
+	repeater{r.source}.inheritHolds(r.Source.Index, &r.past)
 	repeater{r.source}.repeatAll(r.Deletes)
 	r.source.InheritOrigins(r.past.latest)
 	r.Orders, _ = r.source.View().Jobs().OrderCount()
@@ -63,6 +64,11 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	}
 	if err := r.upload(ctx, claim.Seed); err != nil {
 		return err
+	}
+	if r.ownHold != nil {
+		if err := NoteHold(ctx, r.store, r.source.View(), r.ownHold); err != nil {
+			return fmt.Errorf("note the backup's hold: %w", err)
+		}
 	}
 	if err := discovery.Replace(ctx, r.store, claim, r.found.claimETag); err != nil {
 		return fmt.Errorf("write %s: %w", discovery.ClaimKey, err)

@@ -6,12 +6,11 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -35,8 +34,8 @@ type Restore struct {
 	source *state.State
 	past   past
 	lost   []model.File
-	// holds are those that were placed after the latest state.
-	holds []*logpb.Hold
+	// ownHold is the restored backup's, if that must wait in a note.
+	ownHold *logpb.Hold
 
 	watch     Watch
 	addresses []string
@@ -72,24 +71,24 @@ func Survey(ctx context.Context, store bucket.Store, source *state.State, watch 
 		Index: (reached.Index/indexLeap + 2) * indexLeap,
 		Term:  (reached.Term/termLeap + 2) * termLeap,
 	}
-	if err := r.learnHolds(ctx); err != nil {
-		return nil, err
-	}
+	r.checkHolds()
 	return r, r.compare(ctx)
 }
 
-func (r *Restore) learnHolds(ctx context.Context) (err error) {
-	if r.holds, err = readReceipts(ctx, r.store, r.past.latest); err != nil {
-		return err
+// checkHolds names the backups that lose their holds, since a state below level 3 can have none. The one that is
+// restored is held again by the next finish of the upgrade.
+func (r *Restore) checkHolds() {
+	for _, hold := range r.past.standingHolds() {
+		switch id := model.ID(hold.Id); {
+		case r.past.source.Level() >= level.Three:
+		case hold.Index == r.Source.Index:
+			r.ownHold = proto.CloneOf(hold)
+			r.ownHold.Keep = hold.Until - id.Timestamp().UnixNano()
+			fallthrough
+		default:
+			r.Unheld = append(r.Unheld, Backup{id.String(), hold.Name, instant(hold.Until)})
+		}
 	}
-	held := len(r.holds)
-	for range r.past.latest.Jobs().Holds(jobs.Clock(r.past.latest.Clock())) {
-		held++
-	}
-	if held > 0 && r.past.source.Level() < level.Three {
-		r.addCaveat("Below level 3 no backup can be held, so %d lose their holds. The objects that only they list stay until the sweep is released.", held)
-	}
-	return nil
 }
 
 // compare finds what the bucket has and the source has not, and the reverse.
@@ -115,11 +114,8 @@ func (r *Restore) compare(ctx context.Context) error {
 		r.addCaveat("The store's listing left out %d live files, which are kept. It may also have left out objects that were written after index %d.",
 			inventory.Omitted, r.past.whole.Index)
 	}
-	thinned, err := r.graceHasPassed(ctx)
-	if err != nil {
-		return err
-	}
-	judge{Report: &r.Report, past: &r.past, thinned: thinned || vanished}.decide()
+	thinned := r.past.ended.Sub(r.past.whole.Time) >= r.past.latest.Settings().Grace
+	judge{Report: &r.Report, past: &r.past, thinned: thinned || vanished, refused: inventory.Refused}.decide()
 	r.sortDeletes()
 	r.findCondemned(inventory, thinned)
 	slices.SortStableFunc(r.Unlisted, func(a, b Object) int { return a.Modified.Compare(b.Modified) })
@@ -155,26 +151,10 @@ func (r *Restore) findLaterFiles(ctx context.Context, inventory *Inventory) (van
 	return vanished || len(gone) > 0, err
 }
 
-// graceHasPassed reports whether a leader may have deleted an object that left the catalog after the latest state.
-// It swaps the head before it deletes.
-func (r *Restore) graceHasPassed(ctx context.Context) (bool, error) {
-	for o, err := range bucket.Objects(ctx, r.store, maintenance.HeadKey) {
-		if err != nil {
-			return false, err
-		}
-		if o.Key == maintenance.HeadKey { // The bucket counts whole seconds.
-			return o.Modified.Add(time.Second).Sub(r.past.whole.Time) >= r.past.latest.Settings().Grace, nil
-		}
-	}
-	return true, nil
-}
-
 // findCondemned notes the restored files whose objects may yet vanish, since nothing fences a DELETE that is on its way.
 func (r *Restore) findCondemned(inventory *Inventory, thinned bool) {
-	for hold := range r.past.latest.Jobs().Holds(jobs.Clock(r.past.latest.Clock())) {
-		if hold.Index == r.Source.Index && jobs.Stands(hold, r.past.latest.Clock().Now+1) {
-			return
-		}
+	if slices.ContainsFunc(r.past.standingHolds(), func(hold *logpb.Hold) bool { return hold.Index == r.Source.Index }) {
+		return
 	}
 	dead, merged := map[string]bool{}, map[string]bool{}
 	keys, _ := r.past.latest.Jobs().DeadKeys()

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -154,8 +155,9 @@ func (t *taker) takeAll(ctx context.Context, lot []Object, taken *Taken) error {
 		}
 		return err
 	})
+	var lacking []Range
 	for i, o := range outcomes {
-		if o.taken {
+		if lacking = append(lacking, o.lacking...); o.taken {
 			taken.Objects, taken.Rows = taken.Objects+1, taken.Rows+o.rows
 		}
 		if o.doubt != "" {
@@ -166,6 +168,42 @@ func (t *taker) takeAll(ctx context.Context, lot []Object, taken *Taken) error {
 				taken.Untaken++
 			}
 		}
+	}
+	if err != nil || t.dryRun || now.view.Level() < level.Four {
+		return err
+	}
+	return t.reportLeft(ctx, lacking)
+}
+
+// reportLeft keeps any rollup from calling a window whole whose rows have been left.
+func (t *taker) reportLeft(ctx context.Context, lacking []Range) error {
+	for _, left := range joined(lacking) {
+		span := &logpb.Span{MinTime: left.From.UnixNano(), MaxTime: left.To.UnixNano()}
+		if err := t.order(ctx, &logpb.Order{Table: left.Table, Action: &logpb.Order_LeftBehind{LeftBehind: span}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// joined makes one of the ranges of a table that overlap.
+func joined(ranges []Range) (all []Range) {
+	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Or(cmp.Compare(a.Table, b.Table), a.From.Compare(b.From)) })
+	for _, r := range ranges {
+		if last := len(all) - 1; last >= 0 && all[last].Table == r.Table && all[last].span().Overlaps(r.span()) {
+			all[last] = rangeOf(r.Table, jobs.Hull(all[last].span(), r.span()))
+		} else {
+			all = append(all, r)
+		}
+	}
+	return all
+}
+
+func (t *taker) order(ctx context.Context, order *logpb.Order) error {
+	order.By = "take-back"
+	command, err := encodeOrder(model.NewIDAt(t.host.Now()), order)
+	if err == nil {
+		_, err = t.host.Propose(ctx, command)
 	}
 	return err
 }
@@ -186,7 +224,7 @@ func (t *taker) look(ctx context.Context) (present, error) {
 	since, whole := t.report.Source.Time.Add(-commitWithin-orderSlack), false
 	var tiers chains
 	for order := range view.Jobs().Orders() {
-		if whole = order.Index <= t.report.Start.Index; whole && instant(order.At).Before(since) {
+		if whole = order.Index <= t.report.Start.Index; whole && (t.report.Format >= reportFormat || instant(order.At).Before(since)) {
 			break
 		}
 		d, is := deleteIn(order)
@@ -236,15 +274,10 @@ func (t *taker) dropVanished(ctx context.Context, lot []MissingFile, taken *Take
 }
 
 func (t *taker) drop(ctx context.Context, view *state.View, file model.File) error {
-	id := model.NewIDAt(t.host.Now())
-	if view.Level() < level.Three {
-		view.Jobs().Table(file.Table).Annotate(&file)
-		_, err := t.host.Commit(ctx, model.Change{ID: id, Remove: []model.File{file}})
-		return err
+	if view.Level() >= level.Three {
+		return t.order(ctx, &logpb.Order{Table: file.Table, Action: &logpb.Order_Lost{Lost: jobs.InputOf(file)}})
 	}
-	command, err := encodeOrder(id, &logpb.Order{By: "take-back", Table: file.Table, Action: &logpb.Order_Lost{Lost: jobs.InputOf(file)}})
-	if err == nil {
-		_, err = t.host.Propose(ctx, command)
-	}
+	view.Jobs().Table(file.Table).Annotate(&file)
+	_, err := t.host.Commit(ctx, model.Change{ID: model.NewIDAt(t.host.Now()), Remove: []model.File{file}})
 	return err
 }

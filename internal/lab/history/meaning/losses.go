@@ -1,6 +1,9 @@
 package meaning
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // This file holds every way in which a saved point may go uncounted. Each begins with an operator:
 // a cleared rollup, a restore that names a lost file, or a cluster that is kept at an old level.
@@ -76,6 +79,27 @@ func (m *Model) Keep(name string) {
 			s.duty = free
 		}
 	})
+}
+
+// Forgo is for a rollup that a restore says it has cleared while that still counted deleted points. Their series
+// leave those rows at once.
+func (m *Model) Forgo(name string) {
+	t := m.table(name)
+	for q, s := range maps.Clone(t.points) {
+		if s.duty != outdated || s.cause != deleted {
+			continue
+		}
+		row := t.row(q.Time)
+		for _, above := range m.upward(t) {
+			above.change(func(p Point, s *standing) {
+				picked := func(d deletion) bool { return d.span.overlaps(row) && d.picks(p.Series) }
+				if row.holds(p.Time) && s.cause != deleted && s.duty != barred && slices.ContainsFunc(m.deletes, picked) {
+					s.duty = free
+				}
+			})
+		}
+		t.points[q] = standing{cause: deleted}
+	}
 }
 
 // Seal comes before a delete that a restore repeats. If that names a rollup whose source has its rows back,

@@ -156,6 +156,13 @@ type Model struct {
 	lenient bool
 	// doubted holds the times that restores have gone back over.
 	doubted []Span
+	// deletes holds the span and the choice of series of every delete so far.
+	deletes []deletion
+}
+
+type deletion struct {
+	span  Span
+	picks func(series string) bool
 }
 
 // New returns the model of an empty cluster.
@@ -163,7 +170,7 @@ func New() *Model { return &Model{tables: map[string]*table{}} }
 
 // Clone returns a copy, as a backup holds one.
 func (m *Model) Clone() *Model {
-	clone := &Model{tables: map[string]*table{}, lenient: m.lenient, doubted: slices.Clone(m.doubted)}
+	clone := &Model{tables: map[string]*table{}, lenient: m.lenient, doubted: slices.Clone(m.doubted), deletes: slices.Clone(m.deletes)}
 	for name, t := range m.tables {
 		copied := *t
 		copied.points, copied.lost, copied.sealed = maps.Clone(t.points), slices.Clone(t.lost), slices.Clone(t.sealed)

@@ -91,6 +91,7 @@ func (m *Model) Delete(name string, span Span, picks func(series string) bool) {
 	if slices.ContainsFunc(m.downward(t), m.forgettable) {
 		return // It has nothing to delete.
 	}
+	m.deletes = append(m.deletes, deletion{span, picks})
 	atOnce := span
 	if m.lenient {
 		atOnce = Span{}

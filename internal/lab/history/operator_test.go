@@ -1,0 +1,450 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/recovery"
+	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// The points of wind lie in the seconds from origin on, and are summed by window.
+	wind, windSums = "wind", "wind_sums"
+	origin, window = -2 * time.Hour, 4 * time.Second
+	windSeconds    = 8
+	// retired is a table whose raw rows expire, after which a series is erased from its rollup.
+	retired, retiredSums = "retired", "retired_sums"
+)
+
+var turbines = []string{"a", "b", "c"}
+
+// reading names a point of wind.
+type reading struct {
+	turbine string
+	second  int
+}
+
+// event is a write or a delete that was confirmed.
+type event struct {
+	values map[reading]int
+	// index is a delete's.
+	index  uint64
+	erases func(reading) bool
+}
+
+// operator writes, loses the cluster and follows the runbook.
+type operator struct {
+	*player
+	conditions
+	rand *rand.Rand
+
+	backups [][]byte
+	events  []event
+	value   int
+	// releasedAt is the number of events when the sweep was last released.
+	releasedAt int
+	hasRetired bool
+	// named holds what the restores and take-backs have said that they left or doubt, by table.
+	named map[string][]string
+	// mayName is set once the facts may no longer decide everything.
+	mayName bool
+	// refused is set once a frozen window has refused some lines of a write.
+	refused bool
+}
+
+func newOperator(r *rand.Rand) *operator {
+	o := &operator{conditions: drawConditions(r), rand: r, named: map[string][]string{}}
+	o.player = newPlayer(History{fmt.Sprint("level ", o.level)}, Options{Logger: slog.New(slog.DiscardHandler)})
+	o.node.stop()
+	o.cluster.setGrace(o.grace)
+	o.mayName = o.grace != longGrace
+	o.say("%+v", o.conditions)
+	o.startNode()
+	return o
+}
+
+func (o *operator) say(format string, args ...any) {
+	o.Trace = append(o.Trace, fmt.Sprintf("%9v %d: ", o.now(), o.cluster.replica.Position().Index)+fmt.Sprintf(format, args...))
+}
+
+func (o *operator) startNode() {
+	if o.node = newNode(o.cluster, o.options.Logger); o.compacts {
+		o.node.maintain()
+	} else {
+		o.node.elect()
+	}
+}
+
+func (o *operator) setPolicies() (err error) {
+	if o.rollsUp {
+		err = o.order("SetRollup", fields{"table": wind, "into": windSums, "window": seconds(window)})
+	}
+	if o.hasRetired && err == nil {
+		err = o.order("SetRollup", fields{"table": retired, "into": retiredSums, "window": seconds(window)})
+	}
+	return err
+}
+
+func (o *operator) backUp() error {
+	o.say("backup %d", len(o.backups))
+	err := o.player.backUp(24 * time.Hour)
+	o.backups = append(o.backups, o.backup.stored.Bytes())
+	return err
+}
+
+func (o *operator) pause() error {
+	time.Sleep(oneOf(o.rand, 100*time.Millisecond, 1100*time.Millisecond, 4*time.Second, 12*time.Second, 35*time.Second, 70*time.Second))
+	return nil
+}
+
+func (o *operator) line(table string, r reading, value int) string {
+	return fmt.Sprintf("%s,turbine=%s v=%d %d\n", table, r.turbine, value, o.instant(origin+time.Duration(r.second)*time.Second).UnixNano())
+}
+
+func (o *operator) drawWrite() (values map[reading]int, lines string) {
+	values = map[reading]int{}
+	for range 1 + o.rand.IntN(6) {
+		r := reading{oneOf(o.rand, turbines...), o.rand.IntN(windSeconds)}
+		o.value++
+		values[r], lines = o.value, lines+o.line(wind, r, o.value)
+	}
+	return values, lines
+}
+
+// send expects the lines to be saved, unless a window has frozen over a lost file.
+func (o *operator) send(values map[reading]int, lines string) error {
+	time.Sleep(2 * time.Millisecond) // Ids count milliseconds.
+	b := &batch{lines: []byte(lines)}
+	b.send(o.node.ctx, o.node)
+	switch o.say("write %v: %d", values, b.status); {
+	case b.err == nil && b.status == http.StatusNoContent:
+		o.events = append(o.events, event{values: values})
+	case b.err == nil && bytes.Contains(b.reply, []byte("frozen")) && o.mayName:
+		o.refused = true
+	default:
+		return fmt.Errorf("a write got %d %s: %w", b.status, b.reply, b.err)
+	}
+	return nil
+}
+
+// write may have an upload stored and fail, or take so long that a checkpoint comes before its commit.
+func (o *operator) write() error {
+	values, lines := o.drawWrite()
+	if trouble := o.rand.IntN(6); o.faults && trouble < 2 {
+		o.mayName = true
+		defer o.node.ingest.heal()
+		if trouble == 0 {
+			o.node.ingest.lose(2)
+		} else {
+			o.node.ingest.slow(1900 * time.Millisecond)
+		}
+	}
+	return o.send(values, lines)
+}
+
+// abandon has a client leave while its points are being uploaded. They must never show.
+func (o *operator) abandon() error {
+	values, lines := o.drawWrite()
+	if !o.faults {
+		return nil
+	}
+	o.say("abandon %v", values)
+	impatient, leave := context.WithCancel(o.node.ctx)
+	var client sync.WaitGroup
+	o.node.ingest.hold()
+	client.Go(func() { (&batch{lines: []byte(lines)}).send(impatient, o.node) })
+	synctest.Wait()
+	leave()
+	client.Wait()
+	time.Sleep(100 * time.Millisecond)
+	o.node.ingest.heal()
+	synctest.Wait()
+	return nil
+}
+
+// backfill is one commit of many files, if there is a rollup.
+func (o *operator) backfill() error {
+	var lines strings.Builder
+	for i := range 150 {
+		lines.WriteString(o.line(wind, reading{"z", 100 + i*int(window/time.Second)}, 1))
+	}
+	return o.send(nil, lines.String())
+}
+
+func (o *operator) erase() error {
+	turbine, from, length, drops := oneOf(o.rand, "", "a", "b", "c"), o.rand.IntN(windSeconds), 1+o.rand.IntN(windSeconds), o.rand.IntN(8) == 0
+	span := meaning.Span{From: origin + time.Duration(from)*time.Second, To: origin + time.Duration(from+length)*time.Second}
+	method, request := "Delete", o.over(wind, span)
+	erases := func(r reading) bool {
+		return (turbine == "" || r.turbine == turbine) && from <= r.second && r.second < from+length
+	}
+	if drops && !o.rollsUp && o.level >= level.Three {
+		method, request, erases = "DropTable", fields{"table": wind}, func(reading) bool { return true }
+	} else if turbine != "" {
+		request["tags"] = fields{"turbine": turbine}
+	}
+	index, err := o.node.change("MaintenanceService/"+method, request)
+	if o.say("%s %q from %d for %d: %v", method, turbine, from, length, err); err == nil {
+		o.events = append(o.events, event{index: index, erases: erases})
+	} else if errors.As(err, new(refusal)) { // as of an empty table, or of a frozen window that it cuts
+		return nil
+	}
+	return err
+}
+
+// retire erases a series from a rollup whose raw rows have expired, with perhaps a backup before that rollup is set or made.
+func (o *operator) retire() error {
+	backsUp := o.rand.IntN(3)
+	if o.hasRetired || o.level < level.Three {
+		return nil
+	}
+	o.say("retire")
+	o.hasRetired = true
+	steps := []func() error{
+		func() error {
+			return o.send(nil, o.line(retired, reading{"a", 0}, 1)+o.line(retired, reading{"b", 0}, 1))
+		},
+		o.setPolicies,
+		func() error { return o.order("SetRetention", fields{"table": retired, "keep": "600s"}) },
+		func() error {
+			time.Sleep(5 * time.Second)
+			request := o.over(retiredSums, meaning.Span{From: origin, To: origin + window})
+			request["tags"] = fields{"turbine": "b"}
+			return o.order("Delete", request)
+		},
+	}
+	for _, step := range slices.Insert(steps, backsUp, o.backUp) {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restore begins from a backup, from the newest checkpoint, or from disks that were rolled back to a backup.
+func (o *operator) restore() error {
+	from, kind, undo, failing := o.rand.IntN(len(o.backups)), o.rand.IntN(6), o.rand.IntN(12), o.rand.Int64N(12)
+	time.Sleep(time.Second) // for the first checkpoint
+	o.node.stop()
+	ctx, store := context.Background(), &failingReads{Store: o.cluster.store}
+	survey := func() (*recovery.Restore, error) {
+		source := must(snapshot.Read(bytes.NewReader(o.backups[from])))
+		switch {
+		case kind == 0:
+			source = nil
+		case kind == 1 && source.View().Roster().Epoch == o.cluster.replica.Roster().Epoch:
+			o.halt(source)
+		}
+		return recovery.Survey(ctx, store, source, recovery.Watch{})
+	}
+	if o.faults {
+		store.left.Store(failing + 1)
+	}
+	restore, err := survey()
+	if store.left.Store(0); errors.Is(err, errLostAnswer) {
+		restore, err = survey()
+	}
+	if err != nil {
+		return err
+	}
+	o.say("restore of kind %d from backup %d, at %d, with %v newer", kind, from, restore.Source.Index, restore.Newer)
+	if err := o.undo(restore, undo); err != nil {
+		return err
+	}
+	if err := restore.Apply(ctx, 1); err != nil {
+		return err
+	}
+	for _, d := range restore.Deletes {
+		if d.NotApplied != "" && !strings.Contains(d.NotApplied, "undone") {
+			o.named[d.Table] = append(o.named[d.Table], d.NotApplied)
+		}
+	}
+	for _, object := range restore.Unlisted {
+		if strings.Contains(object.Key, "/"+wind+"/") && len(restore.Unlisted) < 60 {
+			o.say("  %s: %s at %d, seen %d", object.Key, object.Fate, object.Index, object.Seen)
+		}
+	}
+	o.refound()
+	o.startNode()
+	return o.setPolicies()
+}
+
+// halt takes an old state on as rolled-back disks do: they elect a leader, which halts, and time goes on.
+func (o *operator) halt(s *state.State) {
+	term := s.Position().Term + 1000
+	apply := func(command []byte) { s.Apply(state.Entry{Index: s.Position().Index + 1, Term: term, Data: command}) }
+	apply(must(state.EncodeJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_Halt_{Halt: &logpb.JobsCommand_Halt{Term: term, Reason: "rolled back"}}})))
+	time.Sleep(2 * time.Minute)
+	for s.Position().Index <= o.cluster.replica.Position().Index {
+		apply(state.Tick{Wall: time.Now(), Settings: o.cluster.settings}.Encode(s.Level()))
+	}
+}
+
+// undo lets the rows of one later delete return, if no object of theirs can have been deleted.
+func (o *operator) undo(restore *recovery.Restore, choice int) error {
+	if choice >= min(3, len(restore.Deletes)) || o.grace != longGrace {
+		return nil
+	}
+	index := restore.Deletes[choice].Index
+	i := slices.IndexFunc(o.events, func(e event) bool { return e.index == index })
+	if i < 0 || o.releasedAt > 0 {
+		return nil
+	}
+	o.say("undo %d", index)
+	o.events, o.mayName = slices.Delete(o.events, i, i+1), true
+	return restore.Undo(index)
+}
+
+// failingReads fails one read.
+type failingReads struct {
+	bucket.Store
+	left atomic.Int64
+}
+
+func (s *failingReads) Get(ctx context.Context, key string) ([]byte, string, error) {
+	if s.left.Add(-1) == 0 {
+		return nil, "", errLostAnswer
+	}
+	return s.Store.Get(ctx, key)
+}
+
+// racing has something happen during the first upload of a copy.
+type racing struct {
+	bucket.Store
+	meanwhile func()
+}
+
+func (s racing) Create(ctx context.Context, key string, body []byte) (string, error) {
+	if !strings.HasPrefix(key, model.OwnPrefix) {
+		s.meanwhile()
+	}
+	return s.Store.Create(ctx, key, body)
+}
+
+// takeBack may have a delete come while it runs, or else after it.
+func (o *operator) takeBack() (err error) {
+	var erased error
+	var once sync.Once
+	meanwhile := func() {}
+	if o.rand.IntN(3) == 0 {
+		meanwhile = func() { once.Do(func() { erased = o.erase() }) }
+	}
+	for taken, more := (recovery.Taken{}), true; more && err == nil; more = taken.Next != 0 {
+		taken, err = recovery.TakeBack(o.node.ctx, o.node.Service, racing{o.cluster.store, meanwhile}, taken.Next, false)
+		o.say("take back: %+v, %v", taken, err)
+		for _, found := range slices.Concat(taken.Left, taken.Doubts) {
+			table := wind
+			if strings.Contains(found.Key, "/"+retired) {
+				table = retired
+			}
+			// Neither is a reason for a wrong value: the object is of a write that was tried again, or was answered after all.
+			if !strings.HasSuffix(found.Reason, "never saved") && !strings.HasSuffix(found.Reason, "whether its write was saved") {
+				o.named[table] = append(o.named[table], found.Reason)
+			}
+		}
+	}
+	meanwhile()
+	return errors.Join(err, erased)
+}
+
+func (o *operator) release() error {
+	untaken, err := recovery.Untaken(o.node.ctx, o.cluster.store, o.cluster.replica.View())
+	if err == nil && untaken > 0 && len(o.named) == 0 {
+		return fmt.Errorf("%d objects count as not taken back, and nothing names them", untaken)
+	}
+	o.say("release")
+	o.releasedAt = len(o.events) + 1
+	return errors.Join(err, o.order("ConfirmClock", fields{"time": o.instant(o.now())}), o.order("ReleaseSweep", fields{}))
+}
+
+// judge waits until the sweep has had its time.
+func (o *operator) judge() error {
+	time.Sleep(2 * time.Minute)
+	want := map[reading]int{}
+	for _, e := range o.events {
+		maps.Copy(want, e.values)
+		maps.DeleteFunc(want, func(r reading, _ int) bool { return e.erases != nil && e.erases(r) })
+	}
+	if o.hasRetired {
+		erased, err := o.sums(retiredSums, "b", window)
+		kept, other := o.sums(retiredSums, "a", window)
+		if err := errors.Join(err, other); err != nil {
+			return err
+		}
+		if len(erased) > 0 || kept[0] != 1 && len(o.named[retired]) == 0 {
+			return fmt.Errorf("the rollup has %v of the series that was erased, and %v of the other", erased, kept)
+		}
+	}
+	excuses := slices.DeleteFunc(slices.Clone(o.named[wind]), func(reason string) bool {
+		return !o.mayName && strings.Contains(reason, "within a second") && o.level < level.Four
+	})
+	if !o.mayName && len(excuses) > 0 {
+		return fmt.Errorf("with no fault, it names %q", excuses)
+	}
+	// From level 4 every write carries its place in the log, and only a rollup's frozen windows may lack it.
+	if len(o.named[wind]) > 0 && o.level < level.Four || o.refused {
+		return nil
+	}
+	o.rollsUp = o.rollsUp && !slices.ContainsFunc(o.named[wind], func(reason string) bool { return strings.Contains(reason, "frozen") })
+	return o.compare(want)
+}
+
+func (o *operator) compare(want map[reading]int) error {
+	for _, turbine := range turbines {
+		tables := map[string]time.Duration{wind: time.Second}
+		if o.rollsUp {
+			tables[windSums] = window
+		}
+		for table, every := range tables {
+			got, err := o.sums(table, turbine, every)
+			if err != nil {
+				return err
+			}
+			wanted, step := map[int]int{}, int(every/time.Second)
+			for r, value := range want {
+				if r.turbine == turbine {
+					wanted[r.second/step*step] += value
+				}
+			}
+			if fmt.Sprint(got) != fmt.Sprint(wanted) {
+				return fmt.Errorf("%s has %v of turbine %s, and should have %v", table, got, turbine, wanted)
+			}
+		}
+	}
+	return nil
+}
+
+// sums returns a turbine's values by second.
+func (o *operator) sums(table, turbine string, every time.Duration) (map[int]int, error) {
+	var answer struct {
+		Rows []struct {
+			Time time.Time
+			Sum  float64
+		}
+	}
+	err := o.node.call("QueryService/Query", fields{"table": table, "field": "v", "every": seconds(every), "tags": fields{"turbine": turbine}}, &answer)
+	sums := map[int]int{}
+	for _, row := range answer.Rows {
+		sums[int(row.Time.Sub(o.instant(origin))/time.Second)] = int(row.Sum)
+	}
+	return sums, err
+}

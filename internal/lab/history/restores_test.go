@@ -1,0 +1,123 @@
+package history
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/lab/patch"
+	"github.com/tidewell-grid/keelson/internal/level"
+)
+
+// These histories are of restores and of taking back. A few points are written over and over, each time with a new
+// value, through up to three restores. In the end each must have its last value, or none if it was erased.
+
+const (
+	quickRestoreSeeds = 8
+	longRestoreSeeds  = 120
+)
+
+var restoreSeeds = flag.Uint64("restore-seeds", longRestoreSeeds, "how many seeds TestManyRestores draws")
+
+func TestAFewRestores(t *testing.T) { searchRestores(t, 1, quickRestoreSeeds) }
+
+func TestManyRestores(t *testing.T) {
+	need.Long(t)
+	searchRestores(t, *first, *restoreSeeds)
+}
+
+func searchRestores(t *testing.T, from, count uint64) {
+	for seed := from; seed < from+count; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				o := newOperator(rand.New(rand.NewPCG(seed, 0)))
+				if err := o.live(); err != nil {
+					t.Errorf("seed %d: %v\n%s", seed, err, strings.Join(o.Trace, "\n"))
+				}
+				o.node.stop()
+				time.Sleep(time.Hour) // The bubble must outlast every timer.
+			})
+		})
+	}
+}
+
+// conditions are what stays the same through one history.
+type conditions struct {
+	level level.Level
+	grace time.Duration
+	// faults lets uploads be stored and fail, clients leave, and reads of a restore fail.
+	compacts, rollsUp, faults bool
+}
+
+const longGrace = time.Hour
+
+func drawConditions(r *rand.Rand) conditions {
+	return conditions{
+		level:    oneOf(r, level.Newest, level.Newest, level.Three, level.Three, level.Two, level.One),
+		grace:    oneOf(r, longGrace, longGrace, 10*time.Second, time.Second),
+		compacts: r.IntN(4) > 0, rollsUp: r.IntN(2) > 0, faults: r.IntN(2) > 0,
+	}
+}
+
+func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+// live draws and takes every step. No draw depends on what the cluster has done, so a seed gives the same steps.
+func (o *operator) live() error {
+	steps := []func() error{o.setPolicies, o.backUp}
+	for restores := 1 + o.rand.IntN(3); restores > 0; restores-- {
+		for range 4 + o.rand.IntN(12) {
+			steps = append(steps, oneOf(o.rand, o.write, o.write, o.write, o.write, o.write, o.pause, o.pause, o.pause, o.erase, o.erase, o.backUp, o.backfill, o.retire, o.abandon))
+		}
+		steps = append(steps, o.restore)
+		steps = append(steps, oneOf(o.rand, nil, nil, []func() error{o.takeBack}, []func() error{o.write, o.erase, o.takeBack, o.takeBack}, []func() error{o.takeBack, o.release})...)
+	}
+	for _, step := range append(steps, o.takeBack, o.release, o.judge) {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+const recoveryCode = "internal/storage/recovery/"
+
+// Each is a mistake that a release has made.
+var restorePlants = []plant{
+	{"an object's rank is guessed", "has", []edit{{recoveryCode + "fates.go", "o.Fate, o.Index, o.Seen, o.Holds = Listed, file.Index,", "o.Fate, o.Index, o.Seen, o.Holds = Listed, j.Start.Index-1,"}}},
+	{"no earlier report is read", "has", []edit{{recoveryCode + "later.go", "epoch > 1; {", "epoch > 1 && false; {"}}},
+	{"a delete on a rollup counts as applied when nothing refuses it", "erased", []edit{{recoveryCode + "repeat.go", `case d.root() != "":`, `case false:`}}},
+	{"a delete is matched by the clocks", "has|names", []edit{{recoveryCode + "deletes.go", "d.Index > o.Seen && (o.Fate == Listed ||", "(false ||"}}},
+	{"an unreadable checkpoint counts as none", "has|names", []edit{{recoveryCode + "later.go", "(r.source == nil || !isGone(err))", "r.source == nil"}}},
+	{"a fork is trusted", "has|names", []edit{{recoveryCode + "later.go", "if r.isFork(r.past.source) {", "if false {"}}},
+	{"a delete overtakes a copy", "has", []edit{{recoveryCode + "copy.go", "return reaches && earlier", "return false && reaches && earlier"}}},
+	{"a refused write is taken back", "has", []edit{{recoveryCode + "fates.go", "case j.refused[o.Key], ", "case "}}},
+}
+
+func TestPlantedRestoreBugsAreFound(t *testing.T) {
+	for i, p := range restorePlants {
+		t.Run(p.name, func(t *testing.T) {
+			patched := patch.New(t) // Even a plant that is skipped must still fit the code.
+			for _, e := range p.edits {
+				patched.Replace(filepath.Join("..", "..", "..", e.file), e.old, e.replacement)
+			}
+			need.Long(t)
+			if i > 0 && !*everyPlant {
+				t.Skip("run with -plants")
+			}
+			output := patched.Test("-run", "^TestManyRestores$", "-failfast", ".", "-restore-seeds", fmt.Sprint(*plantSeeds))
+			found := regexp.MustCompile(`seed \d+: .*(` + p.fault + `).*`).FindString(output)
+			if found == "" {
+				t.Fatalf("it was not found:\n%s", output)
+			}
+			t.Log(found)
+		})
+	}
+}

@@ -1,0 +1,118 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// prepare ranks a described file, and hides what has been deleted of it. It returns the spans in which its rows can be added.
+func (p present) prepare(o Object, described model.File) (file model.File, open []model.Span, result outcome) {
+	file = described
+	file.Index, file.AsOf = o.Index, 0
+	for _, expired := range o.Expired {
+		file.Expired = append(file.Expired, expired.span())
+	}
+	doubts, left := slices.Concat(doubtsOf(o, described), p.hideDeleted(&file, o, described)), []string{}
+
+	policy, kept := p.view.Jobs().Policy(file.Table, p.view, jobs.Clock(p.view.Clock())), file.Span
+	if policy.Cutoff > kept.Min {
+		kept.Min, left = policy.Cutoff, append(left, "its rows before "+jobs.FormatTime(policy.Cutoff)+" have expired")
+		result.lacking = append(result.lacking, rangeOf(file.Table, jobs.Clip(file.Span, jobs.Through(policy.Cutoff-1))))
+	}
+	open, closed, why := divide(policy.Door, kept)
+	switch {
+	case why == nil:
+	case p.view.Level() >= level.Four && p.view.Jobs().Table(file.Table).Rollup == nil:
+		open, doubts = []model.Span{kept}, append(doubts, "its rows are added, but "+why.Error())
+	default:
+		left = append(left, why.Error())
+		for _, span := range closed {
+			result.lacking = append(result.lacking, rangeOf(file.Table, span))
+		}
+	}
+	result.left, result.doubt = strings.Join(left, "; "), strings.Join(doubts, "; ")
+	return file, open, result
+}
+
+// doubtsOf says what the facts do not decide about an object.
+func doubtsOf(o Object, described model.File) []string {
+	switch {
+	case o.Fate == Listed:
+	case isMerge(described) && o.Fate != Replaced:
+		return []string{"it is a merge that no checkpoint lists, and some of its inputs may be gone, so a write or a delete of the same seconds may rank wrongly against it"}
+	case o.Fate == Unsure:
+		return []string{"nothing shows whether its write was saved"}
+	case o.Fate == Replaced && described.Index == 0:
+		return []string{"its place among the other writes is not known"}
+	}
+	return nil
+}
+
+// hideDeleted makes each delete that came after an object pending on its file.
+func (p present) hideDeleted(file *model.File, o Object, described model.File) (doubts []string) {
+	switch {
+	case o.Fate == Listed:
+	case described.AsOf != 0: // It says what a listing would have.
+		o.Fate, o.Seen = Listed, described.AsOf
+	case isMerge(described): // It may have been made of an older state than its id shows.
+		o.Seen = 0
+	}
+	for i := range p.deletes {
+		d := &p.deletes[i]
+		span, reaches := d.spanIn(*file)
+		if !reaches || !d.follows(o) {
+			continue
+		}
+		file.PendingDeletes = append(file.PendingDeletes, model.Delete{ID: d.id(), Index: d.Index, Span: span, Tags: d.Tags})
+		if o.Fate != Listed && !isMerge(described) && !d.Time.After(file.ID.Timestamp()) {
+			doubts = append(doubts, fmt.Sprintf("the delete at index %d came within a second of its write, and counts as the later", d.Index))
+		}
+		if d.Table != file.Table && len(d.Beside) > 0 {
+			doubts = append(doubts, fmt.Sprintf("%q lack what the delete at index %d took from %q", d.Beside, d.Index, d.Table))
+		}
+	}
+	return doubts
+}
+
+// spanIn returns where the delete takes rows of a file that is older than it.
+func (d *Delete) spanIn(file model.File) (span model.Span, reaches bool) {
+	switch {
+	case d.Table == file.Table && (d.Shard == nil || *d.Shard == file.Shard):
+		span = d.span()
+	case d.root() == file.Table:
+		span = d.windows(d.Window)
+	default:
+		return span, false
+	}
+	return span, span.Min <= span.Max && span.Overlaps(file.Span)
+}
+
+// divide returns the parts of a span that take rows, those that take no more, and the reason for one of these.
+func divide(door model.Door, span model.Span) (open, closed []model.Span, why error) {
+	for rest := []model.Span{span}; len(rest) > 0 && span.Min <= span.Max; {
+		span, rest = rest[len(rest)-1], rest[:len(rest)-1]
+		if part, reason := door.Closed(span); reason == nil {
+			open = append(open, span)
+		} else {
+			closed, why, rest = append(closed, part), cmp.Or(why, reason), append(rest, without(span, part)...)
+		}
+	}
+	return open, closed, why
+}
+
+// without returns what lies before and after a part of a span.
+func without(span, part model.Span) (rest []model.Span) {
+	if span.Min < part.Min {
+		rest = append(rest, model.Span{Min: span.Min, Max: part.Min - 1})
+	}
+	if span.Max > part.Max {
+		rest = append(rest, model.Span{Min: part.Max + 1, Max: span.Max})
+	}
+	return rest
+}
