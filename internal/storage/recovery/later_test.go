@@ -1,124 +1,263 @@
 package recovery_test
 
 import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 	"github.com/tidewell-grid/keelson/model"
 )
+
+var firstHour = model.Span{Max: hour - 1}
+
+func pending(s *state.State, table string) int { return len(s.View().Jobs().Table(table).Deletes) }
+
+func isHeld(s *state.State, id []byte) bool {
+	hold := s.View().Jobs().Hold(id)
+	return hold != nil && jobs.Stands(hold, s.View().Clock().Now+1)
+}
 
 // The deletes of a week finished one after another, and a restore has them all pending at once.
 func TestARestoreRepeatsMoreDeletesThanMayBePending(t *testing.T) {
 	const deletes = 3 * jobs.MaxDeletes
 	r := newRuin(t)
-	apply := func(command *logpb.JobsCommand) { check(t, r.Apply(must(state.EncodeJobs(model.ID{}, command))).Err()) }
-	backup := r.copyOfState(t, checkpoint.SeedKey(model.NewID()))
+	backup := r.backUp(t)
 	for range deletes {
-		d := &logpb.RowDelete{Id: r.ID().Bytes(), MaxTime: 1}
-		apply(&logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: &logpb.Order{Table: r.kept.Table, Action: &logpb.Order_Delete{Delete: d}}}})
-		index := r.State.Position().Index
-		job := &logpb.Job{Id: r.ID().Bytes(), Kind: jobs.Delete, Table: r.kept.Table, Cause: index}
-		apply(&logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: &logpb.Intent{Term: r.Term, Jobs: []*logpb.Job{job}}}})
-		result := &logpb.JobResult{ReadIndex: index, Passes: []*logpb.JobResult_Pass{{Delete: index}}}
-		apply(&logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: &logpb.JobEnd{Id: job.Id, Result: result}}})
+		index := r.erase(t, r.kept.Table, model.Span{Max: 1})
+		r.run(t, &logpb.Job{Kind: jobs.Delete, Table: r.kept.Table, Cause: index}, &logpb.JobResult{Passes: []*logpb.JobResult_Pass{{Delete: index}}})
 	}
-	r.copyOfState(t, checkpoint.ManifestKey(r.State.View(), model.NewID()))
-
-	restore := must(recovery.Survey(t.Context(), r.store, backup, recovery.Watch{}))
-	check(t, restore.Apply(t.Context(), 0))
-	if pending := len(r.restored(t).View().Jobs().Table(r.kept.Table).Deletes); pending != deletes {
-		t.Errorf("%d of %d deletes were repeated", pending, deletes)
+	r.checkpoint(t)
+	if got := pending(r.restore(t, backup).State, r.kept.Table); got != deletes {
+		t.Errorf("%d of %d deletes were repeated", got, deletes)
 	}
 }
 
 // The raw rows had gone when their rollup's were deleted, and the backup still has them.
 func TestARestoreRepeatsADeleteFromARollupWhoseRawRowsAreBack(t *testing.T) {
-	r := newRuin(t)
-	apply := func(command *logpb.JobsCommand) { check(t, r.Apply(must(state.EncodeJobs(model.ID{}, command))).Err()) }
-	order := func(o *logpb.Order) { apply(&logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: o}}) }
-	run := func(job *logpb.Job, result *logpb.JobResult) {
-		job.Id = r.ID().Bytes()
-		apply(&logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: &logpb.Intent{Term: r.Term, Jobs: []*logpb.Job{job}}}})
-		result.ReadIndex = r.State.Position().Index
-		apply(&logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: &logpb.JobEnd{Id: job.Id, Result: result}}})
-	}
-	window := model.Span{Max: int64(time.Hour) - 1}
-	raw, sums := r.File("wind", "0", window), r.File("hours", model.RollupShard, model.Span{})
-	for _, key := range []string{raw.Key, sums.Key} {
-		must(r.store.Create(t.Context(), key, []byte("rows")))
-	}
-	r.Commit([]model.File{raw}, nil)
-	order(&logpb.Order{Table: "wind", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "hours", Window: int64(time.Hour)}}})
-	unmade := r.copyOfState(t, checkpoint.SeedKey(model.NewID()))
-	rollup := r.State.View().Jobs().Table("hours").Rollup
-	job := r.State.View().Jobs().NewRollupJob(rollup, window, model.Striping{})
-	job.Outputs = []string{sums.Key}
-	run(job, &logpb.JobResult{InputIndex: rollup.InputIndex(window), Outputs: []*logpb.JobResult_Output{{Key: sums.Key, Shard: sums.Shard, Rows: 2, Bytes: 4}}})
-	made := r.copyOfState(t, checkpoint.SeedKey(model.NewID()))
-	order(&logpb.Order{Table: "wind", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Retention, Keep: int64(time.Hour)}}})
-	run(&logpb.Job{Kind: jobs.Retention, Table: "wind", MaxTime: window.Max, Cause: r.State.Position().Index},
-		&logpb.JobResult{Dropped: []*logpb.JobResult_Input{jobs.InputOf(raw)}})
-	order(&logpb.Order{Table: "hours", Action: &logpb.Order_Delete{Delete: &logpb.RowDelete{Id: r.ID().Bytes(), MaxTime: window.Max}}})
-	r.copyOfState(t, checkpoint.ManifestKey(r.State.View(), model.NewID()))
+	for _, stage := range []string{"made", "due", "not set"} {
+		r, backups := newRuin(t), map[string]*state.State{}
+		raw := r.save(t, "wind", firstHour)
+		r.rollUp(t, "wind", "beside", firstHour)
+		backups["not set"] = r.backUp(t)
+		r.setRollup(t, "wind", "hours")
+		backups["due"] = r.backUp(t)
+		r.rollUp(t, "wind", "hours", firstHour)
+		backups["made"] = r.backUp(t)
+		r.expire(t, raw)
+		r.erase(t, "hours", firstHour)
+		r.checkpoint(t)
 
-	restore := must(recovery.Survey(t.Context(), r.store, made, recovery.Watch{}))
-	check(t, restore.Apply(t.Context(), 0))
-	view := made.View()
-	if why := restore.Deletes[0].NotApplied; why != "" || len(view.Jobs().Table("hours").Deletes) != 1 || len(view.Jobs().Table("wind").Deletes) != 0 {
-		t.Errorf("the rollup alone must lose its rows: %s", why)
+		h := r.restore(t, backups[stage])
+		d, view := h.report.Deletes[0], h.State.View()
+		if d.NotApplied != "" || d.TookBelow == (stage == "made") || (pending(h.State, "wind") == 1) != d.TookBelow || pending(h.State, "beside") != 0 {
+			t.Errorf("%s: the raw rows must go only if they would be rolled up again, and the other rollup keep its own: %+v", stage, d)
+		}
+		if _, reason := view.Jobs().Policy("wind", view, jobs.Clock(view.Clock())).Door.Closed(firstHour); reason == nil {
+			t.Errorf("%s: a late point would have a window made again", stage)
+		}
+		// To freeze a window that has yet to be made would lose the series that nobody deleted.
+		if stage == "made" && pending(h.State, "hours") != 1 || stage == "due" && view.Jobs().Table("hours").Rollup.InputIndex(firstHour) == 0 {
+			t.Errorf("%s: the rollup is %+v", stage, view.Jobs().Table("hours"))
+		}
 	}
-	if _, reason := view.Jobs().Policy("wind", view, jobs.Clock(view.Clock())).Door.Closed(window); reason == nil {
-		t.Error("a late point would have the window made again, deleted rows and all")
-	}
-
-	// To freeze a window that has yet to be made would lose the series that nobody deleted.
-	restore = must(recovery.Survey(t.Context(), r.store, unmade, recovery.Watch{}))
-	check(t, restore.Apply(t.Context(), 0))
-	view = unmade.View()
-	if len(restore.Deletes) != 1 || restore.Deletes[0].NotApplied != "" || !restore.Deletes[0].TookBelow ||
-		len(view.Jobs().Table("wind").Deletes) != 1 || view.Jobs().Table("hours").Rollup.InputIndex(window) == 0 {
-		t.Errorf("the window must stay due, and be made without the deleted rows: %+v", restore.Deletes)
-	}
-}
-
-// copyOfState writes the state to the bucket under a key, and reads it back.
-func (r ruin) copyOfState(t *testing.T, key string) *state.State {
-	draft := checkpoint.Plan(r.State.View(), nil, model.NewID)
-	for _, pack := range draft.Packs {
-		must(r.store.Create(t.Context(), pack.Name(), pack.Bytes()))
-	}
-	must(r.store.Create(t.Context(), key, must(draft.Manifest.Encode())))
-	return must(checkpoint.LoadKey(t.Context(), machine.System(), r.store, key))
 }
 
 // A merged object ranks a correction by its index, so no older object may be taken back above that.
 func TestUnlistedObjectsKeepTheirRankInTheLostHistory(t *testing.T) {
 	r := newRuin(t)
-	backup := r.copyOfState(t, checkpoint.SeedKey(model.NewID()))
+	backup := r.backUp(t)
 	save := func(remove ...model.File) (model.File, uint64) {
-		r.Pass(time.Second)
-		file := r.File("wind", "0", model.Span{})
-		must(r.store.Create(t.Context(), file.Key, []byte("rows")))
+		file := r.upload(t, "wind", model.Span{})
 		return file, r.Commit([]model.File{file}, remove).Index
 	}
 	large, largeIndex := save()
 	merged, mergedIndex := save()
-	_, correctionIndex := save(merged)
+	save(merged)
+	lost := r.upload(t, "wind", model.Span{})
 	r.Pass(2 * time.Minute)
+	_, before := save()
+	onItsWay := r.upload(t, "wind", model.Span{})
 	recent, recentIndex := save()
-	r.copyOfState(t, checkpoint.ManifestKey(r.State.View(), model.NewID()))
+	r.Pass(time.Second)
+	r.checkpoint(t)
+	late := r.upload(t, "wind", model.Span{})
 
-	restore, ranks := must(recovery.Survey(t.Context(), r.store, backup, recovery.Watch{})), map[string]uint64{}
-	for _, o := range restore.Unlisted {
-		ranks[o.Key] = o.Index
+	report := must(recovery.Survey(t.Context(), r.store, backup, recovery.Watch{})).Report
+	for key, want := range map[string]struct {
+		fate     recovery.Fate
+		from, to uint64
+	}{
+		large.Key: {recovery.Listed, largeIndex, largeIndex}, recent.Key: {recovery.Listed, recentIndex, recentIndex},
+		merged.Key: {recovery.Replaced, report.Source.Index + 1, mergedIndex}, lost.Key: {recovery.NeverSaved, 1, 1},
+		onItsWay.Key: {recovery.Unsure, before + 1, recentIndex - 1}, late.Key: {recovery.Late, report.Reached + 1, report.Start.Index - 1},
+	} {
+		o := report.Unlisted[slices.IndexFunc(report.Unlisted, func(o recovery.Object) bool { return o.Key == key })]
+		if o.Fate != want.fate || o.Index < want.from || o.Index > want.to {
+			t.Errorf("got %+v, want %+v", o, want)
+		}
 	}
-	if ranks[large.Key] != largeIndex || ranks[merged.Key] <= restore.Source.Index || ranks[merged.Key] > mergedIndex || ranks[recent.Key] != recentIndex {
-		t.Errorf("got %v for files that were saved at %d, %d and %d", ranks, largeIndex, mergedIndex, correctionIndex)
+}
+
+func TestASecondRestoreKnowsWhatTheFirstDid(t *testing.T) {
+	for _, from := range []string{"the backup", "the checkpoint"} {
+		r := newRuin(t)
+		backup, again := r.backUp(t), r.backUp(t)
+		r.save(t, "wind", model.Span{Min: 1, Max: 1})
+		index := r.erase(t, "wind", model.AllTime())
+		r.save(t, "wind", model.Span{Min: 2, Max: 2})
+		r.checkpoint(t)
+		h := r.restore(t, backup)
+		known := h.report.DeletesKnown
+		h.Pass(2 * time.Minute)
+		if h.checkpoint(t); from == "the checkpoint" {
+			again = nil
+		}
+		h = h.restore(t, again)
+		deletes := slices.Concat(h.report.EarlierDeletes, h.report.Deletes)
+		if h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) || len(deletes) != 1 || deletes[0].Index != index || h.report.DeletesKnown != known {
+			t.Errorf("from %s the table shows %v, after %+v", from, h.shown(), h.report)
+		}
+	}
+}
+
+// faulty answers some calls wrongly.
+type faulty struct {
+	bucket.Store
+	unreadable string
+	// list may change each page.
+	list func([]bucket.Object) []bucket.Object
+}
+
+var errThrottled = errors.New("slow down")
+
+func (f faulty) Get(ctx context.Context, key string) ([]byte, string, error) {
+	if f.unreadable != "" && strings.Contains(key, f.unreadable) {
+		return nil, "", errThrottled
+	}
+	return f.Store.Get(ctx, key)
+}
+
+func (f faulty) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
+	page, more, err := f.Store.List(ctx, prefix, after)
+	if f.list != nil && prefix == "" {
+		return f.list(page), false, err
+	}
+	return page, more, err
+}
+
+func TestARestoreDoesNotGoOnWithoutACheckpointThatItCannotRead(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	r.erase(t, "wind", firstHour)
+	r.checkpoint(t)
+	if _, err := recovery.Survey(t.Context(), faulty{Store: r.store, unreadable: "/packs/"}, backup, recovery.Watch{}); !errors.Is(err, errThrottled) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestNoFileIsLeftOutOnTheWordOfAListing(t *testing.T) {
+	for name, list := range map[string]func([]bucket.Object) []bucket.Object{
+		"empty":           func([]bucket.Object) []bucket.Object { return nil },
+		"ends too early":  func(page []bucket.Object) []bucket.Object { return page[:min(len(page), 2)] },
+		"skips one table": func(page []bucket.Object) []bucket.Object { return slices.DeleteFunc(page, isOfWind) },
+	} {
+		r := newRuin(t)
+		r.save(t, "wind", firstHour)
+		backup := r.backUp(t)
+		later := r.save(t, "wind", firstHour)
+		r.checkpoint(t)
+		report := must(recovery.Survey(t.Context(), faulty{Store: r.store, list: list}, backup, recovery.Watch{})).Report
+		found := slices.ContainsFunc(report.Unlisted, func(o recovery.Object) bool { return o.Key == later.Key })
+		if len(report.Missing) != 1 || report.Missing[0].Key != r.deleted.Key || !found || (len(report.Caveats) == 0) != (name == "ends too early") {
+			t.Errorf("%s: the report is %+v", name, report)
+		}
+	}
+}
+
+func isOfWind(o bucket.Object) bool { return strings.Contains(o.Key, "/wind/") }
+
+func TestAHaltedForkYieldsToTheCheckpoint(t *testing.T) {
+	r := newRuin(t)
+	rolledBack := r.backUp(t)
+	saved := r.save(t, "wind", firstHour)
+	r.checkpoint(t)
+	r.State, r.Term = rolledBack, r.Term+1000
+	r.erase(t, "solar", firstHour)
+	r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_Halt_{Halt: &logpb.JobsCommand_Halt{Term: r.Term, Reason: "rolled back"}}})
+	for range 100 {
+		r.Pass(time.Second)
+	}
+	h := r.restore(t, rolledBack)
+	if _, live := h.State.View().Catalog().Lookup("wind", saved.ID, saved.Span); !live || pending(h.State, "solar") != 1 || len(h.report.Caveats) != 1 {
+		t.Errorf("the checkpoint's file is live: %v; the report is %+v", live, h.report)
+	}
+}
+
+func TestARestoreLearnsFromReceiptsWhatNoCheckpointHas(t *testing.T) {
+	r := newRuin(t)
+	released, _ := r.hold(t, "released")
+	r.checkpoint(t)
+	backup := r.backUp(t)
+	own, index := r.hold(t, "own")
+	r.leaveReceipt(t, index)
+	r.leaveReceipt(t, r.order(t, &logpb.Order{Action: &logpb.Order_ReleaseHold{ReleaseHold: released}}))
+	r.leaveReceipt(t, r.erase(t, "wind", firstHour))
+	if h := r.restore(t, backup); !isHeld(h.State, own) || h.State.View().Jobs().Hold(own).Lost || isHeld(h.State, released) || pending(h.State, "wind") != 1 {
+		t.Errorf("the report is %+v", h.report)
+	}
+}
+
+// The checkpoint comes before the tick with which the hold ends.
+func TestAReleasedBackupStaysReleased(t *testing.T) {
+	r := newRuin(t)
+	id, _ := r.hold(t, "released")
+	backup := r.backUp(t)
+	r.order(t, &logpb.Order{Action: &logpb.Order_ReleaseHold{ReleaseHold: id}})
+	r.checkpoint(t)
+	if isHeld(r.restore(t, backup).State, id) {
+		t.Error("it is held again")
+	}
+}
+
+// The lost history may have landed the job, so its output is no upload in vain.
+func TestARestoredStateHasNoOpenJob(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, "wind", firstHour)
+	r.open(t, &logpb.Job{Kind: jobs.Delete, Table: "wind", Cause: r.erase(t, "wind", model.Span{}), Outputs: []string{r.File("wind", "0", firstHour).Key}})
+	if h := r.restore(t, r.backUp(t)); len(h.State.View().Jobs().Open()) != 0 || h.State.View().Jobs().TombstoneCount() != 0 {
+		t.Errorf("the open jobs are %v", h.State.View().Jobs().Open())
+	}
+}
+
+// The way back from an upgrade goes to rules under which a delete reaches no frozen window, and there is no drop and no hold.
+func TestTheWayBackKeepsWhatLaterLevelsErased(t *testing.T) {
+	for _, drops := range []bool{false, true} {
+		r := newRuinAt(t, level.Two)
+		raw := r.save(t, "wind", firstHour)
+		r.rollUp(t, "wind", "hours", firstHour)
+		r.expire(t, raw)
+		backup := r.backUp(t)
+		check(t, r.Apply(state.EncodeRaise(level.Newest)).Err())
+		r.hold(t, "after-finish")
+		if drops {
+			r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}})
+		} else {
+			r.erase(t, "wind", firstHour)
+		}
+		r.checkpoint(t)
+		h := r.restore(t, backup)
+		filled := h.State.View().Jobs().Table("hours").Rollup != nil
+		if h.report.Deletes[0].NotApplied != "" || pending(h.State, "hours") != 1 || filled == drops || len(h.report.Unheld) != 1 || h.report.Unheld[0].Name != "after-finish" {
+			t.Errorf("after a drop: %v; the rollup stands: %v; the report is %+v", drops, filled, h.report)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -38,12 +39,16 @@ type ruin struct {
 	*statetest.Log
 	store                *bucket.Memory
 	kept, deleted, newer model.File
+	// uploaded holds what each object would say of itself.
+	uploaded map[string]model.File
 }
 
-func newRuin(t *testing.T) ruin {
-	r := ruin{Log: statetest.New(t)}
+func newRuin(t *testing.T) ruin { return newRuinAt(t, level.Newest) }
+
+func newRuinAt(t *testing.T, at level.Level) ruin {
+	r := ruin{Log: statetest.New(t), uploaded: map[string]model.File{}}
 	r.store = bucket.NewMemory(time.Now)
-	r.State, r.Now = statetest.Genesis(), time.Now().Add(-time.Minute)
+	r.State, r.Now = statetest.GenesisAt(at), time.Now().Add(-time.Minute)
 	r.Pass(0)
 	files := r.Traffic(3)
 	r.kept, r.deleted, r.newer = files[0], files[1], files[2]

@@ -1,0 +1,256 @@
+package recovery_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/recovery"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const hour = int64(time.Hour)
+
+// host runs a restored state. Its format has a row at each end of a file's span.
+type host struct {
+	model.Executor
+	ruin
+	report recovery.Report
+	// beforeCommit runs once. unreadable fails every read.
+	beforeCommit func()
+	unreadable   error
+}
+
+func (h *host) Read(context.Context, model.Freshness) (*state.View, model.Read, error) {
+	return h.State.View(), model.Read{}, nil
+}
+
+func (h *host) Commit(ctx context.Context, change model.Change) (model.Position, error) {
+	return h.Propose(ctx, must(state.EncodeCommit(change)))
+}
+
+func (h *host) Propose(_ context.Context, command []byte) (model.Position, error) {
+	if before := h.beforeCommit; before != nil {
+		h.beforeCommit = nil
+		before()
+	}
+	outcome := h.Apply(command)
+	return outcome.Position, outcome.Err()
+}
+
+func (h *host) Format() (model.Executor, model.Objects) { return h, h }
+func (h *host) Now() time.Time                          { return h.Log.Now }
+func (*host) Key(table, _ string, id model.ID) string   { return "test/" + table + "/" + id.String() }
+
+func (h *host) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	if h.unreadable != nil {
+		return nil, h.unreadable
+	}
+	return h.store.GetRange(ctx, key, offset, length)
+}
+
+func (h *host) Describe(_ context.Context, _ model.Objects, key string, _ int64) (model.File, error) {
+	file := h.uploaded[key]
+	if file.Shard == model.RollupShard {
+		return file, model.Refuse(model.Invalid, "it is a rollup's")
+	}
+	return file, nil
+}
+
+func (*host) DescribeOrigin(context.Context, model.Objects, model.File) (string, error) {
+	return "prod", nil
+}
+
+func (*host) Rewrite(ctx context.Context, objects model.Objects, inputs []model.File) (output model.Output, _ error) {
+	body, err := objects.GetRange(ctx, inputs[0].Key, 0, 4)
+	if err != nil {
+		return output, err
+	}
+	if string(body) != "rows" {
+		return output, errors.New("the file is damaged")
+	}
+	rows := slices.DeleteFunc([]int64{inputs[0].Span.Min, inputs[0].Span.Max}, func(time int64) bool { return inputs[0].Hides(time, nil) })
+	if len(rows) > 0 {
+		output = model.Output{Body: body, Rows: uint64(len(rows)), Span: model.Span{Min: rows[0], Max: rows[len(rows)-1]}}
+	}
+	return output, nil
+}
+
+// restore ends the ruin's cluster, and starts the next.
+func (r ruin) restore(t *testing.T, from *state.State) *host {
+	check(t, r.store.Delete(t.Context(), []string{r.newer.Key}))
+	restore := must(recovery.Survey(t.Context(), r.store, from, recovery.Watch{}))
+	check(t, restore.Apply(t.Context(), 0))
+	r.State, r.Term, r.Now = r.restored(t), restore.Start.Term+1, time.Now().Add(time.Second)
+	r.Pass(0)
+	return &host{ruin: r, report: restore.Report}
+}
+
+func (h *host) takeBack(t *testing.T) recovery.Taken {
+	return must(recovery.TakeBack(t.Context(), h, h.store, 0, false))
+}
+
+// shown returns the times of the rows that a read of wind would give.
+func (h *host) shown() (times []int64) {
+	for file := range h.State.View().Files(model.Selection{Table: "wind", Span: model.AllTime()}) {
+		times = append(times, slices.DeleteFunc([]int64{file.Span.Min, file.Span.Max}, func(time int64) bool { return file.Hides(time, nil) })...)
+	}
+	slices.Sort(times)
+	return slices.Compact(times)
+}
+
+func (h *host) untaken(t *testing.T) uint64 {
+	return must(recovery.Untaken(t.Context(), h.store, h.State.View()))
+}
+
+func TestADeleteThatOvertakesACopyWins(t *testing.T) {
+	for _, at := range []level.Level{level.Two, level.Three, level.Four} {
+		r := newRuinAt(t, at)
+		backup := r.backUp(t)
+		r.upload(t, "wind", model.Span{Min: 1, Max: 2})
+		h := r.restore(t, backup)
+		h.beforeCommit = func() { h.erase(t, "wind", model.Span{Min: 1, Max: 1}) }
+		if h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) {
+			t.Errorf("at level %d the table shows %v", at, h.shown())
+		}
+	}
+}
+
+func TestADamagedObjectIsLeftAndAnUnreadableOneIsTriedAgain(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	damaged := r.upload(t, "wind", model.Span{Min: 1, Max: 1})
+	check(t, r.store.Delete(t.Context(), []string{damaged.Key}))
+	must(r.store.Create(t.Context(), damaged.Key, []byte("rots")))
+	r.upload(t, "wind", model.Span{Min: 2, Max: 2})
+	h := r.restore(t, backup)
+
+	h.unreadable = errors.New("the connection broke")
+	if _, err := recovery.TakeBack(t.Context(), h, h.store, 0, false); !errors.Is(err, h.unreadable) || h.untaken(t) != 2 {
+		t.Fatalf("got %v, with %d objects to take", err, h.untaken(t))
+	}
+	h.unreadable = nil
+	if taken := h.takeBack(t); len(taken.Left) != 1 || taken.Left[0].Key != damaged.Key || !slices.Equal(h.shown(), []int64{2}) || h.untaken(t) != 1 {
+		t.Errorf("got %+v, and the table shows %v", taken, h.shown())
+	}
+}
+
+func TestOnlyRowsThatWereNotTakenBackStandInTheWayOfTheSweep(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	r.upload(t, "wind", model.Span{Min: 1, Max: 1})
+	refused := r.upload(t, "wind", model.Span{Min: 2, Max: 2})
+	must(r.store.Create(t.Context(), refused.Key+model.RefusedSuffix, nil))
+	h := r.restore(t, backup)
+	must(recovery.TakeBack(t.Context(), h, h.store, 0, true))
+	if h.untaken(t) != 1 {
+		t.Errorf("after a dry run %d objects are to be taken", h.untaken(t))
+	}
+	if taken := h.takeBack(t); len(taken.Left) != 1 || taken.Left[0].Key != refused.Key || !slices.Equal(h.shown(), []int64{1}) || h.untaken(t) != 0 {
+		t.Errorf("got %+v, and the table shows %v", taken, h.shown())
+	}
+}
+
+func TestAFileWhoseObjectIsDeletedAfterTheRestoreIsDropped(t *testing.T) {
+	for _, at := range []level.Level{level.Two, level.Four} {
+		r := newRuinAt(t, at)
+		merged := r.save(t, "wind", model.Span{Min: 1, Max: 1})
+		backup := r.backUp(t)
+		r.Commit([]model.File{r.upload(t, "wind", model.Span{Min: 1, Max: 2})}, []model.File{merged})
+		r.checkpoint(t)
+		h := r.restore(t, backup)
+		check(t, h.store.Delete(t.Context(), []string{merged.Key}))
+		taken := h.takeBack(t)
+		if _, live := h.State.View().Catalog().Lookup("wind", merged.ID, merged.Span); live || !slices.Equal(taken.Dropped, []string{merged.Key}) || taken.Rows != 2 {
+			t.Errorf("at level %d got %+v, and the file is live: %v", at, taken, live)
+		}
+	}
+}
+
+func TestATableKeepsItsOrigin(t *testing.T) {
+	for _, checkpointed := range []bool{true, false} {
+		r := newRuin(t)
+		backup := r.backUp(t)
+		file := r.upload(t, "wind", model.Span{})
+		check(t, r.Apply(r.Encode(model.Change{Add: []model.File{file}, Origins: map[string]string{"wind": "prod"}})).Err())
+		if checkpointed {
+			r.checkpoint(t)
+		} else {
+			file.AsOf = backup.Position().Index + 1
+			r.uploaded[file.Key] = file
+		}
+		h := r.restore(t, backup)
+		if h.takeBack(t); h.State.View().Jobs().Table("wind").Origin != "prod" {
+			t.Errorf("the table has no origin; with a checkpoint: %v", checkpointed)
+		}
+	}
+}
+
+// The restored retention is shorter than the one that the operator then repeats.
+func TestOnlyThePresentRetentionKeepsRowsOut(t *testing.T) {
+	r := newRuin(t)
+	first := r.save(t, "wind", model.Span{Min: 3 * hour, Max: 3 * hour})
+	backup := r.backUp(t)
+	r.upload(t, "wind", model.Span{Min: 0, Max: 2 * hour})
+	h := r.restore(t, backup)
+	h.expire(t, first)
+	h.retain(t, "wind", h.Log.Now.UnixNano()-hour)
+	if taken := h.takeBack(t); !slices.Equal(h.shown(), []int64{2 * hour}) || len(taken.Left) != 1 || !strings.Contains(taken.Left[0].Reason, "expired") {
+		t.Errorf("got %+v, and the table shows %v", taken, h.shown())
+	}
+}
+
+// A merge holds the rows of a file whose object is gone, and so whose window has frozen.
+func TestAFrozenWindowKeepsOutNoMoreThanItMust(t *testing.T) {
+	for at, want := range map[level.Level][]int64{level.Three: {0}, level.Four: {0, hour}} {
+		r := newRuinAt(t, at)
+		merged := r.save(t, "wind", model.Span{Min: hour, Max: hour})
+		r.rollUp(t, "wind", "hours", model.Span{Min: hour, Max: 2*hour - 1})
+		backup := r.backUp(t)
+		r.upload(t, "wind", model.Span{Min: 0, Max: hour})
+		check(t, r.store.Delete(t.Context(), []string{merged.Key}))
+		h := r.restore(t, backup)
+		if taken := h.takeBack(t); !slices.Equal(h.shown(), want) || len(taken.Left)+len(taken.Doubts) == 0 {
+			t.Errorf("at level %d got %+v, and the table shows %v", at, taken, h.shown())
+		}
+	}
+}
+
+func TestARollupThatHasOutlivedItsRowsIsReportedAsLeft(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	window := model.Span{Max: hour - 1}
+	raw := r.save(t, "wind", window)
+	sums := r.rollUp(t, "wind", "hours", window)
+	r.expire(t, raw)
+	check(t, r.store.Delete(t.Context(), []string{raw.Key}))
+	r.checkpoint(t)
+	h := r.restore(t, backup)
+	taken := h.takeBack(t)
+	reported := slices.ContainsFunc(slices.Collect(h.State.View().Jobs().Orders()), func(order *logpb.Order) bool {
+		return order.GetLeftBehind() != nil && order.Table == "hours" && jobs.SpanOf(order.GetLeftBehind()).Covers(sums.Span)
+	})
+	if len(taken.Left) != 1 || taken.Left[0].Key != sums.Key || !reported {
+		t.Errorf("got %+v; the log knows of it: %v", taken, reported)
+	}
+}
+
+// An earlier release's report has no fates.
+func TestAReportOfAnEarlierReleaseIsTakenBack(t *testing.T) {
+	r := newRuinAt(t, level.Three)
+	backup := r.backUp(t)
+	file := r.upload(t, "wind", model.Span{Min: 1, Max: 2})
+	h := r.restore(t, backup)
+	h.rewriteReport(t, recovery.Report{Cluster: h.report.Cluster, Source: h.report.Source, Start: h.report.Start, Unlisted: []recovery.Object{{Key: file.Key, Bytes: 4}}})
+	h.erase(t, "wind", model.Span{Min: 1, Max: 1})
+	if h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) {
+		t.Errorf("the table shows %v", h.shown())
+	}
+}
