@@ -180,3 +180,21 @@ func TestABackupThatFailsHoldsNothingAndTouchesNoOtherFile(t *testing.T) {
 		t.Errorf("the folder holds %q", left)
 	}
 }
+
+func TestADeleteThatIsCalledRemovedIsInACheckpoint(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	for _, turbine := range []string{"north", "east"} { // The first may meet a checkpoint that was due anyway.
+		c.write("wind", readings(hoursAgo(1), 20))
+		var answer struct {
+			Index uint64 `json:"index,string"`
+		}
+		said := c.keelson("delete", "wind", "--from", "now-1d", "--to", "now", "--tag", "turbine="+turbine, "--yes", "--wait", "--json")
+		c.check(json.NewDecoder(strings.NewReader(said)).Decode(&answer))
+		manifest, err := checkpoint.Newest(c.ctx(), c.objects(), checkpoint.AnyEpoch)
+		c.check(err)
+		if at := manifest.Position().Index; answer.Index == 0 || at < answer.Index {
+			t.Errorf("the newest checkpoint is of index %d, and the delete says %s", at, said)
+		}
+	}
+}

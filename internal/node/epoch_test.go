@@ -153,3 +153,30 @@ func TestAWriterThatAMoveLeftOnTheOldStoreTalksToNobody(t *testing.T) {
 	moved.awaitReady()
 	moved.checkSaved()
 }
+
+func TestNoWriterStartsOnACopyThatIsBehind(t *testing.T) {
+	c := newSettledCluster(t)
+	early := c.copyBucket()
+	c.save("w1")
+	c.checkSaved()
+	for name := range c.nodes {
+		before := c.witnessed(name)
+		c.await(name+" has witnessed the change", func() bool { return c.witnessed(name) >= before+3 })
+	}
+	c.stopAll()
+
+	early.sockets = c.sockets
+	early.startWriters(threeWriters...)
+	for name, n := range early.nodes {
+		early.await(name+" stops or is ready", func() bool { return len(n.ended) > 0 || n.Status().Waiting == "" })
+		if len(n.ended) == 0 {
+			t.Fatalf("%s runs on the copy", name)
+		}
+		if err := <-n.ended; err == nil || !strings.Contains(err.Error(), "older copy") {
+			t.Errorf("%s ended with %v", name, err)
+		}
+	}
+	early.stopAll()
+	c.startWriters(threeWriters...)
+	c.checkSaved()
+}

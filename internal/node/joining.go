@@ -69,11 +69,14 @@ func (n *Node) resume(ctx context.Context, id identity) error {
 	if moved {
 		patience = movedClaimPatience
 	}
-	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, patience)
+	attempts, cancel := n.cfg.Runtime.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
-		reached, err := n.checkClaim(ctx, id)
-		if reached || !moved || n.cfg.Runtime.Sleep(ctx, claimRetry) != nil {
+		reached, err := n.checkClaim(attempts, id)
+		if moved && reached && err == nil {
+			err = n.checkNotBehind(ctx, id)
+		}
+		if reached || !moved || n.cfg.Runtime.Sleep(attempts, claimRetry) != nil {
 			n.doubtBucket(moved && reached)
 			return err
 		}

@@ -92,7 +92,10 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position) error {
 func (w *writer) alone() bool { return len(w.cfg.Replica.Roster().Writers()) == 1 }
 
 func (w *writer) raiseWitness(ctx context.Context, keeper *discovery.Tenure) error {
-	defer func() { w.tenured.Store(keeper.Held()) }()
+	defer func() {
+		w.tenured.Store(keeper.Held())
+		w.witnessed.Store(keeper.Stored())
+	}()
 	if w.alone() {
 		return keeper.Renew(ctx, w.witnessable(), w.cfg.Runtime.Now())
 	}

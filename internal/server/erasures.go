@@ -85,6 +85,10 @@ func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 		out.State, out.WaitsFor = "pending", cmp.Or(obstacleIn(work, erasure, table), fmt.Sprintf("the work on table %q", table))
 		return out
 	}
+	if work.Checkpoint().GetIndex() < d.Index { // A restore learns of a delete only from a checkpoint.
+		out.State, out.WaitsFor = "pending", "a checkpoint, without which a restore would bring its rows back"
+		return out
+	}
 	out.State, out.Finished = "erased", api.TimeOf(erasure.FinishedAt)
 	if out.WaitsFor = objectsLeft(view, erasure); out.WaitsFor != "" {
 		out.State = "removed"

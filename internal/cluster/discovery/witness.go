@@ -123,7 +123,11 @@ type Keeper struct {
 	etag string
 	// written is set once the stored witness has been this process's.
 	written bool
+	stored  uint64
 }
+
+// Stored returns the index that the last write which succeeded has named.
+func (k *Keeper) Stored() uint64 { return k.stored }
 
 // NewKeeper returns the keeper of a witness.
 func NewKeeper(store bucket.Store, own Witness) *Keeper { return &Keeper{store: store, own: own} }
@@ -158,7 +162,9 @@ func (k *Keeper) raise(ctx context.Context, now Progress, mayReplace func(Witnes
 	if errors.Is(err, bucket.ErrThrottled) {
 		return err // The ETag stays. To read it again would give each retry two chances to be throttled.
 	}
-	k.written = k.written || err == nil
+	if err == nil {
+		k.written, k.stored = true, k.own.Commit.Index
+	}
 	if k.etag = etag; errors.Is(err, bucket.ErrPrecondition) {
 		return nil // The bucket works, and took another attempt of this writer's. The next raise reads that.
 	}

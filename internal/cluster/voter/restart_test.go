@@ -41,6 +41,20 @@ func TestALostDiskIsReplacedUnderTheSameLeader(t *testing.T) {
 	}
 }
 
+func TestAnOldDiskIsKeptIfAnotherWriterHasJustFrozen(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	old := followers[0]
+	id, backup := old.ID(), old.Backup()
+	s.Commit(leader).Succeeds(promptly)
+
+	old.RollBack(backup)
+	old.Start()
+	followers[1].Pause()
+	s.Run(3 * time.Second)
+	s.Commit(old).Succeeds(time.Second)
+	equal(t, "its id", old.ID(), id)
+}
+
 func TestADiskThatLostAnUncommittedAcknowledgementStartsOver(t *testing.T) {
 	s, leader, followers := start(t, writers(5))
 	n := followers[0]

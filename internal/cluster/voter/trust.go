@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -109,6 +110,9 @@ func (c *Core) takesPartWith(p *peer) bool { return c.restart.Cleared() && p.ans
 
 // checkAcknowledged finds a disk that is behind what its leader saw it acknowledge.
 func (c *Core) checkAcknowledged(from *peer) {
+	if leader := c.peers.byID[from.pulse.GetLeader()]; c.provedOld != 0 && leader != nil {
+		from = leader // This may be the last word that lostEntry waits for.
+	}
 	pulse := from.answer(c.Boot)
 	match := pulse.GetYourMatch().Model()
 	if c.restart.Cleared() && pulse.GetLeader() == from.ID && c.log.lacks(match) {
@@ -119,14 +123,22 @@ func (c *Core) checkAcknowledged(from *peer) {
 // lostEntry deals with a disk that has proved old. Raft never sends an entry again to a voter that has
 // acknowledged it in this term, so either the id or the term must change. A new id costs no election,
 // but only a leader that can save without this writer could admit it. Otherwise this disk is needed.
+// The leader's word rests on news that may be half a second old, so if the others are a bare majority, they must
+// all speak after the find.
 func (c *Core) lostEntry(leader *peer, term, index uint64) {
+	c.provedOld = cmp.Or(c.provedOld, c.awake)
+	voters := roster.Voters{New: leader.pulse.GetVoters(), Old: leader.pulse.GetOldVoters()}
+	othersRun := !leader.pulse.GetLeavesBare() ||
+		voters.Quorum(func(id uint64) bool { return c.peers.byID[id].live() && c.peers.byID[id].heard > c.provedOld })
 	switch spared := leader.pulse.GetReplaceable(); {
 	case term < c.raft.BasicStatus().GetTerm():
-	case spared && (!leader.pulse.GetLeavesBare() || !c.Lead.BucketInDoubt()):
+	case spared && !othersRun && c.awake < c.provedOld+timers.LastAnswer:
+	case spared && othersRun && (!leader.pulse.GetLeavesBare() || !c.Lead.BucketInDoubt()):
 		c.stop(fmt.Errorf("%w: %s saw it acknowledge entry %d, which it lacks", ErrStartOver, leader.Name, index))
 	case spared && c.awake < timers.LastAnswer: // The leader may not know yet that the bucket is down. The first call tells.
 	default:
 		c.Logger.Warn("this disk is old, and catches up in a new term", "leader", leader.Name, "lacks", index)
+		c.provedOld = 0
 		c.enterTerm(term + 1)
 	}
 }

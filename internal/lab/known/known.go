@@ -1,0 +1,24 @@
+// Package known marks a test as expected to fail, since it shows a bug that is still open. The test runs like any
+// other, and hands over what it found wrong as an error. A failure of its set-up is an ordinary failure.
+//
+// The README's known issues name each such test, which package lint checks.
+package known
+
+import "testing"
+
+// Bug takes the result of a test that fails every time. It fails the test if the bug did not show, so that a
+// fix cannot leave its mark and its line in the README behind.
+func Bug(t testing.TB, wrong error) {
+	t.Helper()
+	if wrong == nil {
+		t.Errorf("this known bug did not show. If it is fixed, make this an ordinary test, and take it out of the README")
+		return
+	}
+	t.Logf("expected to fail: %v", wrong)
+}
+
+// Race is Bug for one that shows only in some runs, where a pass proves nothing.
+func Race(t testing.TB, wrong error) {
+	t.Helper()
+	t.Logf("expected to fail in some runs: %v", wrong)
+}
