@@ -22,8 +22,8 @@ A raw table keeps where it has lost rows, and a rollup where it is whole. One fu
 ## The raise
 
 A wrong record of level 3 looks like a right one. Disowning all frozen history would be safe, and would take `wholeUntil` from every cluster that has a retention. So
-a window stays whole if its source still has everything, or if its chain was in place before any of its rows could go: it began after the last policy was set, or the remembered
-orders show no retention before that. The rest is mended where rows are left, and disowned where they are not. `keelson policy vouch` is the way back, which
+a window stays whole if its source still has everything, or if its chain was in place before any of its rows could go: the remembered orders and runs say what
+may have expired by the time that its last policy was set. The rest is mended where rows are left, and disowned where they are not. `keelson policy vouch` is the way back, which
 an operator would otherwise not have for a frozen window.
 
 Level 3 now plays each known bad history itself, and is raised after every step. That found two things which reading had not: a table that level 3 had forgotten with its expiry,

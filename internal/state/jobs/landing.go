@@ -92,6 +92,10 @@ func InputOf(f model.File) *logpb.JobResult_Input {
 	return &logpb.JobResult_Input{Id: f.ID[:], MinTime: f.Span.Min, Length: uint64(f.Span.Max - f.Span.Min)}
 }
 
+func spanOfInput(input *logpb.JobResult_Input) model.Span {
+	return model.Span{Min: input.MinTime, Max: input.MinTime + int64(input.Length)}
+}
+
 // inputFiles returns those of the named files that are live.
 func inputFiles(catalog Catalog, table string, inputs []*logpb.JobResult_Input) ([]model.File, error) {
 	if len(inputs) > MaxFiles {
@@ -105,7 +109,7 @@ func inputFiles(catalog Catalog, table string, inputs []*logpb.JobResult_Input) 
 		}
 		id := model.ID(input.Id)
 		seen[id] = true
-		if file, live := catalog.Lookup(table, id, model.Span{Min: input.MinTime, Max: input.MinTime + int64(input.Length)}); live {
+		if file, live := catalog.Lookup(table, id, spanOfInput(input)); live {
 			files = append(files, file)
 		}
 	}

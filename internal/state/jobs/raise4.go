@@ -20,10 +20,7 @@ func (s *State) RaiseToFour(reachedThree uint64, withFiles iter.Seq[string], env
 	if !s.trusting {
 		return
 	}
-	m := &mending{State: s, env: env, reachedThree: reachedThree, orders: map[string][]*logpb.Order{}, forgotten: s.orders.first > 0}
-	for order := range s.Orders() {
-		m.orders[order.Table] = append(m.orders[order.Table], order)
-	}
+	m := &mending{State: s, past: s.recall(reachedThree), env: env}
 	s.tables.freeze()
 	m.eachTier(m.unlinkGuess)
 	m.eachTier(m.keepOldRows)
@@ -45,14 +42,11 @@ func (s *State) RaiseToFour(reachedThree uint64, withFiles iter.Seq[string], env
 	}
 }
 
-// mending is the state during RaiseToFour, with what is remembered of how it came about.
+// mending is the state during RaiseToFour.
 type mending struct {
 	*State
-	env          Env
-	reachedThree uint64
-	// orders holds the latest of each table, newest first. If forgotten is set, there have been others.
-	orders    map[string][]*logpb.Order
-	forgotten bool
+	past
+	env Env
 }
 
 // eachTier takes a step for every rollup, each before those that it feeds.
@@ -83,40 +77,6 @@ func (m *mending) unlinkGuess(r *Tier) {
 	}
 }
 
-// stood returns the orders before an index that first set a rollup and that last ended it, or nil. Below level 3,
-// any order that set or cleared a rollup of the source ended it.
-func (m *mending) stood(r *Tier, before uint64) (set, ended *logpb.Order) {
-	var next *logpb.Order
-	for _, order := range m.orders[r.Source] {
-		early := order.Index < m.reachedThree
-		sets := order.GetSet().GetKind() == Rollup && (early || order.GetSet().Into == r.Into)
-		clears := order.GetClear() == Rollup && (order.Into == "" || order.Into == r.Into)
-		if order.Index > before || !sets && !clears {
-			continue
-		}
-		if order.GetSet().GetInto() == r.Into && next != nil {
-			if set = order; ended == nil {
-				ended = next
-			}
-		}
-		next = order
-	}
-	return set, ended
-}
-
-// landedBetween reports whether a rollup of a table may have landed rows between two indexes.
-func (m *mending) landedBetween(table string, from, to uint64) bool {
-	for run := range m.Runs() {
-		if run.Index < from {
-			return false
-		}
-		if run.Kind == Rollup && run.Table == table && run.Index < to {
-			return true
-		}
-	}
-	return m.ForgottenRuns() > 0
-}
-
 // keepOldRows decides the windows that have waited since before level 3, whose rules did not record why. Those of a
 // rollup that was cleared may be the only record of raw rows which were deleted meanwhile, or which a restore lost.
 // Any other may count deleted rows.
@@ -144,7 +104,7 @@ func (m *mending) keepUnreached(r *Tier) {
 	}
 	_, ended := m.stood(r, math.MaxUint64)
 	for below := range m.chain(r.Into) {
-		for _, order := range m.orders[below.Source] {
+		for _, order := range m.given[below.Source] {
 			switch d := order.GetDelete(); {
 			case order.Index < ended.GetIndex():
 			case d != nil && len(d.Tags) == 0 && order.Index < m.reachedThree:
@@ -162,7 +122,7 @@ func (m *mending) keepUnreached(r *Tier) {
 // not reach them, so unless it has been repeated they count its rows.
 func (m *mending) doubtOldDeletes(r *Tier) {
 	for below := range m.chain(r.Into) {
-		orders := m.orders[below.Source]
+		orders := m.given[below.Source]
 		for i, order := range orders {
 			d := order.GetDelete()
 			repeats := func(later *logpb.Order) bool {
@@ -173,27 +133,13 @@ func (m *mending) doubtOldDeletes(r *Tier) {
 			if d == nil || order.Index > m.reachedThree || slices.ContainsFunc(orders[:i], repeats) {
 				continue
 			}
-			if expired := m.expiredBy(r.Source, order); expired != nowhere && expired.Overlaps(SpanOf(d)) {
+			if expired := m.expiredBy(r.Source, order.Index, order.At); expired != nowhere && expired.Overlaps(SpanOf(d)) {
 				for _, frozen := range slices.Collect(r.frozenWithin(Clip(expired, SpanOf(d)))) {
 					m.markShort(r, frozen)
 				}
 			}
 		}
 	}
-}
-
-// expiredBy returns what a table's retention may have taken by the time of an order.
-func (m *mending) expiredBy(table string, order *logpb.Order) model.Span {
-	if m.forgotten {
-		return Through(order.At)
-	}
-	expired := nowhere
-	for _, earlier := range m.orders[table] {
-		if policy := earlier.GetSet(); earlier.Index < order.Index && policy.GetKind() == Retention {
-			expired = Hull(expired, Through(Cutoff(policy, order.At)))
-		}
-	}
-	return expired
 }
 
 // recallExpiries is for the raw tables that were forgotten once all of their rows had expired, and were not dropped since.
@@ -203,7 +149,7 @@ func (m *mending) recallExpiries() {
 		if run.Kind != Retention || t.Rollup != nil || t.expired.covers(SpanOf(run)) || t.gone.covers(SpanOf(run)) {
 			continue
 		}
-		dropped := slices.ContainsFunc(m.orders[run.Table], func(order *logpb.Order) bool { return order.GetDrop() != nil && order.Index > run.Index })
+		dropped := slices.ContainsFunc(m.given[run.Table], func(order *logpb.Order) bool { return order.GetDrop() != nil && order.Index > run.Index })
 		if !dropped && m.checkRoom(run.Table) == nil {
 			m.markGone(run.Table, Through(run.MaxTime))
 		}
@@ -227,9 +173,9 @@ func (m *mending) guessGone(t *Table) {
 			gone.addAll(r.lapsed.spans(counted))
 		}
 	}
-	for _, order := range m.orders[t.Name] {
+	for _, order := range m.given[t.Name] {
 		if lost := order.GetLost(); lost != nil {
-			gone.add(model.Span{Min: lost.MinTime, Max: lost.MinTime + int64(lost.Length)})
+			gone.add(spanOfInput(lost))
 		}
 	}
 	m.edit(t.Name).gone = gone
@@ -260,22 +206,26 @@ func (m *mending) watchedFrom(r *Tier) int64 {
 			last = below.Policy
 		}
 	}
-	sheds := func(order *logpb.Order) bool {
-		return order.Index < last.Index && (order.GetSet().GetKind() == Retention || order.GetDrop() != nil || order.GetLost() != nil)
-	}
+	lost := nowhere
 	for below := range m.chain(r.Into) {
-		if m.forgotten || slices.ContainsFunc(m.orders[below.Source], sheds) {
-			return plus(Window(last.At, r.Window).Max, 1)
+		lost = Hull(lost, m.expiredBy(below.Source, last.Index, last.At))
+		for _, order := range m.given[below.Source] {
+			if file := order.GetLost(); file != nil && order.Index < last.Index {
+				lost = Hull(lost, spanOfInput(file))
+			}
 		}
 	}
-	return math.MinInt64
+	if lost == nowhere {
+		return math.MinInt64
+	}
+	return plus(Window(lost.Max, r.Window).Max, 1)
 }
 
 // thawEmpty opens the frozen windows that have no row to protect, such as the present and the future after a drop,
 // and has the points counted that were saved in them. A restore may have frozen others for the sake of a delete.
 func (m *mending) thawEmpty(r *Tier) {
 	files := m.env.Catalog
-	deletes := slices.ContainsFunc(m.orders[r.Into], func(order *logpb.Order) bool { return order.GetDelete() != nil })
+	deletes := slices.ContainsFunc(m.given[r.Into], func(order *logpb.Order) bool { return order.GetDelete() != nil })
 	if m.env.Restored && m.reachedThree != m.env.At.Index && (deletes || m.forgotten) {
 		r.sealed = timelineOf(r.frozen.spans(Through(Window(m.env.Clock.Wall, r.Window).Min - 1)))
 	}

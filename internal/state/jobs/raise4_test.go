@@ -100,6 +100,7 @@ func TestTheFinishVouchesForFrozenWindowsOnlyIfTheRollupCameBeforeTheirExpiry(t 
 			whole  bool
 		}{
 			"it did": {func(*planner) {}, true},
+			"it came after a retention that had taken nothing": {func(p *planner) { p.must(p.retain("raw", 30*day)) }, true},
 			"it began when a part had expired": {func(p *planner) {
 				p.expire("raw", 3*day)
 			}, false},
