@@ -1,6 +1,8 @@
 package jobs
 
 import (
+	"sort"
+
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -13,18 +15,18 @@ type past struct {
 	// given holds the latest orders of each table, newest first. If forgotten is set, there have been others.
 	given     map[string][]*logpb.Order
 	forgotten bool
-	// firstExpiry holds the index of each table's earliest remembered run of a retention.
-	firstExpiry map[string]uint64
+	// expiries holds the latest runs of each table's retention, newest first.
+	expiries map[string][]*logpb.Run
 }
 
 func (v *View) recall(reachedThree uint64) past {
-	p := past{view: v, reachedThree: reachedThree, given: map[string][]*logpb.Order{}, forgotten: v.orders.first > 0, firstExpiry: map[string]uint64{}}
+	p := past{view: v, reachedThree: reachedThree, given: map[string][]*logpb.Order{}, forgotten: v.orders.first > 0, expiries: map[string][]*logpb.Run{}}
 	for order := range v.Orders() {
 		p.given[order.Table] = append(p.given[order.Table], order)
 	}
 	for run := range v.Runs() {
 		if run.Kind == Retention {
-			p.firstExpiry[run.Table] = run.Index
+			p.expiries[run.Table] = append(p.expiries[run.Table], run)
 		}
 	}
 	return p
@@ -32,13 +34,15 @@ func (v *View) recall(reachedThree uint64) past {
 
 // expiredBy returns what a table's retention may have taken by an index, which came at a time.
 func (p *past) expiredBy(table string, index uint64, at int64) model.Span {
-	if first, ran := p.firstExpiry[table]; p.view.ForgottenRuns() == 0 && (!ran || first > index) {
+	runs, expired := p.expiries[table], nowhere
+	if i := sort.Search(len(runs), func(i int) bool { return runs[i].Index < index }); i < len(runs) {
+		expired = Through(runs[i].MaxTime) // The clocks may have been behind.
+	} else if p.view.ForgottenRuns() == 0 {
 		return nowhere
 	}
 	if p.forgotten {
-		return Through(at)
+		return Hull(expired, Through(at))
 	}
-	expired := nowhere
 	for _, order := range p.given[table] {
 		if policy := order.GetSet(); order.Index < index && policy.GetKind() == Retention {
 			expired = Hull(expired, Through(Cutoff(policy, at)))

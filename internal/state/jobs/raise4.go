@@ -161,7 +161,7 @@ func (m *mending) guessGone(t *Table) {
 	if t.Rollup != nil {
 		return
 	}
-	past := Through(m.env.Clock.Wall)
+	past := Through(m.env.Clock.latest())
 	gone := timelineOf(t.expired.spans(model.AllTime()))
 	gone.addAll(t.gone.spans(model.AllTime()))
 	for r := range m.RollupsOf(t.Name) {

@@ -212,7 +212,12 @@ func changeAt(span model.Span, env Env) Stretch {
 // stretch however many files there are: the planner finds the windows that hold data.
 func (s *State) markData(r *Tier, span model.Span, env Env) {
 	for _, table := range []string{r.Source, r.Into} {
-		if extent, found := env.Catalog.Extent(table); found && extent.Overlaps(span) {
+		extent, found := env.Catalog.Extent(table)
+		if !s.trusting { // An extent may end well after the last file.
+			extent = filed(env.Catalog, table, span)
+			found = extent != nowhere
+		}
+		if found && extent.Overlaps(span) {
 			s.mark(r, changeAt(Clip(extent, span), env))
 		}
 	}

@@ -29,9 +29,12 @@ func (s *State) ForgetSince(since int64, withFiles iter.Seq[string], env Env) {
 		for r := range s.RollupsOf(t.Name) {
 			delay = max(delay, r.Delay)
 		}
-		s.doubt(t.Name, model.Span{Min: plus(min(since, env.Clock.Wall), -delay), Max: env.Clock.Wall})
+		s.doubt(t.Name, model.Span{Min: plus(min(since, env.Clock.Wall), -delay), Max: env.Clock.latest()})
 	}
 }
+
+// latest is a time that has passed even if the writers' clocks have been put back since.
+func (c Clock) latest() int64 { return max(c.Wall, c.Now, c.Horizon) }
 
 // doubt records that a raw table may have been given points which neither it nor any of its rollups has.
 func (s *State) doubt(table string, span model.Span) {

@@ -89,6 +89,9 @@ func (s *State) shed(table string, span, rows model.Span, env Env) {
 		r.taken.add(span)
 	}
 	for r := range s.RollupsOf(table) {
+		if rows != nowhere {
+			s.forfeit(r, r.align(rows))
+		}
 		s.keepRows(r, span, env)
 	}
 }
@@ -96,7 +99,6 @@ func (s *State) shed(table string, span, rows model.Span, env Env) {
 // keepRows is for a rollup whose source no longer has the rows of a span. It freezes only from the first of its
 // own rows there to the last. Elsewhere there is nothing to protect, and a window takes writes as any other.
 func (s *State) keepRows(r *Tier, span model.Span, env Env) {
-	s.forfeit(r, r.align(span))
 	rows := s.shown(env.Catalog, r.Into, r.align(span))
 	if rows == nowhere {
 		return
