@@ -202,6 +202,9 @@ func (m *Model) Drop(name string) error {
 	}
 	t.change(func(_ Point, s *standing) { *s = standing{cause: dropped} })
 	t.Rollup, t.filling, t.expiring, t.lost = Rollup{}, Cleared, Cleared, append(t.lost, t.hull())
+	if m.lenient { // Level 3 freezes all of time.
+		t.lost = []Span{{Always, Never}}
+	}
 	return nil
 }
 
