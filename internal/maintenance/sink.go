@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -16,7 +18,16 @@ import (
 // before all of it has succeeded, and a large one holds little.
 const heldBytes = 8 << 20
 
-var errCallEnded = errors.New("the call to the executor has ended")
+// maxUnfinishedBytes bounds the outputs that a call has begun, each of which is held until it is whole.
+const maxUnfinishedBytes = 2 << 30
+
+// Small writes to an output are gathered into pieces of pieceBytes.
+const pieceBytes = 1 << 20
+
+var (
+	errCallEnded = errors.New("the call to the executor has ended")
+	errTooMuch   = fmt.Errorf("its unfinished outputs take over %d GiB", maxUnfinishedBytes>>30)
+)
 
 // sink is the model.Sink of one call to the executor. It gives each output one of the job's keys.
 type sink struct {
@@ -24,6 +35,10 @@ type sink struct {
 	room  int
 	// upload sends outputs while the call goes on.
 	upload func([]object) error
+
+	unfinished atomic.Int64
+	// overflowed is set once a write was refused.
+	overflowed atomic.Bool
 
 	mu   sync.Mutex
 	keys []string
@@ -75,13 +90,34 @@ func (s *sink) Create() (model.OutputWriter, error) {
 }
 
 type outputWriter struct {
-	bytes.Buffer
 	sink *sink
 	key  string
+	// pieces are joined once: a buffer that doubled would take up to three times their bytes.
+	pieces [][]byte
+	bytes  int64
+}
+
+func (o *outputWriter) Write(p []byte) (int, error) {
+	if o.sink.unfinished.Add(int64(len(p))) > maxUnfinishedBytes {
+		o.sink.overflowed.Store(true)
+		return 0, errTooMuch
+	}
+	if last := len(o.pieces) - 1; last >= 0 && len(o.pieces[last])+len(p) <= pieceBytes {
+		o.pieces[last] = append(o.pieces[last], p...)
+	} else {
+		o.pieces = append(o.pieces, bytes.Clone(p))
+	}
+	o.bytes += int64(len(p))
+	return len(p), nil
 }
 
 func (o *outputWriter) Finish(output model.Output) error {
-	output.Body, output.Meta = append(o.Bytes(), output.Body...), bytes.Clone(output.Meta)
+	if o.sink.overflowed.Load() { // A piece is missing, whatever the executor made of that.
+		return errTooMuch
+	}
+	output.Body, output.Meta = slices.Concat(append(o.pieces, output.Body)...), bytes.Clone(output.Meta)
+	o.sink.unfinished.Add(-o.bytes)
+	o.pieces, o.bytes = nil, 0
 	if len(output.Body) == 0 {
 		return fmt.Errorf("output %s is empty", o.key) // it would pass for a seal
 	}
