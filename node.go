@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/guard"
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/machine/logs"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/node/service"
@@ -20,6 +21,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/server"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/hedge"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -29,6 +31,7 @@ type Node struct {
 	lines     *logs.Queue
 	listener  net.Listener
 	store     *bucket.S3
+	files     *hedge.Files
 	replica   *replica.Replica
 	consensus *node.Node
 	service   *service.Service
@@ -54,7 +57,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, lines: lines, replica: replica.New()}
+	n := &Node{config: config, lines: lines, replica: replica.New(), files: hedge.NewFiles(machine.System())}
 	if n.store, err = bucket.Open(ctx, bucket.Config{URL: config.Bucket, Endpoint: config.S3Endpoint, Logger: config.Logger}); err != nil {
 		return nil, err
 	}
@@ -117,7 +120,7 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	// Consensus outlives the server, whose last requests still need it.
 	member, leave := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
-		return n.consensus.Run(member, node.Database{Executor: executor, Objects: n.Objects(), Fenced: n.service.CountFencedWrite, Backlog: n.service.SetCompactionBacklog})
+		return n.consensus.Run(member, node.Database{Executor: executor, Objects: unhedged{n.store}, Fenced: n.service.CountFencedWrite, Backlog: n.service.SetCompactionBacklog})
 	})
 	go n.arrivals.Watch(member)
 	group.Go(func() error {

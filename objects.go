@@ -6,33 +6,35 @@ import (
 	"fmt"
 
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/hedge"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // Objects is a database's access to the bucket, with keys relative to its prefix. It can neither
-// overwrite nor delete: only the fenced path removes an object.
+// overwrite nor delete: only the fenced path removes an object. A request that is slow or lost is sent again
+// beside the first.
 type Objects struct {
 	store        bucket.Store
+	files        *hedge.Files
 	confirmEpoch func(context.Context) error
 }
 
 // Objects returns the node's access to the bucket.
-func (n *Node) Objects() Objects { return Objects{n.store, n.consensus.ConfirmEpoch} }
+func (n *Node) Objects() Objects { return Objects{n.store, n.files, n.consensus.ConfirmEpoch} }
 
 // Get reads a whole object. The error wraps model.ErrNoObject if it has gone.
 func (o Objects) Get(ctx context.Context, key string) ([]byte, error) {
-	body, _, err := o.store.Get(ctx, key)
+	body, _, err := o.files.Get(ctx, o.store, key)
 	return body, nameMissing(key, err)
 }
 
 // GetRange reads part of an object, and less if the object ends first. The error wraps
 // model.ErrNoObject if it has gone.
 func (o Objects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	body, err := o.store.GetRange(ctx, key, offset, length)
-	return body, nameMissing(key, err)
+	return o.files.GetRange(ctx, unhedged{o.store}, key, offset, length)
 }
 
-// Upload writes the object of a file that is yet to be committed. It is sent once. After an error
+// Upload writes the object of a file that is yet to be committed. After an error
 // the object may or may not exist, so upload again under a new id.
 func (o Objects) Upload(ctx context.Context, key string, body []byte) error {
 	if _, err := model.KeyID(key); err != nil {
@@ -41,8 +43,15 @@ func (o Objects) Upload(ctx context.Context, key string, body []byte) error {
 	if err := o.confirmEpoch(ctx); err != nil {
 		return err
 	}
-	_, err := o.store.Create(ctx, key, body)
-	return err
+	return o.files.Upload(ctx, o.store, key, body)
+}
+
+// unhedged is the bucket for those that send their reads again themselves.
+type unhedged struct{ store bucket.Store }
+
+func (u unhedged) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	body, err := u.store.GetRange(ctx, key, offset, length)
+	return body, nameMissing(key, err)
 }
 
 func nameMissing(key string, err error) error {

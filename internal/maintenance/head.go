@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -43,7 +44,7 @@ func ReadHead(ctx context.Context, store bucket.Store) (head Head, etag string, 
 		return head, "", fmt.Errorf("read %s: %w", HeadKey, err)
 	}
 	if err := json.Unmarshal(body, &head); err != nil || head.Format == 0 {
-		return Head{}, etag, ErrHeadDamaged
+		return Head{}, etag, cmp.Or(bucket.Confirm(ctx, store, HeadKey, body), ErrHeadDamaged)
 	}
 	if head.Format != headFormat {
 		return head, "", fmt.Errorf("%s has format %d, and this build reads only format %d", HeadKey, head.Format, headFormat)

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/hedge"
 )
 
 // createAttempts is how often an object is written to a store that fails.
@@ -101,7 +102,7 @@ func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
 	settles := func(err error) bool { return errors.Is(err, bucket.ErrPrecondition) }
 	patient := machine.Hedging{Delay: max(2*minPatience, usual) + timeFor(size), MaxDelay: maxPatience, Tries: createAttempts, Most: createAttempts, Settles: settles}
 	// The first attempt also gets one early copy, which cuts the store's tail and uses up no attempt.
-	early := machine.Hedging{Delay: max(timers.Hedge, usual) + quickTimeFor(size), Most: 2, Settles: settles}
+	early := machine.Hedging{Delay: max(timers.Hedge, usual) + hedge.TransferTime(size), Most: 2, Settles: settles}
 	var open atomic.Int32 // counts the requests that have not been refused
 	send := func(ctx context.Context, _ int) (etag string, err error) {
 		ctx, cancel := w.Runtime.WithTimeout(ctx, patient.Delay<<createAttempts)
@@ -110,7 +111,7 @@ func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
 		open.Add(1)
 		switch etag, err = w.Bucket.Create(ctx, o.key, o.body); {
 		case err == nil:
-			w.usualWrite.Observe(w.Runtime.Now().Sub(began) - quickTimeFor(size))
+			w.usualWrite.Observe(w.Runtime.Now().Sub(began) - hedge.TransferTime(size))
 		case errors.Is(err, bucket.ErrPrecondition), errors.Is(err, bucket.ErrConflict):
 			open.Add(-1)
 		}

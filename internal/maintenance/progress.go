@@ -28,9 +28,6 @@ func timeFor(size int64) time.Duration {
 	return time.Duration(float64(size) / minRate * float64(time.Second))
 }
 
-// quickTimeFor is what one request takes for that many bytes at half of S3's usual rate, which is ten times minRate.
-func quickTimeFor(size int64) time.Duration { return timeFor(min(size, 1<<32)) / 10 }
-
 // progress holds the steps that are under way, and tells slow ones from those that fail or stall.
 // A stall alone ends none of them: a bucket or an executor that is slow for every writer must still get done.
 type progress struct {

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/hedge"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -31,8 +32,10 @@ type worker struct {
 	streamer model.Streamer
 	// gate returns once the job that was opened at an index may write.
 	gate func(ctx context.Context, index uint64) error
-	// usualRead and usualWrite are what the executor's reads and uploads take beyond the quick time for their bytes.
-	usualRead, usualWrite *machine.Usual
+	// files sends the executor's reads.
+	files *hedge.Files
+	// usualWrite is what an upload takes beyond the time for its bytes.
+	usualWrite *machine.Usual
 	// ends is nil but on a leader.
 	ends *ends
 	// resent is set if the log may commit a command twice, as it does across a change of leader.
@@ -42,7 +45,7 @@ type worker struct {
 func newWorker(deps Deps, log Log, calls *calls) worker {
 	return worker{
 		Deps: deps, owners: &owners{owned: map[model.ID]bool{}}, log: log, progress: newProgress(deps.Runtime),
-		usualRead: new(machine.Usual), usualWrite: new(machine.Usual), calls: calls, callLimit: workLimit, streamer: model.StreamerOf(deps.Executor),
+		files: hedge.NewFiles(deps.Runtime), usualWrite: new(machine.Usual), calls: calls, callLimit: workLimit, streamer: model.StreamerOf(deps.Executor),
 		gate: func(context.Context, uint64) error { return nil },
 	}
 }

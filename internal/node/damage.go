@@ -55,10 +55,8 @@ func (n *Node) awaitDispensable(ctx context.Context, damage error) error {
 }
 
 func (n *Node) dispensable(ctx context.Context, id identity, pace *discovery.Pace) (bool, error) {
-	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, tracesTimeout)
-	defer cancel()
 	if id.Epoch == 0 {
-		claim, err := discovery.ReadClaim(ctx, n.cfg.Bucket)
+		claim, err := discovery.ReadClaim(ctx, n.records)
 		if restored := claim.Founder == 0; err != nil || restored {
 			return err == nil, nil
 		}
@@ -68,6 +66,6 @@ func (n *Node) dispensable(ctx context.Context, id identity, pace *discovery.Pac
 	} else if err != nil {
 		return false, err
 	}
-	witnesses, err := discovery.Witnesses(ctx, n.cfg.Runtime, n.cfg.Bucket, id.Cluster)
+	witnesses, err := discovery.Witnesses(ctx, n.cfg.Runtime, n.records, id.Cluster)
 	return err == nil && pace.Saving(witnesses), nil
 }

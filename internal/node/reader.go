@@ -1,19 +1,25 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/rights"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
+	"github.com/tidewell-grid/keelson/internal/storage/hedge"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -132,8 +138,37 @@ func (r *reader) follow(source roster.Member) {
 // would throw a large catalog away when it is nearly there.
 func (r *reader) LoadCheckpoint() {
 	r.load(func() (*state.State, error) {
-		return checkpoint.LoadBeside(r.ctx, r.cfg.Runtime, r.cfg.Bucket, r.epoch, r.cfg.Replica.View())
+		ctx, cancel := context.WithCancelCause(r.ctx)
+		defer cancel(nil)
+		r.group.Go(func() { cancel(r.awaitSilentBucket(ctx)) })
+		store := checkpointStore{r.node.records, hedge.NewFiles(r.cfg.Runtime)}
+		loaded, err := checkpoint.LoadBeside(ctx, r.cfg.Runtime, store, r.epoch, r.cfg.Replica.View())
+		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		return loaded, err
 	})
+}
+
+// awaitSilentBucket returns once even a small read gets no answer, or ctx ends. That tells a load which will
+// never end, and should give way to a writer's snapshot, from one that is large or lists slowly.
+func (r *reader) awaitSilentBucket(ctx context.Context) error {
+	for r.cfg.Runtime.Sleep(ctx, timers.MaxHedge) == nil {
+		if _, err := discovery.ReadClaim(ctx, r.node.records); errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Errorf("the bucket does not answer: %w", err)
+		}
+	}
+	return nil
+}
+
+// checkpointStore hedges a checkpoint's listing, and its objects, which may be large.
+type checkpointStore struct {
+	hedge.Store
+	files *hedge.Files
+}
+
+func (s checkpointStore) Get(ctx context.Context, key string) ([]byte, string, error) {
+	return s.files.Get(ctx, s.Store.Store, key)
 }
 
 // LoadSnapshot implements learner.World.

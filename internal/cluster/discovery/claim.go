@@ -6,6 +6,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -136,7 +137,7 @@ func readUpTo[T any](ctx context.Context, store bucket.Store, key string, newest
 	case stored.Version > newest:
 		return versioned[T]{}, etag, fmt.Errorf("%s has an %w: this build reads up to version %d", key, ErrVersion, newest)
 	case err != nil || stored.Version < 1:
-		return versioned[T]{}, etag, errForeign(key)
+		return versioned[T]{}, etag, cmp.Or(bucket.Confirm(ctx, store, key, body), errForeign(key))
 	}
 	return stored, etag, nil
 }

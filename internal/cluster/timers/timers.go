@@ -103,7 +103,9 @@ const (
 	LastAnswer   = 300 * ms
 	SilentBucket = 4 * time.Second
 	// SlowestBucket is what that wait grows to for a bucket that is slow, and what a listing is always given.
-	SlowestBucket = 30 * time.Second
+	// A listing's wait for each page grows to SlowestListing.
+	SlowestBucket  = 30 * time.Second
+	SlowestListing = time.Minute
 	// Caution is how long it then votes for no log but the newest.
 	Caution = 2 * time.Second
 	// Objection is how long a peer must object to a process before that stops. One that lags may

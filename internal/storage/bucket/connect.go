@@ -25,6 +25,8 @@ import (
 const (
 	dialTimeout   = 3 * time.Second
 	answerTimeout = 20 * time.Second // from a request's last byte to the reply's first
+	listTimeout   = time.Minute      // the same for a listing, which may have to pass many old versions
+	bodyTimeout   = 5 * time.Second  // between any two bytes of an object
 	callTimeout   = 2 * time.Minute  // retries and the transfer included
 	// idleTimeout is short so that we close a pooled connection before the store does. A write
 	// that races with the store's close has an unknown outcome.
@@ -74,15 +76,18 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	}
 	followKeysFile(ctx, &settings)
 	clock, calls := new(storeClock), newTraffic(cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)))
+	wrap := func(c s3.HTTPClient) s3.HTTPClient { return awaitsContinue{readsDates{c, clock}} }
+	// The settings' client is newHTTPClient's, with any roots that AWS_CA_BUNDLE names.
+	lister := wrap(settings.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(func(t *http.Transport) { t.ResponseHeaderTimeout = listTimeout }))
 	client := s3.NewFromConfig(settings, func(o *s3.Options) {
-		o.HTTPClient = readsDates{o.HTTPClient, clock}
-		o.APIOptions = append(o.APIOptions, calls.install)
+		o.HTTPClient = wrap(o.HTTPClient)
+		o.APIOptions = append(o.APIOptions, calls.install, refuseForeignReplies)
 		tune(o, cfg.Endpoint)
 	})
 	if client.Options().Region == "" {
 		return nil, fmt.Errorf("set AWS_REGION to the region of %s, or give an S3 endpoint", location)
 	}
-	return &S3{client: client, location: location, clock: clock, traffic: calls}, nil
+	return &S3{client: client, location: location, clock: clock, traffic: calls, patiently: func(o *s3.Options) { o.HTTPClient = lister }}, nil
 }
 
 func newHTTPClient() *awshttp.BuildableClient {
@@ -91,6 +96,10 @@ func newHTTPClient() *awshttp.BuildableClient {
 			t.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
 				return names.Dial(ctx, address, dialTimeout)
 			}
+			// Over HTTP/2 a request and all its copies would share one connection, and keep it when it falls silent.
+			t.Protocols = new(http.Protocols)
+			t.Protocols.SetHTTP1(true)
+			t.TLSClientConfig.NextProtos = []string{"http/1.1"}
 			t.MaxIdleConns, t.MaxIdleConnsPerHost = idleConnections, idleConnections
 			t.IdleConnTimeout = idleTimeout
 			t.ResponseHeaderTimeout = answerTimeout
@@ -109,7 +118,6 @@ func (c awaitsContinue) Do(r *http.Request) (*http.Response, error) {
 }
 
 func tune(o *s3.Options, endpoint string) {
-	o.HTTPClient = awaitsContinue{o.HTTPClient}
 	o.Logger = logging.Nop{}
 	// AWS_MAX_ATTEMPTS would otherwise override the retryer below.
 	o.RetryMaxAttempts = 0

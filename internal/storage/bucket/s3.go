@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -14,15 +13,13 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
-
-// maxPreallocation caps the memory that a reply's Content-Length can claim before any data arrives.
-const maxPreallocation = 256 << 20
 
 var errWrongRange = errors.New("the store sent another range")
 
@@ -32,10 +29,9 @@ type S3 struct {
 	location Location
 	clock    *storeClock
 	traffic  *traffic
+	// patiently is the option of a listing.
+	patiently func(*s3.Options)
 }
-
-// errForeignReply leaves the outcome unknown. A gateway that answers in the store's place may well say 200.
-var errForeignReply = errors.New("the reply has no ETag, so it is not the store's")
 
 func sendOnce(o *s3.Options) { o.Retryer = aws.NopRetryer{} }
 
@@ -56,14 +52,11 @@ func (s *S3) Place() Place { return Place{s.location, aws.ToString(s.client.Opti
 
 // Get implements Store.
 func (s *S3) Get(ctx context.Context, key string) ([]byte, string, error) {
-	body, out, err := s.get(ctx, key, nil)
+	body, out, err := s.get(ctx, key, 0, nil)
 	if err != nil {
 		return nil, "", err
 	}
-	if aws.ToString(out.ETag) == "" {
-		return nil, "", fmt.Errorf("get %s: %w", key, errForeignReply)
-	}
-	return body, *out.ETag, nil
+	return body, aws.ToString(out.ETag), nil
 }
 
 // GetRange implements Store.
@@ -71,36 +64,30 @@ func (s *S3) GetRange(ctx context.Context, key string, offset, length int64) ([]
 	if err := checkRange(offset, length); err != nil {
 		return nil, err
 	}
-	body, out, err := s.get(ctx, key, new(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)))
+	body, out, err := s.get(ctx, key, offset, byteRange(offset, length))
 	if err != nil {
 		return nil, err
 	}
 	if len(body) == 0 { // some stores ignore a range on an empty object
 		return nil, fmt.Errorf("get %s: %w", key, ErrRange)
 	}
-	if got := aws.ToString(out.ContentRange); !strings.HasPrefix(got, fmt.Sprintf("bytes %d-", offset)) {
-		return nil, fmt.Errorf("get %s: %w: asked for bytes from %d, and got %q", key, errWrongRange, offset, got)
+	if !startsAt(out, offset) {
+		return nil, fmt.Errorf("get %s: %w: asked for bytes from %d, and got %q", key, errWrongRange, offset, aws.ToString(out.ContentRange))
 	}
 	return body, nil
 }
 
-func (s *S3) get(ctx context.Context, key string, byteRange *string) ([]byte, *s3.GetObjectOutput, error) {
+func (s *S3) get(ctx context.Context, key string, offset int64, part *string) ([]byte, *s3.GetObjectOutput, error) {
 	if err := checkKey(s.location.Prefix, key); err != nil {
 		return nil, nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	out, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(key), Range: byteRange})
-	if err != nil {
-		return nil, nil, fmt.Errorf("get %s: %w", key, classify(err))
-	}
-	defer out.Body.Close()
-	size := min(max(aws.ToInt64(out.ContentLength), 0), maxPreallocation)
-	body := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
-	if _, err := io.Copy(body, out.Body); err != nil {
+	d := download{client: s.client, offset: offset, in: s3.GetObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(key), Range: part}}
+	if err := d.run(ctx); err != nil {
 		return nil, nil, fmt.Errorf("get %s: %w", key, err)
 	}
-	return body.Bytes(), out, nil
+	return d.body.Bytes(), d.first, nil
 }
 
 // Create implements Store.
@@ -126,9 +113,6 @@ func (s *S3) put(ctx context.Context, key string, body []byte, in *s3.PutObjectI
 	out, err := s.client.PutObject(ctx, in, sendOnce, withContentMD5)
 	if err != nil {
 		return "", fmt.Errorf("put %s: %w", key, classify(err))
-	}
-	if aws.ToString(out.ETag) == "" {
-		return "", fmt.Errorf("put %s: %w", key, errForeignReply)
 	}
 	return *out.ETag, nil
 }
@@ -172,8 +156,6 @@ func (s *S3) Delete(ctx context.Context, keys []string) error {
 
 // List implements Store.
 func (s *S3) List(ctx context.Context, prefix, after string) ([]Object, bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	in := &s3.ListObjectsV2Input{
 		Bucket:  &s.location.Bucket,
 		Prefix:  s.absolute(prefix),
@@ -190,17 +172,21 @@ func (s *S3) List(ctx context.Context, prefix, after string) ([]Object, bool, er
 	// S3 may send an empty page that is not the last, as it does over a run of delete markers.
 	run := emptyRunOf(ctx)
 	in.ContinuationToken = run.token.Load()
-	for pages := s3.NewListObjectsV2Paginator(s.client, in); pages.HasMorePages(); {
-		out, err := pages.NextPage(ctx)
-		if err != nil {
+	for {
+		limited, cancel := context.WithTimeout(ctx, callTimeout)
+		out, err := s.client.ListObjectsV2(limited, in, s.patiently)
+		if cancel(); err != nil {
 			return nil, false, fmt.Errorf("list %s: %w", prefix, classify(err))
 		}
-		if page, err := s.relative(out); err != nil || len(page) > 0 {
+		if page, err := s.relative(out); err != nil || len(page) > 0 || !aws.ToBool(out.IsTruncated) {
 			return page, aws.ToBool(out.IsTruncated), err
 		}
-		run.pass(out.NextContinuationToken)
+		if next := aws.ToString(out.NextContinuationToken); next == "" || next == aws.ToString(in.ContinuationToken) {
+			return nil, false, fmt.Errorf("list %s: the store has more, and does not say from where", prefix)
+		}
+		in.ContinuationToken = out.NextContinuationToken
+		run.pass(in.ContinuationToken)
 	}
-	return nil, false, nil
 }
 
 func (s *S3) absolute(key string) *string { return new(s.location.Prefix + key) }
@@ -249,6 +235,10 @@ func classify(err error) error {
 	}
 	if response, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
 		status = response.HTTPStatusCode()
+	}
+	// The SDK's budget of retries runs out when many reads have failed, whatever this one's error.
+	if _, spent := errors.AsType[ratelimit.QuotaExceededError](err); spent {
+		return fmt.Errorf("%w: %w", ErrThrottled, err)
 	}
 	if outcome := cmp.Or(outcomeByStatus[status], outcomeByCode[code]); outcome != nil {
 		return fmt.Errorf("%w: %w", outcome, err)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -57,8 +57,9 @@ func (t *traffic) install(stack *middleware.Stack) error {
 func (t *traffic) count(operation string, began, now time.Time, err error) {
 	status := "ok"
 	if answer, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && answer.HTTPStatusCode() != 0 {
-		switch status = strconv.Itoa(answer.HTTPStatusCode()); answer.HTTPStatusCode() {
-		case http.StatusNotFound, http.StatusConflict, http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable:
+		status = strconv.Itoa(answer.HTTPStatusCode())
+		outcome := classify(err)
+		if slices.ContainsFunc([]error{ErrNotFound, ErrConflict, ErrPrecondition, ErrRange}, func(no error) bool { return errors.Is(outcome, no) }) {
 			err = nil // the store works, and has said no
 		}
 	} else if err != nil {

@@ -10,6 +10,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,7 +121,9 @@ func newest(ctx context.Context, store bucket.Store, epoch uint64, except map[st
 func ReadManifest(ctx context.Context, store bucket.Store, key string) (manifest *snapshot.Manifest, err error) {
 	data, _, err := store.Get(ctx, key)
 	if err == nil {
-		manifest, err = snapshot.ParseManifest(data)
+		if manifest, err = snapshot.ParseManifest(data); err != nil {
+			err = cmp.Or(bucket.Confirm(ctx, store, key, data), err)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", key, err)
@@ -140,6 +143,9 @@ func loadKey(ctx context.Context, on machine.Runtime, store bucket.Store, key st
 	}
 	s, err := manifest.Beside(held).Load(ctx, on, loadWidth, func(ctx context.Context, pack *logpb.Pack, _ []byte) ([]byte, error) {
 		data, _, err := store.Get(ctx, pack.Name)
+		if err == nil && len(data) != int(pack.Bytes) {
+			err = bucket.Confirm(ctx, store, pack.Name, data)
+		}
 		return data, err
 	})
 	if err != nil {

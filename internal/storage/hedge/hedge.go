@@ -1,4 +1,4 @@
-// Package hedge is the bucket for small requests on which something waits. A request that has no
+// Package hedge is the bucket for requests on which something waits. A request that has no
 // answer after twice the usual time is sent again beside the first, so a lost one costs little. A store
 // that is slow for every request, or that turns them away, gets no more of them.
 package hedge
@@ -14,7 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
-// Store hedges Get, List, Create and Swap. Of the copies of one write at most one lands, since all have
+// Store hedges Get, List, Create and Swap of small objects. Of the copies of one write at most one lands, since all have
 // the same condition. So a write may get bucket.ErrPrecondition from its own copy, and its caller must
 // read the object to learn who won.
 //
@@ -32,7 +32,9 @@ type Store struct {
 func New(runtime machine.Runtime, store bucket.Store) Store {
 	return Store{
 		Store: store, runtime: runtime,
-		reads: &gauge{leastLimit: timers.SilentBucket}, writes: &gauge{leastLimit: timers.SilentBucket}, listings: &gauge{leastLimit: timers.SlowestBucket},
+		reads:    &gauge{leastLimit: timers.SilentBucket, mostLimit: timers.SlowestBucket},
+		writes:   &gauge{leastLimit: timers.SilentBucket, mostLimit: timers.SlowestBucket},
+		listings: &gauge{leastLimit: timers.SlowestBucket, mostLimit: timers.SlowestListing},
 	}
 }
 
@@ -51,8 +53,8 @@ func (s Store) Steady(interval time.Duration) Store {
 
 // gauge follows how long one kind of call takes.
 type gauge struct {
-	leastLimit time.Duration
-	usual      machine.Usual
+	leastLimit, mostLimit time.Duration
+	usual                 machine.Usual
 	// expired is the limit that the last call ran into, or zero.
 	expired atomic.Int64
 }
@@ -66,7 +68,7 @@ func (g *gauge) answered(took time.Duration) {
 // that it is met, or a store that is slower than it would never be heard.
 func (g *gauge) waits() (delay, limit time.Duration) {
 	usual := g.usual.Time()
-	return max(timers.Hedge, 2*usual), min(max(g.leastLimit, 4*usual, 2*time.Duration(g.expired.Load())), timers.SlowestBucket)
+	return max(timers.Hedge, 2*usual), min(max(g.leastLimit, 4*usual, 2*time.Duration(g.expired.Load())), g.mostLimit)
 }
 
 // settles is true of the errors that tell what the object is. The others, 409 and 429 among them, tell nothing.
@@ -96,26 +98,39 @@ func call[T any](ctx context.Context, s Store, g *gauge, request func(context.Co
 	return result, err
 }
 
+// object is the answer to a Get.
+type object struct {
+	body []byte
+	etag string
+}
+
+func getFrom(store bucket.Store, key string) func(context.Context) (object, error) {
+	return func(ctx context.Context) (o object, err error) {
+		o.body, o.etag, err = store.Get(ctx, key)
+		return o, err
+	}
+}
+
 // Get implements bucket.Store.
 func (s Store) Get(ctx context.Context, key string) ([]byte, string, error) {
-	type object struct {
-		body []byte
-		etag string
-	}
-	o, err := call(ctx, s, s.reads, func(ctx context.Context) (o object, err error) {
-		o.body, o.etag, err = s.Store.Get(ctx, key)
-		return o, err
-	})
+	o, err := call(ctx, s, s.reads, getFrom(s.Store, key))
 	return o.body, o.etag, err
 }
 
-// List implements bucket.Store.
+// List implements bucket.Store. It goes on for as long as it passes empty pages, and so does a copy, from the last.
 func (s Store) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
+	return bucket.ListPatiently(ctx, s.runtime, limitedListing(s), prefix, after, timers.SlowestListing, func() {})
+}
+
+// limitedListing is a Store whose List ends at the limit of its gauge.
+type limitedListing Store
+
+func (s limitedListing) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
 	type page struct {
 		objects []bucket.Object
 		more    bool
 	}
-	p, err := call(ctx, s, s.listings, func(ctx context.Context) (p page, err error) {
+	p, err := call(ctx, Store(s), s.listings, func(ctx context.Context) (p page, err error) {
 		p.objects, p.more, err = s.Store.List(ctx, prefix, after)
 		return p, err
 	})

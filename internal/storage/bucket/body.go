@@ -1,0 +1,92 @@
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// maxPreallocation caps the memory that a reply's Content-Length can claim before any data arrives.
+const maxPreallocation = 256 << 20
+
+var errSilentBody = errors.New("the reply fell silent")
+
+// download is one read, whose body may come in several replies. The SDK's retries end with the headers.
+type download struct {
+	client *s3.Client
+	in     s3.GetObjectInput
+	// offset is where in the object the body starts.
+	offset int64
+	body   bytes.Buffer
+	// first is the reply that names the body's size and version.
+	first *s3.GetObjectOutput
+}
+
+// run takes a body that is cut, or falls silent, up where it ended. It gives up only when that gets no further.
+func (d *download) run(ctx context.Context) error {
+	for vain := 0; ; {
+		had := d.body.Len()
+		cut, err := d.fetch(ctx)
+		if !cut {
+			return err
+		}
+		if vain++; d.body.Len() > had {
+			vain = 0
+		}
+		size := aws.ToInt64(d.first.ContentLength)
+		if vain == readAttempts || ctx.Err() != nil || d.first.ETag == nil || int64(d.body.Len()) >= size {
+			return err
+		}
+		d.in.Range = byteRange(d.offset+int64(d.body.Len()), size-int64(d.body.Len()))
+	}
+}
+
+// fetch adds one reply to the body. It takes none of another version of the object.
+func (d *download) fetch(ctx context.Context) (cut bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	out, err := d.client.GetObject(ctx, &d.in)
+	if err = classify(err); err != nil {
+		if errors.Is(err, ErrRange) && d.first != nil {
+			err = errWrongRange
+		}
+		return false, err
+	}
+	defer out.Body.Close()
+	if d.first == nil {
+		d.first = out
+		d.body.Grow(int(min(max(aws.ToInt64(out.ContentLength), 0), maxPreallocation)) + bytes.MinRead)
+	} else if aws.ToString(out.ETag) != *d.first.ETag || !startsAt(out, d.offset+int64(d.body.Len())) {
+		return false, errWrongRange
+	}
+	silence := time.AfterFunc(bodyTimeout, func() { cancel(errSilentBody) })
+	defer silence.Stop()
+	_, err = d.body.ReadFrom(watchedBody{out.Body, silence})
+	return err != nil, err
+}
+
+// watchedBody puts off a timer whenever bytes arrive.
+type watchedBody struct {
+	io.Reader
+	silence *time.Timer
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	b.silence.Reset(bodyTimeout)
+	return b.Reader.Read(p)
+}
+
+func byteRange(offset, length int64) *string {
+	return new(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+}
+
+func startsAt(out *s3.GetObjectOutput, offset int64) bool {
+	return strings.HasPrefix(aws.ToString(out.ContentRange), fmt.Sprintf("bytes %d-", offset))
+}
