@@ -60,7 +60,7 @@ a mistaken delete is the commonest reason to reach for a backup. The default tha
 backup's objects are still held, so the restore can be run again with `--undo-delete`.
 
 The orders are fed to the state machine itself, after the epoch begins, so they reach rollups by the ordinary rules. An order makes a checkpoint due within 3 s
-in place of 30. Writing each delete to the bucket before its answer would close that window, and would make deletes fail whenever the bucket does.
+in place of 30. That still let an answered delete come undone, so each now [leaves a receipt](bug-restore-misses-the-last-orders.md).
 
 ## Taking back
 
@@ -72,12 +72,33 @@ A restore from a checkpoint dropped 2,000 acknowledged points whose objects were
 - *Rewrite each object with an index of its own.* A rewrite stores each row's original index, and a restore leaves a billion unused ones between the epochs.
   Each object gets one of those, in the order of the ids, with the later deletes as its pending ones. Chosen.
 
-It is not automatic, since nothing in the bucket tells an acknowledged write from a refused one. Objects from over a minute before the source are left: they were
-never saved, and could undo a correction.
+It is not automatic, since the bucket cannot always tell an acknowledged write from one that got no answer.
 
 **The first run gave a wrong answer.** Of two writes of one point, the earlier won. Ids had just been moved to the cluster's clock, which stands still between
 ticks, so two writes within 250 ms had the same time and random order. A node now moves that time on by its own clock, for at most 500 ms. The second
 mistake was found by reading: a staging cluster within this one's prefix has unlisted files of the same tables, so taking back asks the sweep's rule of ownership.
+
+## Each object has a fate
+
+Testers found 20 faults in restores and taking back, with three roots. Guesses stood in for indexes that the newest checkpoint had. A restore knew one step of
+history, and trusted it blindly. And silence counted as success. So the restore now decides once, in its report, and taking back only carries that out.
+
+| The newest state | Fate | Taking back |
+|---|---|---|
+| Lists the object | `listed` | Its true index, and every delete above what it had seen |
+| Lists it, as a rollup whose raw rows it still has | `remade` | Skips it |
+| Has its tombstone | `replaced` | Skips it, unless an undone delete or an expiry meets it |
+| Is older than it | `late` | Last, by id. A merge is skipped unless its inputs may be gone. |
+| Does not know it, and is under a minute newer | `unsure` | Just below the first file with a later id, and named |
+| Does not know it and is newer still, or its writer marked it | `never saved` | Leaves and names it |
+
+From level 4 a write's file carries its own index, which then decides for `late` and `unsure` too.
+
+- *Ship the log's tail to the bucket.* A new format, which helps no released bucket, and ends where the doubt begins.
+- *Put each file's index into its tombstone.* Needless once the files carry theirs, and of no use below that level.
+- *Take only what the checkpoint lists.* That loses what `--undo-delete` is for, and the last 30 s.
+
+None of this had a random test, which is why it was missed. The one that it has now found four mistakes in the new code within its first 1,200 seeds, all across two or more restores or a short grace.
 
 ## Comparing replicas
 
@@ -89,4 +110,4 @@ It shows replicas that decided differently, not memory that was corrupted afterw
 
 - Writers that have a majority, and can reach neither the bucket nor the operator's machine, look stopped. They go on saving
   changes until their next gate halts them. The restore names them, and the runbook has a step to stop them.
-- A delete that the old leader had already sent can remove an object after the listing. An audit finds that.
+- A delete that the old leader had already sent can remove an object after the listing. Taking back [looks again](bug-restore-before-a-late-delete.md), and an audit finds a later one.

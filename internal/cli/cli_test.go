@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -51,12 +50,7 @@ func (n *scriptedNode) keelson(t *testing.T, typed string, args ...string) (code
 	mux := http.NewServeMux()
 	mux.Handle(api.NewClusterServiceHandler(n))
 	mux.Handle(api.NewMaintenanceServiceHandler(n))
-	server := httptest.NewUnstartedServer(mux)
-	server.Config.Protocols = new(http.Protocols)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
-	server.Start()
-	defer server.Close()
-	t.Setenv("KEELSON_URL", server.Listener.Addr().String())
+	t.Setenv("KEELSON_URL", listen(t, mux))
 	t.Setenv("KEELSON_CREDENTIALS", "")
 	var out strings.Builder
 	code = Run(t.Context(), args, &Console{In: strings.NewReader(typed), Out: &out, Err: &out, Interactive: true})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/checkpoint"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // past is what the bucket shows of the history that a restore ends.
@@ -141,10 +143,13 @@ func (r *Restore) leaveFork(newest *state.State) {
 	r.past.whole = Point{Epoch: fork.Roster().Epoch, Index: last.GetIndex(), Time: instant(last.GetWall())}
 }
 
-// descends reports whether a state has landed a checkpoint, or a later one. A checkpoint that a fork has never
-// heard of is of a lost stretch, since a fork does no maintenance.
+// descends reports whether a state is writing a checkpoint, or has landed that or a later one. One that a fork has
+// never heard of is of a lost stretch, since a fork does no maintenance.
 func descends(view, checkpointed *state.View) bool {
-	return view.Jobs().Checkpoint().GetIndex() >= checkpointed.Position().Index
+	folder := path.Dir(checkpoint.ManifestKey(checkpointed, model.ID{}))
+	return view.Jobs().Checkpoint().GetIndex() >= checkpointed.Position().Index || slices.ContainsFunc(view.Jobs().Open(), func(job *logpb.Job) bool {
+		return slices.ContainsFunc(job.Outputs, func(key string) bool { return path.Dir(key) == folder })
+	})
 }
 
 // readReports follows the restores back from the latest state, to the one that began the source's epoch. That one

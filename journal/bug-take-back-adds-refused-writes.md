@@ -1,0 +1,17 @@
+# Taking back added writes that had been refused
+
+**Found** by a review (a model). The manual had admitted it.
+
+**How it showed.** A write whose client was told "nothing was written", or had left, showed after a restore.
+
+**Cause.** Its object looks like that of a saved write.
+
+**Fix.** A writer marks such an object with an empty one, `KEY.refused`, before it answers. One that a checkpoint of a minute later does not know was never saved either. Both are left and named.
+
+**Weighed.** To delete the object would be tidier, but one wrong refusal would then cost saved rows.
+
+**What is left.** After the newest checkpoint, a write that got no answer, or whose upload failed and was stored all the same, is still added.
+
+**Cost.** The refusal of a write that had been uploaded waits for one more request to the bucket, for 500 ms at most.
+
+**Test.** `TestFailedCommitIsNeitherRepeatedNorCleanedUp`, `TestOnlyRowsThatWereNotTakenBackStandInTheWayOfTheSweep`, `TestManyRestores`.

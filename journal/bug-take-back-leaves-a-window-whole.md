@@ -1,0 +1,15 @@
+# An hour that taking back left short was called whole
+
+**Found** at e50b777 by a tester (a model): `take-back-leaves-rows-and-calls-the-hour-whole`.
+
+**How it showed.** An hour counted 30 of 60 points, and was called whole.
+
+**Cause.** The raw rows had expired and gone. Their rollup's object was left, and nothing told the state.
+
+**Fix.** From level 4, taking back puts the span of all that it leaves into the log, and no rollup calls that whole. A rollup's object is left, and named, only if its raw rows may be gone.
+
+**What is left.** The rollup's object is not itself taken back, so the hour stays at 30.
+
+**Cost.** None.
+
+**Test.** `TestARollupThatHasOutlivedItsRowsIsReportedAsLeft`.

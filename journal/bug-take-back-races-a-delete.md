@@ -1,0 +1,15 @@
+# A delete that came during take-back missed its rows
+
+**Found** at e50b777 by a tester (a model): `take-back-races-a-delete`.
+
+**How it showed.** 5 of 40 erased points were back for good, and the delete was called `removed`.
+
+**Cause.** The deletes were read once for eight objects, and each copy was committed as a new file, above any delete in between.
+
+**Fix.** From level 4 the commit names the index as of which the copy was made, and the log holds it to that. Below, the deletes are read again before and after the commit, and a copy that missed one is replaced.
+
+**What is left.** Below level 4, a node that dies between such a commit and its replacement leaves the rows. The command then fails, and the delete must be repeated.
+
+**Cost.** One more read of the log for each object, or two below level 4.
+
+**Test.** `TestADeleteThatOvertakesACopyWins`, `TestManyRestores`.
