@@ -148,3 +148,23 @@ func TestErasingOneTurbineRewritesItsStripeAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAMergeIsConfirmedOnlyAsWhatItIs(t *testing.T) {
+	n := newFakeNode()
+	n.mustWrite(t, "m f=1 1\nm f=2 2")
+	n.mustRollUp(t, model.RollupTask{Table: "m", Into: "sums", Span: model.Span{Max: 9}, Window: 10})
+	for _, file := range n.files {
+		if err := n.executor.Confirm(t.Context(), n, file); err != nil {
+			t.Errorf("a sound file of %s: %v", file.Table, err)
+		}
+		for fault, spoil := range map[string]func(*model.File){
+			"rows": func(f *model.File) { f.Rows++ }, "span": func(f *model.File) { f.Span.Min++ },
+			"size": func(f *model.File) { f.Bytes-- }, "meta": func(f *model.File) { f.Meta = nil },
+		} {
+			stated := file
+			if spoil(&stated); n.executor.Confirm(t.Context(), n, stated) == nil {
+				t.Errorf("a file of %s with the wrong %s is confirmed", file.Table, fault)
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -69,7 +70,19 @@ func (*executor) Describe(ctx context.Context, objects model.Objects, key string
 	return file, err
 }
 
-// DescribeOrigin finds one only in a table's first flush from that origin.
+// Confirm goes by the footer alone.
+func (e *executor) Confirm(ctx context.Context, objects model.Objects, file model.File) error {
+	found, err := e.Describe(ctx, objects, file.Key, int64(file.Bytes))
+	switch {
+	case found.Rows == 0 && err != nil:
+		return err
+	case found.Rows != file.Rows || found.Span != file.Span || !owns(file):
+		return fmt.Errorf("%s has %d rows from %s to %s, and is not what its file states", file.Key, found.Rows, formatTime(found.Span.Min), formatTime(found.Span.Max))
+	}
+	return nil
+}
+
+// DescribeOrigin finds one in a flush whose writes named it.
 func (*executor) DescribeOrigin(ctx context.Context, objects model.Objects, file model.File) (string, error) {
 	_, flush, err := openUnlisted(ctx, objects, file.Key, int64(file.Bytes))
 	return flush.Origin, err

@@ -91,6 +91,14 @@ func (r Rewritten) Check(inputs []File, outputs []Output) error {
 	return nil
 }
 
+// Confirmer is an Executor that can check, cheaply, what a compactor says that it wrote. A writer asks it
+// before a merge lands.
+type Confirmer interface {
+	// Confirm returns an error unless the file's object is sound, and has the rows and the span that it states.
+	// The file names no table.
+	Confirm(ctx context.Context, objects Objects, file File) error
+}
+
 // Matcher is an Executor that can tell what a delete would take, before it is ordered.
 type Matcher interface {
 	// Match counts the visible rows of the files that the delete would hide.

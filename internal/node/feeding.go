@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/rights"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/model"
@@ -28,6 +29,8 @@ const (
 	maxLoadPace  = 10 * time.Millisecond
 	// feedTimeout closes the feed of a learner that has stopped asking.
 	feedTimeout = 10 * time.Second
+	// maxConfirming is more merges than all compactors run at once.
+	maxConfirming = 256
 )
 
 // feed is a writer's end of a learner's connection. It keeps no entries of its own, only a place in
@@ -50,6 +53,8 @@ func (f *feed) wake() {
 type feeds struct {
 	mu   sync.Mutex
 	open []*feed
+	// confirming counts the merges of all feeds whose outputs are being looked at.
+	confirming atomic.Int32
 }
 
 func (fs *feeds) add(f *feed) {
@@ -130,8 +135,31 @@ func (w *writer) receiveFeed(from rights.Learner, message proto.Message, out *ou
 				done(model.Position{}, err)
 				continue
 			}
-			w.tell(func(c *voter.Core) { c.SubmitFor(from.Role, op, done) })
+			w.submitConfirmed(from.Role, op, done)
 		}
+	}
+}
+
+// submitConfirmed holds a merge's landing back until this writer has seen its outputs in the bucket, since
+// its inputs will be deleted on the strength of it.
+func (w *writer) submitConfirmed(role model.Role, op *peerpb.Op, done requests.Done) {
+	submit := func() { w.tell(func(c *voter.Core) { c.SubmitFor(role, op, done) }) }
+	runner := w.node.maintainer.runner
+	switch outputs := runner.Unconfirmed(op.GetCommand()); {
+	case len(outputs) == 0:
+		submit()
+	case w.feeds.confirming.Add(1) > maxConfirming:
+		w.feeds.confirming.Add(-1)
+		done(model.Position{}, model.Refuse(model.Overloaded, "%s has too many merges to confirm", w.cfg.Name))
+	default:
+		w.cfg.Runtime.NewGroup().Go(func() {
+			defer w.feeds.confirming.Add(-1)
+			if err := runner.Confirm(w.ctx, outputs); err != nil {
+				done(model.Position{}, err)
+				return
+			}
+			submit()
+		})
 	}
 }
 

@@ -3,13 +3,12 @@ package service
 import (
 	"context"
 	"errors"
-	"math"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -148,23 +147,10 @@ func (s *Service) inspect(ctx context.Context, file model.File) (err error) {
 	if inspector, ok := guard.As[model.Inspector](s.executor); ok {
 		err = inspector.Inspect(ctx, s.objects, file)
 	} else {
-		err = checkSize(ctx, s.objects, file)
+		err = maintenance.CheckSize(ctx, s.objects, file)
 	}
 	if errors.Is(err, model.ErrNoObject) {
 		return model.Refuse(model.Precondition, "file %s has no object at %q: upload it first", file.ID, file.Key)
 	}
 	return err
-}
-
-// checkSize reads across the place where the object should end. A file that states no size need only exist.
-func checkSize(ctx context.Context, objects model.Objects, file model.File) error {
-	last := min(max(file.Bytes, 1)-1, math.MaxInt64-2)
-	end, err := objects.GetRange(ctx, file.Key, int64(last), 2)
-	switch {
-	case err != nil && !errors.Is(err, bucket.ErrRange):
-		return err
-	case file.Bytes > 0 && len(end) != 1:
-		return model.Refuse(model.Precondition, "the object at %q does not have the %d bytes that file %s states", file.Key, file.Bytes, file.ID)
-	}
-	return nil
 }
