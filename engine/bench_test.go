@@ -52,7 +52,7 @@ func BenchmarkIngest(b *testing.B) {
 		var objects []tableObject
 		timePerPoint(b, postsPerFlush*turbines.PointsPerPost, syscall.RUSAGE_SELF, func() (err error) {
 			tables, _ := new(place).standing(parsedAll(b, texts))
-			objects, err = encode(tables, 1, nil, n.Policy)
+			objects, err = encode(tables, 1, nil, filesPerFlush, n.Policy)
 			return err
 		})
 		b.ReportMetric(float64(len(objects[0].Body))/postsPerFlush/turbines.PointsPerPost, "stored-B/point")
@@ -68,7 +68,7 @@ func flushedNode(b *testing.B, feed turbines.Feed, seconds, postsPerFile int) *f
 		posts = append(posts, feed.Posts(second)...)
 	}
 	for flush := range slices.Chunk(posts, postsPerFile) {
-		(&flusher{n, n, make(cores, 1)}).flush(parsedAll(b, textsOf(feed, flush)))
+		(&flusher{catalog: n, objects: n, cores: make(cores, 1)}).flush(parsedAll(b, textsOf(feed, flush)))
 	}
 	return n
 }

@@ -8,11 +8,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-const (
-	// filesPerFlush is shared among a flush's tables, each of which may have minFilesPerTable.
-	filesPerFlush    = 2048
-	minFilesPerTable = 4
-)
+// minFilesPerTable is what each table of a flush may have, however many share it.
+const minFilesPerTable = 4
 
 type tableObject struct {
 	table, stripeTag string
@@ -21,8 +18,8 @@ type tableObject struct {
 
 // encode returns files that share no point, as files that will have one log index must. Their rows
 // carry the version, unless it is zero.
-func encode(tables map[string][]*points.Pile, version uint64, origins map[string]string, policyOf func(table string) model.Policy) (objects []tableObject, err error) {
-	limit := max(minFilesPerTable, filesPerFlush/len(tables))
+func encode(tables map[string][]*points.Pile, version uint64, origins map[string]string, files int, policyOf func(table string) model.Policy) (objects []tableObject, err error) {
+	limit := max(minFilesPerTable, files/len(tables))
 	for table, piles := range tables {
 		policy := policyOf(table)
 		var flush parquetfile.Flush

@@ -23,9 +23,8 @@ const (
 	flushTimeout = 15 * time.Second
 
 	// The pauses between uploads double, and together outlast a second in which the bucket throttles.
-	retryPause      = 50 * time.Millisecond
-	uploadAttempts  = 6
-	parallelUploads = 32
+	retryPause     = 50 * time.Millisecond
+	uploadAttempts = 6
 )
 
 // flusher saves writes: it uploads their points, then commits all of the files as one change.
@@ -34,6 +33,7 @@ type flusher struct {
 	catalog catalog
 	objects uploader
 	cores   cores
+	rounds  rounds
 }
 
 var (
@@ -126,7 +126,9 @@ func (f *flusher) save(ctx context.Context, at *place, writes []write) (err erro
 }
 
 func (f *flusher) store(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string) ([]model.File, error) {
-	objects, err := onCore(ctx, f.cores, func() ([]tableObject, error) { return encode(tables, version, origins, f.catalog.Policy) })
+	objects, err := onCore(ctx, f.cores, func() ([]tableObject, error) {
+		return encode(tables, version, origins, f.rounds.files(), f.catalog.Policy)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("nothing was written: %w", err)
 	}
@@ -137,7 +139,8 @@ func (f *flusher) store(ctx context.Context, tables map[string][]*points.Pile, v
 	return files, nil
 }
 
-// origins returns those that the log has yet to record, or to refuse.
+// origins returns those that the writes name. The log is asked even where this node knows the answer, since
+// the table may be dropped, and taken by another, before the change lands.
 func (f *flusher) origins(writes []write) (map[string]string, error) {
 	origins := map[string]string{}
 	for _, w := range writes {
@@ -145,14 +148,15 @@ func (f *flusher) origins(writes []write) (map[string]string, error) {
 			if w.origin == "" {
 				break
 			}
-			// Below placeLevel the log cannot narrow an origin.
-			if first := origin(f.catalog.Policy(table).Origin); first != "" && first.agrees(w.origin) && (len(w.origin) <= len(first) || f.catalog.Level() < placeLevel) {
-				continue
+			named := w.origin
+			// Below placeLevel the log takes only the very origin that it has.
+			if first := origin(f.catalog.Policy(table).Origin); first != "" && first.agrees(named) && (len(named) < len(first) || f.catalog.Level() < placeLevel) {
+				named = first
 			}
-			if other := origins[table]; other != "" && other != string(w.origin) {
+			if other := origins[table]; other != "" && other != string(named) {
 				return nil, errNotTogether
 			}
-			origins[table] = string(w.origin)
+			origins[table] = string(named)
 		}
 	}
 	return origins, nil
@@ -161,7 +165,7 @@ func (f *flusher) origins(writes []write) (map[string]string, error) {
 func (f *flusher) uploadAll(ctx context.Context, objects []tableObject) ([]model.File, error) {
 	files := make([]model.File, len(objects))
 	uploads, uploading := errgroup.WithContext(ctx)
-	uploads.SetLimit(parallelUploads)
+	uploads.SetLimit(f.rounds.parallel(len(objects)))
 	for i, object := range objects {
 		uploads.Go(func() (err error) {
 			files[i], err = f.upload(uploading, object)
@@ -177,8 +181,10 @@ func (f *flusher) upload(ctx context.Context, object tableObject) (model.File, e
 		id := model.NewIDAt(f.catalog.Now())
 		file := object.File(id, objectKey(f.catalog, object.table, id), object.table)
 		file.Striping = model.Striping{Tag: object.stripeTag, Stripes: object.Stripes}
+		began := time.Now()
 		err := f.objects.Upload(ctx, file.Key, object.Body)
 		if err == nil {
+			f.rounds.last.Store(int64(time.Since(began)))
 			return file, nil
 		}
 		if attempt == uploadAttempts || !pause(ctx, retryPause<<(attempt-1)) {
@@ -214,7 +220,8 @@ func (f *flusher) commit(ctx context.Context, change model.Change, writes []writ
 			return nil
 		case reasonOf(err) == "":
 			return fmt.Errorf("%w: %w", errInDoubt, err)
-		case reasonOf(err) != model.Precondition || change.NotAfter == 0 || f.catalog.Now().UnixNano() <= change.NotAfter:
+		case reasonOf(err) != model.Precondition || change.NotAfter == 0 || change.NotAfter == latest.UnixNano():
+			// This node may lag, and so cannot tell by its own copy of the clock whether the lease was the reason.
 			return fmt.Errorf("%w: %w", errCommitRefused, err)
 		}
 	}

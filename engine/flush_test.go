@@ -117,7 +117,7 @@ func TestFailedCommitIsNeitherRepeatedNorCleanedUp(t *testing.T) {
 			return answer
 		}
 		writes := []write{parsed(t, "m f=1 1"), parsed(t, "m f=1 2")}
-		(&flusher{n, n, quarterOfCores()}).flush(writes)
+		n.ingest.queue.flush(writes)
 		for _, w := range writes {
 			reply := httptest.NewRecorder()
 			version2.writeError(reply, <-w.done)
@@ -170,7 +170,7 @@ func TestWriteWhoseClientHasLeftIsNotSaved(t *testing.T) {
 		var leave context.CancelFunc
 		left.client, leave = context.WithCancel(t.Context())
 		arrange(n, leave)
-		(&flusher{n, n, quarterOfCores()}).flush([]write{left, stayed})
+		n.ingest.queue.flush([]write{left, stayed})
 		if sum := n.total(t, "m", "f").Sum; sum != 1 || <-left.done == nil || <-stayed.done != nil {
 			t.Errorf("%s: the sum is %v, or an answer was wrong", when, sum)
 		}
@@ -233,6 +233,37 @@ func TestSparseBackfillMakesBoundedFiles(t *testing.T) {
 	if count := n.total(t, "m", "f").Count; len(n.files) > filesPerFlush || count != 3*filesPerFlush+2 {
 		t.Fatalf("%d files, %d points", len(n.files), count)
 	}
+}
+
+func TestAFlushFitsASlowBucket(t *testing.T) {
+	for name, line := range map[string]string{"many windows": "m f=1 %[1]d\n", "many tables and windows": "m%[2]d f=1 %[1]d\n"} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newFakeNode()
+			n.policy.Window = 1
+			n.onUpload = func(apply func()) error { time.Sleep(300 * time.Millisecond); apply(); return nil }
+			n.mustWrite(t, "first f=1")
+			var text []byte
+			for i := range filesPerFlush {
+				text = fmt.Appendf(text, line, i, i/3)
+			}
+			if began := time.Now(); n.post(string(text)).Code != http.StatusNoContent || time.Since(began) > 5*time.Second {
+				t.Errorf("%s: it failed, or took %v", name, time.Since(began))
+			}
+			time.Sleep(maxPause)
+		})
+	}
+}
+
+func TestAWriterThatLagsStillSaves(t *testing.T) {
+	n := newFakeNode()
+	n.onCommit = func(change model.Change, apply func()) error {
+		if n.Now().Add(3*time.Second).UnixNano() > change.NotAfter {
+			return model.Refuse(model.Precondition, "late")
+		}
+		apply()
+		return nil
+	}
+	n.mustWrite(t, "m f=1 1")
 }
 
 func TestAWritersFilesAreBoundedUnlessItsClientsWaitForEachOther(t *testing.T) {

@@ -126,7 +126,7 @@ func gateways(t *testing.T) *fakeNode {
 	for second := range 10 {
 		for gateway := range 20 {
 			w := parsed(t, post(gateway, second, 1))
-			(&flusher{n, n, quarterOfCores()}).flush([]write{w})
+			n.ingest.queue.flush([]write{w})
 		}
 	}
 	return n
@@ -158,7 +158,7 @@ func TestARepairWithLittleMemoryCountsEachPointOnce(t *testing.T) {
 				for i := range series * (11 + 20*value) {
 					text += fmt.Sprintf("m,s=%d f=%d %d\n", i%series, value, min(start+i/series, 100))
 				}
-				(&flusher{n, n, quarterOfCores()}).flush([]write{parsed(t, text)})
+				n.ingest.queue.flush([]write{parsed(t, text)})
 			}
 		}
 		for _, memory := range []int64{300, 3000, 10_000} {

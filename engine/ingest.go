@@ -36,7 +36,7 @@ type ingest struct {
 
 func newIngest(c catalog, objects uploader) *ingest {
 	cores := quarterOfCores()
-	return &ingest{catalog: c, buffer: semaphore.NewWeighted(bufferBytes), cores: cores, queue: newFlushQueue((&flusher{c, objects, cores}).flush)}
+	return &ingest{catalog: c, buffer: semaphore.NewWeighted(bufferBytes), cores: cores, queue: newFlushQueue((&flusher{catalog: c, objects: objects, cores: cores}).flush)}
 }
 
 func (in *ingest) handler(d *dialect) http.HandlerFunc {

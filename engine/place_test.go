@@ -85,7 +85,7 @@ func TestNothingIsUploadedWhileNothingCanBeSaved(t *testing.T) {
 func TestAWriteThatArrivedLongAgoFailsAlone(t *testing.T) {
 	n, old, fresh := newFakeNode(), parsed(t, "m f=1 1"), parsed(t, "m f=2 2")
 	old.arrived = old.arrived.Add(-time.Minute)
-	(&flusher{n, n, quarterOfCores()}).flush([]write{old, fresh})
+	n.ingest.queue.flush([]write{old, fresh})
 	if sum := n.total(t, "m", "f").Sum; sum != 2 || <-old.done == nil || <-fresh.done != nil {
 		t.Errorf("the sum is %v, or an answer was wrong", sum)
 	}
@@ -100,6 +100,16 @@ func TestATableTakesTheFirstOrganisationThatIsNamed(t *testing.T) {
 	}
 	if fmt.Sprint(statuses) != "[204 204 422 422 204]" {
 		t.Errorf("statuses %v", statuses)
+	}
+}
+
+func TestAWriteInFlightAtADropOverwritesNoOtherBucket(t *testing.T) {
+	for _, level := range []int{leaseLevel, placeLevel} {
+		n := overtakenBy(func(n *fakeNode) { n.origins["m"] = "bucket=prod" })
+		n.level, n.origins["m"] = level, "bucket=test"
+		if reply := n.postTo("/api/v2/write?bucket=test", "m f=1 1"); reply.Code != http.StatusUnprocessableEntity || len(n.files) > 0 {
+			t.Errorf("at level %d: %d %s", level, reply.Code, reply.Body)
+		}
 	}
 }
 
