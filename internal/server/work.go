@@ -72,7 +72,7 @@ func jobsOf(view *state.View, deletes []*api.Job, table string, now time.Time) *
 	work, clock := view.Jobs(), view.Clock()
 	res := &api.ListJobsResponse{
 		Halted: work.Halt(), SweepHeld: work.Sweep().Held, Tombstones: work.TombstoneCount(),
-		CollectionLate: durationpb.New(work.CollectionLate(clock.Grace, now)), ClockBehind: durationpb.New(clock.Lag()),
+		CollectionLate: durationpb.New(work.CollectionLate(clock.Grace, now.Add(-clock.Lag()))), ClockBehind: durationpb.New(clock.Lag()),
 	}
 	for setback := range work.Setbacks(jobs.Clock(clock)) {
 		job := jobOf(setback.Job, "failing")
