@@ -39,6 +39,20 @@ groups:
         annotations:
           summary: The bucket is down, or refuses every writer. No point can be written.
 
+      - alert: KeelsonUploadsFail
+        expr: (keelson_uploads_fail == 1) and (keelson_ready == 1) unless on (job) (keelson_problems{kind="bucket_down"} > 0)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The bucket fails the uploads of {{ $labels.instance }}, and so the points that are sent to it."
+
+      - alert: KeelsonMaintenanceStuck
+        expr: max by (job) (keelson_problems{kind="maintenance_stuck"} and on (job, instance) (keelson_is_leader == 1)) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: All maintenance waits, or no checkpoint is being written.
+
       - alert: KeelsonReadersLost
         expr: max by (job) (keelson_problems{kind="readers_lost"} and on (job, instance) (keelson_is_leader == 1)) > 0
         for: 2m
@@ -101,7 +115,7 @@ groups:
       - alert: KeelsonNeedsAttention
         expr: |
           max by (job, kind) (
-            keelson_problems{kind=~"job_parked|delete_late|collection_late|sweep_held|clock_behind|settings_differ|mixed_table|bucket_fails|compactors_lost"}
+            keelson_problems{kind=~"job_parked|delete_late|collection_late|sweep_held|clock_behind|settings_differ|mixed_table|bucket_fails|link_down|compactors_lost"}
             and on (job, instance) instance:keelson_witness
           ) > 0
         for: 10m

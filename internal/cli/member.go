@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,7 +106,7 @@ func condition(r *api.Report) string {
 	case r.Health.GetSick() != "":
 		return "sick: " + r.Health.Sick
 	}
-	return "up"
+	return cmp.Or(doubtAbout(r), "up")
 }
 
 type memberSafeToStop struct {
@@ -119,7 +120,7 @@ func (c *memberSafeToStop) Run(ctx context.Context, s *session) error {
 		if err != nil || m.SafeToStop {
 			return err
 		}
-		return exitError{fmt.Errorf("%s is not safe to stop: the others could save nothing without it (%s)", c.Name, describeVoters(status)), exitAttention}
+		return exitError{fmt.Errorf("%s is not safe to stop: the others are not known to save without it (%s)", c.Name, describeVoters(status)), exitAttention}
 	})
 	if status == nil {
 		return verdict
@@ -137,12 +138,14 @@ func (c *memberSafeToStop) Run(ctx context.Context, s *session) error {
 
 func describeVoters(status *api.GetStatusResponse) string {
 	var voters int
-	var down []string
+	var down, doubts []string
 	for _, m := range status.Members {
 		if m.Voter {
 			voters++
 			if !m.Report.GetLive() {
 				down = append(down, m.Name)
+			} else if doubt := doubtAbout(m.Report); doubt != "" {
+				doubts = append(doubts, m.Name+": "+doubt)
 			}
 		}
 	}
@@ -151,7 +154,20 @@ func describeVoters(status *api.GetStatusResponse) string {
 		slices.Sort(down)
 		text += "; down: " + strings.Join(down, ", ")
 	}
-	return text
+	return strings.Join(append([]string{text}, doubts...), "; ")
+}
+
+// doubtAbout says why a live writer may not stand in for another, if it has said why.
+func doubtAbout(r *api.Report) string {
+	switch {
+	case r.Leaving:
+		return "stopping"
+	case len(r.Unheard) > 0:
+		return "cut off from " + strings.Join(r.Unheard, ", ")
+	case r.LedgerFails:
+		return "no ledger"
+	}
+	return ""
 }
 
 type memberPriority struct {
@@ -209,7 +225,7 @@ func (c *memberReplace) Run(ctx context.Context, s *session) error {
 
 func (c *memberReplace) newWriterVotes(status *api.GetStatusResponse) error {
 	m, err := writer(status, c.New)
-	if err == nil && (!m.Voter || !m.Report.GetLive()) {
+	if err == nil && (!m.Voter || !m.Report.GetLive() || m.Report.Leaving) {
 		return fmt.Errorf("%s is not yet a live voter", c.New)
 	}
 	return err

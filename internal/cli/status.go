@@ -85,6 +85,11 @@ func printFleet(out io.Writer, status *api.GetStatusResponse) {
 	shown := worst(learners, stalenessOf)
 	printMembers(out, status, slices.Concat(writers, shown))
 	printRest(out, len(learners)-len(shown), "readers and compactors, none further behind", "member")
+	lost := status.Lost[:min(len(status.Lost), worstShown)]
+	for _, m := range lost {
+		fmt.Fprintf(out, "%s fell silent, and was dropped %s ago.\n", printable(m.Name), formatDuration(age(m.Since)))
+	}
+	printRest(out, len(status.Lost)-len(lost), "that fell silent", "status --json")
 }
 
 // printMaintenance shows the policies that are furthest behind, and the jobs that are stuck.

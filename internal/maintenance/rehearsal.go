@@ -99,8 +99,6 @@ func emptyObjects(job *logpb.Job) (objects []object) {
 }
 
 const (
-	// noETag is the ETag of no object.
-	noETag = `"00000000000000000000000000000000"`
 	// decoy ends the key of an object that nobody ever writes.
 	decoy = ".trial"
 	// maxOffered bounds the bytes of a write that cannot land. A store may refuse a longer body unseen.
@@ -132,9 +130,9 @@ func (h harmless) Swap(ctx context.Context, key string, body []byte, _ string) (
 
 // Create sends a condition that cannot hold, and takes the refusal for success.
 func (h harmless) Create(ctx context.Context, key string, body []byte) (string, error) {
-	_, err := h.store.Swap(ctx, key, body[:min(len(body), maxOffered)], noETag)
+	_, err := h.store.Swap(ctx, key, body[:min(len(body), maxOffered)], bucket.NoETag)
 	if errors.Is(err, bucket.ErrPrecondition) || errors.Is(err, bucket.ErrNotFound) {
-		return noETag, nil
+		return bucket.NoETag, nil
 	}
 	return "", cmp.Or(err, errors.New("the bucket ignored If-Match on "+key))
 }

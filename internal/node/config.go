@@ -38,7 +38,9 @@ type Config struct {
 	Load func() float64
 	// CPUTime, if set, reports how much of that the process has had.
 	CPUTime func() time.Duration
-	Logger  *slog.Logger
+	// BucketFaults, if set, reports whether the bucket fails the uploads of data, and the writes of the ledger.
+	BucketFaults func() (uploads, ledger bool)
+	Logger       *slog.Logger
 	// Probed is what Probe returned, if it was called.
 	Probed bool
 
@@ -97,6 +99,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Load == nil {
 		c.Load = func() float64 { return 0 }
+	}
+	if c.BucketFaults == nil {
+		c.BucketFaults = func() (uploads, ledger bool) { return false, false }
 	}
 	if c.Observer == nil {
 		c.Observer = unobserved{}

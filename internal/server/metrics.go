@@ -99,23 +99,24 @@ func (e exporter) node(status *api.GetStatusResponse) {
 
 func (e exporter) members(status *api.GetStatusResponse) {
 	if spare := status.FailureTolerance; spare != nil {
-		e.gauge("failure_tolerance", "How many more voters can fail with a majority left; negative with no majority.", float64(*spare))
+		e.gauge("failure_tolerance", "How many more voters can fail with the rest still saving; negative with no majority.", float64(*spare))
 	}
 	count, voters := map[string]float64{}, 0.0
-	var own *api.Health
+	var own *api.Report
 	for _, m := range status.Members {
 		count[m.Role]++
 		voters += one(m.Voter)
 		if m.Name == status.Name && (own == nil || m.Report.GetLive()) { // two share a name during a replacement
-			own = m.Report.GetHealth()
+			own = m.Report
 		}
 	}
 	e.gauge("voters", "Writers that vote.", voters)
 	for _, role := range roleOrder {
 		e.gauge("members", "Members, by role.", count[string(role)], "role", string(role))
 	}
-	if status.Role == string(model.Writer) && own != nil {
-		for source, strain := range map[string]float64{"cpu": own.Cpu, "disk": own.Disk, "bucket": own.Bucket, "load": own.Load} {
+	if h := own.GetHealth(); status.Role == string(model.Writer) && h != nil {
+		e.gauge("uploads_fail", "Whether the bucket fails this writer's uploads of data.", one(own.UploadsFail))
+		for source, strain := range map[string]float64{"cpu": h.Cpu, "disk": h.Disk, "bucket": h.Bucket, "load": h.Load} {
 			e.gauge("writer_strain", "The strain on this writer, by source. 1 or more is sickness.", strain, "source", source)
 		}
 	}

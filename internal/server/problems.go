@@ -16,6 +16,7 @@ const (
 	maxIdle           = 30 * time.Second
 	maxLateness       = 5 * time.Minute
 	maxDeleteAge      = time.Hour
+	maxCheckpointAge  = 15 * time.Minute
 	maxCollectionLag  = time.Hour
 	maxClockLag       = 15 * time.Minute
 	certificateNotice = 14 * 24 * time.Hour
@@ -23,35 +24,37 @@ const (
 
 // The kinds of problem.
 const (
-	noLeader       = "no_leader"
-	noLedger       = "no_ledger"
-	notReady       = "not_ready"
-	stale          = "stale"
-	writerDown     = "writer_down"
-	writerStalled  = "writer_stalled"
-	writersSick    = "writers_sick"
-	noNews         = "no_news"
-	bucketDown     = "bucket_down"
-	bucketFails    = "bucket_fails"
-	readersLost    = "readers_lost"
-	compactorsLost = "compactors_lost"
-	halted         = "halted"
-	policyLate     = "policy_late"
-	jobParked      = "job_parked"
-	deleteLate     = "delete_late"
-	collectionLate = "collection_late"
-	sweepHeld      = "sweep_held"
-	clockBehind    = "clock_behind"
-	mixedTable     = "mixed_table"
-	clockWrong     = "clock_wrong"
-	settingsDiffer = "settings_differ"
-	badCredentials = "credentials"
-	unfinished     = "upgrade_unfinished"
+	noLeader         = "no_leader"
+	noLedger         = "no_ledger"
+	notReady         = "not_ready"
+	stale            = "stale"
+	writerDown       = "writer_down"
+	writerStalled    = "writer_stalled"
+	linkDown         = "link_down"
+	writersSick      = "writers_sick"
+	noNews           = "no_news"
+	bucketDown       = "bucket_down"
+	bucketFails      = "bucket_fails"
+	readersLost      = "readers_lost"
+	compactorsLost   = "compactors_lost"
+	halted           = "halted"
+	maintenanceStuck = "maintenance_stuck"
+	policyLate       = "policy_late"
+	jobParked        = "job_parked"
+	deleteLate       = "delete_late"
+	collectionLate   = "collection_late"
+	sweepHeld        = "sweep_held"
+	clockBehind      = "clock_behind"
+	mixedTable       = "mixed_table"
+	clockWrong       = "clock_wrong"
+	settingsDiffer   = "settings_differ"
+	badCredentials   = "credentials"
+	unfinished       = "upgrade_unfinished"
 )
 
 var problemKinds = []string{
-	noLeader, noLedger, notReady, stale, writerDown, writerStalled, writersSick, bucketDown, bucketFails, readersLost, compactorsLost,
-	halted, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
+	noLeader, noLedger, notReady, stale, writerDown, writerStalled, linkDown, writersSick, bucketDown, bucketFails, readersLost, compactorsLost,
+	halted, maintenanceStuck, policyLate, jobParked, deleteLate, collectionLate, sweepHeld, mixedTable, clockBehind, clockWrong, settingsDiffer, badCredentials, unfinished,
 }
 
 type problems []*api.Problem
@@ -76,6 +79,7 @@ func problemsOf(status *api.GetStatusResponse) problems {
 	found.inWriters(status)
 	found.inLearners(status)
 	found.inMaintenance(status)
+	found.inCheckpoints(status)
 	found.inClock(status)
 	found.inSettings(status)
 	found.inUpgrade(status)
@@ -122,6 +126,18 @@ func (p *problems) inMaintenance(status *api.GetStatusResponse) {
 	}
 	if lag := work.GetClockBehind().AsDuration(); lag > maxClockLag {
 		p.add(clockBehind, "Retention and deletion run %v behind the writers' clocks. If those clocks are right, confirm them.", lag.Round(time.Second))
+	}
+}
+
+// inCheckpoints finds that none is being written, for whatever reason. A leader that follows a long outage
+// gets time for its first.
+func (p *problems) inCheckpoints(status *api.GetStatusResponse) {
+	if status.CheckpointTime == nil || status.Leader == "" || len(status.Terms) == 0 || status.Work.GetHalted() != "" {
+		return
+	}
+	now, led := status.ClusterTime.AsTime(), status.Terms[len(status.Terms)-1].Since.AsTime()
+	if age := now.Sub(status.CheckpointTime.AsTime()); age > maxCheckpointAge && now.Sub(led) > maxLateness {
+		p.add(maintenanceStuck, "The newest checkpoint is %v old, and a restore would go back that far. The leader's log says why.", age.Round(time.Second))
 	}
 }
 

@@ -35,8 +35,10 @@ func (p *problems) inQuorum(members []*api.Member) {
 		}
 	}
 	live := func(i uint64) bool { return members[i].Report.GetLive() }
-	hasBucket := func(i uint64) bool { return live(i) && !lacksBucket(members[i].Report.Health) }
-	if len(voters.New) > 0 && voters.Quorum(live) && !strong(voters, live) && !slices.ContainsFunc(voters.New, hasBucket) {
+	hasBucket := func(i uint64) bool {
+		return live(i) && !lacksBucket(members[i].Report.Health) && !members[i].Report.LedgerFails
+	}
+	if len(voters.New) > 0 && voters.Quorum(live) && !quorumsOf(voters).Strong(live) && !slices.ContainsFunc(voters.New, hasBucket) {
 		p.add(noLedger, "Changes are refused: only a bare majority of the writers is up, and the bucket fails them. Bring back the bucket or one more writer.")
 	}
 }
@@ -61,18 +63,23 @@ func (p *problems) inWriters(status *api.GetStatusResponse) {
 // inBucket finds the nodes that cannot use the bucket, and reports whether that is every live voter.
 // Only the answering node knows the words of its error.
 func (p *problems) inBucket(status *api.GetStatusResponse, live []*api.Member) (down bool) {
-	lacking := slices.DeleteFunc(slices.Clone(live), func(m *api.Member) bool { return !lacksBucket(m.Report.Health) })
+	takesPoints := func(m *api.Member) bool { return !lacksBucket(m.Report.Health) && !m.Report.UploadsFail }
 	own := ""
 	if status.BucketError != "" {
 		own = " " + status.Name + " gets: " + status.BucketError
 	}
-	if down = len(live) > 0 && len(lacking) == len(live); down {
+	if down = len(live) > 0 && !slices.ContainsFunc(live, takesPoints); down {
 		p.add(bucketDown, "The bucket is down, or refuses every writer. No point can be written, and maintenance waits.%s", own)
 		return true
 	}
-	for _, m := range lacking {
-		if m.Name != status.Name || own == "" {
-			p.add(bucketFails, "%s cannot use the bucket, though other writers can. Check its keys and its network; its log has the error.", m.Name)
+	for _, m := range live {
+		switch fault := bucketFaultOf(m.Report); {
+		case fault == "":
+		case m.Name == status.Name && own != "":
+			p.add(bucketFails, "%s %s.%s", m.Name, fault, own)
+			own = ""
+		default:
+			p.add(bucketFails, "%s %s. Check its keys, its network and the bucket's policy; its log has the error.", m.Name, fault)
 		}
 	}
 	if own != "" {
@@ -81,9 +88,27 @@ func (p *problems) inBucket(status *api.GetStatusResponse, live []*api.Member) (
 	return false
 }
 
-// inLiveVoter finds a voter that answers and makes no progress. With no leader none does, so then
-// only a sick one is named.
+func bucketFaultOf(r *api.Report) string {
+	switch {
+	case lacksBucket(r.Health):
+		return "cannot use the bucket, though other writers can"
+	case r.UploadsFail:
+		return "cannot upload data to the bucket, so the points that are sent to it fail"
+	case r.LedgerFails:
+		return "cannot write the ledger in the bucket, which a bare majority needs for each save"
+	}
+	return ""
+}
+
+// inLiveVoter finds a voter that answers, and lacks a link or makes no progress. With no leader none
+// progresses, so then only a sick one is named.
 func (p *problems) inLiveVoter(m *api.Member, led bool) {
+	if len(m.Report.Unheard) > 0 {
+		p.add(linkDown, "%s does not hear %s, though both are up. Mend the network between them.", m.Name, strings.Join(m.Report.Unheard, ", "))
+	}
+	if m.Report.Holdup != "" {
+		p.add(maintenanceStuck, "All maintenance waits, checkpoints included. On %s, %s.", m.Name, m.Report.Holdup)
+	}
 	bound, sick := m.Report.Staleness.AsDuration(), m.Report.Health.GetSick()
 	switch {
 	case bound <= maxVoterStaleness:
@@ -130,8 +155,8 @@ func (p *problems) inLearners(status *api.GetStatusResponse) {
 	}
 }
 
-func lostOf(r roster.Roster, now time.Time) (lost []*api.LostMember) {
-	for _, e := range r.Lost {
+func lostOf(events []roster.Event, now time.Time) (lost []*api.LostMember) {
+	for _, e := range events {
 		if now.Sub(e.At) < lostNotice {
 			lost = append(lost, &api.LostMember{Name: e.Name, Role: string(e.Role), Since: api.TimeOf(e.At.UnixNano())})
 		}

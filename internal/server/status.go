@@ -9,9 +9,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -44,8 +44,15 @@ func (s *Server) status() *api.GetStatusResponse {
 		if view.Started() {
 			status.ClusterTime = timestamppb.New(time.Unix(0, view.Clock().Wall))
 		}
-		status.Members, status.Terms = membersOf(r, news.Reports()), termsOf(r.Terms)
-		status.Lost = lostOf(r, now)
+		reports := news.Reports()
+		status.Members, status.Terms = membersOf(r, reports), termsOf(r.Terms, s.node.Replica().Gaps())
+		if spare := status.FailureTolerance; spare != nil && *spare > 0 {
+			*spare = int32(max(0, crewOf(r, reports).spare(int(*spare))))
+		}
+		if read.Staleness > maxVoterStaleness {
+			doubtJoiners(status.Members)
+		}
+		status.Lost = lostOf(slices.Concat(news.Lost, r.Lost), now)
 		if checkpoint := view.Jobs().Checkpoint(); checkpoint != nil {
 			status.CheckpointTime = api.TimeOf(checkpoint.Wall)
 		}
@@ -69,12 +76,12 @@ func membersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member 
 			cmp.Compare(slices.Index(roleOrder, a.Role), slices.Index(roleOrder, b.Role)),
 			cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
 	})
-	voters, relayed := r.Voters(), buildsAreRelayed(r, reports)
+	crew, relayed := crewOf(r, reports), buildsAreRelayed(r, reports)
 	members := make([]*api.Member, len(sorted))
 	for i, m := range sorted {
 		members[i] = &api.Member{
 			Name: m.Name, Role: string(m.Role), Voter: m.Votes(), Address: m.Address,
-			SafeToStop: !m.Votes() || savesWithout(m.ID, voters, reports),
+			SafeToStop: !m.Votes() || crew.without(m.ID).saves(),
 		}
 		if m.Role == model.Writer {
 			members[i].Priority = new(r.Priority(m.ID))
@@ -82,24 +89,18 @@ func membersOf(r roster.Roster, reports map[uint64]roster.Report) []*api.Member 
 		if report, ok := reports[m.ID]; ok {
 			members[i].Report = reportOf(m.Role, report, furthest)
 			members[i].Report.Build = buildOf(report, m.Role == model.Writer || relayed)
+			members[i].Report.Unheard = cutFrom(report, r, reports)
 		}
 	}
 	return members
 }
 
-// savesWithout reports whether the other voters could save changes. A bare majority needs the bucket too.
-func savesWithout(absent uint64, voters roster.Voters, reports map[uint64]roster.Report) bool {
-	left := func(id uint64) bool { return id != absent && keepsUp(reports[id]) }
-	return strong(voters, left) || voters.Quorum(func(id uint64) bool { return left(id) && reports[id].Health.Bucket < 1 })
+// doubtJoiners is for a list of members that may be old. A writer that was joining then may vote by now.
+func doubtJoiners(members []*api.Member) {
+	for _, m := range members {
+		m.SafeToStop = m.SafeToStop && (m.Voter || m.Role != string(model.Writer))
+	}
 }
-
-func strong(voters roster.Voters, in func(id uint64) bool) bool {
-	return trust.Quorums{Configuration: trust.Configuration{Voters: voters}, Alone: len(voters.New) == 1}.Strong(in)
-}
-
-// keepsUp is stricter than Live: a voter with a hung disk, or one that is still catching up, answers
-// but cannot stand in for another.
-func keepsUp(r roster.Report) bool { return r.Live && r.Staleness <= maxVoterStaleness }
 
 func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 	report := &api.Report{
@@ -108,7 +109,8 @@ func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 	}
 	if h := r.Health; role == model.Writer {
 		report.Health = &api.Health{Cpu: h.CPU, Disk: h.Disk, Bucket: h.Bucket, Load: h.Load}
-		report.Settings = settingsOf(r.Settings)
+		report.Settings, report.Leaving = settingsOf(r.Settings), r.Leaving
+		report.UploadsFail, report.LedgerFails, report.Holdup = r.Faults.Uploads, r.Faults.Ledger, r.Faults.Holdup
 		if h.Sick() {
 			_, report.Health.Sick = h.Worst()
 		}
@@ -116,10 +118,15 @@ func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 	return report
 }
 
-func termsOf(recorded []roster.Term) []*api.Term {
+func termsOf(recorded []roster.Term, gaps []replica.Gap) []*api.Term {
 	terms := make([]*api.Term, len(recorded))
 	for i, r := range recorded {
 		terms[i] = &api.Term{Term: r.Term, Leader: r.Leader, Reason: r.Reason, Since: timestamppb.New(r.Since)}
+		for _, gap := range gaps {
+			if gap.Term == r.Term {
+				terms[i].Gaps = append(terms[i].Gaps, &api.Gap{Since: api.TimeOf(gap.Since), Until: api.TimeOf(gap.Until)})
+			}
+		}
 		if i > 0 && r.After != 0 {
 			terms[i-1].Until = api.TimeOf(r.After)
 		}

@@ -72,7 +72,7 @@ func (s *Server) awaitSupport(ctx context.Context) error {
 
 // support names the members that are not known to support the newest level.
 type support struct {
-	// A voter that is down may come back with any build.
+	// A voter that is down, or stopping, may come back with any build.
 	downVoters, oldVoters []string
 	// The other members matter only while they are live: one that starts later is refused.
 	oldLearners, unknownLearners, unheard []string
@@ -81,7 +81,7 @@ type support struct {
 func supportIn(status *api.GetStatusResponse) (s support) {
 	for _, m := range status.Members {
 		switch live, build := m.Report.GetLive(), m.Report.GetBuild(); {
-		case m.Voter && !live:
+		case m.Voter && (!live || m.Report.Leaving):
 			s.downVoters = append(s.downVoters, m.Name)
 		case m.Report == nil:
 			s.unheard = append(s.unheard, m.Name)

@@ -33,6 +33,7 @@ func (n *writerNews) complete(status *api.GetStatusResponse) bool {
 	}
 	answer := n.latest(status)
 	if answer == nil {
+		doubtJoiners(status.Members)
 		return false
 	}
 	type key struct {
@@ -46,9 +47,11 @@ func (n *writerNews) complete(status *api.GetStatusResponse) bool {
 	for i, m := range status.Members {
 		if known := news[key{m.Name, m.Address, m.Voter}]; known != nil {
 			status.Members[i] = known
+		} else if m.Role == string(model.Writer) { // One of the two nodes is behind.
+			m.SafeToStop = false
 		}
 	}
-	status.FailureTolerance = answer.FailureTolerance
+	status.FailureTolerance, status.Lost = answer.FailureTolerance, answer.Lost
 	return true
 }
 

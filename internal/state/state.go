@@ -56,6 +56,9 @@ func New(r roster.Roster) *State {
 // Position returns the place of the last entry applied.
 func (s *State) Position() model.Position { return s.position }
 
+// Clock returns the replicated time.
+func (s *State) Clock() Clock { return s.clock }
+
 // Level returns the cluster's level.
 func (s *State) Level() level.Level { return s.roster.Level }
 

@@ -7,14 +7,21 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
-const ledgerPrefix = "_keelson/ledger/"
+const (
+	ledgerPrefix = bucket.LedgerPrefix
+	// The ledger is tried every trialInterval, and after a failure every trialRetry.
+	trialInterval = 4 * time.Second
+	trialRetry    = 500 * time.Millisecond
+)
 
 // ledgerKey differs for each epoch, so that no writer from before a restore can touch the new one.
 func ledgerKey(cluster Cluster) string {
@@ -86,6 +93,22 @@ func WriteLedger(ctx context.Context, runtime machine.Runtime, store bucket.Stor
 		return next, fmt.Errorf("%w: %w", trust.ErrBusy, err)
 	}
 	return next, err
+}
+
+// KeepTryingLedger asks the store, until ctx ends, for a write beside the ledger whose condition cannot hold.
+// A strong quorum never writes the ledger, so a store that denies it would show only once a writer is gone.
+// The store keeps the outcomes: see bucket.S3.Faults.
+func KeepTryingLedger(ctx context.Context, runtime machine.Runtime, store bucket.Store, writer string, members func() roster.Roster) {
+	for pause := trialRetry; runtime.Sleep(ctx, pause) == nil; {
+		pause = trialRetry
+		if r := members(); len(r.Writers()) > 1 {
+			trial, cancel := runtime.WithTimeout(ctx, timers.SlowestBucket)
+			_, err := store.Swap(trial, ledgerPrefix+r.Cluster+"/"+writer+bucket.TrialSuffix, []byte("{}"), bucket.NoETag)
+			if cancel(); err == nil || errors.Is(err, bucket.ErrPrecondition) || errors.Is(err, bucket.ErrNotFound) {
+				pause = trialInterval
+			}
+		}
+	}
 }
 
 // ReadRecords reads the ledger and the witnesses, for a writer that has restarted.

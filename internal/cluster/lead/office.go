@@ -15,6 +15,8 @@ const (
 	ReasonCrash    = "crash"
 	ReasonSilence  = "silence"
 	ReasonStepDown = "step-down"
+	// Too few writers were up, or connected, for any to lead.
+	ReasonNoMajority = "no majority"
 	// It had no results; the name of a failing follows.
 	reasonSick = "sick: "
 	// It was asked to go.

@@ -73,14 +73,33 @@ func (h *Health) Model() roster.Health {
 	return roster.Health{CPU: h.GetCpu(), Disk: h.GetDisk(), Bucket: h.GetBucket(), Load: h.GetLoad()}
 }
 
-// maxVersionBytes bounds the text that one member makes the others keep and pass on.
-const maxVersionBytes = 128
+// These bound the text that one member makes the others keep and pass on.
+const (
+	maxVersionBytes = 128
+	maxHoldupBytes  = 512
+)
+
+func clip(text string, limit int) string {
+	return strings.ToValidUTF8(text[:min(len(text), limit)], "")
+}
+
+// NewFaults returns the wire form of a writer's faults, which is nil for none.
+func NewFaults(f roster.Faults) *Faults {
+	if f == (roster.Faults{}) {
+		return nil
+	}
+	return &Faults{Uploads: f.Uploads, Ledger: f.Ledger, Holdup: clip(f.Holdup, maxHoldupBytes)}
+}
+
+// Model is the inverse of NewFaults.
+func (f *Faults) Model() roster.Faults {
+	return roster.Faults{Uploads: f.GetUploads(), Ledger: f.GetLedger(), Holdup: clip(f.GetHoldup(), maxHoldupBytes)}
+}
 
 // NewBuild returns the wire form of a build.
 func NewBuild(b roster.Build) *Build { return &Build{Version: b.Version, Level: b.Level} }
 
 // Model is the inverse of NewBuild.
 func (b *Build) Model() roster.Build {
-	version := b.GetVersion()
-	return roster.Build{Version: strings.ToValidUTF8(version[:min(len(version), maxVersionBytes)], ""), Level: b.GetLevel()}
+	return roster.Build{Version: clip(b.GetVersion(), maxVersionBytes), Level: b.GetLevel()}
 }

@@ -33,6 +33,8 @@ type fleet struct {
 	nextAttendance time.Duration
 	// reports is replaced, never changed, since Status hands it out.
 	reports map[uint64]roster.Report
+	// lost stands in for the roster's record of the same, which is kept only from level 3.
+	lost []roster.Event
 }
 
 type learner struct {
@@ -193,6 +195,28 @@ func (f *fleet) gone(l *learner, led time.Duration, namesakeAttends bool) bool {
 		silence = min(silence, *f.now-l.heard)
 	}
 	return l != nil && (l.leaving || l.removed) || silence > expireAfter || namesakeAttends && silence > learnerLiveWindow
+}
+
+// follow notes the learners that a change of the roster has added, or has dropped for their silence.
+func (f *fleet) follow(before, after roster.Roster, wall time.Time) {
+	if after.Level >= level.Three && len(f.lost) == 0 || slices.Equal(before.Members, after.Members) {
+		return
+	}
+	enrol := &logpb.Enrol{}
+	for _, m := range after.Members {
+		if _, was := before.Member(m.ID); !was && m.Role != model.Writer {
+			enrol.Add = append(enrol.Add, m.Proto())
+		}
+	}
+	for _, m := range before.Members {
+		// The leader's count of the silence may be a little ahead of this writer's.
+		l := f.byID[m.ID]
+		silent := l != nil && !l.leaving && !l.removed && *f.now-l.heard > expireAfter*3/4
+		if _, stays := after.Named(m.Name); silent && !stays && after.Level < level.Three {
+			enrol.Silent = append(enrol.Silent, m.ID)
+		}
+	}
+	f.lost = roster.Roster{Lost: f.lost}.Note(before, &logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: enrol}}, 0, wall).Lost
 }
 
 // lacks reports whether a learner that this node feeds lacks the entry at index.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -58,5 +59,33 @@ func TestMadeUpReadersKeepNobodyOutOfTheRoster(t *testing.T) {
 		if size := len(follower.roster.Members); size > hosts*roster.MaxPerOrigin+3 {
 			t.Errorf("%d hosts have filled the roster to %d", hosts, size)
 		}
+	}
+}
+
+func TestBelowLevelThreeAWriterRemembersTheReadersThatFellSilent(t *testing.T) {
+	c := &Core{roster: roster.Found("test", 1, roster.Member{ID: 1, Name: "writer", Role: model.Writer, Address: "writer:7401"}, 1)}
+	c.fleet, c.roster.Level = newFleet(&c.awake), level.Two
+	attend := func(id uint64, leaving bool) {
+		c.Attend(roster.Member{ID: id, Name: fmt.Sprint("reader-", id), Role: model.Reader, Address: "reader:7401"}, "host", &peerpb.Ask{Leaving: leaving})
+	}
+	enrol := func() {
+		before, cmd := c.roster, &logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: c.fleet.enrolment(c.roster, c.awake)}}
+		var err error
+		if c.roster, err = before.Apply(cmd, model.Position{}, false); err != nil {
+			t.Fatal(err)
+		}
+		c.fleet.follow(before, c.roster, time.Now())
+	}
+	attend(2, false)
+	attend(3, false)
+	enrol()
+	attend(3, true)
+	c.awake += expireAfter + time.Second
+	if enrol(); len(c.fleet.lost) != 1 || c.fleet.lost[0].Name != "reader-2" {
+		t.Fatalf("with one silent and one stopped: %v", c.fleet.lost)
+	}
+	attend(4, false)
+	if enrol(); len(c.fleet.lost) != 0 {
+		t.Fatalf("once another has joined: %v", c.fleet.lost)
 	}
 }

@@ -59,7 +59,7 @@ func (c *Core) nextStepFor(p *peer) *logpb.RosterCommand {
 	case !p.live():
 	case m.Address != p.Address:
 		return move(p.Member)
-	case !m.Votes() && c.caughtUp(p):
+	case !m.Votes() && c.caughtUp(p) && c.staying(p.ID):
 		// A voter of the same name is an earlier directory of this writer.
 		old, _ := c.roster.Named(m.Name)
 		if !old.Votes() {
@@ -82,10 +82,15 @@ func (c *Core) caughtUp(p *peer) bool {
 	return p.pulse.GetApplied() >= c.roster.Reconfigured && time.Duration(p.pulse.GetStaleness()) < timers.Presence+3*c.Lead.RoundTrip()
 }
 
-// vet returns the roster after cmd, unless cmd would be vetoed or would leave no live majority.
+// vet returns the roster after cmd, unless cmd would be vetoed or would leave no live majority. A removal
+// is for good, so it may not count on a voter that is stopping.
 func (c *Core) vet(cmd *logpb.RosterCommand) (roster.Roster, error) {
 	after, err := c.roster.Apply(cmd, c.last, roster.Reconfigures(cmd))
-	if err == nil && !after.Voters().Quorum(c.live) {
+	remains := c.live
+	if cmd.GetSwap().GetRemove() != 0 {
+		remains = c.staying
+	}
+	if err == nil && !after.Voters().Quorum(remains) {
 		err = model.Refuse(model.Precondition, "the live voters that remain would be no majority")
 	}
 	return after, err

@@ -36,6 +36,8 @@ type peer struct {
 
 	// pulsed is when that pulse arrived, and away is the round trip that it showed.
 	pulsed, away time.Duration
+	// linked is when it last heard every voter that this node does.
+	linked time.Duration
 	// arrivingUntil is in the future while the bytes of a long message from it arrive.
 	arrivingUntil time.Duration
 	// loadingUntil is in the future while this node, as its leader, tells it to fetch a snapshot.
@@ -82,6 +84,8 @@ type peers struct {
 	nextPulse time.Duration
 	// patience is what the last pulse asked of them.
 	patience time.Duration
+	// faults is what the pulses tell them to be wrong with this writer.
+	faults roster.Faults
 	// These bound the latest unbroken run of pulses in which peers would not have this process.
 	firstObjection, lastObjection time.Duration
 }
@@ -156,7 +160,7 @@ func (c *Core) admit(from Sender) *peer {
 		}
 		return nil
 	default:
-		*p = peer{Member: from.Member, now: &c.awake, boot: from.Boot, met: c.awake}
+		*p = peer{Member: from.Member, now: &c.awake, boot: from.Boot, met: c.awake, linked: c.awake}
 		c.peers.pulseSoon()
 	}
 	if p.givenUp && p.givenUpIn < c.term() {
@@ -212,4 +216,22 @@ func (c *Core) live(id uint64) bool {
 		return c.restart.Cleared() && !c.disk.dead(c.awake)
 	}
 	return c.peers.byID[id].live()
+}
+
+// staying reports whether that writer is live, and has not been told to stop.
+func (c *Core) staying(id uint64) bool {
+	if id == c.Self.ID {
+		return c.live(id) && !c.leaving
+	}
+	return c.live(id) && !c.peers.byID[id].pulse.GetLeaving()
+}
+
+// unheard returns the other voters that are not live.
+func (c *Core) unheard() (ids []uint64) {
+	for _, p := range c.peers.all {
+		if c.quorums.Has(p.ID) && !p.live() {
+			ids = append(ids, p.ID)
+		}
+	}
+	return ids
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -20,6 +21,9 @@ func (c *Core) sendPulses() {
 		c.Logger.Info("no majority answered for a moment, so followers will wait longer for this writer", "patience", patience.Round(time.Millisecond))
 	}
 	c.peers.patience = c.Lead.Patience()
+	if c.lead == raft.None && c.reason != lead.ReasonStart && !c.quorums.Quorum(c.live) {
+		c.reason = lead.ReasonNoMajority
+	}
 	c.peers.forgetStrangers(c.roster)
 	for _, p := range c.peers.all {
 		if _, retired := c.roster.Retirement(p.ID); !retired || p.present() {
@@ -56,6 +60,8 @@ func (c *Core) pulse() *peerpb.Pulse {
 		Eligible:    c.eligible(),
 		Leaving:     c.leaving,
 		Outnumbered: !c.enough(c.live),
+		Unheard:     c.unheard(),
+		Faults:      peerpb.NewFaults(c.peers.faults),
 		Writing:     c.disk.writing(),
 		Stalled:     c.disk.dead(c.awake),
 	}
@@ -105,6 +111,13 @@ func (c *Core) receivePulse(from *peer, pulse *peerpb.Pulse) {
 	if status := c.raft.BasicStatus(); status.Lead == from.ID &&
 		(pulse.GetLeader() == raft.None && pulse.GetTerm() > status.GetTerm() || from.abandoned >= status.GetTerm()) {
 		c.forgetLeader(lead.ReasonStepDown)
+	}
+	if !slices.ContainsFunc(pulse.GetUnheard(), c.live) {
+		from.linked = c.awake
+	}
+	// A writer that has just started learns what it missed from one that has waited for it.
+	if c.reason == lead.ReasonStart && pulse.GetOutnumbered() && pulse.GetTrusted() && pulse.GetLeader() == raft.None && pulse.GetApplied() > 0 {
+		c.reason = lead.ReasonNoMajority
 	}
 	c.compareHistory(from)
 	c.hear(from)

@@ -13,9 +13,10 @@ import (
 func (c *Core) Status() roster.Status {
 	s := roster.Status{
 		Self: c.Self, Term: c.term(), Leading: c.leading != nil, Waiting: c.waiting(),
-		Tolerance: c.quorums.Spare(c.live), Fleet: c.fleet.reports,
+		Tolerance: c.quorums.Spare(c.live), Fleet: c.fleet.reports, Lost: c.fleet.lost,
 		Near: map[uint64]roster.Report{c.Self.ID: {
 			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.Lead.Peak(), Build: c.Build, Settings: c.Settings,
+			Leaving: c.leaving, Faults: c.peers.faults,
 		}},
 	}
 	if self, ok := c.roster.Member(c.Self.ID); ok {
@@ -31,11 +32,15 @@ func (c *Core) Status() roster.Status {
 			s.Near[p.ID] = roster.Report{
 				Live: p.live(), Silence: c.awake - p.heard, Applied: p.pulse.GetApplied(), Staleness: time.Duration(p.pulse.GetStaleness()),
 				Health: p.pulse.GetHealth().Model(), Build: p.pulse.GetBuild().Model(), Settings: roster.SettingsFromProto(p.pulse.GetSettings()),
+				Leaving: p.pulse.GetLeaving(), Unheard: p.pulse.GetUnheard(), CutFor: p.pulsed - p.linked, Faults: p.pulse.GetFaults().Model(),
 			}
 		}
 	}
 	return s
 }
+
+// ReportFaults sets what this writer's status and pulses say of it. No decision rests on that.
+func (c *Core) ReportFaults(f roster.Faults) { c.peers.faults = f }
 
 func (c *Core) waiting() string {
 	self, member := c.roster.Member(c.Self.ID)

@@ -224,6 +224,12 @@ func (n *Node) Terminate() {
 	})
 }
 
+// Drain is the first half of Terminate: the process has resigned, and a slow request keeps it running.
+func (n *Node) Drain() {
+	p := n.process
+	p.after(0, func() { p.spawn(func() { _ = p.member.Resign(context.Background()) }) })
+}
+
 // Pause freezes the process until Resume.
 func (n *Node) Pause() {
 	if n.Up() {

@@ -19,12 +19,14 @@ type Replica struct {
 	// applying orders Apply and Restore, and guards state.
 	applying sync.Mutex
 	state    *state.State
+	ticked   reading
 
 	mu        sync.Mutex
 	view      *state.View
 	changed   chan struct{} // nil while nobody waits
 	freshness freshness
 	history   history
+	gaps      []Gap
 	quiet     map[string]*Quiet
 }
 
@@ -36,13 +38,13 @@ func New() *Replica { return &Replica{quiet: map[string]*Quiet{}} }
 func (r *Replica) Restore(s *state.State) {
 	r.applying.Lock()
 	defer r.applying.Unlock()
-	r.state = s
+	r.state, r.ticked = s, reading{s.Position().Term, s.Clock().Wall}
 	view := s.View()
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.view != nil && !continues(r.view, view) {
-		r.freshness = freshness{}
+		r.freshness, r.gaps = freshness{}, nil
 	}
 	r.history = history{floor: view.Position().Index}
 	r.wakeAll()
@@ -71,6 +73,7 @@ func (r *Replica) Apply(entries []state.Entry) []state.Outcome {
 			}
 			return outcomes
 		}
+		r.noteGap(e.Term)
 		if edits, hidden := r.state.Edits(), r.state.Hidden(); len(edits)+len(hidden) > 0 {
 			r.mu.Lock()
 			r.history.add(e.Index, edits, hidden)

@@ -20,6 +20,8 @@ type Status struct {
 	// Near holds what is known of each writer and of this node, by id. Fleet, on a writer, holds the
 	// same of the readers and compactors. Neither may be changed.
 	Near, Fleet map[uint64]Report
+	// Lost holds the learners that this writer saw fall silent below level 3, where the roster keeps none.
+	Lost []Event
 }
 
 // Reports returns the latest news of every member that this node knows of.
@@ -43,6 +45,22 @@ type Report struct {
 	Health   Health
 	Settings Settings
 	Build    Build
+
+	// The rest is known of writers only. Leaving is set once it has been told to stop.
+	Leaving bool
+	// Unheard holds the other voters that it does not count as live. CutFor is for how long one of those has
+	// been live as this node sees it.
+	Unheard []uint64
+	CutFor  time.Duration
+	Faults  Faults
+}
+
+// Faults is what fails on a writer that may be healthy by every strain.
+type Faults struct {
+	// Uploads and Ledger are set while the bucket fails its uploads of data, and its writes of the ledger.
+	Uploads, Ledger bool
+	// Holdup is what has long kept all of a leader's maintenance waiting.
+	Holdup string
 }
 
 // Build is the program that a member runs. The first release reports none, which leaves it zero.
