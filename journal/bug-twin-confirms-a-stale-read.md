@@ -11,5 +11,6 @@ first B never restarts, and goes on confirming the old leader's reads, as `linea
 A lease would have put a clock under linearizable reads. Riding on the ledger's writes, five a second, would have made every reader change its source.
 
 **Cost.** A bare majority reads the ledger up to 20 times a second, a read there takes a trip to the bucket, and with no bucket it confirms none.
+Looks that failed were at first repeated every 200 ms, which took a throttled cluster past its budget of requests. They now back off to one a second.
 
 **Tests.** `TestAWriterThatRunsTwiceConfirmsNoStaleRead`; in Spin, `TestTwoProcessesOnCopiesOfOneDisk`.

@@ -21,6 +21,8 @@ type Reads struct {
 	// looking is set during a look at the ledger, and nextLook is when another may start.
 	looking  bool
 	nextLook time.Duration
+	// pause follows a look that has failed, and doubles, so that a bucket which throttles is not made worse.
+	pause time.Duration
 }
 
 // confirmed is an answer that Raft has given, since a majority has answered the heartbeat at mark.
@@ -90,10 +92,12 @@ func (r *Reads) Look(s Situation, live func(id uint64) bool) bool {
 // Looked takes the term that the ledger had.
 func (r *Reads) Looked(s Situation, term uint64, err error) {
 	if r.looking = false; err == nil && term <= s.Term {
+		r.pause = 0
 		r.give(func(c confirmed) bool { return c.covered })
 		return
 	}
-	r.nextLook = s.Now + timers.LedgerGap
+	r.pause = min(max(2*r.pause, timers.LedgerGap), timers.Witness)
+	r.nextLook = s.Now + r.pause
 	for i := range r.held {
 		r.held[i].covered = false
 	}
