@@ -214,7 +214,7 @@ func (f *flusher) commit(ctx context.Context, change model.Change, writes []writ
 		if change.ID = model.NewIDAt(now); f.catalog.Level() >= leaseLevel {
 			change.NotAfter = min(now.Add(lease).UnixNano(), latest.UnixNano())
 		}
-		_, err := f.catalog.Commit(ctx, change)
+		err := commitWhileSaving(ctx, f.catalog, change, usual)
 		switch {
 		case err == nil:
 			return nil

@@ -39,6 +39,25 @@ func reserve(ctx context.Context, c catalog) (*place, error) {
 	return &place{version: index, asOf: index, took: time.Since(began)}, nil
 }
 
+// lateCommit is when a commit that should have been answered is looked into.
+const lateCommit = 300 * time.Millisecond
+
+// commitWhileSaving leaves a change in doubt as soon as the cluster is found to have no majority. That is safe only
+// for one that has its place, and so undoes nothing if it lands after all.
+func commitWhileSaving(ctx context.Context, c catalog, change model.Change, usual time.Duration) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	if change.AsOf != 0 {
+		defer time.AfterFunc(lateCommit+2*usual, func() {
+			if _, err := c.Reserve(ctx); reasonOf(err) == model.NoMajority {
+				giveUp()
+			}
+		}).Stop()
+	}
+	_, err := c.Commit(ctx, change)
+	return err
+}
+
 // catchUp learns of the deletes that have overtaken the flush, and reports whether there are new ones.
 func (p *place) catchUp(ctx context.Context, c catalog) bool {
 	deletes, through, err := c.DeletesAfter(ctx, p.version)

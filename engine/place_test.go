@@ -2,10 +2,12 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
@@ -80,6 +82,28 @@ func TestNothingIsUploadedWhileNothingCanBeSaved(t *testing.T) {
 	if reply := n.post("m f=1 1"); reply.Code != http.StatusServiceUnavailable || !strings.Contains(reply.Body.String(), "nothing was written: no majority") || len(n.objects) > 0 {
 		t.Errorf("%d %s, with %d objects", reply.Code, reply.Body, len(n.objects))
 	}
+}
+
+// silent is a node whose majority goes just as a change leaves.
+type silent struct{ *fakeNode }
+
+func (s silent) Commit(ctx context.Context, _ model.Change) (model.Position, error) {
+	s.mu.Lock()
+	s.unreservable = model.Refuse(model.NoMajority, "no majority")
+	s.mu.Unlock()
+	<-ctx.Done()
+	return model.Position{}, ctx.Err()
+}
+
+func TestAWriteInDoubtIsAnsweredOnceThereIsNoMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, w, began := newFakeNode(), parsed(t, "m f=1 1"), time.Now()
+		n.level = placeLevel
+		newIngest(silent{n}, n).queue.flush([]write{w})
+		if err := <-w.done; !errors.Is(err, errInDoubt) || time.Since(began) > time.Second {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
 }
 
 func TestAWriteThatArrivedLongAgoFailsAlone(t *testing.T) {

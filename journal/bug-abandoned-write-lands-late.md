@@ -29,6 +29,7 @@ After a pause of 150 ms, writes wait 100 ms for up to a second. A reader that is
 **What is left.** A writer that cannot see the hang-up, and whose *reservation* is held up, cannot tell the write from one whose client waits. It still lands within 15 s of its arrival.
 
 The reservation also asks whether anything can be saved before the bucket is touched. That cured `no-majority-is-not-refused-at-once` and `points-wait-15-s-with-no-majority-and-no-bucket`.
+A commit that is 300 ms late asks the same, and is answered as unknown once there is no majority, since landing late now does no harm.
 
 **Tests.** `TestAWriteThatLandsLateUndoesNoCorrection`, `TestAWriteThatLandsLateBringsBackNoDeletedPoint`, `TestAWriteThatArrivedLongAgoFailsAlone`, `TestAPendingDeleteWinsOverAChangeThatItOvertook`,
 `TestAFinishedDeleteRefusesAChangeThatItOvertook`, `TestAReaderVouchesForTheAgeOfWhatItPassesOn`, `TestARequestIsAsOldAsThePauseThatItMayHaveWaitedIn`.
