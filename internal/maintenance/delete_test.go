@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -139,5 +140,22 @@ func TestAClockThatJumpsExpiresNothing(t *testing.T) {
 		c.locked(func() { c.skew = 0 })
 		time.Sleep(time.Second)
 		c.equal("values", c.values("raw"), []int{1})
+	})
+}
+
+func TestAFastClockThatWasConfirmedExpiresNothingOnceItIsPutRight(t *testing.T) {
+	atEachLevel(t, func(c *cluster) {
+		c.write("raw", point(0, "a", 1))
+		c.locked(func() { c.skew = 30 * time.Second })
+		time.Sleep(time.Second)
+		c.order(&logpb.Order{Action: &logpb.Order_ConfirmClock{ConfirmClock: time.Now().Add(30 * time.Second).UnixNano()}})
+		c.locked(func() { c.skew = 0 })
+		time.Sleep(time.Second)
+		c.retain("raw", 20*time.Second)
+		c.elect()
+		time.Sleep(10 * time.Second)
+		c.equal("raw", c.values("raw"), []int{1})
+		time.Sleep(time.Minute)
+		c.await("raw")
 	})
 }

@@ -41,11 +41,13 @@ func planExpiry(t *turn) {
 	if len(t.taken) > 0 {
 		return
 	}
-	now := t.view.Clock().Now
+	// Now never goes back, so it is ahead once clocks have been put right that were fast at the founding, or were confirmed in error.
+	clock := t.view.Clock()
+	now := min(clock.Now, clock.Wall)
 	e := &expiryTurn{turn: t}
 	if e.findStranded(now); t.table.Retention == nil {
 		if t.trim(t.name, e.wide); len(e.wide) > 0 {
-			t.dueAt(now + int64(searchLife))
+			t.dueAt(clock.Now + int64(searchLife))
 		}
 		t.rest = searchRest + time.Duration(t.read)*filePause
 		return
@@ -60,7 +62,7 @@ func planExpiry(t *turn) {
 	}
 	t.trim(t.name, e.wide)
 	if len(t.offered) == 0 {
-		t.dueAt(now + e.untilNext())
+		t.dueAt(clock.Now + e.untilNext())
 		t.rest = searchRest + time.Duration(t.read)*filePause
 	}
 }
