@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"regexp"
 	"strings"
 	"time"
 
@@ -16,15 +18,28 @@ import (
 // maxPreallocation caps the memory that a reply's Content-Length can claim before any data arrives.
 const maxPreallocation = 256 << 20
 
+// Every node reads the cluster's records, again and again, and each is far below maxRecordBytes. Of a longer object at
+// such a key Get returns only the start, which is then taken for another program's, as the whole would be.
+const maxRecordBytes = 1 << 20
+
+var recordKey = regexp.MustCompile(`^_keelson/(cluster$|head$|ledger/|writers/|probe/)`)
+
+func mostOf(key string) int64 {
+	if recordKey.MatchString(key) {
+		return maxRecordBytes
+	}
+	return math.MaxInt64
+}
+
 var errSilentBody = errors.New("the reply fell silent")
 
 // download is one read, whose body may come in several replies. The SDK's retries end with the headers.
 type download struct {
 	client *s3.Client
 	in     s3.GetObjectInput
-	// offset is where in the object the body starts.
-	offset int64
-	body   bytes.Buffer
+	// offset is where in the object the body starts, and most is how much of it is wanted, whatever the store sends.
+	offset, most int64
+	body         bytes.Buffer
 	// first is the reply that names the body's size and version.
 	first *s3.GetObjectOutput
 }
@@ -62,13 +77,14 @@ func (d *download) fetch(ctx context.Context) (cut bool, err error) {
 	defer out.Body.Close()
 	if d.first == nil {
 		d.first = out
-		d.body.Grow(int(min(max(aws.ToInt64(out.ContentLength), 0), maxPreallocation)) + bytes.MinRead)
+		d.body.Grow(int(min(max(aws.ToInt64(out.ContentLength), 0), maxPreallocation, d.most)) + bytes.MinRead)
 	} else if aws.ToString(out.ETag) != *d.first.ETag || !startsAt(out, d.offset+int64(d.body.Len())) {
 		return false, errWrongRange
 	}
 	silence := time.AfterFunc(bodyTimeout, func() { cancel(errSilentBody) })
 	defer silence.Stop()
-	_, err = d.body.ReadFrom(watchedBody{out.Body, silence})
+	// One byte more lets a body that fits reach its end, where the SDK checks it.
+	_, err = d.body.ReadFrom(io.LimitReader(watchedBody{out.Body, silence}, min(d.most-int64(d.body.Len()), math.MaxInt64-1)+1))
 	return err != nil, err
 }
 

@@ -52,7 +52,7 @@ func (s *S3) Place() Place { return Place{s.location, aws.ToString(s.client.Opti
 
 // Get implements Store.
 func (s *S3) Get(ctx context.Context, key string) ([]byte, string, error) {
-	body, out, err := s.get(ctx, key, 0, nil)
+	body, out, err := s.get(ctx, key, 0, mostOf(key), nil)
 	if err != nil {
 		return nil, "", err
 	}
@@ -64,7 +64,7 @@ func (s *S3) GetRange(ctx context.Context, key string, offset, length int64) ([]
 	if err := checkRange(offset, length); err != nil {
 		return nil, err
 	}
-	body, out, err := s.get(ctx, key, offset, byteRange(offset, length))
+	body, out, err := s.get(ctx, key, offset, length, byteRange(offset, length))
 	if err != nil {
 		return nil, err
 	}
@@ -77,17 +77,17 @@ func (s *S3) GetRange(ctx context.Context, key string, offset, length int64) ([]
 	return body, nil
 }
 
-func (s *S3) get(ctx context.Context, key string, offset int64, part *string) ([]byte, *s3.GetObjectOutput, error) {
+func (s *S3) get(ctx context.Context, key string, offset, most int64, part *string) ([]byte, *s3.GetObjectOutput, error) {
 	if err := checkKey(s.location.Prefix, key); err != nil {
 		return nil, nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	d := download{client: s.client, offset: offset, in: s3.GetObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(key), Range: part}}
+	d := download{client: s.client, offset: offset, most: most, in: s3.GetObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(key), Range: part}}
 	if err := d.run(ctx); err != nil {
 		return nil, nil, fmt.Errorf("get %s: %w", key, err)
 	}
-	return d.body.Bytes(), d.first, nil
+	return d.body.Bytes()[:min(int64(d.body.Len()), most)], d.first, nil
 }
 
 // Create implements Store.

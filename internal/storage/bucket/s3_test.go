@@ -13,7 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket/buckettest"
 )
@@ -260,5 +262,24 @@ func TestAStoreThatThrottlesGetsFewRetries(t *testing.T) {
 	}
 	if group.Wait(); requests.Load() > reads*3/2 {
 		t.Errorf("%d reads took %d requests", reads, requests.Load())
+	}
+}
+
+func TestAHugeObjectIsNotReadWholeForARecordOrARange(t *testing.T) {
+	huge := make([]byte, 8<<20)
+	store, _ := scripted(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("ETag", `"1"`)
+		w.Header().Set("Content-Range", "bytes 0-8388607/8388608")
+		_, _ = w.Write(huge)
+	})
+	for key, want := range map[string]int{
+		discovery.ClaimKey: 1 << 20, maintenance.HeadKey: 1 << 20, "_keelson/ledger/a": 1 << 20, "_keelson/checkpoints/packs/a": len(huge),
+	} {
+		if body, etag, err := store.Get(t.Context(), key); len(body) != want || etag == "" || err != nil {
+			t.Errorf("%s: %d bytes, ETag %q, %v", key, len(body), etag, err)
+		}
+	}
+	if body, err := store.GetRange(t.Context(), "data", 0, 10); len(body) != 10 || err != nil {
+		t.Errorf("a range: %d bytes, %v", len(body), err)
 	}
 }
