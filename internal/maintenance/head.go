@@ -3,7 +3,6 @@ package maintenance
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -43,7 +42,7 @@ func ReadHead(ctx context.Context, store bucket.Store) (head Head, etag string, 
 	if err != nil {
 		return head, "", fmt.Errorf("read %s: %w", HeadKey, err)
 	}
-	if err := json.Unmarshal(body, &head); err != nil || head.Format == 0 {
+	if err := bucket.UnmarshalRecord(body, &head); err != nil || head.Format == 0 {
 		return Head{}, etag, cmp.Or(bucket.Confirm(ctx, store, HeadKey, body), ErrHeadDamaged)
 	}
 	if head.Format != headFormat {
@@ -55,7 +54,7 @@ func ReadHead(ctx context.Context, store bucket.Store) (head Head, etag string, 
 // WriteHead replaces the head that has the ETag, or with none creates it, and returns the new ETag.
 func WriteHead(ctx context.Context, store bucket.Store, head Head, etag string) (string, error) {
 	head.Format = headFormat
-	body, err := json.Marshal(head)
+	body, err := bucket.MarshalRecord(head)
 	if err == nil {
 		etag, err = bucket.Replace(ctx, store, HeadKey, body, etag)
 	}

@@ -123,7 +123,7 @@ func (n *Node) bind(id identity, claim discovery.Claim) (identity, error) {
 // join finds the cluster, which the first writer to come founds. It is safe to repeat.
 func (n *Node) join(ctx context.Context, id identity, fresh bool) (discovery.Claim, error) {
 	if id.Role != model.Writer {
-		return discovery.ReadClaim(ctx, n.cfg.Bucket)
+		return discovery.ReadClaim(ctx, n.records)
 	}
 	claim, err := discovery.Stake(ctx, n.cfg.Bucket, discovery.Claim{
 		Cluster: discovery.Cluster{ID: n.randomText(), Epoch: 1}, Founder: id.ID, ExpectWriters: n.cfg.ExpectWriters,

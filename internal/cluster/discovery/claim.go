@@ -2,13 +2,12 @@
 // claim, which says which cluster owns it; the witnesses, which say where each writer is and how far
 // its disk had come; and the ledger.
 //
-// An object that Keelson did not write counts as absent, and the next write to its key replaces it.
+// An object that is damaged, or that Keelson did not write, counts as absent, and the next write to its key replaces it.
 package discovery
 
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -124,7 +123,7 @@ type versioned[T any] struct {
 }
 
 func errForeign(key string) error {
-	return fmt.Errorf("%s is not Keelson's: %w", key, bucket.ErrNotFound)
+	return fmt.Errorf("%s is damaged, or not Keelson's: %w", key, bucket.ErrNotFound)
 }
 
 // readUpTo reads an object of any version from 1 to newest. It returns the ETag of any object that is there.
@@ -133,7 +132,7 @@ func readUpTo[T any](ctx context.Context, store bucket.Store, key string, newest
 	if err != nil {
 		return stored, "", fmt.Errorf("read %s: %w", key, err)
 	}
-	switch err := json.Unmarshal(body, &stored); {
+	switch err := bucket.UnmarshalRecord(body, &stored); {
 	case stored.Version > newest:
 		return versioned[T]{}, etag, fmt.Errorf("%s has an %w: this build reads up to version %d", key, ErrVersion, newest)
 	case err != nil || stored.Version < 1:
@@ -143,7 +142,7 @@ func readUpTo[T any](ctx context.Context, store bucket.Store, key string, newest
 }
 
 func (v versioned[T]) write(ctx context.Context, store bucket.Store, key, etag string) (string, error) {
-	body, err := json.Marshal(v)
+	body, err := bucket.MarshalRecord(v)
 	if err != nil {
 		return "", err
 	}

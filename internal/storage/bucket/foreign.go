@@ -1,6 +1,8 @@
 package bucket
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,13 +48,18 @@ func checkResult(result any) error {
 	return nil
 }
 
-// Confirm returns an error unless a listing shows the object with the size of a body that was read from it. Ask
-// before such a body is taken for damaged, or for another program's: a gateway's page may come with an ETag.
+// Confirm returns an error unless a body is what the store holds: a second read gives the same, and a listing has
+// its size. Ask before a body is taken for damaged, or for another program's. It may have been damaged on
+// the way, or be a gateway's page with an ETag.
 func Confirm(ctx context.Context, store Store, key string, body []byte) error {
+	doubt := fmt.Errorf("get %s: %w, or the object has just changed", key, errForeignReply)
+	if again, _, err := store.Get(ctx, key); err != nil || !bytes.Equal(again, body) {
+		return cmp.Or(err, doubt)
+	}
 	for o, err := range Objects(ctx, store, key) {
 		if err != nil || o.Key == key && o.Size == int64(len(body)) {
 			return err
 		}
 	}
-	return fmt.Errorf("get %s: %w, or the object has just changed", key, errForeignReply)
+	return doubt
 }
