@@ -70,7 +70,12 @@ func (q *request) decoded(message any) error {
 		return nil
 	}
 	q.held.release()
-	return q.take(memoryOf(message.(proto.Message).ProtoReflect()))
+	err := q.take(memoryOf(message.(proto.Message).ProtoReflect()))
+	if q.timed && q.held.taken <= smallRequestBytes { // Over HTTP/1 a deadline that was set with the last bytes would end a watch.
+		q.timed = false
+		_ = http.NewResponseController(q.w).SetReadDeadline(time.Time{}) // fails only on a closed connection
+	}
+	return err
 }
 
 // takeForBody is take with an error that Connect sends on as it is.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -167,5 +168,27 @@ func TestAHandlersPanicIsLoggedAsAnError(t *testing.T) {
 			response.Body.Close()
 		}
 		r.await("the panic is logged", func() bool { return len(logged) > 0 && strings.Contains(<-logged, "a bug") })
+	}
+}
+
+// deadlines notes the last one for reading.
+type deadlines struct {
+	http.ResponseWriter
+	last time.Time
+}
+
+func (d *deadlines) SetReadDeadline(at time.Time) error {
+	d.last = at
+	return nil
+}
+
+func TestOnlyARequestThatHoldsMuchHasADeadline(t *testing.T) {
+	w := new(deadlines)
+	q := &request{held: share{budget: &budget{limit: maxHeldBytes}}, w: w}
+	if err := q.takeForBody(gzipBytes); err != nil || w.last.IsZero() {
+		t.Fatalf("while it is unzipped, the deadline is %v: %v", w.last, err)
+	}
+	if err := q.decoded(&api.WatchRequest{Table: "wind"}); err != nil || !w.last.IsZero() {
+		t.Errorf("once it is a watch, the deadline is %v: %v", w.last, err)
 	}
 }
