@@ -6,10 +6,9 @@
 
 **Cause.** The sweep knew dead files by id, so it passed over the twin during the file's grace, and vouched for the pass.
 
-**Fix.** A file that only waits to be deleted is known by its key. One that is live, or that a backup keeps, is still known by its id, so an index beside it stays as long as it does.
+**Fix.** A dead file is known by its key, so the twin is an orphan. One beside a file that is live, or that a backup keeps, stays, since it may be that file's index.
+My first fix stopped there, and left the same fault at the end of a backup. A pass that spares such a twin now vouches only for the time before the held files left the catalog.
 
-**Cost.** None.
+**Cost.** With such twins, a delete that waits for a backup then waits for a pass and a grace.
 
-**What is left.** If a backup kept the file, its twin goes only with the first pass after that backup ends, and the delete is `erased` before.
-
-**Test.** `TestASecondUploadOfAFilesIDGoesWithTheFile`.
+**Tests.** `TestASecondUploadOfAFilesIDGoesWithTheFile`, `TestASecondUploadOfAHeldFilesIDStaysWithItAndGoesBeforeTheErasure`.

@@ -15,7 +15,8 @@ func (c *cluster) erased(index uint64) bool {
 	view := c.view()
 	for erasure := range view.Jobs().Erasures() {
 		if erasure.Delete.Index == index {
-			return erasure.Finished != 0 && view.Jobs().Deleted(erasure) && view.Jobs().Swept(erasure, view.Settings())
+			return erasure.Finished != 0 && len(view.Jobs().HoldsBefore(erasure.Finished, clockOf(view))) == 0 &&
+				view.Jobs().Deleted(erasure) && view.Jobs().Swept(erasure, view.Settings())
 		}
 	}
 	return false
@@ -63,6 +64,19 @@ func TestASecondUploadOfAFilesIDGoesWithTheFile(t *testing.T) {
 		})
 		time.Sleep(5 * settings.Horizon)
 		leader.set(func(n *node) { n.locked = "" })
+		c.awaitErased(at.Index, 5*settings.Horizon, file.Key, second)
+	})
+}
+
+func TestASecondUploadOfAHeldFilesIDStaysWithItAndGoesBeforeTheErasure(t *testing.T) {
+	fromLevelThree(t, func(c *cluster) {
+		c.elect()
+		file := c.write("raw", point(0, "a", 1))
+		second := c.put(file.Key+"-2", "the same rows")
+		c.hold(c.view(), 10*settings.Horizon)
+		at := c.delete("raw", model.AllTime(), "a")
+		time.Sleep(9 * settings.Horizon)
+		c.equal("objects while the backup stands", len(c.present(file.Key, second)), 2)
 		c.awaitErased(at.Index, 5*settings.Horizon, file.Key, second)
 	})
 }

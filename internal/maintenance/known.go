@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -13,16 +14,19 @@ import (
 // knownFiles is the objects that were live, in grace or held in one view, as a hash each. A collision would
 // spare an orphan until the next pass, and let a delete be called erased meanwhile, so fewer than 64 bits will not do.
 //
-// A file that is live or held is known by its id, which spares what lies beside it under that id too. One that
-// only waits to be deleted is known by its key, since such an object may hold its rows and must go with it.
+// A live file is known by its id, which spares what lies beside it under that id too. A dead one is known by its
+// key, since such an object may hold its rows and must go with it.
 type knownFiles struct {
 	view   *state.View
 	seed   [8]byte
 	hashes []uint64
+	// held has the ids of the files that backups keep, and heldSince is when the first of those left the catalog.
+	held      []uint64
+	heldSince int64
 }
 
 func newKnownFiles(view *state.View, seed uint64) *knownFiles {
-	k := &knownFiles{view: view}
+	k := &knownFiles{view: view, heldSince: math.MaxInt64}
 	binary.LittleEndian.PutUint64(k.seed[:], seed)
 	dead, deadCount := view.Jobs().DeadKeys()
 	k.hashes = make([]uint64, 0, uint64(view.Catalog().Len())+deadCount)
@@ -32,12 +36,13 @@ func newKnownFiles(view *state.View, seed uint64) *knownFiles {
 	for key := range dead {
 		k.hashes = append(k.hashes, k.hash([]byte(key)))
 	}
-	for key := range view.Jobs().HeldKeys(clockOf(view)) {
-		if id, err := model.KeyID(key); err == nil {
-			k.hashes = append(k.hashes, k.hash(id[:]))
+	for t := range view.Jobs().Held(clockOf(view)) {
+		if id, err := model.KeyID(t.Key); err == nil {
+			k.held, k.heldSince = append(k.held, k.hash(id[:])), min(k.heldSince, t.At)
 		}
 	}
 	slices.Sort(k.hashes)
+	slices.Sort(k.held)
 	return k
 }
 
@@ -46,8 +51,12 @@ func (k *knownFiles) hash(name []byte) uint64 {
 	return xxhash.Sum64(append(append(room[:0], k.seed[:]...), name...))
 }
 
+func (k *knownFiles) in(hashes []uint64, name []byte) bool {
+	_, found := slices.BinarySearch(hashes, k.hash(name))
+	return found
+}
+
 // has counts the outputs of open jobs too.
 func (k *knownFiles) has(key string, id model.ID) bool {
-	holds := func(name []byte) bool { _, found := slices.BinarySearch(k.hashes, k.hash(name)); return found }
-	return holds(id[:]) || holds([]byte(key)) || k.view.Jobs().Reserved(key)
+	return k.in(k.hashes, id[:]) || k.in(k.hashes, []byte(key)) || k.view.Jobs().Reserved(key)
 }

@@ -53,7 +53,8 @@ func erasureAwaitsPass(view *state.View) bool {
 	}
 	for erasure := range view.Jobs().Erasures() {
 		// The margin is for the uploads that are under way as the pass begins.
-		if needed := jobs.HorizonNeeded(erasure, settings); erasure.Finished != 0 && needed < horizon-int64(settings.Horizon/leastRestShare) {
+		needed := jobs.HorizonNeeded(erasure, settings)
+		if erasure.Finished != 0 && needed < horizon-int64(settings.Horizon/leastRestShare) && len(view.Jobs().HoldsBefore(erasure.Finished, clockOf(view))) == 0 {
 			return needed >= last
 		}
 	}
@@ -148,7 +149,12 @@ func (s *sweeper) judge(ctx context.Context, view *state.View, claims *Claims, p
 		if err != nil {
 			return err
 		}
-		if ours {
+		switch {
+		case !ours:
+		case s.known.in(s.known.held, id[:]):
+			// It stays for as long as a backup keeps the file beside it. Every later delete waits for that backup anyway.
+			vouchUpTo(result, s.known.heldSince)
+		default:
 			judgeUpload(s.known.view, o, id, result)
 		}
 	}
@@ -176,9 +182,13 @@ func judgeUpload(view *state.View, o bucket.Object, id model.ID, result *logpb.J
 		uploaded = o.Modified
 	}
 	if uploaded.Before(time.Unix(0, clock.Now)) {
-		horizon := max(1, uploaded.UnixNano()-(clock.Now-clock.Horizon))
-		result.Horizon = min(cmp.Or(result.Horizon, horizon), horizon)
+		vouchUpTo(result, uploaded.UnixNano()-(clock.Now-clock.Horizon))
 	}
+}
+
+// vouchUpTo lowers the horizon of a pass. Zero would leave it as it is.
+func vouchUpTo(result *logpb.JobResult, horizon int64) {
+	result.Horizon = max(1, min(cmp.Or(result.Horizon, horizon), horizon))
 }
 
 // isForeign tells a name under a declared prefix that merely reads as an id, such as a hash, from that of a fast clock.

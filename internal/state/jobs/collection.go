@@ -83,18 +83,18 @@ func (v *View) Queued(batch *logpb.Collection) iter.Seq2[Tombstone, bool] {
 	}
 }
 
-// HeldKeys yields the keys that a hold keeps, or has kept and not yet given up.
-func (v *View) HeldKeys(clock Clock) iter.Seq[string] {
-	return func(yield func(string) bool) {
+// Held yields the tombstones that a hold keeps, or has kept and not yet given up.
+func (v *View) Held(clock Clock) iter.Seq[Tombstone] {
+	return func(yield func(Tombstone) bool) {
 		for _, h := range v.holds {
 			for t := range tombstonesIn(h.kept) {
-				if !yield(t.Key) {
+				if !yield(t) {
 					return
 				}
 			}
 		}
 		for t, held := range v.Queued(&logpb.Collection{Now: clock.Now}) {
-			if len(v.holds) == 0 || held && !yield(t.Key) {
+			if len(v.holds) == 0 || held && !yield(t) {
 				return
 			}
 		}
