@@ -81,7 +81,7 @@ func aggregateOf(ctx context.Context, l listed, s shape) (*aggregate, error) {
 
 // aggregateShare reads the files again if a series was overwritten, since its points cannot be taken out of the rows.
 func aggregateShare(ctx context.Context, l listed, s shape, share tally.Share) (*aggregate, error) {
-	t := tally.New(tally.Config{Selection: l.selection, Share: share, Memory: l.memory}, nil)
+	t := tally.New(tally.Config{Selection: l.selection, Share: share, Memory: l.memory, Provisional: !l.large}, nil)
 	for spoiled := 0; ; spoiled = len(t.Spoiled()) {
 		result, sources := newAggregate(s, l.room), make([]*tally.Source, len(l.files))
 		result.seriesOf = t.Series

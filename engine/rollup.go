@@ -14,6 +14,9 @@ import (
 const (
 	// rollupBytes is the memory for the sums of a task that names none. Two million series take half of it.
 	rollupBytes = 512 << 20
+	// A task with less than ampleBytes asks for more, rather than read its inputs many times. Its memory
+	// follows their stored size, which says little of how many points overlap.
+	ampleBytes = 64 << 20
 	// A rollup reads ahead by half as much as its sums may take, within these bounds.
 	leastAhead, mostAhead = 8 << 20, 128 << 20
 )
@@ -58,9 +61,10 @@ func (e *executor) rollUpInShares(ctx context.Context, objects model.Objects, ta
 }
 
 func tallyConfig(task model.RollupTask) tally.Config {
+	memory := cmp.Or(task.Budget.Memory, rollupBytes)
 	return tally.Config{
 		Selection: reading.Selection{Span: task.Span, Striping: model.Striping{Tag: task.StripeTag, Stripes: task.Stripes}},
-		Window:    task.Window, Memory: cmp.Or(task.Budget.Memory, rollupBytes),
+		Window:    task.Window, Memory: memory, Provisional: task.Budget.Splittable && memory < ampleBytes,
 	}
 }
 

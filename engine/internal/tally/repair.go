@@ -9,6 +9,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// fewPasses is how often a provisional repair may read its files.
+const fewPasses = 8
+
 // Repair counts the spoiled slots afresh. The totals must hold nothing of them. The sources are the files
 // as they are now listed, each with at least the cohorts that it was counted with.
 //
@@ -21,7 +24,10 @@ func (t *Tally) Repair(ctx context.Context, reader reading.Reader, sources []*So
 	}
 	sources = slices.SortedFunc(slices.Values(sources), func(a, b *Source) int { return cmp.Compare(a.File.Span.Min, b.File.Span.Min) })
 	r := repair{Tally: t, passes: []pass{{slots, t.Span}}, limit: max(t.Memory/4/cellBytes, 2)}
-	for len(r.passes) > 0 {
+	for made := 0; len(r.passes) > 0; made++ {
+		if t.Provisional && made+len(r.passes) > fewPasses {
+			return model.ErrTooLarge
+		}
 		r.pass, r.passes = r.passes[0], r.passes[1:]
 		if err := r.sweep(ctx, reader, sources); err != nil {
 			return err
@@ -108,7 +114,7 @@ func (r *repair) take(g *group, column int, version uint64) {
 // flush counts the held cells that are final, and lets go of them.
 func (r *repair) flush(final func(cell) bool) error {
 	for field, held := range r.held {
-		var values, summaries []cell
+		values, summaries := make([]cell, 0, len(held)), []cell(nil)
 		for _, c := range held {
 			switch {
 			case !final(c):

@@ -12,9 +12,7 @@
 package tally
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -56,6 +54,8 @@ type Config struct {
 	// Memory bounds the slots and the totals: past it, the answer is a *TooLarge. Doubts and
 	// repairs may take a quarter as much again.
 	Memory int64
+	// Provisional says that far more memory is to be had. A repair that needs many passes then gives model.ErrTooLarge.
+	Provisional bool
 	// Opened is as in a reading.Request.
 	Opened func(*parquetfile.Reader)
 }
@@ -137,8 +137,7 @@ func (t *Tally) Restart(totals Totals) {
 // Add counts the files, and settles all doubts. After an error other than model.ErrTooLarge, or one of
 // the totals, it may be given the same sources again.
 func (t *Tally) Add(ctx context.Context, reader reading.Reader, sources []*Source) error {
-	// By the end and not the start: one late point must not bring a file's fresh ones forward.
-	sources = slices.SortedStableFunc(slices.Values(sources), func(a, b *Source) int { return cmp.Compare(a.File.Span.Max, b.File.Span.Max) })
+	sources = inOrder(sources)
 	for {
 		round := sources[:min(len(sources), filesPerRound)]
 		if err := t.count(ctx, reader, round); err != nil {
