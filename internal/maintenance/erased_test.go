@@ -1,10 +1,12 @@
 package maintenance
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
@@ -153,5 +155,26 @@ func TestAnObjectThatCannotBeDeletedHoldsUpOnlyTheErasuresOfItsTable(t *testing.
 		c.awaitErased(other.Index, 5*settings.Horizon, beside.Key)
 		c.equal("the locked table's delete is erased", c.erased(held.Index), false)
 		c.equal("the job is parked", slices.ContainsFunc(c.setbacks(), jobs.Parked), true)
+	})
+}
+
+// stillUnerased returns an error unless a delete is erased in several times what that should take.
+func (c *cluster) stillUnerased(index uint64) error {
+	if time.Sleep(10 * settings.Horizon); !c.erased(index) {
+		return errors.New("the delete is not erased, though no object holds its rows")
+	}
+	return nil
+}
+
+func TestADeleteThatFinishedUnderFastClocksIsErasedInTheUsualTime(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.write("raw", point(0, "a", 1))
+		at := c.delete("raw", model.AllTime(), "a")
+		c.locked(func() { c.skew = time.Hour })
+		time.Sleep(time.Second)
+		c.elect()
+		c.awaitDeletes()
+		c.locked(func() { c.skew = 0 })
+		known.Bug(c.t, c.stillUnerased(at.Index))
 	})
 }

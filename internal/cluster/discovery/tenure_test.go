@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -56,4 +57,16 @@ func TestOnlyOneProcessOfASoleWriterHoldsItsWitness(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACopyOfASoleWriterThatStartsAtItsAddressJustAfterItDoesNotTakePart(t *testing.T) {
+	store, both := bucket.NewMemory(time.Now), errors.New("both take part, until the first writes its witness again")
+	for boot := range uint64(2) {
+		own := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Boot: 1 + boot, Address: "here"}
+		process := discovery.Tenure{Keeper: discovery.NewKeeper(store, own)}
+		if process.Renew(t.Context(), discovery.Progress{}, time.Now()) != nil || !process.Held() {
+			both = nil
+		}
+	}
+	known.Bug(t, both)
 }
