@@ -9,10 +9,13 @@
 **Fix.** Only elapsed time vouches. Each writer adds its monotonic time to the last destructive time that it saw, and says the sum in its pulse. So elections, rolling restarts and a lost majority are still made up.
 The state machine is the same: only the source of one field of the tick has changed. The bucket's clock serves the first tick alone.
 
+With that alone, the recorder found retention 6 s late for good after it had killed all five writers for 6 s. So a writer also notes in `boot.json` when its machine booted, by destructive time. After a
+restart within the same boot, the machine's uptime vouches for the gap.
+
 If all clocks are fast at the founding, destructive time starts ahead and cannot go back, so rows went on expiring early after the clocks were put right. The leader now plans
 by the earlier of destructive time and the writers' clocks. That also undoes a wrong `confirm-clock`.
 
-**Cost.** What no writer lived through, such as a total outage or the age of a restored backup, waits for `keelson job confirm-clock`. Retention and the sweep run late by that much, ids are remembered that much longer, and
+**Cost.** What no writer's machine ran through, such as a power cut on all, waits for `keelson job confirm-clock`. Retention and the sweep run late by that much, ids are remembered that much longer, and
 `clock_behind` says so from 15 minutes on. Late retention costs space, and early retention costs rows.
 
-**Tests.** `TestClocksThatJumpWithTheBucketsGainNoDestructiveTime`, `TestAnOutageThatAWriterLivedThroughIsMadeUp`, `TestAFastClockThatWasConfirmedExpiresNothingOnceItIsPutRight`.
+**Tests.** `TestClocksThatJumpWithTheBucketsGainNoDestructiveTime`, `TestAnOutageThatAWriterLivedThroughIsMadeUp`, `TestAnOutageThatTheMachineRanThroughIsMadeUp`, `TestAFastClockThatWasConfirmedExpiresNothingOnceItIsPutRight`.

@@ -26,6 +26,7 @@ import (
 
 // cluster is a set of nodes in one process, on real sockets and disks.
 type cluster struct {
+	uptime func() (string, time.Duration)
 	*testing.T
 	bucket  *flakyBucket
 	place   bucket.Place
@@ -96,7 +97,7 @@ func (c *cluster) open(name string, role model.Role, dir string) (*member, error
 	var err error
 	n.Node, err = node.Open(node.Config{
 		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers,
-		Runtime: machine.System(), Disk: cmp.Or[disk.FS](c.disk, disk.OS{}), Network: peer.TCP{}, Bucket: c.bucket, Place: c.place,
+		Runtime: machine.System(), Disk: cmp.Or[disk.FS](c.disk, disk.OS{}), Network: peer.TCP{}, Bucket: c.bucket, Place: c.place, Uptime: c.uptime,
 		Replica: n.replica, Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 	})
 	if err != nil {

@@ -38,6 +38,8 @@ type Config struct {
 	Load func() float64
 	// CPUTime, if set, reports how much of that the process has had.
 	CPUTime func() time.Duration
+	// Uptime, if set, is machine.Uptime.
+	Uptime func() (boot string, up time.Duration)
 	// BucketFaults, if set, reports whether the bucket fails the uploads of data, and the writes of the ledger.
 	BucketFaults func() (uploads, ledger bool)
 	Logger       *slog.Logger

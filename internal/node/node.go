@@ -83,6 +83,9 @@ func (n *Node) Run(ctx context.Context, database Database) error {
 	n.maintainer = newMaintainer(n, database)
 	tasks.start(n.maintainer.probe)
 	tasks.start(n.takePart)
+	if n.cfg.Uptime != nil && n.cfg.Role == model.Writer {
+		tasks.start(n.keepBootTime)
+	}
 	err := tasks.wait()
 	n.maintainer.awaitEnd()
 	return err

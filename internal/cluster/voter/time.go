@@ -22,7 +22,7 @@ func (c *Core) tickCommand(elapsed time.Duration) []byte {
 }
 
 // reckon carries destructive time forward by this process's monotonic clock, which runs through elections and
-// outages, and which nobody sets. A time that no writer lived through is never reckoned: from inside, it looks
+// outages, and which nobody sets. A time that no writer's machine ran through is never reckoned: from inside, it looks
 // just like a jump of every clock.
 func (c *Core) reckon(elapsed time.Duration) {
 	if c.reckoned != 0 {
@@ -31,6 +31,11 @@ func (c *Core) reckon(elapsed time.Duration) {
 	if view := c.Replica.View(); view != nil {
 		c.reckoned = max(c.reckoned, view.Clock().Now)
 	}
+}
+
+// Vouch tells the Core of a time that had certainly come at a reading of its monotonic clock.
+func (c *Core) Vouch(reached int64, at time.Time) {
+	c.reckoned = max(c.reckoned, reached-int64(at.Sub(c.now)))
 }
 
 // vouchedTime returns the latest time that a live voter has reckoned, or at the founding the bucket's.

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/storage/disk"
+)
+
+const bootFile = "boot.json"
+
+// bootTime is a time, by the cluster's destructive clock, that had come when a boot of the machine began.
+// With the machine's uptime it vouches for the time in which no writer's process ran.
+type bootTime struct {
+	Boot  string `json:"boot"`
+	Began int64  `json:"began,string"`
+}
+
+// keepBootTime tells the Core once a second what the machine's uptime vouches for. Without its file, destructive
+// time only waits for an operator after the next outage, so no error here stops the node.
+func (n *Node) keepBootTime(ctx context.Context) error {
+	var known bootTime
+	if data, err := disk.ReadFile(n.dir.files, n.dir.join(bootFile)); err != nil || json.Unmarshal(data, &known) != nil {
+		known = bootTime{}
+	}
+	for n.cfg.Runtime.Sleep(ctx, time.Second) == nil {
+		view, w := n.cfg.Replica.View(), n.writer.Load() // The view comes first, so that its time is no later than the uptime.
+		boot, up := n.cfg.Uptime()
+		at := n.cfg.Runtime.Now()
+		if boot == "" || w == nil || view == nil || view.Clock().Now <= 0 {
+			continue
+		}
+		if began := view.Clock().Now - int64(up); boot != known.Boot || began > known.Began+int64(timers.Clock/2) {
+			known = bootTime{boot, began}
+			data, _ := json.Marshal(known) // A string and a number cannot fail.
+			_ = disk.WriteFile(n.dir.files, n.dir.join(bootFile), bytes.NewReader(data))
+		}
+		reached := known.Began + int64(up)
+		w.tell(func(c *voter.Core) { c.Vouch(reached, at) })
+	}
+	return nil
+}
