@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 const canHold = true
@@ -30,12 +32,19 @@ func hold(ctx context.Context, conn *net.TCPConn) error {
 		go inOwnThread(func() {
 			err := keepOnly(int(fd))
 			if isolated <- err; err == nil {
-				<-ctx.Done()
+				discard(ctx, int(fd))
 			}
 		})
 		held = <-isolated
 	})
 	return errors.Join(err, held)
+}
+
+// discard takes the beats off a held socket until ctx ends. The socket does not block.
+func discard(ctx context.Context, socket int) {
+	for beats := make([]byte, 4<<10); machine.Sleep(ctx, 10*lifelineBeat); {
+		_, _ = unix.Read(socket, beats)
+	}
 }
 
 // inOwnThread runs f in a thread that runs nothing else, and ends with it.

@@ -108,6 +108,17 @@ func TestOnlyTheEndOfAHeldLifelineClosesItsRoute(t *testing.T) {
 		t.Fatalf("a lifeline that was never held closed the route: %v", err)
 	}
 
+	// A proxy closes a connection that stays idle.
+	held, err := open(answer.Get(routeHeader))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer held.Close()
+	_ = errors.Join(held.writer.WriteByte(0), held.Flush())
+	if _, err := held.reader.ReadByte(); err != nil {
+		t.Fatalf("a lifeline stayed idle: %v", err)
+	}
+
 	// The sender dies as far as its lifeline can tell, and its route stays open.
 	alive, die := context.WithCancel(t.Context())
 	defer die()

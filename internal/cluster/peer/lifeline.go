@@ -8,7 +8,9 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
@@ -23,6 +25,9 @@ const (
 	routeHeader = "Keelson-Route"
 	// lifelinesPerRoute is two because one, at most, closes late (see hold).
 	lifelinesPerRoute = 2
+	// The receiver sends a byte at each lifelineBeat. A proxy would close a lifeline that stayed idle, and that
+	// would pass for the sender's death.
+	lifelineBeat = time.Second
 )
 
 // routes holds each accepted route that is open, as a *socket under its name.
@@ -53,8 +58,16 @@ func (rs *routes) serveLifeline(w http.ResponseWriter, r *http.Request) {
 	}
 	// One byte says that it is held. Until then its end means nothing: the handshake may have timed out.
 	if _, err := line.reader.ReadByte(); err == nil {
-		_, _ = line.reader.ReadByte() // Nothing more is sent, so this returns when it closes.
+		go beat(line)
+		_, _ = line.reader.ReadByte() // Nothing more comes, so this returns when it closes.
 		route.Close()
+	}
+}
+
+// beat ends when the lifeline closes, or is full: an earlier release reads nothing of it.
+func beat(line *socket) {
+	for machine.Sleep(line.open, lifelineBeat) && errors.Join(line.writer.WriteByte(0), line.Flush()) == nil {
+		continue
 	}
 }
 
