@@ -45,7 +45,7 @@ func (c *Core) ReportFaults(f roster.Faults) { c.peers.faults = f }
 func (c *Core) waiting() string {
 	self, member := c.roster.Member(c.Self.ID)
 	switch {
-	case !c.restart.Cleared() && (c.awake < timers.SilentBucket || c.Lead.BucketInDoubt()):
+	case !c.restart.Cleared() && (c.awake < timers.SilentBucket || c.Lead.BucketInDoubt() || c.restart.Records() == nil):
 		return "too few writers have answered, and the bucket has not yet vouched for this disk"
 	case !c.restart.Cleared():
 		return "too few of the voters have answered. If every writer is up and connected, their disks are older than " +
