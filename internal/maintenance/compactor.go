@@ -44,6 +44,7 @@ type compactor struct {
 	next    int64
 	// backlog is the sum of the watches'.
 	backlog int
+	pace    mergePace
 }
 
 // watch has the times, by Clock.Wall, of a period's last activity and of the next look at it.
@@ -208,7 +209,7 @@ func (c *compactor) pick(view *state.View, o offers) (merge model.Merge) {
 			merge = model.Merge{Inputs: c.Executor.Pick(now, files)}
 		}
 		if len(merge.Inputs) > 1 || len(merge.Inputs) == 1 && merge.Files > 1 {
-			return model.Merge{Inputs: merge.Inputs[:min(len(merge.Inputs), jobs.MaxFiles)], Files: min(max(merge.Files, 1), model.StripeCount)}
+			return model.Merge{Inputs: c.pace.cut(merge.Inputs[:min(len(merge.Inputs), jobs.MaxFiles)]), Files: min(max(merge.Files, 1), model.StripeCount)}
 		}
 	}
 	return model.Merge{}
@@ -235,7 +236,9 @@ func (c *compactor) claim(ctx context.Context, view *state.View, merge model.Mer
 	c.tasks.Go(func() {
 		defer c.merges.Release()
 		defer c.disown(job.Id)
-		_ = c.finish(ctx, job, c.prepareMerge(ctx, claimed, job, task)) // the period is looked at again
+		began := c.Runtime.Now()
+		err := c.finish(ctx, job, c.prepareMerge(ctx, claimed, job, task)) // the period is looked at again
+		c.pace.ended(task.Inputs, c.Runtime.Now().Sub(began), err == nil)
 	})
 	return true
 }
