@@ -26,7 +26,7 @@ type Credentials struct {
 
 	mu      sync.Mutex // held while reloading
 	problem atomic.Pointer[error]
-	// used holds the time at which each token, as an Expiry, was last shown.
+	// used holds the use of each token, by its Expiry.
 	used sync.Map
 }
 
@@ -193,7 +193,7 @@ func (c *Credentials) Authenticate(r *http.Request) (Holder, error) {
 		m.tokens.Store(token, known)
 	}
 	shown := known.(claims)
-	c.used.Store(Expiry{shown.Name, shown.Expires}, time.Now())
+	c.noteUse(Expiry{shown.Name, shown.Expires}, time.Now())
 	return m.admit(shown.Holder, shown.Expires)
 }
 
@@ -206,13 +206,28 @@ type Expiry struct {
 // inUse is how lately a token must have been shown for its end to matter.
 const inUse = 15 * time.Minute
 
+// use is when a token was first and last shown.
+type use struct{ first, last time.Time }
+
+func (c *Credentials) noteUse(token Expiry, now time.Time) {
+	if earlier, known := c.used.LoadOrStore(token, use{now, now}); known {
+		c.used.Store(token, use{earlier.(use).first, now})
+	}
+}
+
 // Expiring returns the tokens in use that end within some time, or have ended, the soonest first. A renewal
-// hides none, since another holder of the name may have missed it.
+// ends the warning, unless the old token is shown again: some other holder of the name has then missed it.
 func (c *Credentials) Expiring(now time.Time, within time.Duration) (ending []Expiry) {
+	uses, newest := map[Expiry]use{}, map[string]time.Time{}
 	for key, value := range c.used.Range {
-		if token := key.(Expiry); now.Sub(value.(time.Time)) > inUse {
+		if token, u := key.(Expiry), value.(use); now.Sub(u.last) > inUse {
 			c.used.Delete(key)
-		} else if token.Expires.Sub(now) < within {
+		} else if uses[token] = u; u.first.After(newest[token.Name]) {
+			newest[token.Name] = u.first
+		}
+	}
+	for token, u := range uses {
+		if token.Expires.Sub(now) < within && !u.last.Before(newest[token.Name]) {
 			ending = append(ending, token)
 		}
 	}

@@ -281,16 +281,17 @@ func TestNoRenewalGoesBackToARevokedName(t *testing.T) {
 	}
 }
 
-func TestARenewalHidesNoTokenThatIsInUse(t *testing.T) {
-	c := newCluster(t)
-	node, gateway := c.load("writer"), Holder{Name: "gateway", Rights: []model.Right{model.IngestRight}}
-	for _, validFor := range []time.Duration{time.Hour, 1000 * time.Hour} {
-		must(node.Authenticate(bearing("Bearer " + must(c.Token(gateway, validFor)))))
-	}
-	if ending := node.Expiring(time.Now(), 24*time.Hour); len(ending) != 1 {
-		t.Errorf("these are ending: %v", ending)
-	}
-	if ending := node.Expiring(time.Now().Add(inUse+time.Minute), 24*time.Hour); len(ending) != 0 {
-		t.Errorf("long after their last use, these are ending: %v", ending)
+func TestARenewalHidesAnEndingTokenOnlyUntilItIsShownAgain(t *testing.T) {
+	node, now := newCluster(t).load("writer"), time.Now()
+	old, renewed := Expiry{"gateway", now.Add(time.Hour)}, Expiry{"gateway", now.Add(1000 * time.Hour)}
+	for i, step := range []struct {
+		shown Expiry
+		warns bool
+	}{{old, true}, {renewed, false}, {old, true}, {renewed, true}} {
+		now = now.Add(time.Second)
+		node.noteUse(step.shown, now)
+		if ending := node.Expiring(now, 24*time.Hour); len(ending) > 0 != step.warns {
+			t.Errorf("after step %d these are ending: %v", i, ending)
+		}
 	}
 }
