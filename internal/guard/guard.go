@@ -99,6 +99,11 @@ func (e *executor) Inspect(ctx context.Context, objects model.Objects, file mode
 	return e.inner.(model.Inspector).Inspect(ctx, objects, file)
 }
 
+func (e *executor) Confirm(ctx context.Context, objects model.Objects, file model.File) (err error) {
+	defer e.recover("Confirm", &err)
+	return e.inner.(model.Confirmer).Confirm(ctx, objects, file)
+}
+
 func (e *executor) Match(ctx context.Context, objects model.Objects, files []model.File, d model.Delete) (_ model.Match, err error) {
 	defer e.recover("Match", &err)
 	return e.inner.(model.Matcher).Match(ctx, objects, files, d)

@@ -17,6 +17,7 @@ type (
 		model.Merger
 		model.Folder
 		model.Inspector
+		model.Confirmer
 		model.Matcher
 		model.Describer
 		model.OriginDescriber

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -39,7 +40,7 @@ func (w *Runner) Confirm(ctx context.Context, files []model.File) error {
 	defer cancel()
 	err := machine.Each(d.Runtime, files, func(_ int, file model.File) error {
 		err := CheckSize(ctx, d.Bucket, file)
-		if confirmer, ok := d.Executor.(model.Confirmer); ok && err == nil {
+		if confirmer, ok := guard.As[model.Confirmer](d.Executor); ok && err == nil {
 			err = confirmer.Confirm(ctx, d.Objects, file)
 		}
 		return err
