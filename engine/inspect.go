@@ -91,12 +91,14 @@ func (*executor) DescribeOrigin(ctx context.Context, objects model.Objects, file
 // openUnlisted returns a refusal if the fault is the object's.
 func openUnlisted(ctx context.Context, objects model.Objects, key string, size int64) (reader *parquetfile.Reader, flush parquetfile.Flush, err error) {
 	var unread error
-	reader, err = parquetfile.Open(ctx, func(ctx context.Context, offset, length int64) (data []byte, err error) {
+	reader, err = reading.OpenUnlisted(ctx, func(ctx context.Context, offset, length int64) (data []byte, err error) {
 		data, unread = objects.GetRange(ctx, key, offset, length)
 		return data, unread
 	}, size)
 	if err == nil {
 		flush, err = reader.Flush()
+	} else if unread == nil {
+		unread = ctx.Err() // It may have waited for room.
 	}
 	if err != nil && unread == nil {
 		return nil, flush, notPoints(key, err)

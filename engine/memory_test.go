@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -266,4 +268,23 @@ func TestAQueryOfManyFilesNeedsRoomForThem(t *testing.T) {
 			t.Errorf("with room for all but its files: %v", err)
 		}
 	})
+}
+
+// hollow is an object of zeros, which says that nearly all of it is its footer.
+type hollow struct{ size, longest int64 }
+
+func (h *hollow) GetRange(_ context.Context, _ string, offset, length int64) ([]byte, error) {
+	if h.longest = max(h.longest, length); offset+length != h.size {
+		return nil, errors.New("only the end may be read")
+	}
+	return append(binary.LittleEndian.AppendUint32(make([]byte, length-8), uint32(h.size-100)), "PAR1"...), nil
+}
+
+func TestAHugeFooterOfAnUnlistedObjectIsNotRead(t *testing.T) {
+	t.Parallel()
+	object := &hollow{size: 3 << 30}
+	file := model.File{Key: "wind/" + model.NewID().String(), Bytes: uint64(object.size), Rows: 1}
+	if err := newFakeNode().executor.Confirm(t.Context(), object, file); err == nil || object.longest == 0 || object.longest > 4<<20 {
+		t.Errorf("%d bytes were asked for at once: %v", object.longest, err)
+	}
 }

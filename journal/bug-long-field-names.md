@@ -8,7 +8,7 @@ Row groups were bounded in rows and cells only. A merge held all rows of one ins
 **Fix.**
 - Sums and piles charge names by their length, and a file whose footer would pass 128 MiB is packed.
 - A row group holds at most 32 MiB of text, or 8 MiB if it is packed. A rollup divides a larger row by its fields.
-- Files with long footers are opened in their turn, within 256 MiB for the whole process.
+- Files with long footers are opened in their turn, within 256 MiB for the whole process. A footer longer than that is not read from an object that no catalog lists.
 - A merge divides one instant by series, and writes summaries as they come. One series with over 384 MiB of raw points at one instant fails its merge, and the files stay as they are.
 
 **What went wrong first.** Cutting a slice of sorted rows again would have dropped a tag whose first value was not the empty one, which only a pile promises. `Slice` now looks at the values.

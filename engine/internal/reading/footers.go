@@ -13,7 +13,8 @@ import (
 // A file of many or long names has a footer of up to a hundred megabytes, and only its end says so. Such files are not
 // opened ahead. They share longFooterBytes in the whole process, since hundreds of queries may each meet one.
 const (
-	longFooterBytes = 256 << 20
+	shortFooterBytes = 4 * parquetfile.TailBytes
+	longFooterBytes  = 256 << 20
 	// memoryPerFooterByte is for the footer as it is fetched, joined to the tail, and parsed.
 	memoryPerFooterByte = 4
 )
@@ -29,7 +30,7 @@ type shortReads struct {
 }
 
 func (s *shortReads) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	if !s.open && length > 4*parquetfile.TailBytes {
+	if !s.open && length > shortFooterBytes {
 		s.needed = length * memoryPerFooterByte
 		return nil, errors.New("the footer is long")
 	}
@@ -64,4 +65,24 @@ func (p *pipeline) closeFile(f *openFile) {
 	p.tails.Release(f.held)
 	p.footers.Add(-f.footer)
 	longFooters.Release(f.footer)
+}
+
+// OpenUnlisted is for a brief look at a file that no catalog vouches for. Anyone may have written it, so it is read within
+// the room for long footers, and is refused if its footer is longer than any that the engine writes.
+func OpenUnlisted(ctx context.Context, fetch parquetfile.Fetch, size int64) (*parquetfile.Reader, error) {
+	var held int64
+	defer func() { longFooters.Release(held) }()
+	return parquetfile.Open(ctx, func(ctx context.Context, offset, length int64) ([]byte, error) {
+		if length > shortFooterBytes {
+			if held > 0 || length > longFooterBytes {
+				return nil, errors.New("its footer is too long")
+			}
+			taken, err := longFooters.take(ctx, length*memoryPerFooterByte)
+			if err != nil {
+				return nil, err
+			}
+			held = taken
+		}
+		return fetch(ctx, offset, length)
+	}, size)
 }
