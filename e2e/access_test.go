@@ -21,6 +21,7 @@ import (
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/client"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -221,4 +222,12 @@ func TestAnAdminsTokenIsShownToNoReaderOrCompactor(t *testing.T) {
 	}
 	c.Nodes(model.Reader)[0].Kill()
 	c.try(append([]string{"audit"}, as...)...).expect(t, 3, "Not compared: reader-1")
+}
+
+func TestAForeignFileInANewTableFailsNoQueryOfLaterPoints(t *testing.T) {
+	c := start(t, local.Config{Writers: 1, TLS: true})
+	_, _ = c.tokenClient(model.IngestRight, c.leader()).Commit(c.ctx(), adding(foreignFile("wind", time.Unix(1, 0)))) // A refusal would be right too.
+	c.check(c.postLines(c.ctx(), c.leader(), "wind power=1 1000000000"))
+	_, err := c.client().Query.Query(c.ctx(), connect.NewRequest(&api.QueryRequest{Table: "wind", Field: "power", Linearizable: true}))
+	known.Bug(t, err)
 }

@@ -10,4 +10,4 @@
 in a commit tells it from a squatter. Refusing would stop those programs, and again whenever retention emptied their tables. Skipping the file in queries would give part of an answer. The failure
 is loud, loses nothing, and ends when the file is removed.
 
-**Test.** `TestIngestAddsNothingThatCannotBeRead`.
+**Tests.** `TestIngestAddsNothingThatCannotBeRead`. `TestAForeignFileInANewTableFailsNoQueryOfLaterPoints` shows what is left, and is expected to fail.
