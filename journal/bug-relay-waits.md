@@ -12,4 +12,4 @@ writer within 2 s. A learner adds the time that its last dial took to the wait f
 
 **Cost.** Four pings a second on an idle connection of the relay, in place of two. A call to a writer that freezes under it fails after 1.9 s, in place of 1.5 s.
 
-**Tests.** `TestARoundTriesLiveWritersFirstAndEndsWithNoLeader`, `TestAReaderOnLongLinksKeepsItsFeed`.
+**Tests.** `TestARoundTriesLiveWritersFirstAndEndsWithNoLeader`, `TestAReaderThatDialsOverLongLinksSettlesOnOneFeed`.

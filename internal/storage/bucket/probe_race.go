@@ -4,7 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
+	"sync"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 )
@@ -16,6 +22,8 @@ const (
 	racesOfEach = 3
 	racers      = 2
 	raceBytes   = 32 << 10
+	// bodyDelay makes the racers overlap at a store that checks before it reads the body, however quick it is.
+	bodyDelay = 50 * time.Millisecond
 )
 
 // raceKeys returns the keys for which creates race, and then those for which swaps do.
@@ -46,7 +54,7 @@ func (p probe) checkRaces(ctx context.Context) error {
 // race sends writes at once, of which the condition lets one win at most. It passes only with a
 // winner and a loser, and a store that takes one write a second throttles the losers.
 func (p probe) race(ctx context.Context, key, etag, condition string) error {
-	answers := make([]error, racers)
+	answers, ctx := make([]error, racers), context.WithValue(ctx, racing{}, true)
 	_ = machine.Each(p.runtime, answers, func(i int, _ error) error {
 		_, answers[i] = p.write(ctx, key, strings.Repeat(fmt.Sprint(i), raceBytes), etag)
 		return nil
@@ -71,4 +79,33 @@ func (p probe) race(ctx context.Context, key, etag, condition string) error {
 		return failure
 	}
 	return nil
+}
+
+// racing marks the context of a racer.
+type racing struct{}
+
+// withLateBody sends a racer's headers ahead of its body.
+func withLateBody(ctx context.Context) func(*s3.Options) {
+	return func(o *s3.Options) {
+		if ctx.Value(racing{}) != nil {
+			o.HTTPClient = delaysBodies{o.HTTPClient}
+		}
+	}
+}
+
+type delaysBodies struct{ s3.HTTPClient }
+
+func (c delaysBodies) Do(r *http.Request) (*http.Response, error) {
+	r.Body = lateBody{r.Body, sync.OnceFunc(func() { machine.Sleep(r.Context(), bodyDelay) })}
+	return c.HTTPClient.Do(r)
+}
+
+type lateBody struct {
+	io.ReadCloser
+	wait func()
+}
+
+func (b lateBody) Read(p []byte) (int, error) {
+	b.wait()
+	return b.ReadCloser.Read(p)
 }

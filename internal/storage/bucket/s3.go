@@ -110,7 +110,7 @@ func (s *S3) put(ctx context.Context, key string, body []byte, in *s3.PutObjectI
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	in.Bucket, in.Key, in.Body = &s.location.Bucket, s.absolute(key), bytes.NewReader(body)
-	out, err := s.client.PutObject(ctx, in, sendOnce, withContentMD5)
+	out, err := s.client.PutObject(ctx, in, sendOnce, withContentMD5, withLateBody(ctx))
 	if err != nil {
 		return "", fmt.Errorf("put %s: %w", key, classify(err))
 	}

@@ -1,0 +1,32 @@
+package bucket
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+)
+
+func TestARacersBodyComesWellAfterItsStart(t *testing.T) {
+	bodyCame := make(chan time.Time, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); len(body) == raceBytes {
+			w.Header().Set("ETag", `"e"`)
+		}
+		bodyCame <- time.Now()
+	}))
+	defer server.Close()
+	store, err := Open(t.Context(), Config{URL: "s3://keelson/p", Endpoint: server.URL, Credentials: Credentials{AccessKeyID: "id", SecretAccessKey: "secret"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	began := time.Now()
+	if _, err := store.Create(context.WithValue(t.Context(), racing{}, true), "k", make([]byte, raceBytes)); err != nil {
+		t.Fatal(err)
+	}
+	if took := (<-bodyCame).Sub(began); took < bodyDelay {
+		t.Errorf("it came after %v", took)
+	}
+}
