@@ -12,6 +12,9 @@ so it leaves no orphan. If it gets 412, the object is read back and compared.
 Copies of an upload share its link, and at the pace of reads they would keep a large one on a narrow link from ever ending. So there are at most two, and the first
 comes after a second plus a second for each 4 MiB.
 
-**Cost.** A query now sends a second request beside each that takes over 150 ms and twice the usual time.
+The first version made a fault worse. On a link of 3 MiB/s every read was slow, each got copies, and a query took 21 s and 70 MiB where it had taken 8 s and 26. A read now gets no copy
+while its bytes arrive, and that query takes 8 s again.
 
-**Tests.** `TestAReadOutlivesALostRequestAndABusyStore`, `TestAnUploadOutlivesALostRequestAndKnowsItsOwnObject`, `TestOneLostRequestHoldsUpNoUploadOrRead`.
+**Cost.** A query now sends a second request beside each that brings nothing for 150 ms and twice the usual time.
+
+**Tests.** `TestAReadOutlivesALostRequestAndABusyStore`, `TestAnUploadOutlivesALostRequestAndKnowsItsOwnObject`, `TestAReadGetsNoCopyWhileItsBytesArrive`, `TestOneLostRequestHoldsUpNoUploadOrRead`.

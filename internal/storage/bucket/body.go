@@ -9,6 +9,7 @@ import (
 	"math"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -84,7 +85,7 @@ func (d *download) fetch(ctx context.Context) (cut bool, err error) {
 	silence := time.AfterFunc(bodyTimeout, func() { cancel(errSilentBody) })
 	defer silence.Stop()
 	// One byte more lets a body that fits reach its end, where the SDK checks it.
-	_, err = d.body.ReadFrom(io.LimitReader(watchedBody{out.Body, silence}, min(d.most-int64(d.body.Len()), math.MaxInt64-1)+1))
+	_, err = d.body.ReadFrom(io.LimitReader(watchedBody{out.Body, silence, Arrivals(ctx)}, min(d.most-int64(d.body.Len()), math.MaxInt64-1)+1))
 	return err != nil, err
 }
 
@@ -92,11 +93,29 @@ func (d *download) fetch(ctx context.Context) (cut bool, err error) {
 type watchedBody struct {
 	io.Reader
 	silence *time.Timer
+	arrived *atomic.Int64
 }
 
 func (b watchedBody) Read(p []byte) (int, error) {
 	b.silence.Reset(bodyTimeout)
-	return b.Reader.Read(p)
+	n, err := b.Reader.Read(p)
+	b.arrived.Add(int64(n))
+	return n, err
+}
+
+type arrivalsKey struct{}
+
+// CountingArrivals returns a context whose reads add to a count as their bytes arrive.
+func CountingArrivals(ctx context.Context, count *atomic.Int64) context.Context {
+	return context.WithValue(ctx, arrivalsKey{}, count)
+}
+
+// Arrivals returns the count that a Store adds to.
+func Arrivals(ctx context.Context) *atomic.Int64 {
+	if count, ok := ctx.Value(arrivalsKey{}).(*atomic.Int64); ok {
+		return count
+	}
+	return new(atomic.Int64)
 }
 
 func byteRange(offset, length int64) *string {

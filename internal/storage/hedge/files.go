@@ -20,11 +20,15 @@ const (
 	// job or query, one of many reads would never end on a busy store.
 	throttledReads = 5
 	throttledPause = 20 * time.Millisecond
+	// A read that has brought leastMoved bytes since the last look gets no copy, which would only share its link.
+	leastMoved = 4 << 10
 	// The copies of an upload share its link, so they are few, and come only once it is far slower than usual.
 	uploadDelay  = time.Second
 	uploadCopies = 3
 	uploadSlack  = 10
 )
+
+var errMoving = errors.New("no copy was sent")
 
 // TransferTime is what a request is given for its bytes, before it counts as slow.
 func TransferTime(size int64) time.Duration {
@@ -89,16 +93,28 @@ func read[T any](ctx context.Context, f *Files, t transfer, request func(context
 }
 
 func send[T any](ctx context.Context, runtime machine.Runtime, t transfer, request func(context.Context) (T, error)) (T, error) {
+	var arrived atomic.Int64
+	var failure atomic.Pointer[error]
 	hedging := machine.Hedging{
-		Delay: max(t.least, 2*t.usual.Time()) + t.bytesTime, MaxDelay: timers.SlowestBucket, Most: t.most,
+		Delay:  max(t.least, 2*t.usual.Time()) + t.bytesTime, MaxDelay: timers.SlowestBucket, Most: t.most,
 		Settles: func(err error) bool { return settles(err) || errors.Is(err, model.ErrNoObject) },
 	}
-	return machine.Hedge(ctx, runtime, hedging, func(ctx context.Context, _ int) (T, error) {
+	result, err := machine.Hedge(bucket.CountingArrivals(ctx, &arrived), runtime, hedging, func(ctx context.Context, _ int) (result T, err error) {
+		if arrived.Swap(0) >= leastMoved {
+			return result, errMoving
+		}
 		began := runtime.Now()
-		result, err := request(ctx)
-		if err == nil {
+		if result, err = request(ctx); err == nil {
 			t.usual.Observe(runtime.Now().Sub(began) - t.bytesTime)
+		} else {
+			failure.Store(new(err))
 		}
 		return result, err
 	})
+	if errors.Is(err, errMoving) { // It is the first failure, and says nothing of the store.
+		if err = ctx.Err(); err == nil {
+			err = *failure.Load()
+		}
+	}
+	return result, err
 }

@@ -3,6 +3,8 @@ package hedge_test
 import (
 	"context"
 	"errors"
+	"io"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -80,4 +82,48 @@ func TestTheWaitForAListingGrows(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// narrow sends each reply over ten seconds, at so many bytes in each tenth of a second.
+type narrow struct {
+	bytes    int64
+	requests atomic.Int32
+}
+
+func (n *narrow) GetRange(ctx context.Context, _ string, _, _ int64) ([]byte, error) {
+	n.requests.Add(1)
+	for i := 0; i < 100 && machine.Sleep(ctx, 100*time.Millisecond); i++ {
+		bucket.Arrivals(ctx).Add(n.bytes)
+	}
+	return nil, ctx.Err()
+}
+
+// cutOff brings bytes for a second, and then fails.
+type cutOff struct{}
+
+func (cutOff) GetRange(ctx context.Context, _ string, _, _ int64) ([]byte, error) {
+	for range 10 {
+		bucket.Arrivals(ctx).Add(1 << 20)
+		time.Sleep(100 * time.Millisecond)
+	}
+	return nil, io.ErrUnexpectedEOF
+}
+
+func TestAReadThatGotNoCopyFailsWithItsOwnError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, err := hedge.NewFiles(machine.System()).GetRange(t.Context(), cutOff{}, "key", 0, 1); !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAReadGetsNoCopyWhileItsBytesArrive(t *testing.T) {
+	for bytes, copied := range map[int64]bool{8 << 10: false, 1: true} {
+		synctest.Test(t, func(t *testing.T) {
+			link := &narrow{bytes: bytes}
+			if _, err := hedge.NewFiles(machine.System()).GetRange(t.Context(), link, "key", 0, 1); err != nil || link.requests.Load() > 1 != copied {
+				t.Errorf("at %d bytes a time: %d requests, and %v", bytes, link.requests.Load(), err)
+			}
+		})
+	}
 }
