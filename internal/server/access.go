@@ -85,7 +85,10 @@ func (s *Server) authorize(right func(*http.Request) model.Right, next http.Hand
 		proof := &http.Request{TLS: r.TLS, Header: http.Header{"Authorization": r.Header["Authorization"]}}
 		holder, err := s.authenticate(proof)
 		if err != nil {
-			w.Header().Set("WWW-Authenticate", `Basic realm="Keelson: any user name, and a token as the password"`)
+			// A browser would hide a challenge from the status page, and with it why its token is refused.
+			if proof.Header.Get("Authorization") == "" || r.Header.Get("Sec-Fetch-Dest") != "empty" {
+				w.Header().Set("WWW-Authenticate", `Basic realm="Keelson: any user name, and a token as the password"`)
+			}
 			if proof.Header.Get("Authorization") == "" {
 				w.Header().Set("Connection", "close") // or a busy client would never show its renewed certificate
 			}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"path"
@@ -37,68 +38,96 @@ func troubledStatus(start time.Time) *api.GetStatusResponse {
 	for i := range statusRuns {
 		status.Runs = append(status.Runs, &api.Run{Kind: "rollup", Table: long, Into: fmt.Sprint(long, i%6), Term: 3, Node: "writer-1", WindowStart: ago(600), Landed: ago(time.Duration(50 - i/2)), Revision: i == 99})
 	}
+	status.Problems = append(status.Problems, &api.Problem{Message: "This one stays as it is."})
 	for i := range 20 {
 		status.Problems = append(status.Problems, &api.Problem{Message: fmt.Sprintf("Problem %d has lasted %v.", i, time.Since(start))})
 	}
 	return status
 }
 
-func TestThePageInABrowser(t *testing.T) {
+// tab is the page in Chromium, before a node whose answers a test makes up.
+type tab struct {
+	t   *testing.T
+	ctx context.Context //nolint:containedctx // it is the handle of the tab
+	// status answers that call, and fail, if it is set, answers every request.
+	status atomic.Pointer[func() *api.GetStatusResponse]
+	fail   atomic.Pointer[http.HandlerFunc]
+	asked  atomic.Int64
+}
+
+func openTab(t *testing.T, width int64, status func() *api.GetStatusResponse, runs func(*api.ListRunsRequest) []*api.Run) *tab {
 	need.Long(t)
+	r, b := start(t), &tab{t: t}
+	b.status.Store(&status)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		switch fail, method := b.fail.Load(), path.Base(req.URL.Path); {
+		case fail != nil:
+			(*fail)(w, req)
+		case method == "GetStatus":
+			b.asked.Add(1)
+			fmt.Fprint(w, protojson.Format((*b.status.Load())()))
+		case method == "ListRuns" && runs != nil:
+			var asked api.ListRunsRequest
+			if body, err := io.ReadAll(req.Body); err == nil && protojson.Unmarshal(body, &asked) == nil {
+				fmt.Fprint(w, protojson.Format(&api.ListRunsResponse{Runs: runs(&asked)}))
+			}
+		default:
+			r.mux.ServeHTTP(w, req)
+		}
+	}))
+	t.Cleanup(node.Close)
+
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(need.Program(t, "chromium")), chromedp.WSURLReadTimeout(time.Minute),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
+	ctx, stop := context.WithTimeout(context.Background(), 10*time.Minute)
+	t.Cleanup(stop)
+	ctx, stop = chromedp.NewExecAllocator(ctx, options...)
+	t.Cleanup(stop)
+	b.ctx, stop = chromedp.NewContext(ctx)
+	t.Cleanup(stop)
+	r.check(chromedp.Do(b.ctx, chromedp.EmulateViewport(width, 900), chromedp.Navigate(node.URL)))
+	return b
+}
+
+// await polls a script until it is true. In it, $ finds an element, $$ finds all, and says looks for a phrase in one.
+func (b *tab) await(what, script string) {
+	b.t.Helper()
+	script = `{ const $ = (q) => document.querySelector(q), $$ = (q) => [...document.querySelectorAll(q)],
+		says = (q, phrase) => $(q)?.textContent.includes(phrase); Boolean(` + script + `) }`
+	for deadline := time.Now().Add(90 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+		holds, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](script))
+		switch {
+		case err != nil:
+			b.t.Fatalf("%s: %v", what, err)
+		case holds:
+			return
+		case time.Now().After(deadline):
+			b.t.Fatalf("it is not so that %s", what)
+		}
+	}
+}
+
+func TestThePageInABrowser(t *testing.T) {
 	for _, width := range []int64{1280, 390} {
 		t.Run(fmt.Sprint(width, " px"), func(t *testing.T) {
-			r, began := start(t), time.Now()
-			var dead atomic.Bool
-			node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-				switch method := path.Base(req.URL.Path); {
-				case dead.Load():
-					panic(http.ErrAbortHandler)
-				case method == "GetStatus":
-					fmt.Fprint(w, protojson.Format(troubledStatus(began)))
-				case method == "ListRuns":
-					fmt.Fprint(w, `{"runs": [{"kind": "rollup", "table": "wind", "node": "writer-2", "term": "2"}]}`)
-				default:
-					r.mux.ServeHTTP(w, req)
-				}
-			}))
-			defer node.Close()
-
-			options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(need.Program(t, "chromium")), chromedp.WSURLReadTimeout(time.Minute),
-				chromedp.Flag("disable-component-update", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-			ctx, stop := context.WithTimeout(t.Context(), 3*time.Minute)
-			defer stop()
-			ctx, stop = chromedp.NewExecAllocator(ctx, options...)
-			defer stop()
-			ctx, stop = chromedp.NewContext(ctx)
-			defer stop()
-			r.check(chromedp.Do(ctx, chromedp.EmulateViewport(width, 900), chromedp.Navigate(node.URL)))
-			// await polls a script until it is true. In it, $ finds an element and says looks for a phrase in one.
-			await := func(what, script string) {
-				t.Helper()
-				script = `{ const $ = (q) => document.querySelector(q), says = (q, phrase) => $(q)?.textContent.includes(phrase); Boolean(` + script + `) }`
-				for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(50 * time.Millisecond) {
-					holds, err := chromedp.Run(ctx, chromedp.Evaluate[bool](script))
-					if r.check(err); holds {
-						return
-					}
-					if time.Now().After(deadline) {
-						t.Fatalf("it is not so that %s", what)
-					}
-				}
-			}
+			began := time.Now()
+			b := openTab(t, width, func() *api.GetStatusResponse { return troubledStatus(began) }, func(*api.ListRunsRequest) []*api.Run {
+				return []*api.Run{{Kind: "rollup", Table: "wind", Node: "writer-2", Term: 2}}
+			})
+			await := b.await
 			await("the outage is a gap", `$(".timeline .gap")?.title === "no leader, 1 min" && says("#terms", "3 min")`)
 			await("a revision is marked", `says("#runs .pill", "revision")`)
 			await("the retention is exact", `says("#policies", "keep 10d12h")`)
 			await("a paused policy keeps its lane", `document.querySelectorAll(".lane").length === 8`)
 			await("nothing is off the screen", `[document.documentElement, ...document.querySelectorAll("section > div")].every((e) => e.scrollWidth <= e.clientWidth)`)
 
-			await("the problems scroll", `($("#verdict ul").scrollTop = 80, getSelection().selectAllChildren($("#verdict li:nth-child(6)")),
-				window.chosen = String(getSelection()), window.first = $("#verdict li").textContent)`)
-			await("the page has moved on, and kept both", `!says("#verdict li", first) && $("#verdict ul").scrollTop === 80 && String(getSelection()) === chosen`)
+			await("the problems scroll", `($("#verdict ul").scrollTop = 80, getSelection().selectAllChildren($("#verdict li")),
+				window.chosen = String(getSelection()), window.first = $("#verdict li:last-child").textContent)`)
+			await("the page has moved on, and kept both", `!says("#verdict li:last-child", first) && $("#verdict ul").scrollTop === 80 && String(getSelection()) === chosen`)
 			await("earlier landings can be asked for", `(getSelection().empty(), $("#earlier").click(), true)`)
 			await("the last term's are found", `says("#runs", "writer-2, term 2")`)
 
-			dead.Store(true)
+			b.fail.Store(new(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })))
 			await("the page is plainly out of date", `says("#verdict", "out of date") && says("#verdict a", "writer-2") && getComputedStyle($("#verdict")).opacity === "1"`)
 		})
 	}

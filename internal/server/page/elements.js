@@ -67,7 +67,7 @@ export function meter(strain) {
 
 /**
  * Gives a node the children of another, and keeps those that it can. So nothing scrolls back, and text
- * that is selected stays as it is until it is let go.
+ * stays selected for as long as it is true. It reads nothing that needs a layout, which each edit would repeat.
  * @param {Node} old
  * @param {Node} fresh
  */
@@ -78,13 +78,10 @@ export function update(old, fresh) {
     if (!kept) old.appendChild(child);
     else if (kept.nodeName !== child.nodeName) kept.replaceWith(child);
     else if (kept instanceof HTMLElement && child instanceof HTMLElement) updateElement(kept, child);
-    else if (kept.nodeValue !== child.nodeValue && !selected(kept)) kept.nodeValue = child.nodeValue;
+    else if (kept.nodeValue !== child.nodeValue) kept.nodeValue = child.nodeValue;
   });
   while (old.childNodes.length > wanted.length) old.lastChild?.remove();
 }
-
-/** @type {(node: Node) => boolean} */
-const selected = (node) => getSelection()?.isCollapsed === false && Boolean(getSelection()?.containsNode(node, true));
 
 /** @type {(old: HTMLElement, fresh: HTMLElement) => void} */
 function updateElement(old, fresh) {

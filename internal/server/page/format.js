@@ -46,14 +46,29 @@ export function exactly(time) {
  */
 export const between = (from, to) => Math.max(0, (Date.parse(to ?? "") - Date.parse(from ?? "")) / 1000);
 
+const counts = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+
 /**
  * @param {string | number | undefined} n protobuf's JSON writes 64-bit integers as strings
  * @returns {string}
  */
-export const count = (n) => Number(n ?? 0).toLocaleString("en", { maximumFractionDigits: 0 });
+export const count = (n) => counts.format(Number(n ?? 0));
 
 /**
  * @param {string | undefined} time in RFC 3339, UTC
  * @returns {string}
  */
 export const instant = (time) => (time ?? "").slice(0, 19).replace("T", " ");
+
+/**
+ * Names a span of time by its start, to the last digit. The ends of all time are those of a 64-bit count of nanoseconds.
+ * @param {string | undefined} start
+ * @param {string | undefined} end
+ * @returns {string}
+ */
+export function span(start = "", end = "") {
+  /** @type {(time: string) => string} */
+  const whole = (time) => time.replace("T", " ").replace("Z", "");
+  if (!start.startsWith("1677-09-21")) return whole(start);
+  return end.startsWith("2262-04-11") ? "all time" : `up to ${whole(end)}`;
+}

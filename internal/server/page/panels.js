@@ -2,21 +2,22 @@
 // Each panel turns a GetStatus answer into elements. Protobuf's JSON leaves out every zero value.
 
 import { element, figure, meter, pill, quiet, table, text, titled } from "./elements.js";
-import { between, count, duration, exactly, instant, seconds } from "./format.js";
+import { between, count, duration, exactly, instant, seconds, span } from "./format.js";
+import { laneOf } from "./landings.js";
 
 /**
  * @typedef {import("./elements.js").Content} Content
  * @typedef {import("./elements.js").Tone} Tone
  * @typedef {{cpu?: number, disk?: number, bucket?: number, load?: number, sick?: string}} Health
- * @typedef {{live?: boolean, silence?: string, lag?: string, staleness?: string, health?: Health}} Report
+ * @typedef {{live?: boolean, silence?: string, lag?: string, staleness?: string, health?: Health, leaving?: boolean}} Report
  * @typedef {{name: string, role: string, address: string, voter?: boolean, safeToStop?: boolean, report?: Report}} Member
- * @typedef {{term: string, leader: string, reason?: string, since: string, until?: string}} Term
+ * @typedef {{term: string, leader: string, reason?: string, since: string, until?: string, gaps?: {since: string, until: string}[]}} Term
  * @typedef {{kind: string, table: string, keep?: string, into?: string, window?: string, paused?: boolean, late?: string, heldBackBy?: string}} Policy
- * @typedef {{kind: string, table: string, into?: string, windowStart?: string, landed?: string, files?: string, node: string, term: string, revision?: boolean}} Run
+ * @typedef {{kind: string, table: string, into?: string, windowStart?: string, windowEnd?: string, index?: string, landed?: string, files?: string, node: string, term: string, revision?: boolean}} Run
  * @typedef {{kind: string, table?: string, state: string, stuckOn?: string, node?: string, since?: string}} Job
- * @typedef {{name: string, role: string, version?: string, time: string, clusterTime?: string, lost?: {name: string}[], term?: string, leader?: string,
+ * @typedef {{name: string, role: string, version?: string, time: string, clusterTime?: string, lost?: {name: string, role: string, since: string}[], term?: string, leader?: string,
  *   appliedIndex?: string, files?: string, level?: number, failureTolerance?: number, problems?: {kind: string, message: string}[],
- *   members?: Member[], terms?: Term[], policies?: Policy[], runs?: Run[], work?: {jobs?: Job[], tombstones?: string}}} Status
+ *   members?: Member[], terms?: Term[], policies?: Policy[], policyCount?: string, runs?: Run[], marks?: Run[], work?: {jobs?: Job[], tombstones?: string}}} Status
  * @typedef {(status: Status, entriesPerSecond: number) => Content[]} Panel
  */
 
@@ -62,14 +63,17 @@ function verdict({ problems = [] }) {
 }
 
 /**
- * What stands in place of the verdict while the node does not answer.
+ * What stands in place of the verdict while the node does not answer, or refuses.
  * @param {Status} last
+ * @param {string | undefined} refusal
  * @returns {HTMLElement}
  */
-export function outOfDate(last) {
+export function outOfDate(last, refusal) {
+  const heading = element("strong", "", "This page is out of date.");
+  if (refusal) return element("div", "verdict bad", heading, ` ${last.name} has refused it since ${instant(last.time)} UTC: ${refusal}`);
   const others = (last.members ?? []).filter((m) => m.name !== last.name).slice(0, 8);
   const links = others.map((m) => element("li", "", Object.assign(element("a", "", m.name), { href: `${location.protocol}//${m.address}/` }), ` at ${m.address}`));
-  return element("div", "verdict bad", element("strong", "", "This page is out of date."),
+  return element("div", "verdict bad", heading,
     ` ${last.name} has not answered since ${instant(last.time)} UTC.${links.length > 0 ? " Ask another node:" : ""}`, element("ul", "", ...links));
 }
 
@@ -104,6 +108,7 @@ function standing(s, m) {
   if (!m.voter) return pill("warn", "joining");
   if (!m.report.live) return titled(pill("bad", "down"), news(m));
   const seat = m.name === s.leader ? "leader" : "voter";
+  if (m.report.leaving) return pill("warn", `${seat}, stopping`);
   const sick = m.report.health?.sick;
   return sick ? pill("warn", `${seat}, sick`) : pill(seat === "leader" ? "accent" : "good", seat);
 }
@@ -125,7 +130,7 @@ function terms(s) {
     const next = all[i + 1]?.since ?? s.time;
     const until = t.until ?? (i === all.length - 1 && !s.leader ? s.clusterTime : undefined) ?? next;
     const gap = Math.min(between(until, next), between(t.since, next));
-    return { ...t, length: between(t.since, next) - gap, gap };
+    return { ...t, until, length: between(t.since, next) - gap, gap };
   });
   /** @type {(className: string, label: string, title: string, length: number) => HTMLElement} */
   const segment = (className, label, title, length) => {
@@ -134,9 +139,16 @@ function terms(s) {
     return node;
   };
   const segments = terms.slice(-8).flatMap((t) => {
-    const held = segment("", t.leader, `term ${t.term}: ${t.leader}`, t.length);
-    held.style.setProperty("--hue", String(220 + 67 * names.indexOf(t.leader)));
-    return t.gap > 1 ? [held, segment("gap", "no leader", "no leader", t.gap)] : [held]; // the log's clock is no finer
+    /** @type {(from: string, to: string) => HTMLElement} */
+    const held = (from, to) => {
+      const node = segment("", t.leader, `term ${t.term}: ${t.leader}`, between(from, to));
+      node.style.setProperty("--hue", String(220 + 67 * names.indexOf(t.leader)));
+      return node;
+    };
+    const gaps = (t.gaps ?? []).slice(-4);
+    const parts = gaps.flatMap((gap, i) => [held(gaps[i - 1]?.until ?? t.since, gap.since), segment("gap", "no saves", "nothing was saved", between(gap.since, gap.until))]);
+    parts.push(held(gaps.at(-1)?.until ?? t.since, t.until));
+    return t.gap > 1 ? [...parts, segment("gap", "no leader", "no leader", t.gap)] : parts; // the log's clock is no finer
   });
   const rows = terms.slice(-4).reverse().map((t) => [t.term, text(t.leader), text(t.reason), quiet(instant(t.since)), duration(t.length)]);
   return [element("div", "timeline", ...segments), table(["Term", "Leader", "Reason", "Since (UTC)", "Held"], rows, "No term yet.")];
@@ -145,8 +157,11 @@ function terms(s) {
 /** @type {Panel} */
 function learners(s) {
   const fleet = (s.members ?? []).filter((m) => m.role !== "writer");
-  if (fleet.length === 0) return [s.lost ? pill("bad", `${s.lost.length} lost, and none is left`) : quiet("None is running.")];
+  const lost = (s.lost ?? []).map((m) => [text(m.name), quiet(m.role), pill("bad", `dropped ${duration(between(m.since, s.time))} ago`)]);
+  const missed = lost.length > 0 ? [table(["Fell silent", "Role", "State"], lost, "")] : [];
+  if (fleet.length === 0) return [s.lost ? pill("bad", `${s.lost.length} lost, and none is left`) : quiet("None is running."), ...missed];
   const cells = fleet.map((m) => titled(element("i", `${m.role} ${grade(m)}`), `${m.name}: ${news(m)}`));
+  cells.push(...(s.lost ?? []).map((m) => titled(element("i", `${m.role} bad`), `${m.name}: fell silent`)));
   const legend = [...grades, { tone: "none", label: "no news" }].flatMap(({ tone, label }) => {
     const n = fleet.filter((m) => grade(m) === tone).length;
     return n > 0 ? [element("span", tone, element("i", ""), `${n} ${label}`)] : [];
@@ -155,9 +170,16 @@ function learners(s) {
   return [
     element("div", fleet.length > 100 ? "fleet dense" : "fleet", ...cells),
     element("div", "legend", ...legend, element("span", "", "compactors are round")),
+    ...missed,
     table(["Stalest", "Role", "Staleness", "Lag"], rows, ""),
   ];
 }
+
+/**
+ * Says how many a panel leaves out.
+ * @type {(hidden: number, which: string) => HTMLElement[]}
+ */
+const rest = (hidden, which) => (hidden > 0 ? [element("p", "quiet rest", `And ${count(hidden)} more, ${which}.`)] : []);
 
 /** @type {Panel} */
 function policies(s) {
@@ -167,19 +189,20 @@ function policies(s) {
     pill(p.paused ? "warn" : punctuality(p), (p.paused ? "paused, " : "") + (seconds(p.late) < 1 ? "on time" : `${duration(seconds(p.late))} late`)),
     text(p.heldBackBy),
   ]);
-  return [table(["Table", "Kind", "Rule", "State", "Waits for"], rows, "No policy is set.")];
+  return [table(["Table", "Kind", "Rule", "State", "Waits for"], rows, "No policy is set."), ...rest(Number(s.policyCount ?? 0) - rows.length, "none of them later")];
 }
 
 /** @type {Panel} */
 function runs(s) {
   const rows = (s.runs ?? []).toReversed().map((r) => [
-    r.revision ? titled(pill("fair", "revision"), "it replaced the window's rows, after a late point or a delete") : r.kind, text(r.into ?? r.table), instant(r.windowStart), count(r.files), quiet(`${r.node}, term ${r.term}`), `${duration(Math.ceil(between(r.landed, s.time)))} ago`,
+    r.revision ? titled(pill("fair", "revision"), "it replaced the window's rows, after a late point or a delete") : r.kind, text(r.into ?? r.table), span(r.windowStart, r.windowEnd), count(r.files), quiet(`${r.node}, term ${r.term}`), `${duration(Math.ceil(between(r.landed, s.time)))} ago`,
   ]);
   return [table(["Kind", "Table", "Window (UTC)", "Files", "By", "Landed"], rows, "Nothing has landed yet.")];
 }
 
 /** @type {Record<string, Tone>} */
 const runTones = { rollup: "accent", retention: "good", delete: "warn" };
+const maxLanes = 16;
 
 /**
  * A lane for each policy and each table that has had a delete, so that a rhythm that stops shows.
@@ -187,23 +210,27 @@ const runTones = { rollup: "accent", retention: "good", delete: "warn" };
  * @type {Panel}
  */
 function pulse(s) {
-  const newestFirst = [...(s.runs ?? [])].reverse();
+  const newestFirst = (s.marks ?? []).toReversed();
   if (newestFirst.length === 0) return [quiet("Nothing has landed yet.")];
-  const span = Math.max(60, between(newestFirst.at(-1)?.landed, s.time));
-  /** @type {(work: Run | Policy) => string} */
-  const laneOf = (work) => (work.into ? `rollup into ${work.into}` : `${work.kind} of ${work.table}`);
+  const axis = Math.max(60, between(newestFirst.at(-1)?.landed, s.time));
   const landings = Map.groupBy(newestFirst, laneOf);
   const troubled = latestFirst(s).filter((p) => p.paused || punctuality(p) !== "good");
-  const lanes = [...new Set([...troubled, ...newestFirst, ...(s.policies ?? [])].map(laneOf))].slice(0, 16).sort();
-  const cells = lanes.flatMap((label) => [
-    titled(element("span", "", label), label),
-    element("div", "lane", ...(landings.get(label) ?? []).map((r) => {
-      const mark = titled(element("i", runTones[r.kind] ?? "none"), `${instant(r.windowStart)}, by ${r.node}`);
-      mark.style.right = `${(99 * between(r.landed, s.time)) / span}%`;
+  const lanes = [...new Set([...troubled, ...newestFirst, ...(s.policies ?? [])].map(laneOf))];
+  const cells = lanes.slice(0, maxLanes).sort().flatMap((label) => {
+    // Marks that would hide each other are drawn once.
+    const places = new Map((landings.get(label) ?? []).map((r) => [Math.round((198 * between(r.landed, s.time)) / axis) / 2, r]));
+    const marks = [...places].map(([place, r]) => {
+      const mark = titled(element("i", runTones[r.kind] ?? "none"), `${span(r.windowStart, r.windowEnd)}, by ${r.node}`);
+      mark.style.right = `${place}%`;
       return mark;
-    })),
-  ]);
-  return [element("div", "lanes", ...cells, quiet(""), element("div", "axis", quiet(`${duration(span)} ago`), quiet("now")))];
+    });
+    return [titled(element("span", "", label), label), element("div", "lane", ...marks)];
+  });
+  const unlisted = Math.max(0, Number(s.policyCount ?? 0) - (s.policies ?? []).length);
+  return [
+    element("div", "lanes", ...cells, quiet(""), element("div", "axis", quiet(`${duration(axis)} ago`), quiet("now"))),
+    ...rest(Math.max(0, lanes.length - maxLanes) + unlisted, "which have no lane here"),
+  ];
 }
 
 /** @type {Record<string, Tone>} */

@@ -3,6 +3,7 @@
 
 import { element, update } from "./elements.js";
 import { between } from "./format.js";
+import { recentLandings } from "./landings.js";
 import { outOfDate, panels } from "./panels.js";
 
 /** @typedef {import("./panels.js").Status} Status */
@@ -13,24 +14,30 @@ const timeoutMs = 3000;
 /** @type {(id: string) => HTMLElement} */
 const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
+/** The node has answered, and said no. */
+class Refusal extends Error {}
+
 /** @type {(method: string, request: object) => Promise<any>} */
 async function call(method, request) {
   const response = await fetch(new URL(`keelson.v1.${method}`, location.origin + location.pathname), {
     method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request), signal: AbortSignal.timeout(timeoutMs),
   });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
-  return body;
+  if (!response.ok) throw new Refusal((await response.json().catch(() => ({}))).message ?? `HTTP ${response.status}`);
+  return response.json();
 }
 
 /** The landings to ask for, once the reader wants more than a status has. */
 let landings = 0;
 byId("earlier").addEventListener("click", () => { landings += 500; });
 
+/** @type {(request: object) => Promise<import("./panels.js").Run[]>} */
+const listRuns = async (request) => (await call("MaintenanceService/ListRuns", request)).runs ?? [];
+
 /** @returns {Promise<Status>} */
 async function fetchStatus() {
   const status = await call("ClusterService/GetStatus", {});
-  if (landings > 0) status.runs = (await call("MaintenanceService/ListRuns", { latest: landings })).runs;
+  status.marks = await recentLandings(status, listRuns);
+  if (landings > 0) status.runs = await listRuns({ latest: landings }).catch(() => status.runs);
   return status;
 }
 
@@ -55,9 +62,10 @@ async function refresh() {
     latest = status;
     Object.assign(byId("link"), { className: "good", textContent: "Live" });
   } catch (error) {
-    if (latest) update(byId("verdict"), element("div", "", outOfDate(latest)));
+    const refusal = error instanceof Refusal ? error.message : undefined;
+    if (latest) update(byId("verdict"), element("div", "", outOfDate(latest, refusal)));
     const since = latest ? ` since ${latest.time.slice(11, 19)} UTC` : "";
-    Object.assign(byId("link"), { className: "bad", textContent: `No answer${since}: ${/** @type {Error} */ (error).message}` });
+    Object.assign(byId("link"), { className: "bad", textContent: `${refusal ? "Refused" : "No answer"}${since}: ${/** @type {Error} */ (error).message}` });
   }
   setTimeout(refresh, intervalMs);
 }

@@ -1,0 +1,156 @@
+package server
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/performance"
+	"github.com/chromedp/chromedp"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// noon is the time of these statuses, so that nothing depends on how long a test takes.
+var noon = time.Date(2026, 5, 1, 12, 0, 0, 0, time.UTC)
+
+func beforeNoon(d time.Duration) *timestamppb.Timestamp { return timestamppb.New(noon.Add(-d)) }
+
+// calm returns the answers of a healthy cluster, after an edit.
+func calm(edit func(*api.GetStatusResponse)) func() *api.GetStatusResponse {
+	return func() *api.GetStatusResponse {
+		status := &api.GetStatusResponse{
+			Name: "writer-2", Leader: "writer-1", Term: 1, Time: beforeNoon(0), AppliedIndex: 1 << 40, Members: membersOf(fleet(5, 4)), FailureTolerance: new(int32(2)),
+			Terms: []*api.Term{{Term: 1, Leader: "writer-1", Since: beforeNoon(time.Hour)}},
+		}
+		edit(status)
+		return status
+	}
+}
+
+func landing(index uint64, into string, ago time.Duration) *api.Run {
+	return &api.Run{Kind: "rollup", Table: "wind", Into: into, Index: index, Node: "writer-1", Term: 1, WindowStart: beforeNoon(time.Duration(index) * time.Second), Landed: beforeNoon(ago)}
+}
+
+func (b *tab) show(status func() *api.GetStatusResponse) { b.status.Store(&status) }
+
+// layouts counts the times that the browser has laid the page out.
+func (b *tab) layouts() int {
+	b.t.Helper()
+	_, err := chromedp.Call(b.ctx, performance.Enable, performance.EnableParams{})
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	res, err := chromedp.Call(b.ctx, performance.GetMetrics, cdp.Empty{})
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return int(res.Metrics[slices.IndexFunc(res.Metrics, func(m *performance.Metric) bool { return m.Name == "LayoutCount" })].Value)
+}
+
+func TestARefreshOfThePageTakesFewLayoutsHoweverManyRowsChange(t *testing.T) {
+	rows := func(first uint64) func() *api.GetStatusResponse {
+		return calm(func(s *api.GetStatusResponse) {
+			for i := range uint64(300) {
+				s.Runs = append(s.Runs, landing(first+i, fmt.Sprint("into-", first), time.Second))
+			}
+		})
+	}
+	b := openTab(t, 1280, rows(1), nil)
+	b.await("the rows are there", `says("#runs", "into-1") && (getSelection().collapse($("#runs")), true)`)
+	before, asked := b.layouts(), b.asked.Load()
+	b.show(rows(2))
+	b.await("all have changed", `says("#runs tr:last-child", "into-2")`)
+	if layouts, refreshes := b.layouts()-before, int(b.asked.Load()-asked); layouts > 5*(refreshes+2) {
+		t.Errorf("%d refreshes took %d layouts", refreshes, layouts)
+	}
+}
+
+func TestSelectedTextOnThePageStaysTrue(t *testing.T) {
+	b := openTab(t, 1280, calm(func(*api.GetStatusResponse) {}), nil)
+	b.await("all is well, and selected", `says("#verdict", "All is well") && (getSelection().selectAllChildren($("main")), true)`)
+	b.show(calm(func(s *api.GetStatusResponse) {
+		s.Leader, s.Problems = "writer-3", []*api.Problem{{Message: "writer-1 is down"}}
+	}))
+	b.await("the page tells the truth", `says("#verdict strong", "needs a person") && says(".figure b", "writer-3")`)
+}
+
+func TestThePageShowsWhatIsLeftToSpareAndWhyATermBegan(t *testing.T) {
+	members, reports := fleet(5, 0)
+	members.Terms[0].Reason = lead.ReasonNoMajority
+	for id := range reports {
+		reports[id] = roster.Report{Live: id != 5, Health: roster.Health{Bucket: 9}}
+	}
+	r := startWith(t, members, nil)
+	r.solo.change(func(s *solo) { s.news.Near, s.news.Tolerance = reports, 1 })
+	b := openTab(t, 1280, r.getStatus, nil)
+	b.await("with no bucket, four of five have none to spare", `$(".figure:nth-child(2) b")?.textContent === "0" && says("#terms", "no majority")`)
+}
+
+func TestThePageNamesLostReadersBesideThoseThatAreLeft(t *testing.T) {
+	b := openTab(t, 1280, calm(func(s *api.GetStatusResponse) {
+		s.Lost = []*api.LostMember{{Name: "reader-5", Role: "reader", Since: beforeNoon(time.Minute)}, {Name: "reader-6", Role: "reader", Since: beforeNoon(time.Minute)}}
+	}), nil)
+	b.await("both are named", `says("#learners", "reader-5") && says("#learners", "reader-6") && $$(".fleet .bad").length === 2`)
+}
+
+func TestABusyLaneLeavesTheOthersTheirMarks(t *testing.T) {
+	all := []*api.Run{landing(1, "quiet", 5*time.Minute), landing(2, "quiet", 20*time.Second)}
+	for i := range uint64(2 * statusRuns) {
+		all = append(all, landing(3+i, "busy", time.Second))
+	}
+	busy := func(s *api.GetStatusResponse) { s.Runs = all[len(all)-statusRuns:] }
+	b := openTab(t, 1280, calm(busy), func(*api.ListRunsRequest) []*api.Run { return all })
+	b.await("the quiet lane has its marks", `$$(".lane").map((lane) => lane.children.length).join() === "1,2" && says(".axis", "5 min ago")`)
+
+	b.show(calm(func(s *api.GetStatusResponse) {
+		busy(s)
+		for i := range 20 {
+			s.Policies = append(s.Policies, &api.Policy{Kind: "retention", Table: fmt.Sprint("table-", i)})
+		}
+		s.PolicyCount = 50
+	}))
+	b.await("what is left out is counted", `$$(".lane").length === 16 && says("#pulse .rest", "36 more") && says("#policies .rest", "30 more")`)
+}
+
+func TestThePageTellsShortWindowsApartAndNamesAllTime(t *testing.T) {
+	b := openTab(t, 1280, calm(func(s *api.GetStatusResponse) {
+		for i := range time.Duration(4) {
+			s.Runs = append(s.Runs, &api.Run{Kind: "rollup", WindowStart: beforeNoon(time.Second - i*250*time.Millisecond), Landed: beforeNoon(0)})
+		}
+		s.Runs = append(s.Runs,
+			&api.Run{Kind: "delete", WindowStart: api.TimeOf(math.MinInt64), WindowEnd: api.TimeOf(math.MaxInt64), Landed: beforeNoon(0)},
+			&api.Run{Kind: "delete", WindowStart: api.TimeOf(math.MinInt64), WindowEnd: beforeNoon(0), Landed: beforeNoon(0)})
+	}), nil)
+	b.await("six windows differ", `new Set($$("#runs td:nth-child(3)").map((cell) => cell.textContent)).size === 6 &&
+		says("#runs", "11:59:59.250") && says("#runs", "all time") && says("#runs", "up to 2026-05-01 12:00:00") && !says("#runs", "1677")`)
+}
+
+func TestAFreezeStaysInThePagesTimeline(t *testing.T) {
+	b := openTab(t, 1280, calm(func(s *api.GetStatusResponse) {
+		s.Terms[0].Gaps = []*api.Gap{{Since: beforeNoon(73 * time.Second), Until: beforeNoon(time.Minute)}}
+	}), nil)
+	b.await("the term is in two parts", `$$(".timeline span").map((part) => part.title).join("; ") ===
+		"term 1: writer-1, 59 min; nothing was saved, 13 s; term 1: writer-1, 1 min"`)
+}
+
+func TestThePageShowsALongNameWholeAndWhyItIsRefused(t *testing.T) {
+	b := openTab(t, 1280, calm(func(s *api.GetStatusResponse) { s.Leader = "keelson-writer-0.keelson" }), nil)
+	b.await("the leader's name is whole", `says(".figure b", "keelson-writer-0") && $(".figure b").scrollWidth <= $(".figure b").clientWidth`)
+
+	node := startSecured(t)
+	token := startSecured(t).token(model.ReadRight) // of another authority
+	b.fail.Store(new(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		req.SetBasicAuth("", token)
+		node.mux.ServeHTTP(w, req)
+	})))
+	b.await("the verdict gives the reason", `says("#verdict", "has refused") && says("#verdict", "token") && !says("#verdict", "has not answered")`)
+}
