@@ -100,7 +100,7 @@ func (c Config) member(store *bucket.S3, held *replica.Replica) node.Config {
 		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
 		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace},
 		Replica:  held, Load: c.Load, CPUTime: machine.CPUTime, Logger: c.Logger,
-		Runtime: machine.System(), Disk: disk.OS{}, Bucket: store, Place: store.Place(),
+		Runtime: machine.System(), Disk: disk.OS{}, Bucket: store, Place: store.Place(), BucketFaults: store.Faults,
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/guard"
@@ -123,6 +124,12 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 		return n.consensus.Run(member, node.Database{Executor: executor, Objects: unhedged{n.store}, Fenced: n.service.CountFencedWrite, Backlog: n.service.SetCompactionBacklog})
 	})
 	go n.arrivals.Watch(member)
+	if n.config.Role == model.Writer {
+		group.Go(func() error {
+			discovery.KeepTryingLedger(member, machine.System(), n.store, n.config.Name, n.replica.Roster)
+			return nil
+		})
+	}
 	group.Go(func() error {
 		defer leave()
 		return n.server.Serve(ctx, n.listener, func() { n.handOver(member) })

@@ -79,6 +79,8 @@ tests:
       - {series: 'keelson_problems{job="k", instance="w1", kind="writer_down"}', values: 1x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="halted"}', values: 1x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="no_ledger"}', values: 1x30}
+      - {series: 'keelson_problems{job="k", instance="w1", kind="maintenance_stuck"}', values: 1x30}
+      - {series: 'keelson_uploads_fail{job="k", instance="w1"}', values: 1x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="job_parked"}', values: 2x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="credentials"}', values: 1x30}
       - {series: 'keelson_problems{job="k", instance="w1", kind="readers_lost"}', values: 1x30}
@@ -91,6 +93,8 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelsonHalted"}', value: 1}
           - {labels: '{alertname="KeelsonNoLedger"}', value: 1}
+          - {labels: '{alertname="KeelsonMaintenanceStuck"}', value: 1}
+          - {labels: '{alertname="KeelsonUploadsFail"}', value: 1}
           - {labels: '{alertname="KeelsonNoWriterToSpare"}', value: 1}
           - {labels: '{alertname="KeelsonWriterDown"}', value: 1}
           - {labels: '{alertname="KeelsonWriterSick"}', value: 1}

@@ -116,8 +116,9 @@ func (s *step) end() {
 
 // A holdup is a step that fails or has stalled.
 type holdup struct {
-	job *logpb.Job
-	err error
+	job   *logpb.Job
+	err   error
+	began time.Time
 }
 
 var errStalled = errors.New("shows no sign of life")
@@ -130,9 +131,9 @@ func (p *progress) holdups() (found []holdup) {
 	for _, s := range p.steps {
 		switch {
 		case s.failure != nil:
-			found = append(found, holdup{s.job, fmt.Errorf("%s fails: %w", s.what, s.failure)})
+			found = append(found, holdup{s.job, fmt.Errorf("%s fails: %w", s.what, s.failure), s.began})
 		case now.After(s.deadline):
-			found = append(found, holdup{s.job, fmt.Errorf("%s %w", s.what, errStalled)})
+			found = append(found, holdup{s.job, fmt.Errorf("%s %w", s.what, errStalled), s.began})
 		}
 	}
 	return found

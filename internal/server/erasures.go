@@ -123,7 +123,7 @@ func pendingPart(work *jobs.View, erasure *logpb.Erasure, table string) *logpb.R
 	return deletes[i].Record
 }
 
-// obstacleIn names what keeps an erasure from finishing in a table, if that needs a person.
+// obstacleIn names what keeps an erasure from finishing in a table, if that is not the leader's own work.
 func obstacleIn(work *jobs.View, erasure *logpb.Erasure, table string) string {
 	if d := pendingPart(work, erasure, table); d != nil {
 		return foreignFiles(d)
@@ -131,6 +131,11 @@ func obstacleIn(work *jobs.View, erasure *logpb.Erasure, table string) string {
 	for r := work.Table(table).Rollup; r != nil; r = work.Table(r.Source).Rollup {
 		if r.Paused {
 			return fmt.Sprintf("the rollup into %q, which is paused", r.Into)
+		}
+	}
+	for _, job := range work.Open() {
+		if job.Kind == jobs.Compaction && job.Table == table && job.Index < erasure.Delete.Index && jobs.SpanOf(job).Overlaps(jobs.SpanOf(erasure.Delete)) {
+			return fmt.Sprintf("a merge that %s claimed before it, which lapses at %s", job.Node, jobs.FormatTime(job.LeaseEnd))
 		}
 	}
 	return ""
@@ -143,23 +148,35 @@ func foreignFiles(d *logpb.RowDelete) string {
 	return fmt.Sprintf("files that this database cannot rewrite: %d", d.Foreign)
 }
 
-// pendingDeletes shows a delete as a job in each table where it has files left, or waits for a window to be made again.
+// pendingDeletes shows a delete as a job in each table where it has files left, or waits for other work.
 func pendingDeletes(work *jobs.View, now time.Time) (pending []*api.Job) {
-	add := func(table string, d *logpb.RowDelete, stuckOn string) {
+	add := func(table string, d *logpb.RowDelete, stuckOn string, idle time.Duration) {
 		job := jobOf(&logpb.Job{Id: d.Id, Kind: jobs.Delete, Table: table, MinTime: d.MinTime, MaxTime: d.MaxTime, At: d.At}, "pending")
-		job.StuckOn, pending = stuckOn, append(pending, job)
+		job.StuckOn, job.Idle, pending = stuckOn, durationpb.New(idle), append(pending, job)
 	}
 	for t := range work.Tables() {
 		for _, d := range t.Deletes {
-			add(t.Name, d.Record, foreignFiles(d.Record))
-			pending[len(pending)-1].Idle = durationpb.New(work.Idle(jobs.Delete, t.Name, now.Sub(time.Unix(0, d.Record.At)), now))
+			add(t.Name, d.Record, foreignFiles(d.Record), work.Idle(jobs.Delete, t.Name, now.Sub(time.Unix(0, d.Record.At)), now))
 		}
 	}
 	for _, erasure := range work.OpenErasures() {
 		if table := work.WaitsFor(erasure); pendingPart(work, erasure, table) == nil {
-			add(table, erasure.Delete, obstacleIn(work, erasure, table))
+			obstacle := obstacleIn(work, erasure, table)
+			add(table, erasure.Delete, obstacle, idleBehind(work, table, obstacle != "", now.Sub(time.Unix(0, erasure.Delete.At)), now))
 		}
 	}
 	slices.SortStableFunc(pending, func(a, b *api.Job) int { return cmp.Compare(a.Table, b.Table) })
 	return pending
+}
+
+// idleBehind is how long a delete that has no files left in a table has stood still. One that waits for a
+// window to be made again is only as idle as that rollup.
+func idleBehind(work *jobs.View, table string, obstructed bool, waited time.Duration, now time.Time) time.Duration {
+	switch r := work.Table(table).Rollup; {
+	case obstructed:
+		return max(0, waited)
+	case r != nil:
+		return rollupIdle(work, r, min(waited, work.RollupLate(r, now)), now)
+	}
+	return 0
 }

@@ -6,39 +6,26 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
-	"sync"
+	"strings"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-const (
-	// lasting is how long every read, or every write, must have failed for that to be more than bad luck.
-	lasting = 3 * time.Second
-	// forgotten is how long after the last failed call nothing is known any more.
-	forgotten = 30 * time.Second
-)
-
 // traffic counts a store's calls, and knows whether they have stopped working.
 type traffic struct {
+	*outages
 	seconds *prometheus.HistogramVec
-	logger  *slog.Logger
-
-	mu            sync.Mutex
-	reads, writes outage
+	// prefix is the location's.
+	prefix string
 }
 
-// outage is a run of calls of which none has worked.
-type outage struct {
-	began, last time.Time
-	err         error
-	logged      bool
-}
-
-func newTraffic(logger *slog.Logger) *traffic {
-	return &traffic{logger: logger, seconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+func newTraffic(logger *slog.Logger, prefix string) *traffic {
+	return &traffic{outages: newOutages(logger), prefix: prefix, seconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "keelson_bucket_request_seconds", Help: `Calls to the bucket, by operation and by the status that failed them: "ok" if none did, "none" without an answer.`,
 		Buckets: prometheus.ExponentialBuckets(0.005, 3, 8),
 	}, []string{"operation", "status"})}
@@ -49,12 +36,22 @@ func (t *traffic) install(stack *middleware.Stack) error {
 		func(ctx context.Context, in middleware.InitializeInput, next middleware.InitializeHandler) (middleware.InitializeOutput, middleware.Metadata, error) {
 			began := time.Now()
 			out, metadata, err := next.HandleInitialize(ctx, in)
-			t.count(stack.ID(), began, time.Now(), err)
+			t.count(stack.ID(), keyOf(in.Parameters), began, time.Now(), err)
 			return out, metadata, err
 		}), middleware.Before)
 }
 
-func (t *traffic) count(operation string, began, now time.Time, err error) {
+func keyOf(input any) string {
+	switch input := input.(type) {
+	case *s3.GetObjectInput:
+		return aws.ToString(input.Key)
+	case *s3.PutObjectInput:
+		return aws.ToString(input.Key)
+	}
+	return ""
+}
+
+func (t *traffic) count(operation, key string, began, now time.Time, err error) {
 	status := "ok"
 	if answer, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && answer.HTTPStatusCode() != 0 {
 		status = strconv.Itoa(answer.HTTPStatusCode())
@@ -66,50 +63,11 @@ func (t *traffic) count(operation string, began, now time.Time, err error) {
 		status = "none"
 	}
 	t.seconds.WithLabelValues(operation, status).Observe(now.Sub(began).Seconds())
-	if errors.Is(err, context.Canceled) {
-		return
-	}
-
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	o := &t.reads
-	if operation == "PutObject" {
-		o = &t.writes
-	} else if operation != "GetObject" {
-		return // a role may be denied the others
-	}
-	if err == nil && o.logged {
-		t.logger.Info("the bucket works again", "operation", operation)
-	}
-	if err == nil || now.Sub(o.last) > forgotten {
-		*o = outage{began: began}
-	}
-	if err == nil {
-		return
-	}
-	if o.last, o.err = now, err; o.lasts(now) && !o.logged {
-		o.logged = true
-		t.logger.Error("the bucket fails every call", "operation", operation, "error", err)
+	// A role may be denied the other operations.
+	if !errors.Is(err, context.Canceled) && (operation == getObject || operation == putObject) {
+		t.note(classOf(operation, strings.TrimPrefix(key, t.prefix)), began, now, err)
 	}
 }
-
-func (o *outage) lasts(now time.Time) bool {
-	return o.err != nil && o.last.Sub(o.began) >= lasting && now.Sub(o.last) <= forgotten
-}
-
-func (t *traffic) failure(now time.Time) error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, o := range []*outage{&t.writes, &t.reads} {
-		if o.lasts(now) {
-			return o.err
-		}
-	}
-	return nil
-}
-
-// Failure returns the store's last error if every read, or every write, has lately failed.
-func (s *S3) Failure() error { return s.traffic.failure(time.Now()) }
 
 // Collector returns the metrics of the store's calls.
 func (s *S3) Collector() prometheus.Collector { return s.traffic.seconds }

@@ -11,7 +11,7 @@ import (
 
 func TestOnlyALastingFailureIsNamedAndItIsLoggedOnce(t *testing.T) {
 	var log strings.Builder
-	calls, start, expired := newTraffic(slog.New(slog.NewTextHandler(&log, nil))), time.Now(), errors.New("ExpiredToken")
+	calls, start, expired := newTraffic(slog.New(slog.NewTextHandler(&log, nil)), ""), time.Now(), errors.New("ExpiredToken")
 	for _, step := range []struct {
 		second    time.Duration
 		operation string
@@ -28,11 +28,34 @@ func TestOnlyALastingFailureIsNamedAndItIsLoggedOnce(t *testing.T) {
 		{27, "PutObject", nil, nil},
 	} {
 		now := start.Add(step.second * time.Second)
-		if calls.count(step.operation, now, now, step.err); !errors.Is(calls.failure(now), step.want) {
+		if calls.count(step.operation, "data/file", now, now, step.err); !errors.Is(calls.failure(now), step.want) {
 			t.Errorf("at %d s the failure is %v, want %v", step.second, calls.failure(now), step.want)
 		}
 	}
 	if strings.Count(log.String(), "ExpiredToken") != 1 || !strings.Contains(log.String(), "works again") {
 		t.Errorf("the log has %s", &log)
+	}
+}
+
+func TestCallsThatWorkHideNoOutageOfAnotherKindOfObject(t *testing.T) {
+	const witness, data, trial = "p/_keelson/writers/1", "p/cluster/data/file", "p/" + LedgerPrefix + "cluster/writer" + TrialSuffix
+	denied, now := errors.New("AccessDenied"), time.Now()
+	for _, key := range []string{data, trial} {
+		calls := newTraffic(slog.New(slog.DiscardHandler), "p/")
+		run := func(witnessErr error) {
+			for range 5 {
+				now = now.Add(time.Second)
+				calls.count(putObject, key, now, now, denied)
+				calls.count(putObject, witness, now, now, witnessErr)
+			}
+		}
+		run(nil)
+		if uploads, ledger := calls.faults(now); uploads != (key == data) || ledger != (key == trial) || !errors.Is(calls.failure(now), denied) {
+			t.Errorf("with %s denied: uploads fail %v, the ledger %v, with %v", key, uploads, ledger, calls.failure(now))
+		}
+		run(denied)
+		if calls.count(putObject, witness, now, now, nil); calls.failure(now) != nil {
+			t.Errorf("an outage of everything has ended, and %s still has %v", key, calls.failure(now))
+		}
 	}
 }

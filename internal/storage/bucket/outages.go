@@ -1,0 +1,115 @@
+package bucket
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	dataArea             = "data"
+	getObject, putObject = "GetObject", "PutObject"
+
+	// lasting is how long every call of a class must have failed for that to be more than bad luck.
+	lasting = 3 * time.Second
+	// doubtful is the run of failures after which nobody should count on the ledger.
+	doubtful = 3
+	// forgotten is how long after the last failed call nothing is known any more.
+	forgotten = 30 * time.Second
+)
+
+// class is a kind of call that a store may fail while it serves the others, as a policy by prefix does.
+type class struct {
+	operation string
+	// area is the name that follows ownPrefix in the key, or else dataArea.
+	area  string
+	trial bool
+}
+
+func classOf(operation, key string) class {
+	own, isOwn := strings.CutPrefix(key, ownPrefix)
+	if !isOwn {
+		return class{operation: operation, area: dataArea}
+	}
+	area, _, _ := strings.Cut(own, "/")
+	return class{operation, area, strings.HasSuffix(own, TrialSuffix)}
+}
+
+// outage is a run of calls of which none has worked.
+type outage struct {
+	began, last time.Time
+	failures    int
+	err         error
+	logged      bool
+}
+
+func (o outage) current(now time.Time) bool { return now.Sub(o.last) <= forgotten }
+
+func (o outage) lasts(now time.Time) bool { return o.current(now) && o.last.Sub(o.began) >= lasting }
+
+// outages knows which classes of call have stopped working.
+type outages struct {
+	logger *slog.Logger
+
+	mu      sync.Mutex
+	byClass map[class]outage
+}
+
+func newOutages(logger *slog.Logger) *outages {
+	return &outages{logger: logger, byClass: map[class]outage{}}
+}
+
+func (t *outages) note(c class, began, now time.Time, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	o := t.byClass[c]
+	if err == nil {
+		if delete(t.byClass, c); o.logged {
+			t.logger.Info("the bucket works again", "operation", c.operation, "of", c.area)
+			// A class that is seldom called may have shared that outage. One that has its own soon shows it again.
+			clear(t.byClass)
+		}
+		return
+	}
+	if !o.current(now) {
+		o = outage{began: began}
+	}
+	if o.last, o.err, o.failures = now, err, o.failures+1; o.lasts(now) && !o.logged {
+		o.logged = true
+		t.logger.Error("the bucket fails every call", "operation", c.operation, "of", c.area, "error", err)
+	}
+	t.byClass[c] = o
+}
+
+func (t *outages) failure(now time.Time) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	writesFirst := func(a, b class) int {
+		return cmp.Or(cmp.Compare(b.operation, a.operation), cmp.Compare(a.area, b.area))
+	}
+	for _, c := range slices.SortedFunc(maps.Keys(t.byClass), writesFirst) {
+		if o := t.byClass[c]; o.lasts(now) {
+			return o.err
+		}
+	}
+	return nil
+}
+
+func (t *outages) faults(now time.Time) (uploads, ledger bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for c, o := range t.byClass {
+		ledger = ledger || c.area == ledgerArea && o.failures >= doubtful && o.current(now)
+	}
+	return t.byClass[class{operation: putObject, area: dataArea}].lasts(now), ledger
+}
+
+// Failure returns the store's last error if every read, or every write, of one kind of object has lately failed.
+func (s *S3) Failure() error { return s.traffic.failure(time.Now()) }
+
+// Faults reports whether that is so of the uploads of data, and whether the last few calls on the ledger have failed.
+func (s *S3) Faults() (uploads, ledger bool) { return s.traffic.faults(time.Now()) }
