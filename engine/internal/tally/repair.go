@@ -68,7 +68,9 @@ func (r *repair) sweep(ctx context.Context, reader reading.Reader, sources []*So
 	sources = slices.DeleteFunc(slices.Clone(sources), func(s *Source) bool { return !s.Cohorts.overlap(&cohorts) })
 	request := reading.Request{Selection: r.Selection}
 	request.Span, request.NoVersions = r.span, false
-	r.held, r.cells, r.final = map[string][]cell{}, 0, r.span.Min
+	if r.final = r.span.Min; len(r.held) != 1 { // A lone field keeps its room, which the last pass has emptied.
+		r.held = map[string][]cell{}
+	}
 	err := r.read(ctx, reader, request, sources, func(g *group) error {
 		for i := range g.Columns {
 			r.take(g, i, sources[g.File].File.Index)

@@ -96,7 +96,7 @@ func send[T any](ctx context.Context, runtime machine.Runtime, t transfer, reque
 	var arrived atomic.Int64
 	var failure atomic.Pointer[error]
 	hedging := machine.Hedging{
-		Delay:  max(t.least, 2*t.usual.Time()) + t.bytesTime, MaxDelay: timers.SlowestBucket, Most: t.most,
+		Delay: max(t.least, 2*t.usual.Time()) + t.bytesTime, MaxDelay: timers.SlowestBucket, Most: t.most,
 		Settles: func(err error) bool { return settles(err) || errors.Is(err, model.ErrNoObject) },
 	}
 	result, err := machine.Hedge(bucket.CountingArrivals(ctx, &arrived), runtime, hedging, func(ctx context.Context, _ int) (result T, err error) {
