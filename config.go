@@ -52,7 +52,7 @@ type Config struct {
 	DeleteGrace, IDHorizon time.Duration
 
 	// Load reports how busy the database is. At 1 or more a writer counts as sick, and hands the lead
-	// to a healthy one. It is called often and must not block.
+	// to a healthy one with at most half the load. It is called often and must not block.
 	Load func() float64
 	// Logger defaults to slog.Default. It is written to from a goroutine of its own, so one that blocks
 	// holds up nothing. Lines are then dropped, and counted.

@@ -207,7 +207,10 @@ func TestRunbookDropAFileWhoseObjectIsLost(t *testing.T) {
 	key := c.files("wind")[0].Key
 	c.try("drop-file", "wind", key).expect(t, 1, "is in the bucket")
 	c.check(c.objects().Delete(c.ctx(), []string{key}))
-	c.keelson("drop-file", "wind", key)
+	id := model.NewID().String()
+	c.keelson("drop-file", "wind", key, "--id", id)
+	c.try("drop-file", "wind", key, "--id", id).expect(t, 0, "Dropped the file")
+	c.try("drop-file", "wind", key).expect(t, 1, "lists no file")
 	c.check(holdsExactly(c.ctx(), c.client(), "wind", time.Second, kept))
 	c.try("history").expect(t, 0, "drop the lost file")
 	if err := c.postLines(c.ctx(), c.leader(), lineProtocol("wind", lost)); err == nil || !strings.Contains(err.Error(), "frozen") {

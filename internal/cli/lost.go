@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/model"
@@ -28,8 +29,28 @@ func (c *dropFileCommand) Run(ctx context.Context, s *session) error {
 	}
 	i := slices.IndexFunc(listing.Files, func(f model.File) bool { return f.Key == c.Key })
 	if i < 0 {
-		return fmt.Errorf("table %q lists no file %q", c.Table, c.Key)
+		return c.findEarlierDrop(ctx, s)
 	}
 	request := &api.DropLostFileRequest{Id: c.id(), File: api.FilesOf(listing.Files[i : i+1])[0], Damaged: c.Damaged}
 	return order(ctx, s, &c.retriable, s.Maintenance.DropLostFile, request, "Dropped the file and its "+count(listing.Files[i].Rows, "row"))
+}
+
+// findEarlierDrop answers a retry. The attempt that it repeats took the file out of the listing, and with
+// it what the request was made of.
+func (c *dropFileCommand) findEarlierDrop(ctx context.Context, s *session) error {
+	unlisted := fmt.Errorf("table %q lists no file %q", c.Table, c.Key)
+	file, err := model.KeyID(c.Key)
+	if c.ID == "" || err != nil {
+		return unlisted
+	}
+	history, err := call(ctx, s, s.Maintenance.ListOrders, &api.ListOrdersRequest{Table: c.Table})
+	if err != nil {
+		return err
+	}
+	for _, o := range history.Orders {
+		if strings.HasSuffix(o.Action, file.String()) {
+			return s.showf(&api.OrderResponse{Index: o.Index}, "Dropped the file, at index %d.", o.Index)
+		}
+	}
+	return unlisted
 }

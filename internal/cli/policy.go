@@ -111,8 +111,11 @@ func (p *policyName) order(ctx context.Context, s *session, method rpc[api.Polic
 
 type (
 	policyPause  struct{ policyName }
-	policyResume struct{ policyName }
-	policyClear  struct{ policyName }
+	policyResume struct {
+		policyName
+		guard
+	}
+	policyClear struct{ policyName }
 )
 
 func (c *policyPause) Run(ctx context.Context, s *session) error {
@@ -120,7 +123,28 @@ func (c *policyPause) Run(ctx context.Context, s *session) error {
 }
 
 func (c *policyResume) Run(ctx context.Context, s *session) error {
+	if c.Kind == "retention" {
+		if ok, err := c.allows(ctx, s, &c.retriable, c.Table, "Resuming the retention", func() (rehearsal, error) { return c.rehearse(ctx, s) }); !ok {
+			return err
+		}
+	} else if c.DryRun {
+		return usageError("resuming a rollup destroys nothing, so it has no dry run")
+	}
 	return c.order(ctx, s, s.Maintenance.ResumePolicy, "Resumed")
+}
+
+// rehearse measures what has expired during the pause, as setting the same retention again would.
+func (c *policyResume) rehearse(ctx context.Context, s *session) (rehearsal, error) {
+	listed, err := call(ctx, s, s.Maintenance.ListPolicies, &api.ListPoliciesRequest{Table: c.Table})
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range listed.Policies {
+		if p.Kind == c.Kind && p.Table == c.Table {
+			return call(ctx, s, s.Maintenance.SetRetention, &api.SetRetentionRequest{Id: c.id(), Table: c.Table, Keep: p.Keep, IfIndex: c.IfIndex, DryRun: true})
+		}
+	}
+	return nil, fmt.Errorf("table %q has no retention", c.Table)
 }
 
 func (c *policyClear) Run(ctx context.Context, s *session) error {

@@ -34,7 +34,7 @@ func (s maintenanceService) rehearseRetention(ctx context.Context, order *logpb.
 	// The rows of a window that the cutoff cuts go later, or at once under an older leader, and nothing asks again.
 	past := jobs.Through(jobs.Cutoff(order.GetSet(), max(time.Now().UnixNano(), view.Clock().Wall)))
 	impact, err := measure(ctx, view, order.Table, func(f *model.File) (touched, whole bool) { return past.Overlaps(f.Span), past.Covers(f.Span) })
-	if err == nil && table.Retention != nil && table.Retention.Keep <= order.GetSet().Keep {
+	if err == nil && table.Retention != nil && !table.Retention.Paused && table.Retention.Keep <= order.GetSet().Keep {
 		impact.Large = false // it takes nothing that the present policy would not
 	}
 	return impact, err

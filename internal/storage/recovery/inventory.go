@@ -162,11 +162,11 @@ func (v *Inventory) find(key string) *known {
 }
 
 // Mismatches yields the live files that the bucket does not hold at their size, each with the size
-// that it has there.
+// that it has there. A file that states no size may have any.
 func (v *Inventory) Mismatches() iter.Seq2[model.File, int64] {
 	return func(yield func(model.File, int64) bool) {
 		for file := range filesOf(v.view) {
-			if size := v.find(file.Key).size; (size == Absent || uint64(size) != file.Bytes) && !yield(file, size) {
+			if size := v.find(file.Key).size; (size == Absent || file.Bytes != 0 && uint64(size) != file.Bytes) && !yield(file, size) {
 				return
 			}
 		}

@@ -1,0 +1,67 @@
+package e2e_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/local"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+)
+
+func TestResumingARetentionAsksBeforeMuchExpires(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	_, err := c.client().Commit(c.ctx(), adding(foreignFile("old", hoursAgo(48)), foreignFile("old", hoursAgo(49))))
+	c.check(err)
+	c.keelson("policy", "retention", "old", "10d")
+	c.keelson("policy", "pause", "retention", "old")
+	c.try("policy", "resume", "retention", "old", "--dry-run").expect(t, 0, "0 of the table's 2 files")
+	c.keelson("policy", "retention", "old", "1d", "--yes")
+	c.try("policy", "resume", "retention", "old").expect(t, 1, "2 of the table's 2 files", "--yes")
+	c.keelson("policy", "resume", "retention", "old", "--yes")
+	c.awaitFileCount("old", 0)
+}
+
+func TestAuditAcceptsAFileThatStatesNoSize(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	file := foreignFile("logs", time.Now())
+	file.Bytes = 0
+	_, err := c.objects().Create(c.ctx(), file.Key, []byte("some rows"))
+	c.check(err)
+	_, err = c.client().Commit(c.ctx(), adding(file))
+	c.check(err)
+	c.keelson("audit")
+}
+
+func TestTheManualsQueryOfARollupIsAnswered(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Writers: 1})
+	manual, err := os.ReadFile("../docs/points.md")
+	c.check(err)
+	// Each minute has points, so a bound inside any of them would cut a window.
+	var lines strings.Builder
+	for minute := range time.Duration(90) {
+		fmt.Fprintf(&lines, "turbines,site=s0 power=1 %d\n", time.Now().Add(-(minute+2)*time.Minute).UnixNano())
+	}
+	c.check(c.postLines(c.ctx(), c.leader(), lines.String()))
+	c.keelson("policy", "rollup", "turbines", "--into", "turbines_1m", "--window", "1m")
+	c.eventually("all is rolled up", func(context.Context) error { return c.try("query", "turbines_1m", "power").is(0, " 90 ") })
+	c.try(strings.Fields(string(regexp.MustCompile(`keelson (query turbines_1m .*)`).FindSubmatch(manual)[1]))...).expect(t, 0, "s0")
+}
+
+func TestHistoryNamesWhoMovedTheLead(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Writers: 3, TLS: true})
+	token := c.issue("token", "night-shift", "--right", "admin")
+	c.eventually("the lead moves", func(context.Context) error { return c.try("transfer", "--token", token).is(0) })
+	c.eventually("that is recorded", func(context.Context) error { return c.try("history").is(0, "transfer the lead") })
+	known.Bug(t, c.try("history").is(0, "night-shift"))
+}

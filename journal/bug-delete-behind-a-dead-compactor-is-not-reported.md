@@ -1,0 +1,15 @@
+# A delete stood still with status green
+
+**Found** at e50b777 by a tester (a model): `delete-behind-a-dead-compactor-is-not-reported`.
+
+**How it showed.** A compactor died in a merge. A delete on its files waited 2 minutes for the lease, and no problem was raised. One behind a paused rollup waited an hour for that.
+
+**Cause.** A delete that had no files left, and waited for other work, was listed with no idle time.
+
+**Fix.** It is idle from when it was saved if a claim or a pause holds it, and otherwise as idle as the rollup that it waits for. It names the compactor and the end of its lease.
+
+**What was not done.** The claim still runs its 2 minutes. A silent compactor may be alive, and uploading.
+
+**Cost.** None.
+
+**Tests.** `TestADeleteBehindACompactorsClaimIsLate`, `TestADeleteBehindAPausedRollupIsLate`.

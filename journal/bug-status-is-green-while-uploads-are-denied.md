@@ -1,0 +1,17 @@
+# Status was green while every upload was denied
+
+**Found** at e50b777 by a tester (a model): `status-is-green-while-uploads-are-denied`.
+
+**How it showed.** The bucket's policy allowed `_keelson/` and not the cluster's folder. Every write of points failed, and nothing needed a person.
+
+**Cause.** The client kept one run of failures for all writes, and the witness ended it every second.
+
+**Fix.** Each operation on each kind of object has its own run. A writer puts the outcome in its pulse, so every node can raise `bucket_down` or `bucket_fails`.
+`KeelsonUploadsFail` pages for a single writer. When one outage ends the others are forgotten, or a kind that is seldom called would keep an old alarm for 30 s.
+
+**What was not done.** No writer tries the folder by itself, so a cluster that takes no points is green until the first ones fail. `/readyz` does not follow this fault:
+a writer that left the load balancer would get no more uploads, forget the fault, and come back.
+
+**Cost.** None.
+
+**Tests.** `TestCallsThatWorkHideNoOutageOfAnotherKindOfObject`, `TestStatusVouchesOnlyForWritersThatWouldGoOnSaving`.
