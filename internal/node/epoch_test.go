@@ -2,12 +2,14 @@ package node_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -72,6 +74,20 @@ func TestAnEndedClusterTakesNoOrderOrUploadAndJoinsTheRestoredOne(t *testing.T) 
 	c.awaitEpoch(2)
 	c.checkSaved()
 	c.await("an order is saved", func() bool { return c.order("w1") == nil })
+}
+
+// Writers with no bucket cannot tell a restore from a power cut: see journal/bug-ended-cluster-returns.md.
+func TestAnEndedClusterWithNoBucketConfirmsNoCommit(t *testing.T) {
+	c := newSettledCluster(t)
+	c.restartEnded()
+	c.save("w1")
+	c.bucket.down.Store(false)
+	c.awaitEpoch(2)
+	var lost error
+	if files := c.nodes["w1"].replica.View().Catalog().Len(); files < len(c.saved) {
+		lost = fmt.Errorf("%d of %d confirmed files are listed", files, len(c.saved))
+	}
+	known.Bug(t, lost)
 }
 
 func TestWritersThatStartedWithoutTheBucketTakeOrdersOnceItIsBack(t *testing.T) {

@@ -1,0 +1,41 @@
+# Where no fix is possible
+
+Each limit here was argued by one model, and another tried to refute it. Each argument has one form: two histories that a node cannot tell apart,
+in one of which it must act and in the other must not.
+
+## A bare majority saves nothing with no bucket
+
+A and B are up, C is down, and so is the bucket. Suppose that A and B confirm a change. Then A dies, B returns on a copy of its disk from just before, and C returns.
+B and C now hold exactly what they would after a plain power cut before the change. In that case P4 makes them elect a leader, and in this one that loses the change.
+
+| Tried | Why it fails |
+|---|---|
+| Let readers hold the evidence | A cluster may have none, they keep nothing durable, and their credential must not affect votes (P2). |
+| After a restart, wait for all three or for the bucket, unless the bucket was up | B's old disk does not know that the bucket went down. |
+| Note "saving without the ledger" in the bucket beforehand | It is down when that becomes true. Noting it for good makes every later bare majority wait for the third writer, which breaks P4 more often. |
+
+So the choice is between P4 under two faults and P1 with P6 under two. Time gives way to data. `TestABareMajoritySavesWithoutTheBucket` is expected to fail.
+
+## A change that was sent just as the majority went gets "unknown"
+
+The leader has sent the entry, and hears nothing. In one history the others never got it. In the other they synced it, and will elect a leader that commits it.
+A refusal would be a lie in the second. Only a change that has not left the leader can be refused, and those are.
+
+## A write that is held up before any node sees it lands late
+
+Line protocol carries no id and no time of sending. A request that a proxy has held for a minute has the same bytes as a new one.
+From its first node on, a write is ordered by when it arrived.
+
+## S3 carries out an old term's DELETE
+
+A DELETE can be made conditional on its own object's ETag, but not on another object, such as the head. Rewriting each live object at a change of term would give it a new ETag,
+at the cost of the whole bucket. So the fence is turned around: a DELETE only ever names a key that can never be live again.
+
+## An ended cluster with no bucket
+
+See [its bug](bug-ended-cluster-returns.md). A restore reaches the old writers only through the bucket. Writers that run on where neither the bucket nor the operator reaches them are the same case.
+
+## Several old disks, and programs that are released
+
+If every holder of a change is rolled back, and no witness or ledger names it, then all that exists is a state from before it. Whatever does show the loss halts the cluster.
+A leader of the first release writes no ledger, and nothing that a later build does can make it.
