@@ -53,9 +53,6 @@ const (
 	// MaintenanceServiceVouchProcedure is the fully-qualified name of the MaintenanceService's Vouch
 	// RPC.
 	MaintenanceServiceVouchProcedure = "/keelson.v1.MaintenanceService/Vouch"
-	// MaintenanceServiceReportLeftProcedure is the fully-qualified name of the MaintenanceService's
-	// ReportLeft RPC.
-	MaintenanceServiceReportLeftProcedure = "/keelson.v1.MaintenanceService/ReportLeft"
 	// MaintenanceServiceDropTableProcedure is the fully-qualified name of the MaintenanceService's
 	// DropTable RPC.
 	MaintenanceServiceDropTableProcedure = "/keelson.v1.MaintenanceService/DropTable"
@@ -118,10 +115,7 @@ type MaintenanceServiceClient interface {
 	Reopen(context.Context, *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error)
 	// Vouch says that a raw table's rollups lack no saved point in a span, where the cluster cannot tell. It
 	// changes no row, and lets wholeUntil pass the windows that the span covers.
-	Vouch(context.Context, *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error)
-	// ReportLeft says that an object with rows of a table in a span was not taken back after a restore. It
-	// changes no row, and stops wholeUntil at the windows that may lack their points.
-	ReportLeft(context.Context, *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error)
+	Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[OrderResponse], error)
 	// DropTable deletes all of a table's rows, its retention and the rollup that fills it.
 	DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error)
 	// DropLostFile takes a file whose object is gone out of the catalog. No rollup shrinks by it.
@@ -197,16 +191,10 @@ func NewMaintenanceServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(maintenanceServiceMethods.ByName("Reopen")),
 			connect.WithClientOptions(opts...),
 		),
-		vouch: connect.NewClient[SpanRequest, OrderResponse](
+		vouch: connect.NewClient[VouchRequest, OrderResponse](
 			httpClient,
 			baseURL+MaintenanceServiceVouchProcedure,
 			connect.WithSchema(maintenanceServiceMethods.ByName("Vouch")),
-			connect.WithClientOptions(opts...),
-		),
-		reportLeft: connect.NewClient[SpanRequest, OrderResponse](
-			httpClient,
-			baseURL+MaintenanceServiceReportLeftProcedure,
-			connect.WithSchema(maintenanceServiceMethods.ByName("ReportLeft")),
 			connect.WithClientOptions(opts...),
 		),
 		dropTable: connect.NewClient[DropTableRequest, DropTableResponse](
@@ -304,8 +292,7 @@ type maintenanceServiceClient struct {
 	delete       *connect.Client[DeleteRequest, DeleteResponse]
 	listDeletes  *connect.Client[ListDeletesRequest, ListDeletesResponse]
 	reopen       *connect.Client[ReopenRequest, ReopenResponse]
-	vouch        *connect.Client[SpanRequest, OrderResponse]
-	reportLeft   *connect.Client[SpanRequest, OrderResponse]
+	vouch        *connect.Client[VouchRequest, OrderResponse]
 	dropTable    *connect.Client[DropTableRequest, DropTableResponse]
 	dropLostFile *connect.Client[DropLostFileRequest, OrderResponse]
 	getReadable  *connect.Client[GetReadableRequest, GetReadableResponse]
@@ -353,13 +340,8 @@ func (c *maintenanceServiceClient) Reopen(ctx context.Context, req *connect.Requ
 }
 
 // Vouch calls keelson.v1.MaintenanceService.Vouch.
-func (c *maintenanceServiceClient) Vouch(ctx context.Context, req *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error) {
+func (c *maintenanceServiceClient) Vouch(ctx context.Context, req *connect.Request[VouchRequest]) (*connect.Response[OrderResponse], error) {
 	return c.vouch.CallUnary(ctx, req)
-}
-
-// ReportLeft calls keelson.v1.MaintenanceService.ReportLeft.
-func (c *maintenanceServiceClient) ReportLeft(ctx context.Context, req *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error) {
-	return c.reportLeft.CallUnary(ctx, req)
 }
 
 // DropTable calls keelson.v1.MaintenanceService.DropTable.
@@ -450,10 +432,7 @@ type MaintenanceServiceHandler interface {
 	Reopen(context.Context, *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error)
 	// Vouch says that a raw table's rollups lack no saved point in a span, where the cluster cannot tell. It
 	// changes no row, and lets wholeUntil pass the windows that the span covers.
-	Vouch(context.Context, *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error)
-	// ReportLeft says that an object with rows of a table in a span was not taken back after a restore. It
-	// changes no row, and stops wholeUntil at the windows that may lack their points.
-	ReportLeft(context.Context, *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error)
+	Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[OrderResponse], error)
 	// DropTable deletes all of a table's rows, its retention and the rollup that fills it.
 	DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error)
 	// DropLostFile takes a file whose object is gone out of the catalog. No rollup shrinks by it.
@@ -529,12 +508,6 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 		MaintenanceServiceVouchProcedure,
 		svc.Vouch,
 		connect.WithSchema(maintenanceServiceMethods.ByName("Vouch")),
-		connect.WithHandlerOptions(opts...),
-	)
-	maintenanceServiceReportLeftHandler := connect.NewUnaryHandler(
-		MaintenanceServiceReportLeftProcedure,
-		svc.ReportLeft,
-		connect.WithSchema(maintenanceServiceMethods.ByName("ReportLeft")),
 		connect.WithHandlerOptions(opts...),
 	)
 	maintenanceServiceDropTableHandler := connect.NewUnaryHandler(
@@ -637,8 +610,6 @@ func NewMaintenanceServiceHandler(svc MaintenanceServiceHandler, opts ...connect
 			maintenanceServiceReopenHandler.ServeHTTP(w, r)
 		case MaintenanceServiceVouchProcedure:
 			maintenanceServiceVouchHandler.ServeHTTP(w, r)
-		case MaintenanceServiceReportLeftProcedure:
-			maintenanceServiceReportLeftHandler.ServeHTTP(w, r)
 		case MaintenanceServiceDropTableProcedure:
 			maintenanceServiceDropTableHandler.ServeHTTP(w, r)
 		case MaintenanceServiceDropLostFileProcedure:
@@ -700,12 +671,8 @@ func (UnimplementedMaintenanceServiceHandler) Reopen(context.Context, *connect.R
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.Reopen is not implemented"))
 }
 
-func (UnimplementedMaintenanceServiceHandler) Vouch(context.Context, *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error) {
+func (UnimplementedMaintenanceServiceHandler) Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[OrderResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.Vouch is not implemented"))
-}
-
-func (UnimplementedMaintenanceServiceHandler) ReportLeft(context.Context, *connect.Request[SpanRequest]) (*connect.Response[OrderResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.MaintenanceService.ReportLeft is not implemented"))
 }
 
 func (UnimplementedMaintenanceServiceHandler) DropTable(context.Context, *connect.Request[DropTableRequest]) (*connect.Response[DropTableResponse], error) {

@@ -1261,7 +1261,7 @@ func (x *ReopenResponse) GetRollups() []*Impact {
 	return nil
 }
 
-type SpanRequest struct {
+type VouchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
@@ -1271,20 +1271,20 @@ type SpanRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SpanRequest) Reset() {
-	*x = SpanRequest{}
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
 	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SpanRequest) String() string {
+func (x *VouchRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SpanRequest) ProtoMessage() {}
+func (*VouchRequest) ProtoMessage() {}
 
-func (x *SpanRequest) ProtoReflect() protoreflect.Message {
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_keelson_v1_maintenance_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1296,33 +1296,33 @@ func (x *SpanRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SpanRequest.ProtoReflect.Descriptor instead.
-func (*SpanRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
 	return file_keelson_v1_maintenance_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *SpanRequest) GetId() string {
+func (x *VouchRequest) GetId() string {
 	if x != nil {
 		return x.Id
 	}
 	return ""
 }
 
-func (x *SpanRequest) GetTable() string {
+func (x *VouchRequest) GetTable() string {
 	if x != nil {
 		return x.Table
 	}
 	return ""
 }
 
-func (x *SpanRequest) GetMinTime() *timestamppb.Timestamp {
+func (x *VouchRequest) GetMinTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.MinTime
 	}
 	return nil
 }
 
-func (x *SpanRequest) GetMaxTime() *timestamppb.Timestamp {
+func (x *VouchRequest) GetMaxTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.MaxTime
 	}
@@ -2963,8 +2963,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x0eReopenResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\x06impact\x18\x02 \x01(\v2\x12.keelson.v1.ImpactR\x06impact\x12,\n" +
-	"\arollups\x18\x03 \x03(\v2\x12.keelson.v1.ImpactR\arollups\"\xa1\x01\n" +
-	"\vSpanRequest\x12\x0e\n" +
+	"\arollups\x18\x03 \x03(\v2\x12.keelson.v1.ImpactR\arollups\"\xa2\x01\n" +
+	"\fVouchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x125\n" +
 	"\bmin_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aminTime\x125\n" +
@@ -3095,17 +3095,15 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"e\n" +
 	"\x12ListOrdersResponse\x12)\n" +
 	"\x06orders\x18\x01 \x03(\v2\x11.keelson.v1.OrderR\x06orders\x12$\n" +
-	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\xc3\f\n" +
+	"\x04read\x18\x02 \x01(\v2\x10.keelson.v1.ReadR\x04read2\x82\f\n" +
 	"\x12MaintenanceService\x12Q\n" +
 	"\fSetRetention\x12\x1f.keelson.v1.SetRetentionRequest\x1a .keelson.v1.SetRetentionResponse\x12H\n" +
 	"\tSetRollup\x12\x1c.keelson.v1.SetRollupRequest\x1a\x1d.keelson.v1.SetRollupResponse\x12D\n" +
 	"\tSetStripe\x12\x1c.keelson.v1.SetStripeRequest\x1a\x19.keelson.v1.OrderResponse\x12?\n" +
 	"\x06Delete\x12\x19.keelson.v1.DeleteRequest\x1a\x1a.keelson.v1.DeleteResponse\x12N\n" +
 	"\vListDeletes\x12\x1e.keelson.v1.ListDeletesRequest\x1a\x1f.keelson.v1.ListDeletesResponse\x12?\n" +
-	"\x06Reopen\x12\x19.keelson.v1.ReopenRequest\x1a\x1a.keelson.v1.ReopenResponse\x12;\n" +
-	"\x05Vouch\x12\x17.keelson.v1.SpanRequest\x1a\x19.keelson.v1.OrderResponse\x12@\n" +
-	"\n" +
-	"ReportLeft\x12\x17.keelson.v1.SpanRequest\x1a\x19.keelson.v1.OrderResponse\x12H\n" +
+	"\x06Reopen\x12\x19.keelson.v1.ReopenRequest\x1a\x1a.keelson.v1.ReopenResponse\x12<\n" +
+	"\x05Vouch\x12\x18.keelson.v1.VouchRequest\x1a\x19.keelson.v1.OrderResponse\x12H\n" +
 	"\tDropTable\x12\x1c.keelson.v1.DropTableRequest\x1a\x1d.keelson.v1.DropTableResponse\x12J\n" +
 	"\fDropLostFile\x12\x1f.keelson.v1.DropLostFileRequest\x1a\x19.keelson.v1.OrderResponse\x12N\n" +
 	"\vGetReadable\x12\x1e.keelson.v1.GetReadableRequest\x1a\x1f.keelson.v1.GetReadableResponse\x12E\n" +
@@ -3153,7 +3151,7 @@ var file_keelson_v1_maintenance_proto_goTypes = []any{
 	(*Removal)(nil),               // 14: keelson.v1.Removal
 	(*ReopenRequest)(nil),         // 15: keelson.v1.ReopenRequest
 	(*ReopenResponse)(nil),        // 16: keelson.v1.ReopenResponse
-	(*SpanRequest)(nil),           // 17: keelson.v1.SpanRequest
+	(*VouchRequest)(nil),          // 17: keelson.v1.VouchRequest
 	(*DropLostFileRequest)(nil),   // 18: keelson.v1.DropLostFileRequest
 	(*DropTableRequest)(nil),      // 19: keelson.v1.DropTableRequest
 	(*DropTableResponse)(nil),     // 20: keelson.v1.DropTableResponse
@@ -3205,8 +3203,8 @@ var file_keelson_v1_maintenance_proto_depIdxs = []int32{
 	42, // 18: keelson.v1.ReopenRequest.max_time:type_name -> google.protobuf.Timestamp
 	2,  // 19: keelson.v1.ReopenResponse.impact:type_name -> keelson.v1.Impact
 	2,  // 20: keelson.v1.ReopenResponse.rollups:type_name -> keelson.v1.Impact
-	42, // 21: keelson.v1.SpanRequest.min_time:type_name -> google.protobuf.Timestamp
-	42, // 22: keelson.v1.SpanRequest.max_time:type_name -> google.protobuf.Timestamp
+	42, // 21: keelson.v1.VouchRequest.min_time:type_name -> google.protobuf.Timestamp
+	42, // 22: keelson.v1.VouchRequest.max_time:type_name -> google.protobuf.Timestamp
 	44, // 23: keelson.v1.DropLostFileRequest.file:type_name -> keelson.v1.File
 	2,  // 24: keelson.v1.DropTableResponse.impact:type_name -> keelson.v1.Impact
 	42, // 25: keelson.v1.Run.window_start:type_name -> google.protobuf.Timestamp
@@ -3245,46 +3243,44 @@ var file_keelson_v1_maintenance_proto_depIdxs = []int32{
 	9,  // 58: keelson.v1.MaintenanceService.Delete:input_type -> keelson.v1.DeleteRequest
 	11, // 59: keelson.v1.MaintenanceService.ListDeletes:input_type -> keelson.v1.ListDeletesRequest
 	15, // 60: keelson.v1.MaintenanceService.Reopen:input_type -> keelson.v1.ReopenRequest
-	17, // 61: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.SpanRequest
-	17, // 62: keelson.v1.MaintenanceService.ReportLeft:input_type -> keelson.v1.SpanRequest
-	19, // 63: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
-	18, // 64: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
-	6,  // 65: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
-	22, // 66: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
-	26, // 67: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
-	28, // 68: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
-	28, // 69: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
-	28, // 70: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
-	31, // 71: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
-	33, // 72: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
-	34, // 73: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
-	34, // 74: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
-	35, // 75: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
-	37, // 76: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
-	1,  // 77: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
-	5,  // 78: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
-	29, // 79: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
-	10, // 80: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
-	12, // 81: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
-	16, // 82: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
-	29, // 83: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
-	29, // 84: keelson.v1.MaintenanceService.ReportLeft:output_type -> keelson.v1.OrderResponse
-	20, // 85: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
-	29, // 86: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
-	7,  // 87: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
-	23, // 88: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
-	27, // 89: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
-	29, // 90: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
-	29, // 91: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
-	29, // 92: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
-	32, // 93: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
-	29, // 94: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
-	29, // 95: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
-	29, // 96: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
-	29, // 97: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
-	38, // 98: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
-	77, // [77:99] is the sub-list for method output_type
-	55, // [55:77] is the sub-list for method input_type
+	17, // 61: keelson.v1.MaintenanceService.Vouch:input_type -> keelson.v1.VouchRequest
+	19, // 62: keelson.v1.MaintenanceService.DropTable:input_type -> keelson.v1.DropTableRequest
+	18, // 63: keelson.v1.MaintenanceService.DropLostFile:input_type -> keelson.v1.DropLostFileRequest
+	6,  // 64: keelson.v1.MaintenanceService.GetReadable:input_type -> keelson.v1.GetReadableRequest
+	22, // 65: keelson.v1.MaintenanceService.ListRuns:input_type -> keelson.v1.ListRunsRequest
+	26, // 66: keelson.v1.MaintenanceService.ListPolicies:input_type -> keelson.v1.ListPoliciesRequest
+	28, // 67: keelson.v1.MaintenanceService.ClearPolicy:input_type -> keelson.v1.PolicyRequest
+	28, // 68: keelson.v1.MaintenanceService.PausePolicy:input_type -> keelson.v1.PolicyRequest
+	28, // 69: keelson.v1.MaintenanceService.ResumePolicy:input_type -> keelson.v1.PolicyRequest
+	31, // 70: keelson.v1.MaintenanceService.ListJobs:input_type -> keelson.v1.ListJobsRequest
+	33, // 71: keelson.v1.MaintenanceService.RetryJob:input_type -> keelson.v1.RetryJobRequest
+	34, // 72: keelson.v1.MaintenanceService.HoldSweep:input_type -> keelson.v1.SweepRequest
+	34, // 73: keelson.v1.MaintenanceService.ReleaseSweep:input_type -> keelson.v1.SweepRequest
+	35, // 74: keelson.v1.MaintenanceService.ConfirmClock:input_type -> keelson.v1.ConfirmClockRequest
+	37, // 75: keelson.v1.MaintenanceService.ListOrders:input_type -> keelson.v1.ListOrdersRequest
+	1,  // 76: keelson.v1.MaintenanceService.SetRetention:output_type -> keelson.v1.SetRetentionResponse
+	5,  // 77: keelson.v1.MaintenanceService.SetRollup:output_type -> keelson.v1.SetRollupResponse
+	29, // 78: keelson.v1.MaintenanceService.SetStripe:output_type -> keelson.v1.OrderResponse
+	10, // 79: keelson.v1.MaintenanceService.Delete:output_type -> keelson.v1.DeleteResponse
+	12, // 80: keelson.v1.MaintenanceService.ListDeletes:output_type -> keelson.v1.ListDeletesResponse
+	16, // 81: keelson.v1.MaintenanceService.Reopen:output_type -> keelson.v1.ReopenResponse
+	29, // 82: keelson.v1.MaintenanceService.Vouch:output_type -> keelson.v1.OrderResponse
+	20, // 83: keelson.v1.MaintenanceService.DropTable:output_type -> keelson.v1.DropTableResponse
+	29, // 84: keelson.v1.MaintenanceService.DropLostFile:output_type -> keelson.v1.OrderResponse
+	7,  // 85: keelson.v1.MaintenanceService.GetReadable:output_type -> keelson.v1.GetReadableResponse
+	23, // 86: keelson.v1.MaintenanceService.ListRuns:output_type -> keelson.v1.ListRunsResponse
+	27, // 87: keelson.v1.MaintenanceService.ListPolicies:output_type -> keelson.v1.ListPoliciesResponse
+	29, // 88: keelson.v1.MaintenanceService.ClearPolicy:output_type -> keelson.v1.OrderResponse
+	29, // 89: keelson.v1.MaintenanceService.PausePolicy:output_type -> keelson.v1.OrderResponse
+	29, // 90: keelson.v1.MaintenanceService.ResumePolicy:output_type -> keelson.v1.OrderResponse
+	32, // 91: keelson.v1.MaintenanceService.ListJobs:output_type -> keelson.v1.ListJobsResponse
+	29, // 92: keelson.v1.MaintenanceService.RetryJob:output_type -> keelson.v1.OrderResponse
+	29, // 93: keelson.v1.MaintenanceService.HoldSweep:output_type -> keelson.v1.OrderResponse
+	29, // 94: keelson.v1.MaintenanceService.ReleaseSweep:output_type -> keelson.v1.OrderResponse
+	29, // 95: keelson.v1.MaintenanceService.ConfirmClock:output_type -> keelson.v1.OrderResponse
+	38, // 96: keelson.v1.MaintenanceService.ListOrders:output_type -> keelson.v1.ListOrdersResponse
+	76, // [76:97] is the sub-list for method output_type
+	55, // [55:76] is the sub-list for method input_type
 	55, // [55:55] is the sub-list for extension type_name
 	55, // [55:55] is the sub-list for extension extendee
 	0,  // [0:55] is the sub-list for field type_name

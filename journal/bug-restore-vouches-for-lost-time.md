@@ -6,7 +6,7 @@
 
 **Cause.** A restored state knows nothing of the points that came after it, so nothing marked their windows.
 
-**Fix.** A restore records a loss in every raw table, from the source's time less the rollups' delay until now. `ReportLeft` does the same for the span of an
+**Fix.** A restore records a loss in every raw table, from the source's time less the rollups' delay until now. An order of `take-back` does the same for the span of an
 object that is not taken back, which covers late points. The raise to level 4 vouches for no past time in a cluster that has been restored.
 
 **What failed.** Doubting a rollup's object only where the restored retention is past would spare most windows. But the lost history may have shortened that

@@ -19,6 +19,6 @@ func (policyVouch) Help() string {
 
 func (c *policyVouch) Run(ctx context.Context, s *session) error {
 	from, to, span := c.resolve(&c.retriable)
-	request := &api.SpanRequest{Id: c.id(), Table: c.Table, MinTime: from, MaxTime: to}
+	request := &api.VouchRequest{Id: c.id(), Table: c.Table, MinTime: from, MaxTime: to}
 	return order(ctx, s, &c.retriable, s.Maintenance.Vouch, request, "Vouched for the rollups of "+c.Table+" "+span)
 }

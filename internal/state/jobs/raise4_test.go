@@ -1,12 +1,16 @@
 package jobs_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -156,4 +160,27 @@ func TestTheFinishDoesNotVouchForWindowsThatAnOldDeleteMissed(t *testing.T) {
 		p.raiseToFour()
 		p.equal(name, p.isWhole("minutes", hour), c.whole)
 	}
+}
+
+// Level 3 forgets a table that has no file and no policy, and then only the runs tell of its expiry.
+func TestTheFinishKnowsOfAnExpiryWhoseRunIsForgotten(t *testing.T) {
+	need.Long(t)
+	p := plannerAt(t, level.Three)
+	hour := jobs.Window(p.Now.Add(-3*day).UnixNano(), int64(time.Hour))
+	p.add("raw", minute(hour, 0))
+	p.equal("expired", p.expire("raw", day), 1)
+	p.must(p.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Clear{Clear: jobs.Retention}}))
+	p.must(p.retain("other", day))
+	for p.jobs().ForgottenRuns() == 0 {
+		p.must(p.end(p.open(p.job(jobs.Retention, "other", hour)), dropping()))
+	}
+	p.raiseToFour()
+	p.add("raw", minute(hour, 1))
+	p.must(p.rollUp("raw", "hours", time.Hour))
+	p.land("hours")
+	var wrong error
+	if p.isWhole("hours", hour) {
+		wrong = errors.New("the hour lacks its first minute, and is called whole")
+	}
+	known.Bug(t, wrong)
 }
