@@ -43,7 +43,7 @@ type Log struct {
 	feedBytes uint64
 	// opened is the configuration as of the snapshot, from which Raft replays.
 	opened *raftpb.ConfState
-	// bytes is the payload held. Overwritten entries count until the next trim.
+	// bytes is the payload held.
 	bytes uint64
 	// marks are a second apart. The first is the newest that is no longer recent.
 	marks []logMark
@@ -117,8 +117,18 @@ func (l *Log) reset(base model.Position) {
 }
 
 func (l *Log) append(entries []*raftpb.Entry) {
+	if last := l.last().Index; len(entries) > 0 && entries[0].GetIndex() <= last {
+		l.bytes -= l.payloadOf(entries[0].GetIndex(), last)
+	}
 	must(l.Append(entries))
 	l.bytes += payload(entries)
+}
+
+// payloadOf returns that of the entries from one index through another, which must be held.
+func (l *Log) payloadOf(from, through uint64) uint64 {
+	entries, err := l.Entries(from, through+1, math.MaxUint64)
+	must(err)
+	return payload(entries)
 }
 
 // First returns the index of the oldest entry held.
@@ -154,9 +164,7 @@ func (l *Log) trim(now time.Duration, applied uint64, needed func(index uint64) 
 	if within(tailStretch) && (through > aged || needed(through)) {
 		return
 	}
-	dropped, err := l.Entries(first, through+1, math.MaxUint64)
-	must(err)
-	l.bytes -= payload(dropped)
+	l.bytes -= l.payloadOf(first, through)
 	must(l.Compact(through))
 }
 

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 )
 
@@ -19,5 +22,17 @@ func TestOnlyEntriesOlderThanRecentHaveAged(t *testing.T) {
 	}
 	if len(l.marks) > 122 {
 		t.Fatalf("%d marks are kept", len(l.marks))
+	}
+}
+
+func TestOverwrittenEntriesTakeNoRoomInTheTail(t *testing.T) {
+	l := Log{MemoryStorage: raft.NewMemoryStorage(), tail: Tail{Entries: 100, Bytes: 10_000}}
+	for index := uint64(1); index <= 50; index++ {
+		l.append([]*raftpb.Entry{{Index: new(index), Term: new(2 * index), Data: make([]byte, 5000)}})
+		l.append([]*raftpb.Entry{{Index: new(index), Term: new(2*index + 1), Data: make([]byte, 10)}})
+		l.trim(0, index, func(uint64) bool { return false })
+	}
+	if l.First() != 1 || l.bytes != 500 {
+		t.Fatalf("the log starts at %d and counts %d bytes, want 1 and 500", l.First(), l.bytes)
 	}
 }
