@@ -11,7 +11,7 @@ import (
 
 // Hedging says when Hedge makes another attempt.
 type Hedging struct {
-	// Delay is how long the first attempt runs alone. It doubles with each further one, up to MaxDelay.
+	// Delay is how long the first attempt runs alone. It doubles each time that it has passed, up to MaxDelay.
 	Delay, MaxDelay time.Duration
 	// Until there have been so many Tries, one that fails is followed by the next at once.
 	Tries int
@@ -55,7 +55,7 @@ func Hedge[T any](ctx context.Context, runtime Runtime, h Hedging, attempt func(
 				return r.value, r.err
 			}
 			if failed, failure = failed+1, cmp.Or(failure, r.err); started < h.Tries {
-				next = runtime.Now()
+				next, delay = runtime.Now(), max(h.Delay, delay/2)
 			}
 		}
 		if failed == started && started >= h.Tries {

@@ -122,7 +122,7 @@ func (f *fence) call(ctx context.Context) (err error) {
 	} else {
 		err = f.read(ctx)
 	}
-	f.fresh = err == nil
+	f.fresh = err == nil || f.fresh && errors.Is(err, bucket.ErrThrottled) // A read first would be a second chance to be turned away.
 	f.patience = min(max(2*f.Runtime.Now().Sub(start), f.patience*3/4, minPatience), maxPatience)
 	return err
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/hedge"
 )
 
-// createAttempts is how often an object is written to a store that fails.
+// createAttempts is how often an object is written to a store that fails. As many copies may follow while one is silent.
 const createAttempts = 4
 
 var errSealed = errors.New("the key has been sealed")
@@ -52,7 +52,7 @@ func (w *worker) upload(ctx context.Context, o object) error {
 func (w *worker) checkContent(ctx context.Context, key string) error {
 	ctx, cancel := w.Runtime.WithTimeout(ctx, maxPatience)
 	defer cancel()
-	start, err := w.Bucket.GetRange(ctx, key, 0, 1)
+	start, err := w.files.GetRange(ctx, w.Bucket, key, 0, 1)
 	if errors.Is(err, bucket.ErrRange) || err == nil && len(start) == 0 {
 		return errSealed
 	}
@@ -100,7 +100,7 @@ func (w *worker) seal(ctx context.Context, key string) (taken bool, err error) {
 func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
 	size, usual := int64(len(o.body)), 2*w.usualWrite.Time()
 	settles := func(err error) bool { return errors.Is(err, bucket.ErrPrecondition) }
-	patient := machine.Hedging{Delay: max(2*minPatience, usual) + timeFor(size), MaxDelay: maxPatience, Tries: createAttempts, Most: createAttempts, Settles: settles}
+	patient := machine.Hedging{Delay: max(2*minPatience, usual) + timeFor(size), MaxDelay: maxPatience, Tries: createAttempts, Most: 2 * createAttempts, Settles: settles}
 	// The first attempt also gets one early copy, which cuts the store's tail and uses up no attempt.
 	early := machine.Hedging{Delay: max(timers.Hedge, usual) + hedge.TransferTime(size), Most: 2, Settles: settles}
 	var open atomic.Int32 // counts the requests that have not been refused
@@ -120,6 +120,7 @@ func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
 	_, err = machine.Hedge(ctx, w.Runtime, patient, func(ctx context.Context, attempt int) (string, error) {
 		switch {
 		case attempt > 0:
+			w.repeats.Add(1)
 			_ = w.Runtime.Sleep(ctx, retryPause(attempt-1)) // the call sees ctx end
 		case early.Delay < patient.Delay/2:
 			return machine.Hedge(ctx, w.Runtime, early, send)

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // maxTriedSeals bounds the reserved keys that one rehearsal writes to.
@@ -23,60 +25,138 @@ var trialLimit = callLimit{table: workLimit.table / 2, all: workLimit.all / 2}
 type rehearsal struct {
 	worker
 	runner *Runner
-	// gated is set once the gate has been passed.
-	gated bool
+	// gated is set once the gate has been passed, and gateWrites once the head has been read.
+	gated      bool
+	gateWrites atomic.Pointer[[]object]
 }
 
 func (w *Runner) newRehearsal() *rehearsal {
 	deps := w.deps
 	deps.Bucket, deps.Fenced = harmless{deps.Bucket}, nil
 	r := &rehearsal{worker: newWorker(deps, nil, w.calls), runner: w}
-	r.callLimit = trialLimit
+	r.callLimit, r.Objects = trialLimit, countedReads{r.Objects, r.repeats}
 	return r
 }
 
-// run does what a new leader would do to get a job done, with the job's own code. The job may be nil.
-func (r *rehearsal) run(ctx context.Context, job *logpb.Job) error {
-	return machine.Each(r.Runtime, []func(context.Context, *logpb.Job) error{r.passGate, r.perform},
-		func(_ int, do func(context.Context, *logpb.Job) error) error { return do(ctx, job) })
+// countedReads counts the reads that fail. They are sent again, so a throttled run would otherwise look spotless.
+type countedReads struct {
+	model.Objects
+	failed *atomic.Int64
+}
+
+func (c countedReads) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	data, err := c.Objects.GetRange(ctx, key, offset, length)
+	if err != nil && ctx.Err() == nil {
+		c.failed.Add(1)
+	}
+	return data, err
+}
+
+// width is how many runs a round has. They run side by side, so that a slow bucket costs its time once.
+const width = 2
+
+// round does what a new leader would do to get a job done, with the job's own code. The job may be nil. It
+// gives up when a step stalls, as the leader's own would be said to have.
+func (r *rehearsal) round(ctx context.Context, job *logpb.Job) (got tally) {
+	ctx, stop := context.WithCancel(ctx)
+	watching := r.Runtime.NewGroup()
+	defer watching.Wait()
+	defer stop()
+	watching.Go(func() {
+		defer stop()
+		for r.Runtime.Sleep(ctx, watchInterval) == nil && len(r.progress.holdups()) == 0 {
+			continue
+		}
+	})
+	// For a job, one pass of the gate is enough: the head is the key that the leader needs most.
+	var gate error
+	var runs [width]error
+	tasks := r.Runtime.NewGroup()
+	start := func(result *error, do func() error) {
+		tasks.Go(func() {
+			if *result = do(); *result != nil && ctx.Err() != nil {
+				*result = errStalled
+			}
+		})
+	}
+	if job != nil && !r.gated {
+		start(&gate, func() error { return r.passGate(ctx) })
+	}
+	for i := range runs {
+		start(&runs[i], func() error { return r.perform(ctx, job) })
+	}
+	tasks.Wait()
+	r.gated, got.err = job == nil || gate == nil, gate
+	got.failed = min(int(r.repeats.Swap(0)), width)
+	for _, err := range runs {
+		switch {
+		case err == nil:
+			got.succeeded++
+		case errors.Is(err, errStalled):
+			got.failed, got.err = got.failed+silentRun, err
+		default:
+			got.failed, got.err = got.failed+1, cmp.Or(got.err, err)
+		}
+	}
+	return got
 }
 
 func (r *rehearsal) perform(ctx context.Context, job *logpb.Job) error {
 	if job == nil {
-		return nil
+		return r.passGate(ctx)
 	}
 	e := r.prepareAgain(ctx, r.Replica.View(), job)
 	if e.failure != nil {
 		return e.failure
 	}
+	if r.Replica.View().Jobs().Job(job.Id) != nil { // It is open, and must be sealed even if its work is done.
+		e.uploads = append(e.uploads, emptyObjects(job)...)
+	}
 	return r.act(ctx, job, e)
 }
 
 // passGate tries what a takeover needs: the probe, the head, and the seals that the leader has not made.
-// For a job, once is enough: the head is the key that the leader needs most.
-func (r *rehearsal) passGate(ctx context.Context, job *logpb.Job) (err error) {
-	if job != nil && r.gated {
-		return nil
-	}
-	defer func() { r.gated = err == nil }()
+// Like a takeover, it does not read again what it has read.
+func (r *rehearsal) passGate(ctx context.Context) error {
 	probing := r.progress.begin(nil, "the probe", probeTime)
-	err = r.runner.probe(ctx)
+	err := r.runner.probe(ctx)
 	if probing.end(); err != nil {
 		return err
 	}
-	defer r.progress.begin(nil, "the gate", stallAfter).end()
+	step := r.progress.begin(nil, "the gate", stallAfter)
+	defer step.end()
+	if r.gateWrites.Load() == nil {
+		writes, err := r.readGate(ctx)
+		if err != nil {
+			return err
+		}
+		r.gateWrites.Store(&writes)
+		step.advance(stallAfter)
+	}
+	return machine.Each(r.Runtime, *r.gateWrites.Load(), func(i int, o object) (err error) {
+		if i == 0 { // the head
+			_, err = r.Bucket.Create(ctx, o.key, nil)
+		} else {
+			_, err = r.seal(ctx, o.key)
+		}
+		return err
+	})
+}
+
+// readGate returns what a takeover would write.
+func (r *rehearsal) readGate(ctx context.Context) ([]object, error) {
 	view := r.Replica.View()
 	term, writes := view.Position().Term, []object{{key: HeadKey}}
 	switch head, _, err := ReadHead(ctx, r.Bucket); {
 	case errors.Is(err, bucket.ErrNotFound) && view.Jobs().Gated():
-		return errHeadMissing
+		return nil, errHeadMissing
 	case errors.Is(err, bucket.ErrNotFound):
-		writes[0].key += decoy
+		writes[0].key += bucket.TrialSuffix
 	case err != nil:
-		return err
+		return nil, err
 	case head.Epoch != view.Roster().Epoch || head.Term != term: // The leader's own may be ahead of this log.
 		if err := head.check(term, view); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for _, job := range view.Jobs().Open() {
@@ -84,10 +164,7 @@ func (r *rehearsal) passGate(ctx context.Context, job *logpb.Job) (err error) {
 			writes = append(writes, emptyObjects(job)...)
 		}
 	}
-	return machine.Each(r.Runtime, writes, func(_ int, o object) error {
-		_, err := r.Bucket.Create(ctx, o.key, nil)
-		return err
-	})
+	return writes, nil
 }
 
 // emptyObjects stands for a job's outputs. The first two show both of a checkpoint's folders.
@@ -98,12 +175,8 @@ func emptyObjects(job *logpb.Job) (objects []object) {
 	return objects
 }
 
-const (
-	// decoy ends the key of an object that nobody ever writes.
-	decoy = ".trial"
-	// maxOffered bounds the bytes of a write that cannot land. A store may refuse a longer body unseen.
-	maxOffered = 1 << 20
-)
+// maxOffered bounds the bytes of a write that cannot land. A store may refuse a longer body unseen.
+const maxOffered = 1 << 20
 
 // harmless is a bucket whose writes and deletes are sent, and change nothing. The store answers them
 // as it would the real ones, if this node lacks the right or the route. It does not embed the Store,
@@ -128,20 +201,15 @@ func (h harmless) Swap(ctx context.Context, key string, body []byte, _ string) (
 	return h.Create(ctx, key, body)
 }
 
-// Create sends a condition that cannot hold, and takes the refusal for success.
 func (h harmless) Create(ctx context.Context, key string, body []byte) (string, error) {
-	_, err := h.store.Swap(ctx, key, body[:min(len(body), maxOffered)], bucket.NoETag)
-	if errors.Is(err, bucket.ErrPrecondition) || errors.Is(err, bucket.ErrNotFound) {
-		return bucket.NoETag, nil
-	}
-	return "", cmp.Or(err, errors.New("the bucket ignored If-Match on "+key))
+	return bucket.NoETag, bucket.Offer(ctx, h.store, key, body[:min(len(body), maxOffered)])
 }
 
 // Delete takes no condition, so it names a key beside each of the real ones.
 func (h harmless) Delete(ctx context.Context, keys []string) error {
 	keys = slices.Clone(keys)
 	for i := range keys {
-		keys[i] += decoy
+		keys[i] += bucket.TrialSuffix
 	}
 	return h.store.Delete(ctx, keys)
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/hedge"
 )
@@ -107,7 +108,11 @@ func (w *Runner) probe(ctx context.Context) error {
 	}
 	ctx, cancel := w.deps.Runtime.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	err := bucket.Probe(ctx, w.deps.Runtime, w.deps.Bucket, w.deps.Node)
+	// A probe has many requests, and waits for each. A second one gets past a request that was lost.
+	hedging := machine.Hedging{Delay: probeTime + stallAfter, Most: 2, Settles: func(err error) bool { return errors.Is(err, bucket.ErrUnfit) }}
+	_, err := machine.Hedge(ctx, w.deps.Runtime, hedging, func(ctx context.Context, _ int) (none struct{}, _ error) {
+		return none, bucket.Probe(ctx, w.deps.Runtime, w.deps.Bucket, w.deps.Node)
+	})
 	if err == nil {
 		w.probed.Store(true)
 	}

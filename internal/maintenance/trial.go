@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -18,18 +19,21 @@ import (
 )
 
 // A trial asks whether another writer would get done what the leader does not. A follower rehearses the
-// work several times. If that goes well, the leader rehearses the same work in the same way, over twice as often,
-// and must succeed nearly as often. So nothing moves for a fault that all share, that
+// work several times. If that goes well, the leader rehearses the same work in the same way, and gives way
+// only if it does so much worse that luck cannot explain it. So nothing moves for a fault that all share, that
 // has ended, or that no rehearsal shows, and no limit has to guess how fast the bucket should be.
 const (
-	// passingRuns is the successes that pass a trial. Two do, if they take trialTime and none has failed.
-	// A trial fails when the failures are ahead by two.
+	// passingRuns is the successes that pass a trial. Fewer do, if they take slowRound and no call has failed.
 	passingRuns = 8
-	trialTime   = time.Second
-	// allowance is how many fewer successes the leader needs.
-	allowance = 2
-	// maxDoubt bounds the extra time that the leader gets against a weak pass.
-	maxDoubt = 3 * time.Second
+	slowRound   = 500 * time.Millisecond
+	// The leader gives way if two like writers would differ so less than once in a million times, and stays
+	// if that has not shown in matchTime and a few of the follower's.
+	beyondLuck = 14
+	matchTime  = 3 * time.Second
+	// silentRun is the failures that a run counts as if it has to be given up. Errors come by luck far more often.
+	silentRun = 4
+	// slowFailure is the time for which a failure counts once.
+	slowFailure = 400 * time.Millisecond
 	// failedRunPause keeps a fault of a moment from failing all of the leader's runs.
 	failedRunPause = 40 * time.Millisecond
 
@@ -86,6 +90,8 @@ type trialRest struct {
 	index  uint64
 	began  time.Time
 	length time.Duration
+	// earlier is how its trials went, each counting less than the next.
+	earlier tally
 }
 
 // Trial tries one piece of work that this node's leader may be failing at, if any has rested enough,
@@ -116,46 +122,39 @@ func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
 		if rest.length = min(max(minTrialRest, 2*rest.length), maxTrialRest); began.Sub(rest.began) < rest.length {
 			continue
 		}
-		pass, err := w.try(ctx, u)
-		t.rests[u.name] = trialRest{index, runtime.Now(), rest.length}
-		return pass, onlyUnfit(err)
+		got, took := w.try(ctx, u)
+		// Of many trials on a bucket that throttles all, one is bound to go well.
+		all := got.plus(rest.earlier)
+		t.rests[u.name] = trialRest{index, runtime.Now(), rest.length, tally{succeeded: 3 * all.succeeded / 4, failed: 3 * all.failed / 4}}
+		if got.err != nil {
+			w.deps.Logger.Info("this writer could not do its leader's maintenance either", "work", u.name, "error", got.err)
+		}
+		if got.err != nil || got.succeeded == 0 {
+			return lead.Pass{}, onlyUnfit(got.err)
+		}
+		return lead.Pass{Work: u.exactly(), Succeeded: all.succeeded, Failed: all.failed, Took: took}, nil
 	}
 	return lead.Pass{}, nil
 }
 
-// try gives up when a step stalls, as the leader's own would be said to have.
-func (w *Runner) try(ctx context.Context, u undone) (lead.Pass, error) {
+// try fails once a run is silent, or the runs that fail are ahead by a round. With nothing to try, it counts nothing.
+func (w *Runner) try(ctx context.Context, u undone) (got tally, took time.Duration) {
 	r := w.newRehearsal()
-	ctx, stop := context.WithCancel(ctx)
-	tasks := r.Runtime.NewGroup()
-	defer tasks.Wait()
-	defer stop()
-	tasks.Go(func() {
-		defer stop()
-		for r.Runtime.Sleep(ctx, watchInterval) == nil && len(r.progress.holdups()) == 0 {
-			continue
-		}
-	})
 	if u.job == nil {
-		step := r.progress.begin(nil, "the read of the head", 0)
-		w.trials.head, _, _ = ReadHead(ctx, r.Bucket) // If that fails, so does the rehearsal.
-		if step.end(); gateIsOpen(w.trials.head, r.Replica.View()) {
-			return lead.Pass{}, nil
+		reading, cancel := r.Runtime.WithTimeout(ctx, stallAfter)
+		w.trials.head, _, _ = ReadHead(reading, w.head) // If that fails, so does the rehearsal.
+		if cancel(); gateIsOpen(w.trials.head, r.Replica.View()) {
+			return got, 0
 		}
 	}
-	pass := lead.Pass{Work: u.exactly()}
-	for began := r.Runtime.Now(); pass.Succeeded < passingRuns && (pass.Succeeded < 2 || pass.Failed > 0 || pass.Took < trialTime); {
-		switch err := r.run(ctx, u.job); {
-		case err == nil:
-			pass.Succeeded++
-		case pass.Failed > pass.Succeeded || ctx.Err() != nil || errors.Is(err, bucket.ErrUnfit):
-			return lead.Pass{}, err
-		default:
-			pass.Failed++
+	for began, runs := r.Runtime.Now(), width; !r.gated || got.succeeded < passingRuns && (got.failed > 0 || took < slowRound); runs += width {
+		got, took = got.plus(r.round(ctx, u.job)), r.Runtime.Now().Sub(began)
+		if runs >= 2*got.succeeded+width || !r.gated && runs >= passingRuns || errors.Is(got.err, errStalled) || errors.Is(got.err, bucket.ErrUnfit) {
+			return got, took
 		}
-		pass.Took = r.Runtime.Now().Sub(began)
 	}
-	return pass, nil
+	got.err = nil
+	return got, took
 }
 
 // Match reports whether this leader can do the work with which a follower has passed a trial. A
@@ -166,26 +165,56 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 	if i < 0 {
 		return true, nil // It has got on with it.
 	}
-	// The fewer or the more mixed the follower's runs, the more of its pass may be luck.
-	r, runs := w.newRehearsal(), max(passingRuns, pass.Succeeded+2*pass.Failed)
-	patience := max(trialTime, min(2*pass.Took*time.Duration(runs)/time.Duration(max(1, pass.Succeeded)), 2*pass.Took+maxDoubt))
+	r := w.newRehearsal()
 	r.gated = pass.Work != "" // The gate has a trial of its own.
-	owed, deadline := max(1, pass.Succeeded-2*pass.Failed-allowance), r.Runtime.Now().Add(patience)
-	for tries := 5 * runs / 2; owed > 0 && tries >= owed && r.Runtime.Now().Before(deadline); tries-- {
-		attempt, cancel := r.Runtime.WithTimeout(ctx, patience/2) // One call that hangs must not decide it.
-		err := r.run(attempt, work[i].job)
-		if cancel(); err == nil {
-			owed, deadline = owed-1, deadline.Add(patience)
-		} else if errors.Is(err, bucket.ErrUnfit) {
-			return false, err
-		} else {
-			_ = r.Runtime.Sleep(ctx, failedRunPause) // The next run sees ctx end.
+	own, theirs := tally{}, tally{succeeded: max(passingRuns, pass.Succeeded), failed: pass.Failed}
+	for end := r.Runtime.Now().Add(matchTime + 4*pass.Took); r.Runtime.Now().Before(end); {
+		began := r.Runtime.Now()
+		timely, cancel := r.Runtime.WithTimeout(ctx, max(slowRound, 2*pass.Took))
+		got := r.round(timely, work[i].job)
+		if cancel(); !r.gated {
+			got = tally{failed: width, err: got.err}
+		}
+		if pass.Failed == 0 || errors.Is(got.err, errStalled) { // There is no time for many slow failures.
+			got.failed = max(got.failed, int(time.Duration(got.failed)*min(r.Runtime.Now().Sub(began), stallAfter)/slowFailure))
+		}
+		switch own = own.plus(got); {
+		case errors.Is(got.err, bucket.ErrUnfit):
+			return false, got.err
+		case own.succeeded >= width && 2*own.share() >= theirs.share():
+			if leading := w.leading.Load(); leading != nil { // The same work now goes well, so a call that is still silent is lost.
+				leading.abandonStalled(work[i].job)
+			}
+			return true, nil
+		case own.share() < theirs.share() && own.fit()+theirs.fit()-own.plus(theirs).fit() >= beyondLuck:
+			return false, nil
+		case r.Runtime.Sleep(ctx, failedRunPause) != nil:
+			return true, nil
 		}
 	}
-	if leading := w.leading.Load(); leading != nil && owed == 0 { // The same work now goes well, so a call that is still silent is lost.
-		leading.abandonStalled(work[i].job)
+	return true, nil
+}
+
+// tally is how some runs went. One that needed second attempts counts as a failure too.
+type tally struct {
+	succeeded, failed int
+	// err is the last.
+	err error
+}
+
+func (t tally) plus(u tally) tally {
+	return tally{t.succeeded + u.succeeded, t.failed + u.failed, cmp.Or(u.err, t.err)}
+}
+
+func (t tally) share() float64 { return float64(t.succeeded) / float64(max(1, t.succeeded+t.failed)) }
+
+// fit is the logarithm of how likely the runs are, had each the chance that explains them best. What two
+// tallies lose by sharing one chance is the evidence that their writers differ.
+func (t tally) fit() float64 {
+	if t.succeeded == 0 || t.failed == 0 {
+		return 0
 	}
-	return owed == 0, nil
+	return float64(t.succeeded)*math.Log(t.share()) + float64(t.failed)*math.Log(1-t.share())
 }
 
 // gateIsOpen reports whether a head is the leader's, and names each job that has had time to pass.

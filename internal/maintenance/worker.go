@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/oklog/ulid/v2"
@@ -36,6 +37,8 @@ type worker struct {
 	files *hedge.Files
 	// usualWrite is what an upload takes beyond the time for its bytes.
 	usualWrite *machine.Usual
+	// repeats counts the attempts to read or upload that have met an error.
+	repeats *atomic.Int64
 	// ends is nil but on a leader.
 	ends *ends
 	// resent is set if the log may commit a command twice, as it does across a change of leader.
@@ -45,7 +48,8 @@ type worker struct {
 func newWorker(deps Deps, log Log, calls *calls) worker {
 	return worker{
 		Deps: deps, owners: &owners{owned: map[model.ID]bool{}}, log: log, progress: newProgress(deps.Runtime),
-		files: hedge.NewFiles(deps.Runtime), usualWrite: new(machine.Usual), calls: calls, callLimit: workLimit, streamer: model.StreamerOf(deps.Executor),
+		files: hedge.NewFiles(deps.Runtime), usualWrite: new(machine.Usual), repeats: new(atomic.Int64),
+		calls: calls, callLimit: workLimit, streamer: model.StreamerOf(deps.Executor),
 		gate: func(context.Context, uint64) error { return nil },
 	}
 }

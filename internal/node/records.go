@@ -49,7 +49,7 @@ func (w *writer) readRecords(ctx context.Context) error {
 
 // keepWitness calls the bucket at the pace that the lead.Policy sets, and tells it how that goes. Once a
 // second the call is a write of this writer's witness, and otherwise a read of the ledger. A write that
-// fails is repeated, and while the leader is in doubt all calls are writes, as the leader's are.
+// fails is repeated, and while the leader is in doubt the other calls try a write too, as the leader's are.
 func (w *writer) keepWitness(ctx context.Context, last model.Position) error {
 	store := w.node.records.Steady(timers.Witness / 4) // A few lost requests must not look like a long outage.
 	keeper := discovery.Tenure{Keeper: discovery.NewKeeper(store, w.cfg.witness(w.cluster, w.self.ID, w.self.Boot)), Last: last}
@@ -61,12 +61,17 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position) error {
 		w.tell(func(c *voter.Core) { c.Lead.Calling() })
 		var ledger trust.Stored
 		var err error
-		if began.Sub(wrote) < timers.Witness && !w.chores.Load().Doubted {
+		switch {
+		case began.Sub(wrote) >= timers.Witness:
+			if err = w.raiseWitness(ctx, &keeper); err == nil {
+				wrote = w.cfg.Runtime.Now()
+			} else if errors.Is(err, discovery.ErrTwin) {
+				return err
+			}
+		case w.chores.Load().Doubted:
+			err = keeper.Try(ctx)
+		default:
 			ledger, err = discovery.ReadLedger(ctx, store, w.cluster)
-		} else if err = w.raiseWitness(ctx, &keeper); err == nil {
-			wrote = w.cfg.Runtime.Now()
-		} else if errors.Is(err, discovery.ErrTwin) {
-			return err
 		}
 		w.bucketFails.Store(err != nil)
 		w.tell(func(c *voter.Core) {

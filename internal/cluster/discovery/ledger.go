@@ -103,12 +103,18 @@ func KeepTryingLedger(ctx context.Context, runtime machine.Runtime, store bucket
 		pause = trialRetry
 		if r := members(); len(r.Writers()) > 1 {
 			trial, cancel := runtime.WithTimeout(ctx, timers.SlowestBucket)
-			_, err := store.Swap(trial, ledgerPrefix+r.Cluster+"/"+writer+bucket.TrialSuffix, []byte("{}"), bucket.NoETag)
-			if cancel(); err == nil || errors.Is(err, bucket.ErrPrecondition) || errors.Is(err, bucket.ErrNotFound) {
+			err := bucket.Offer(trial, store, ledgerPrefix+r.Cluster+"/"+writer+bucket.TrialSuffix, []byte("{}"))
+			if cancel(); err == nil {
 				pause = trialInterval
 			}
 		}
 	}
+}
+
+// Try shows whether this writer could raise its witness, and changes nothing. It names another key, since
+// some stores take only one write of a key in a second.
+func (k *Keeper) Try(ctx context.Context) error {
+	return bucket.Offer(ctx, k.store, witnessKey(k.own.Writer)+bucket.TrialSuffix, []byte("{}"))
 }
 
 // ReadRecords reads the ledger and the witnesses, for a writer that has restarted.

@@ -1,7 +1,7 @@
 package lead
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
@@ -46,18 +46,17 @@ func (w Writer) pass() Pass {
 // Chores returns those of the last observation.
 func (p *Policy) Chores() Chores { return p.chores }
 
-// planChores hurries the calls to the bucket only for as long as it takes to compare two writers.
-func (p *Policy) planChores(leader Writer) {
-	if p.doubted = cmp.Or(p.doubted, p.now); !leader.GetBucketInDoubt() {
-		p.doubted = 0
-	}
-	p.chores = Chores{Pace: timers.Witness / 2, Doubted: p.doubted != 0}
-	if p.doubted != 0 && p.now-p.doubted < 3*timers.ConfirmBucket {
+// planChores hurries the calls to the bucket while the leader's do not get through, so that writers can be
+// compared. Only a follower that gets through gains on the leader, so the others slow down again, and the
+// leader does while there is none. A bucket that turns all away then gets no more calls than a sound one.
+func (p *Policy) planChores(o *Observation, leader Writer) {
+	p.chores = Chores{Pace: timers.Witness / 2, Doubted: leader.GetBucketInDoubt()}
+	if p.office != nil && p.chores.Doubted && slices.ContainsFunc(o.Peers, func(w Writer) bool { return w.Present && !w.GetBucketInDoubt() }) {
 		p.chores.Pace = timers.Retry
-	} else if p.doubted != 0 || p.failed {
-		p.chores.Pace = timers.Witness / 4
+	} else if p.chores.Doubted || p.failures > 0 {
+		p.chores.Pace = min(p.chores.Pace, timers.Retry*time.Duration(1+p.failures))
 	}
-	if p.office == nil && leader.GetBehind() {
+	if p.office == nil && leader.GetBehind() && (p.failures == 0 || p.bucketWait < timers.SlowBucket) {
 		p.chores.Trial = p.term
 	}
 }
@@ -65,9 +64,7 @@ func (p *Policy) planChores(leader Writer) {
 // challenge names the best candidate's pass that a leader who is behind has yet to answer.
 func (p *Policy) challenge(ranked []candidate) {
 	for _, c := range ranked {
-		if rival, pass := p.office.rival(c.ID), c.pass(); pass == (Pass{}) {
-			rival.answered = pass
-		} else if p.office.behind && pass != rival.answered && p.chores.Rival == 0 {
+		if pass := c.pass(); p.office.results.behind && pass != (Pass{}) && pass != p.office.rival(c.ID).answered && p.chores.Rival == 0 {
 			p.chores.Rival, p.chores.Pass = c.ID, pass
 		}
 	}
@@ -75,8 +72,8 @@ func (p *Policy) challenge(ranked []candidate) {
 
 // Behind reports whether maintenance that is due in a term of this writer fails.
 func (p *Policy) Behind(term uint64, behind bool) {
-	if p.office != nil && p.office.term == term {
-		p.office.behind = behind
+	if p.office != nil && p.office.term == term && p.office.results.behind != behind {
+		p.office.results.behind, p.office.results.outdone = behind, Chores{}
 	}
 }
 
@@ -89,10 +86,11 @@ func (p *Policy) Passed(chore Chores, pass Pass) {
 
 // Matched takes this leader's answer to a chore's pass.
 func (p *Policy) Matched(chore Chores, matched bool) {
-	if p.office != nil {
-		rival := p.office.rival(chore.Rival)
-		if rival.answered, p.chores.Rival = chore.Pass, 0; !matched {
-			rival.outdidUntil = p.now + timers.Presence + 4*p.trip
+	if t := p.office; t != nil {
+		if t.rival(chore.Rival).answered, p.chores.Rival = chore.Pass, 0; !matched && t.results.behind {
+			t.results.outdone = chore
+		} else if t.results.outdone.Pass.Work == chore.Pass.Work {
+			t.results.outdone = Chores{}
 		}
 	}
 }

@@ -75,6 +75,9 @@ func (e *Election) Synced(now time.Duration) {
 	e.opens = max(e.opens, now+ballot+e.travel)
 }
 
+// Balloting reports whether the last vote may still elect somebody.
+func (e *Election) Balloting(now time.Duration) bool { return e.voted != 0 && now < e.opens }
+
 // stand reports whether a writer with no leader should now ask for votes. allies grows with the
 // peers that have no leader either. A peer that still had one ignored the last request, so each new ally
 // is asked at once.

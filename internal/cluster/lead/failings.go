@@ -17,14 +17,18 @@ type results struct {
 	// usualCall is how long its calls to the bucket take, and noBucket is set while they do not get through.
 	usualCall time.Duration
 	noBucket  bool
+	// usualBucket is the strain that the bucket is to most writers, and peakBucket what it has lately been to this one.
+	usualBucket, peakBucket float64
 	// A batch of batchBytes has been on its way to a majority for batchWait.
 	batchWait  time.Duration
 	batchBytes uint64
 	// stuck is set if nothing has committed since the last look, and too few voters are at work on it.
-	// unheard is set if, besides, a majority is there, and gets no entries.
+	// unheard is set if, besides, a majority is there and gets no entries, or a follower reaches further.
 	stuck, unheard bool
 	// behind is set while maintenance that is due fails.
 	behind bool
+	// outdone names the follower whose pass it could not match, and that pass.
+	outdone Chores
 }
 
 // harm is how much a leader fails to deliver.
@@ -42,7 +46,7 @@ type failing struct {
 	harm harm
 	// leaderOnly is set if no follower's measures would show it.
 	leaderOnly bool
-	// mild is set if it leaves the leader some results, and leading may itself bring it on. It could follow
+	// mild is set if it leaves the leader some results, and a successor may well fare no better. It could follow
 	// the lead from writer to writer, so it waits out a cool-down.
 	mild bool
 
@@ -80,14 +84,30 @@ var failings = [...]failing{
 	},
 	{
 		name: "maintenance", harm: noMaintenance, leaderOnly: true, confirm: timers.Tick,
+		fails: func(r results) bool { return r.behind },
+		better: func(r results, c candidate) bool {
+			return r.outdone.Rival != 0 && (c.ID == r.outdone.Rival || c.GetMaintains() && c.pass().Work == r.outdone.Pass.Work)
+		},
+	},
+	// A writer that the leader does not reach can show nothing. It gets its chance under one that does.
+	{
+		name: "links", harm: noMaintenance, leaderOnly: true, mild: true, confirm: timers.ConfirmLinks,
 		fails:  func(r results) bool { return r.behind },
-		better: func(_ results, c candidate) bool { return c.outdid },
+		better: func(_ results, c candidate) bool { return c.further },
+	},
+	// A bucket that comes and goes ends each race before it is won. Against a writer with no trouble at all, the outages add up.
+	{
+		name: "bucket", harm: noMaintenance, leaderOnly: true, confirm: timers.ConfirmBucket,
+		fails: func(r results) bool { return r.peakBucket >= failedCall/2 },
+		better: func(r results, c candidate) bool {
+			return r.noBucket && !c.GetBucketInDoubt() && c.health.Bucket < failedCall/4
+		},
 	},
 	{
 		name: "bucket", mild: true, confirm: timers.ConfirmBucket,
 		fails: func(r results) bool { return r.usualCall >= timers.SlowCalls },
 		better: func(r results, c candidate) bool {
-			return bucket.margin*c.health.Bucket <= ratio(r.usualCall, timers.SlowBucket) && !c.worse(r, 1)
+			return bucket.margin*max(c.health.Bucket, r.usualBucket) <= ratio(r.usualCall, timers.SlowBucket) && !c.worse(r, 1)
 		},
 	},
 	{name: "disk", mild: true, confirm: timers.Confirm, fails: disk.sickens, better: quickerDisk},
@@ -95,9 +115,15 @@ var failings = [...]failing{
 	{name: "load", mild: true, confirm: timers.Confirm, fails: load.sickens, better: load.relieved},
 }
 
+// wait is longer for a candidate that has failed lately, so that one that has not has time to show what it can do.
 func (f *failing) wait(o *Observation, c candidate) time.Duration {
+	sounder := func(w Writer) bool {
+		return w.Live && harm(w.GetBarred()) < c.barred && w.GetHealth().Model().Strain() < maxPeak
+	}
 	if f.ownTrip {
-		c.Writer = o.Self
+		return f.confirm + 2*o.Self.trip()
+	} else if f.harm != noSaves && slices.ContainsFunc(o.Peers, sounder) {
+		return f.confirm + 2*c.trip() + timers.Rest
 	}
 	return f.confirm + 2*c.trip()
 }
@@ -144,10 +170,8 @@ func (c candidate) worse(r results, than float64) bool {
 type rival struct {
 	// ahead holds, for each failing, how long it has been seen to do better.
 	ahead [len(failings)]time.Duration
-	// answered is the last of its passes that the leader has tried to match. outdidUntil is in the future
-	// if the leader has just failed to.
-	answered    Pass
-	outdidUntil time.Duration
+	// answered is the last of its passes that the leader has tried to match.
+	answered Pass
 }
 
 // leak is how many times more slowly a rival loses its advantage than it gains it. So one that is
@@ -182,8 +206,8 @@ func (t *office) judge(o *Observation, elapsed time.Duration, ranked []candidate
 		for _, c := range candidates {
 			ahead := &t.rival(c.ID).ahead[i]
 			// No successor may deliver less than the leader does.
-			unfit := c.barred > f.harm || f.mild && c.GetBucketInDoubt() && !r.noBucket
-			if c.outdid = o.Now < t.rival(c.ID).outdidUntil; unfit || !f.better(r, c) {
+			unfit := c.barred > f.harm || f.harm == slowService && (c.young(o) || c.GetBucketInDoubt() && !r.noBucket)
+			if unfit || !f.better(r, c) {
 				*ahead = max(0, *ahead-elapsed/leak)
 			} else if *ahead += elapsed; *ahead > f.wait(o, c) && why == nil && (!f.mild || !coolingDown) {
 				to, why = c, f

@@ -38,8 +38,10 @@ type Meter struct {
 	// wrote and reached are set once a write to the disk, and a call to the bucket, have succeeded.
 	wrote, reached bool
 	// calling is set from the start of a call to the bucket until one succeeds, and bucketWait is for how long.
-	calling, failed bool
-	bucketWait      time.Duration
+	// failures counts those that have failed since.
+	calling    bool
+	bucketWait time.Duration
+	failures   int
 	// call is the age of the last call, and usualCall is the mean of those that have lately succeeded.
 	call, usualCall time.Duration
 }
@@ -97,21 +99,22 @@ func (m *Meter) Calling() { m.calling, m.call = true, 0 }
 
 // Called reports its end.
 func (m *Meter) Called(err error) {
-	if m.failed = err != nil; m.failed {
+	if err != nil {
+		m.failures++
 		m.peak.Bucket = max(m.peak.Bucket, failedCall)
 	} else {
 		m.usualCall += (min(m.call, timers.SlowBucket) - m.usualCall) / 4
-		m.reached, m.calling, m.bucketWait = true, false, 0
+		m.reached, m.calling, m.bucketWait, m.failures = true, false, 0, 0
 	}
 }
 
 // BucketFails reports whether the last call to the bucket failed.
-func (m *Meter) BucketFails() bool { return m.failed }
+func (m *Meter) BucketFails() bool { return m.failures > 0 }
 
 // BucketInDoubt reports whether the writer cannot show that the bucket works for it. A low strain alone
 // does not: a writer that has just started has one, because it has not been failing for long.
 func (m *Meter) BucketInDoubt() bool {
-	return !m.reached || m.failed || m.bucketWait >= max(timers.SlowCalls, 2*m.usualCall)
+	return !m.reached || m.failures > 0 || m.bucketWait >= max(timers.SlowCalls, 2*m.usualCall)
 }
 
 func combine(a, b roster.Health, f func(a, b float64) float64) roster.Health {

@@ -58,6 +58,8 @@ func crossing(d, trip time.Duration) func(*pulse) {
 	return func(p *pulse) { p.Crossing, p.RoundTrip = int64(d), int64(trip) }
 }
 
+func hearsStray(p *pulse) { p.Stray = 9 }
+
 func inDoubt(p *pulse) { p.DiskInDoubt, p.BucketInDoubt = true, true }
 
 // verdict returns why a leader goes within a minute, and after how long. look gives what it sees at each moment.
@@ -66,7 +68,7 @@ func verdict(look func(since time.Duration) (results, Writer), outdone, coolingD
 	for since := timers.Tick; since < time.Minute; since += timers.Tick {
 		o.Now += timers.Tick
 		if p.office.results, o.Peers[0] = look(since); outdone {
-			p.office.rival(2).outdidUntil = time.Hour
+			p.office.results.outdone.Rival = 2
 		}
 		if _, why := p.office.judge(o, timers.Tick, p.rank(o), coolingDown); why != nil {
 			return why.name, since - timers.Tick
@@ -99,23 +101,30 @@ func TestTheLeadMovesOnlyToAWriterThatDoesBetter(t *testing.T) {
 		"its entries are stuck":            {own: results{stuck: true}, successor: other(health{Load: 4}), want: "links", after: timers.ConfirmLinks},
 		"they are slow on long links":      {own: batch, successor: other(health{}, crossing(10*ms, 400*ms)), want: "links", after: timers.ConfirmLinks + 800*ms},
 		"its links are narrow":             {own: batch, successor: other(health{}, crossing(10*ms, 0)), want: "links", after: timers.ConfirmLinks},
-		"all links are narrow":             {own: batch, successor: other(health{}, crossing(200*ms, 0))},
-		"all links are long":               {own: results{batchWait: 2 * time.Second, batchBytes: 100}, successor: other(health{}, crossing(10*ms, 800*ms))},
-		"the other has not yet tried":      {own: sick(health{Disk: 9, Bucket: 9}), successor: other(health{}, inDoubt)},
-		"only a slow one has the bucket":   {own: sick(health{Bucket: 9}), successor: other(health{Disk: 2}), want: "bucket", after: timers.ConfirmBucket},
-		"its maintenance fails":            {own: results{behind: true}, successor: sound, outdone: true, coolingDown: true, want: "maintenance", after: timers.Tick},
-		"it would fail for anyone":         {own: results{behind: true}, successor: sound},
-		"the other could not maintain":     {own: sick(health{Disk: 4}), successor: other(health{}, barredFrom(noMaintenance))},
-		"that beats a dead disk":           {own: sick(health{Disk: 10}), successor: other(health{}, barredFrom(noMaintenance)), want: "disk", after: timers.Confirm},
-		"and a lost bucket":                {own: sick(health{Bucket: 2}), successor: other(health{}, barredFrom(noMaintenance)), want: "bucket", after: timers.ConfirmBucket},
-		"the other saved nothing":          {own: sick(health{Bucket: 2}), successor: other(health{}, barredFrom(noSaves))},
-		"nor does the leader":              {own: results{stuck: true}, successor: other(health{}, barredFrom(noSaves)), want: "links", after: timers.ConfirmLinks},
-		"its disk is merely slow":          {own: sick(health{Disk: 4}), successor: sound, want: "disk", after: timers.Confirm},
-		"and the other has no bucket":      {own: sick(health{Disk: 4}), successor: other(health{}, func(p *pulse) { p.BucketInDoubt = true })},
-		"it is loaded":                     {own: sick(health{Load: 1}), successor: other(health{Load: 0.5}), want: "load", after: timers.Confirm},
-		"the load followed the lead":       {own: sick(health{Load: 2}), successor: sound, coolingDown: true},
-		"the other's disk is worse":        {own: sick(health{Load: 2}), successor: other(health{Disk: 2})},
-		"the other is merely loaded":       {own: sick(health{Disk: 3}), successor: other(health{Load: 2}), want: "disk", after: timers.Confirm},
+		"a second of that is enough": {
+			own: results{batchWait: time.Second, batchBytes: 5 << 20}, successor: other(health{}, crossing(10*ms, 0)), want: "links", after: timers.ConfirmLinks,
+		},
+		"it does not reach a writer":     {own: results{behind: true}, successor: other(health{}, hearsStray), want: "links", after: timers.ConfirmLinks},
+		"that costs nothing":             {successor: other(health{}, hearsStray)},
+		"it has tried that":              {own: results{behind: true}, successor: other(health{}, hearsStray), coolingDown: true},
+		"most buckets are slow":          {own: results{usualCall: 600 * ms, usualBucket: 0.6}, successor: sound},
+		"all links are narrow":           {own: batch, successor: other(health{}, crossing(200*ms, 0))},
+		"all links are long":             {own: results{batchWait: 2 * time.Second, batchBytes: 100}, successor: other(health{}, crossing(10*ms, 800*ms))},
+		"the other has not yet tried":    {own: sick(health{Disk: 9, Bucket: 9}), successor: other(health{}, inDoubt)},
+		"only a slow one has the bucket": {own: sick(health{Bucket: 9}), successor: other(health{Disk: 2}), want: "bucket", after: timers.ConfirmBucket},
+		"its maintenance fails":          {own: results{behind: true}, successor: sound, outdone: true, coolingDown: true, want: "maintenance", after: timers.Tick},
+		"it would fail for anyone":       {own: results{behind: true}, successor: sound},
+		"the other could not maintain":   {own: sick(health{Disk: 4}), successor: other(health{}, barredFrom(noMaintenance))},
+		"that beats a dead disk":         {own: sick(health{Disk: 10}), successor: other(health{}, barredFrom(noMaintenance)), want: "disk", after: timers.Confirm},
+		"and a lost bucket":              {own: sick(health{Bucket: 2}), successor: other(health{}, barredFrom(noMaintenance)), want: "bucket", after: timers.ConfirmBucket},
+		"the other saved nothing":        {own: sick(health{Bucket: 2}), successor: other(health{}, barredFrom(noSaves))},
+		"nor does the leader":            {own: results{stuck: true}, successor: other(health{}, barredFrom(noSaves)), want: "links", after: timers.ConfirmLinks},
+		"its disk is merely slow":        {own: sick(health{Disk: 4}), successor: sound, want: "disk", after: timers.Confirm},
+		"and the other has no bucket":    {own: sick(health{Disk: 4}), successor: other(health{}, func(p *pulse) { p.BucketInDoubt = true })},
+		"it is loaded":                   {own: sick(health{Load: 1}), successor: other(health{Load: 0.5}), want: "load", after: timers.Confirm},
+		"the load followed the lead":     {own: sick(health{Load: 2}), successor: sound, coolingDown: true},
+		"the other's disk is worse":      {own: sick(health{Load: 2}), successor: other(health{Disk: 2})},
+		"the other is merely loaded":     {own: sick(health{Disk: 3}), successor: other(health{Load: 2}), want: "disk", after: timers.Confirm},
 		"all lack the bucket too": {
 			own: sick(health{Disk: 1, Bucket: 60}), successor: other(health{Bucket: 60}, func(p *pulse) { p.BucketInDoubt = true }), want: "disk", after: timers.Confirm,
 		},
@@ -149,6 +158,39 @@ func TestAMomentOfResultsStartsTheWaitAgain(t *testing.T) {
 	}
 }
 
+func TestOutagesAddUpOnlyAgainstAWriterWithNoTrouble(t *testing.T) {
+	for peak, want := range map[float64]string{0: "bucket", failedCall / 2: ""} {
+		if why, _ := verdict(func(since time.Duration) (results, Writer) {
+			return results{noBucket: since%time.Second < 500*ms, peakBucket: failedCall}, follower(2, health{Bucket: peak})
+		}, false, false); why != want {
+			t.Errorf("beside a writer whose peak is %v: got %q", peak, why)
+		}
+	}
+}
+
+func TestADiskIsNoQuickerThanMostAre(t *testing.T) {
+	p, o := leading(follower(2, health{Disk: 2}), follower(3, health{}))
+	o.Self.Pulse = &pulse{Health: peerpb.NewHealth(health{Disk: 3})}
+	for _, c := range p.rank(o) {
+		if c.health.Disk != 2 {
+			t.Errorf("writer %d counts as %v", c.ID, c.health.Disk)
+		}
+	}
+}
+
+func TestAWriteHasStalledOnlyIfItIsFarSlowerThanTheLast(t *testing.T) {
+	for _, c := range []struct {
+		last, wait time.Duration
+		want       bool
+	}{{ms, 200 * ms, false}, {ms, timers.SlowDisk, true}, {300 * ms, time.Second, false}, {300 * ms, 1300 * ms, true}, {time.Hour, timers.DeadDisk, true}} {
+		var m Meter
+		m.Wrote(c.last)
+		if m.Tick(Sample{Elapsed: timers.Tick, DiskWait: c.wait}); m.stalled != c.want {
+			t.Errorf("%+v: got %v", c, m.stalled)
+		}
+	}
+}
+
 func TestTheCoolDownDoublesAndIsForgotten(t *testing.T) {
 	p, o := leading(follower(2, health{}))
 	p.End()
@@ -170,7 +212,7 @@ func TestABarGrowsWithRepeatsAndResultsClearIt(t *testing.T) {
 	for _, want := range []time.Duration{10 * time.Second, time.Minute, 6 * time.Minute} {
 		p.memory.note(o.Now, false, noMaintenance)
 		if p.memory.bar(o.Now+want-ms, false) != noMaintenance || p.memory.bar(o.Now+want, false) != slowService {
-			t.Fatalf("failure %d does not bar it for %v", p.memory.unseen, want)
+			t.Fatalf("failure %d does not bar it for %v", p.memory.unseen[noMaintenance], want)
 		}
 	}
 	p.Called(nil)

@@ -16,19 +16,25 @@ const barGrowth = 6
 //
 // What a writer's measures show, such as a lost bucket, bars it from nothing once they show that it has ended.
 type memory struct {
-	// mild counts its mild failures, and unseen those that only leading showed. at is when the last of any was.
-	mild, unseen int
-	at           time.Duration
+	// mild counts its mild failures, and unseen those of each harm that only leading showed.
+	mild   int
+	unseen [noSaves + 1]int
+	// at is when the last of any was, or when it last had to call off a handover.
+	at time.Duration
 	// gaveUp is when the last grave one was, or zero, and hidden is its harm if only leading showed that.
 	gaveUp time.Duration
 	hidden harm
+	// explained is set if its padding has since been lost or slow, and so will show when that fault has ended.
+	explained bool
 }
 
 func (m *memory) note(now time.Duration, mild bool, hidden harm) {
 	if m.at = now; mild {
 		m.mild++
-	} else if m.gaveUp, m.hidden = now, hidden; hidden != slowService {
-		m.unseen++
+	}
+	if !mild || hidden != slowService {
+		m.gaveUp, m.hidden, m.explained = now, hidden, false
+		m.unseen[hidden]++
 	}
 }
 
@@ -38,10 +44,10 @@ func (m *memory) note(now time.Duration, mild bool, hidden harm) {
 // a try a step sooner for a leader that maintains nothing.
 func (m *memory) bar(now time.Duration, linksWork bool) harm {
 	within := func(step int) bool {
-		return ratio(now-m.gaveUp, timers.FirstBar) < math.Pow(barGrowth, float64(m.unseen-1+step))
+		return ratio(now-m.gaveUp, timers.FirstBar) < math.Pow(barGrowth, float64(m.unseen[m.hidden]-1+step))
 	}
 	switch {
-	case m.hidden == noSaves && (within(-1) || !linksWork && within(1)):
+	case m.hidden == noSaves && (within(-1) && !m.explained || !linksWork && within(1)):
 		return noSaves
 	case m.hidden != slowService && within(0):
 		return noMaintenance

@@ -34,22 +34,22 @@ type office struct {
 	// began is when the term did, and failed is when the leader last failed at anything.
 	began, failed time.Duration
 	term, commit  uint64
-	behind        bool
 	backlog       backlog
 	results       results
+	// linksInDoubt is set if its entries take far longer than the quickest round trip. Its own may include their queue.
+	linksInDoubt bool
 	// rivals holds how each follower compares. Zero stands for an election.
 	rivals map[uint64]*rival
 
 	handover *handover
-	// No change is taken during a handover, and Raft's check for a majority starts again. So one that
-	// has been called off leaves a gap, until resumed.
-	resumed time.Duration
 }
 
 // handover is a transfer of the lead in progress.
 type handover struct {
 	Action
-	deadline time.Duration
+	// The deadline moves on while the successor catches up, as far as the limit. last is the end of its log.
+	deadline, limit time.Duration
+	last            uint64
 	// final is set if the leader steps down even if the successor does not take over.
 	final bool
 }
@@ -75,8 +75,15 @@ func (p *Policy) Reason() string {
 	return p.office.handover.Reason
 }
 
-// MayHandOver reports whether a leader may begin a handover that it has been asked for.
-func (p *Policy) MayHandOver(now time.Duration) bool { return !p.Urgent() && now >= p.office.resumed }
+// MayHandOver reports whether a leader may begin a handover that it has been asked for. No change is taken
+// during one, and Raft's check for a majority starts again, so each failure leaves time for both.
+func (p *Policy) MayHandOver(now time.Duration) bool {
+	return !p.Urgent() && (p.memory.at == 0 || now > p.memory.at+timers.QuorumCheck+2*p.trip)
+}
+
+// Closed reports whether a handover has closed the log. Raft alone would open it again after a fixed time,
+// and a successor that is further away would never have all of it.
+func (p *Policy) Closed() bool { return p.Urgent() && p.office.handover.Verb != Announce }
 
 // HandOver begins a handover to the best candidate of those that are wanted. It does nothing if there is none.
 func (p *Policy) HandOver(o *Observation, wanted func(id uint64) bool, reason string) []Action {
@@ -88,11 +95,12 @@ func (p *Policy) HandOver(o *Observation, wanted func(id uint64) bool, reason st
 }
 
 func (p *Policy) begin(o *Observation, to candidate, reason string, final bool) []Action {
-	h := &handover{Action{Verb: Announce, To: to.ID, Reason: reason}, o.Now + timers.Handover + 2*to.trip(), final}
-	// The successor needs what is still on its way, unless the way itself is the trouble.
-	t := p.office
-	if backlog := max(t.backlog.took, t.results.batchWait); backlog >= timers.SlowLinks && !t.results.stuck && !quicker(t.results, to) {
-		h.deadline += min(2*backlog, timers.Backlog+timers.Handover)
+	t, deadline := p.office, o.Now+timers.Handover+2*to.trip()
+	h := &handover{Action{Verb: Announce, To: to.ID, Reason: reason}, deadline, deadline, to.GetLast().GetIndex(), final}
+	if t.results.stuck && h.last != o.Self.GetLast().GetIndex() { // It will not get the rest.
+		h.deadline, h.limit = o.Now+timers.Handover, o.Now+timers.Handover
+	} else if !final || reason != reasonSick+"links" { // Otherwise the way to it is the trouble.
+		h.limit += timers.Backlog + timers.Handover
 	}
 	t.handover = h
 	announced := []Action{h.Action}
@@ -100,31 +108,40 @@ func (p *Policy) begin(o *Observation, to candidate, reason string, final bool) 
 }
 
 func (p *Policy) steer(o *Observation) []Action {
-	switch t, h := p.office, p.office.handover; {
+	t, h := p.office, p.office.handover
+	to := o.writer(h.To)
+	if to.Loading || to.GetReceiving() || o.Working && h.last > o.Commit || to.GetLast().GetIndex() != h.last {
+		h.deadline, h.last = min(h.limit, o.Now+timers.Handover+2*to.trip()), to.GetLast().GetIndex()
+	}
+	switch {
 	case o.Now > h.deadline && h.final:
 		h.Verb = StepDown
 	case o.Now > h.deadline:
-		t.handover, t.resumed = nil, o.Now+timers.QuorumCheck+2*p.trip+timers.Tick
+		t.handover, t.failed, p.memory.at = nil, o.Now, o.Now
 		return []Action{{Verb: CallOff, To: h.To}}
-	case h.Verb == Announce && o.writer(h.To).GetApplied() >= o.Reconfigured:
+	case h.Verb == Announce && to.GetApplied() >= o.Reconfigured:
 		h.Verb = Transfer
-	case h.Verb == Transfer && o.writer(h.To).GetLast().Model() == o.Self.GetLast().Model():
+	case h.Verb == Transfer && to.GetLast().Model() == o.Self.GetLast().Model():
 		h.Verb = Call
 	default:
 		return nil
 	}
-	return []Action{p.office.handover.Action}
+	return []Action{h.Action}
 }
 
 func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
 	t := p.office
 	p.silences.review(o, t.began)
-	t.results = results{Health: p.Present, stalled: p.stalled, usualCall: p.usualCall, noBucket: p.BucketInDoubt(), behind: t.behind}
-	t.results.stuck, t.commit = t.commit == o.Commit && !o.Working, o.Commit
-	t.results.unheard = t.results.stuck && o.Unheard
-	t.results.batchWait, t.results.batchBytes = t.backlog.review(o)
+	r := &t.results
+	r.Health, r.stalled = p.Present, p.stalled
+	r.noBucket, r.usualCall, r.usualBucket, r.peakBucket = p.BucketInDoubt(), p.usualCall, bucket.median(o), p.peak.Bucket
+	r.stuck, t.commit = t.commit == o.Commit && !o.Working, o.Commit
+	r.unheard = r.stuck && (o.Unheard || slices.ContainsFunc(o.Peers, o.reachesFurther))
+	r.batchWait, r.batchBytes = t.backlog.review(o)
+	r.batchWait = max(r.batchWait, untold(o))
 
 	ranked := p.rank(o)
+	t.linksInDoubt = slices.ContainsFunc(o.Peers, func(w Writer) bool { return w.Present && r.batchWait >= timers.SlowLinks+min(p.trip, w.trip()) })
 	p.challenge(ranked)
 	to, why := t.judge(o, elapsed, ranked, o.Now < max(t.began, p.memory.at)+coolDown(o))
 	switch {
@@ -138,7 +155,7 @@ func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
 		return p.begin(o, to, reasonSick+why.name, !why.mild)
 	case o.Self.GetLeaving() && p.MayHandOver(o.Now): // With nobody to take over, it leads to the end.
 		return p.HandOver(o, func(uint64) bool { return true }, ReasonShutdown)
-	case len(ranked) > 0 && ranked[0].Priority > o.Self.Priority && ranked[0].spotless() && o.Now >= max(t.began, t.resumed)+timers.FirstBar:
+	case len(ranked) > 0 && ranked[0].Priority > o.Self.Priority && ranked[0].spotless() && o.Now >= max(t.began, p.memory.at)+timers.FirstBar:
 		return p.begin(o, ranked[0], ReasonPriority, false) // The wait keeps a favourite that comes and goes from costing much.
 	}
 	return nil

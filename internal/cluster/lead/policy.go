@@ -27,16 +27,19 @@ type Writer struct {
 	*peerpb.Pulse
 	// Present is set while it is heard, and Live if it could also acknowledge an entry.
 	Present, Live bool
-	// Current is set if it has applied nearly all that is saved.
-	Current bool
+	// Current is set if it has applied nearly all that is saved, and Loading while it takes a snapshot.
+	Current, Loading bool
+	// Offered is the last index that this writer, as its leader, has sent it.
+	Offered uint64
 	// Led is the last term that it has stopped leading.
 	Led uint64
 	// Priority is the operator's preference.
 	Priority uint32
-	// Away is the round trip to it.
-	Away time.Duration
-	// Answered is when it last answered a heartbeat.
-	Answered time.Duration
+	// Away is the round trip to it, and Age is how long its process has run.
+	Away, Age time.Duration
+	// Answered is when it last answered a heartbeat. Untold, unless it is zero, is since when the answers to its
+	// changes have not reached it.
+	Answered, Untold time.Duration
 }
 
 // Observation is what a writer sees at one moment.
@@ -67,6 +70,11 @@ func (o *Observation) writer(id uint64) Writer {
 // quorum reports whether this writer and the peers for which in holds are a majority.
 func (o *Observation) quorum(in func(Writer) bool) bool {
 	return o.Voters.Quorum(func(id uint64) bool { return id == o.Self.ID || in(o.writer(id)) })
+}
+
+// reachesFurther reports whether a peer hears a writer with no leader that this one does not.
+func (o *Observation) reachesFurther(w Writer) bool {
+	return w.Live && w.GetStray() != 0 && !o.writer(w.GetStray()).Present
 }
 
 // roundTrip is the time in which a majority answers, or with none present, all who are.
@@ -120,9 +128,9 @@ type Policy struct {
 	// These are as of the last observation.
 	now, trip time.Duration
 	term      uint64
-	// doubted is since when the leader, which may be this writer, has not got through to the bucket, or zero.
-	doubted time.Duration
-	chores  Chores
+	// stray is a writer that has the bucket and no leader, or zero.
+	stray  uint64
+	chores Chores
 	// pass is this follower's last, while its leader is behind.
 	pass Pass
 }
@@ -130,6 +138,9 @@ type Policy struct {
 // Tick takes a sample.
 func (p *Policy) Tick(s Sample) {
 	p.Meter.Tick(s)
+	if s.Computing {
+		p.silences.busyUntil = p.now + busyMemory
+	}
 	p.paused = p.paused || s.Elapsed > timers.Hiccup
 	if p.silences.length += s.Elapsed; p.office == nil { // The last silence of a term may be what ended it.
 		p.silences.end(p.now)
@@ -149,7 +160,13 @@ func (p *Policy) Decide(o *Observation) []Action {
 	if o.Now-p.memory.at >= timers.Forgotten || p.office != nil && o.Now-p.office.failed >= timers.Forgiven {
 		p.memory = memory{}
 	}
-	p.planChores(leader)
+	p.stray = 0
+	for _, w := range o.Peers {
+		if w.leaderless() && !w.GetStalled() && !w.GetBucketInDoubt() {
+			p.stray = w.ID
+		}
+	}
+	p.planChores(o, leader)
 	switch {
 	case p.office != nil:
 		return p.lead(o, elapsed)
@@ -158,6 +175,7 @@ func (p *Policy) Decide(o *Observation) []Action {
 	case p.gone(o.Now, p.trip, time.Duration(leader.GetPatience()), func() bool { return allStarved(p.rank(o)) }):
 		return []Action{{Verb: GiveUp}}
 	}
+	p.memory.explained = p.memory.explained || p.padding.bad(o.Now)
 	return p.padding.next(o, p.trip, leader.GetLinksInDoubt(), p.memory.bar(o.Now, false) == noSaves)
 }
 
@@ -167,9 +185,13 @@ func (p *Policy) Urgent() bool { return p.office != nil && p.office.handover != 
 // RoundTrip returns the time in which a majority answers.
 func (p *Policy) RoundTrip() time.Duration { return p.trip }
 
-// Late reports whether a leader's words take so long to arrive that it must count as silent, though a
-// majority is near. Its own call to stand down would wait in the same queue.
+// Late reports whether a leader's words take so long to arrive that it must count as silent, though a majority
+// is near. Its own call to stand down would wait in the same queue. Half as long will do if padding has shown
+// that this writer's links are quick.
 func (p *Policy) Late(away time.Duration) bool {
+	if p.padding.quick() && away >= 4*p.trip {
+		away *= 2
+	}
 	return away >= timers.LateLeader && p.trip < timers.MaxRoundTrip
 }
 
@@ -181,10 +203,10 @@ func (p *Policy) Report(pulse *peerpb.Pulse) {
 	pulse.Health, pulse.DiskInDoubt, pulse.BucketInDoubt = peerpb.NewHealth(p.Peak()), !p.wrote, p.BucketInDoubt()
 	pulse.RoundTrip, pulse.Crossing = int64(p.trip), int64(p.padding.crossing)
 	pulse.Failures, pulse.Barred = uint32(p.memory.mild), uint32(p.memory.bar(p.now, p.padding.quick()))
-	pulse.Patience = int64(p.Patience())
+	pulse.Patience, pulse.Stray = int64(p.silences.asked(p.now)), p.stray
 	pulse.Maintains, pulse.Pass = p.pass != Pass{}, p.pass.proto()
 	if t := p.office; t != nil {
-		pulse.Behind, pulse.LinksInDoubt = t.behind, t.results.batchWait >= timers.SlowLinks+p.trip
+		pulse.Behind, pulse.LinksInDoubt = t.results.behind, t.linksInDoubt
 	}
 }
 
@@ -192,7 +214,12 @@ func (p *Policy) seekLead(o *Observation) []Action {
 	if o.Waiting || !o.Self.GetEligible() {
 		return nil
 	}
-	rank := slices.IndexFunc(p.rank(o), func(c candidate) bool { return c.ID == o.Self.ID })
+	ranked := p.rank(o)
+	rank := slices.IndexFunc(ranked, func(c candidate) bool { return c.ID == o.Self.ID })
+	// Nobody stands in the middle of a write, so a quick disk would always be first.
+	if rank >= 0 && ranked[rank].barred > ranked[0].barred && ranked[0].leaderless() && ranked[0].GetWriting() {
+		return nil
+	}
 	allies := o.Voters.Spare(func(id uint64) bool { return o.writer(id).leaderless() })
 	if p.stand(o.Now, p.trip, p.memory.rest, rank, allies) {
 		return []Action{{Verb: Stand}}

@@ -18,19 +18,19 @@ type candidate struct {
 	barred harm
 	// lagging is set if it would keep changes waiting after a handover, or be refused votes in an election.
 	lagging bool
-	// outdid is set if it has passed a trial of maintenance that its leader could not match.
-	outdid bool
+	// further is set if it reaches further than the leader does.
+	further bool
 }
 
-func (c candidate) trip() time.Duration {
-	return min(time.Duration(c.GetRoundTrip()), timers.MaxRoundTrip)
+func (w Writer) trip() time.Duration {
+	return min(time.Duration(w.GetRoundTrip()), timers.MaxRoundTrip)
 }
 
 func (w Writer) leaderless() bool { return w.Present && w.GetLeader() == 0 }
 
 // rank returns the candidates, best first. A leader can hand over only to its own followers.
 //
-// Those that are barred come last. Then comes the cost, in which lagging counts as much as being sick. It
+// Those that are barred come last, and in an election so do the young. Then comes the cost, in which lagging counts as much as being sick. It
 // is coarse so that noise does not change the order, on which the writers must agree without talking.
 // Among those that are not sick, the operator's priority comes before the cost. Last, the one that has not led for longest goes first.
 func (p *Policy) rank(o *Observation) (ranked []candidate) {
@@ -38,19 +38,43 @@ func (p *Policy) rank(o *Observation) (ranked []candidate) {
 	for _, w := range append(slices.Clip(o.Peers), o.Self) {
 		able := w.Live && !w.GetOutnumbered() && slices.Contains(o.Voters.New, w.ID) && (!leading || w.GetLeader() == o.Self.ID)
 		if w.GetEligible() && w.ID != o.Leader && (able || w.ID == o.Self.ID) {
-			ranked = append(ranked, candidate{Writer: w, health: w.GetHealth().Model(), barred: harm(w.GetBarred())})
+			ranked = append(ranked, candidate{Writer: w, health: w.GetHealth().Model(), barred: harm(w.GetBarred()), further: o.reachesFurther(w)})
 			if w.leaderless() { // The others' logs are still growing.
 				newest = trust.Newest(newest, w.GetLast().Model())
 			}
 		}
 	}
+	// Each change waits for the middle disk, so a quicker one gains nothing.
+	usualDisk := disk.median(o)
 	for i, c := range ranked {
+		ranked[i].health.Disk = max(c.health.Disk, usualDisk)
+		if !leading && c.young(o) {
+			ranked[i].barred = max(c.barred, noMaintenance)
+		}
 		ranked[i].lagging = leading && !c.Current || !leading && c.leaderless() && trust.Newer(newest, c.GetLast().Model())
 	}
 	slices.SortFunc(ranked, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(a.barred, b.barred), cmp.Compare(b.favour(), a.favour()), cmp.Compare(a.cost(), b.cost()), cmp.Compare(a.Led, b.Led), cmp.Compare(a.ID, b.ID))
 	})
 	return ranked
+}
+
+// median is the middle one of the voters' strains. It takes the silent to have none.
+func (s strain) median(o *Observation) float64 {
+	strains := append(make([]float64, len(o.Peers), len(o.Peers)+1), s.of(o.Self.GetHealth().Model()))
+	for i, w := range o.Peers {
+		if w.Present {
+			strains[i] = s.of(w.GetHealth().Model())
+		}
+	}
+	slices.Sort(strains)
+	return strains[len(o.Peers)/2]
+}
+
+// young reports whether a writer has just started, and others have not. It may be about to crash again.
+func (w Writer) young(o *Observation) bool {
+	older := func(v Writer) bool { return v.Present && v.Age > w.Age+timers.Rest }
+	return w.Age < timers.FirstBar && (older(o.Self) || slices.ContainsFunc(o.Peers, older))
 }
 
 // favour is the priority of a candidate that is neither sick nor lagging, and otherwise below any.
@@ -67,7 +91,7 @@ func (c candidate) spotless() bool {
 }
 
 func (c candidate) cost() float64 {
-	strain := min(c.health.Strain(), maxPeak)
+	strain := min(max(c.health.Strain(), ratio(c.trip(), timers.MaxRoundTrip)), maxPeak)
 	if c.lagging {
 		strain++
 	}

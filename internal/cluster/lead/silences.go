@@ -7,8 +7,12 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 )
 
-// jitterHalfLife is how fast a writer forgets its silences.
-const jitterHalfLife = 5 * time.Minute
+const (
+	// jitterHalfLife is how fast a writer forgets its silences.
+	jitterHalfLife = 5 * time.Minute
+	// busyMemory spans the rests of maintenance that is busy.
+	busyMemory = time.Second
+)
 
 // silences is what a writer has learned, while it led, of how long its followers should wait for it.
 //
@@ -19,6 +23,17 @@ type silences struct {
 	jitter
 	// The present one began at since, or is not timed if that is zero. Its length includes pauses.
 	since, length time.Duration
+	// Until busyUntil, its maintenance counts as keeping the cores busy.
+	busyUntil time.Duration
+}
+
+// asked allows for the pauses that maintenance causes. They come with a new leader's first jobs, before it
+// could learn of them.
+func (s *silences) asked(now time.Duration) time.Duration {
+	if now < s.busyUntil {
+		return max(s.patience(now), timers.ShortPause)
+	}
+	return s.patience(now)
 }
 
 // review ends the present silence of a leader, if a majority has answered. The first is timed from
@@ -41,9 +56,10 @@ func (s *silences) end(now time.Duration) {
 type jitter struct{ longest, at time.Duration }
 
 // learn takes a silence, so that the next one like it costs no election. One far beyond the patience was a
-// real fault, and teaches nothing.
+// real fault, and teaches nothing. That margin must not grow with the patience, or each fault that heals soon
+// after its failover would double the wait for the next.
 func (j *jitter) learn(now, silence time.Duration) {
-	if patience := j.patience(now); 2*silence > patience && silence < 3*max(patience, timers.ShortPause)/2 {
+	if patience := j.patience(now); 2*silence > patience && silence < max(patience, timers.ShortPause)+timers.ShortPause/2 {
 		*j = jitter{silence, now}
 	}
 }

@@ -383,6 +383,8 @@ type Pulse struct {
 	// relieve a leader: 1 for no maintenance, 2 for no saves.
 	Failures uint32 `protobuf:"varint,45,opt,name=failures,proto3" json:"failures,omitempty"`
 	Barred   uint32 `protobuf:"varint,46,opt,name=barred,proto3" json:"barred,omitempty"`
+	// A voter that the sender hears, and that has the bucket and no leader.
+	Stray uint64 `protobuf:"fixed64,56,opt,name=stray,proto3" json:"stray,omitempty"`
 	// The receiver's process, as the sender knows it.
 	YourBoot uint64 `protobuf:"fixed64,16,opt,name=your_boot,json=yourBoot,proto3" json:"your_boot,omitempty"`
 	// From a leader: the last entry that the receiver has acknowledged.
@@ -391,7 +393,7 @@ type Pulse struct {
 	Replaceable bool `protobuf:"varint,36,opt,name=replaceable,proto3" json:"replaceable,omitempty"`
 	// From a leader: it would need the ledger for that.
 	LeavesBare bool `protobuf:"varint,40,opt,name=leaves_bare,json=leavesBare,proto3" json:"leaves_bare,omitempty"`
-	// The padded_at of the last padding from the receiver.
+	// The padded_at of the last padding or answers from the receiver.
 	YourPadding int64 `protobuf:"varint,39,opt,name=your_padding,json=yourPadding,proto3" json:"your_padding,omitempty"`
 	// The bytes of a long message from the receiver are arriving.
 	Receiving bool      `protobuf:"varint,33,opt,name=receiving,proto3" json:"receiving,omitempty"`
@@ -683,6 +685,13 @@ func (x *Pulse) GetFailures() uint32 {
 func (x *Pulse) GetBarred() uint32 {
 	if x != nil {
 		return x.Barred
+	}
+	return 0
+}
+
+func (x *Pulse) GetStray() uint64 {
+	if x != nil {
+		return x.Stray
 	}
 	return 0
 }
@@ -1226,7 +1235,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x06holdup\x18\x03 \x01(\tR\x06holdup\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\x91\f\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\xa7\f\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
@@ -1266,7 +1275,8 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"round_trip\x18, \x01(\x03R\troundTrip\x12\x1a\n" +
 	"\bpatience\x182 \x01(\x03R\bpatience\x12\x1a\n" +
 	"\bfailures\x18- \x01(\rR\bfailures\x12\x16\n" +
-	"\x06barred\x18. \x01(\rR\x06barred\x12\x1b\n" +
+	"\x06barred\x18. \x01(\rR\x06barred\x12\x14\n" +
+	"\x05stray\x188 \x01(\x06R\x05stray\x12\x1b\n" +
 	"\tyour_boot\x18\x10 \x01(\x06R\byourBoot\x128\n" +
 	"\n" +
 	"your_match\x18\x11 \x01(\v2\x19.keelson.peer.v1.PositionR\tyourMatch\x12 \n" +

@@ -158,7 +158,7 @@ const (
 	// Answer is the wait for such a leader's answer, and LongAnswer the same for a long change while the
 	// bytes of such a message are moving. A short one then waits twice Answer.
 	Answer     = 5 * time.Second
-	LongAnswer = 30 * time.Second
+	LongAnswer = 14 * time.Second
 	// Backlog is the most work that a node has in flight. Once that is so and answers take as long as
 	// Congested, further changes are refused.
 	Backlog   = 2500 * ms

@@ -13,9 +13,9 @@ var ErrBusy = errors.New("the store is busy")
 
 const (
 	// burst is how many writes a term may make beyond one in each timers.LedgerGap.
-	burst = 32
-	// After those, the gap is at first a tenth of the time since the term's first write.
-	gapShare = 10
+	burst = 20
+	// After those, the gap is at first a quarter of the time since the term's first write.
+	gapShare = 4
 	// forgetAfter is the time without a write after which an earlier failure says nothing.
 	forgetAfter = time.Second
 )

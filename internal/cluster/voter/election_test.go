@@ -309,3 +309,51 @@ func TestWritersThatDisagreeOnTheirRanksStillElect(t *testing.T) {
 		})
 	}
 }
+
+// Each freeze ends a moment after its failover, and so lasts little longer than the wait that pauses have taught.
+func TestFaultsThatHealAfterTheirFailoverLengthenNoWait(t *testing.T) {
+	s, leader, _ := start(t, writers(5))
+	for _, stall := range []time.Duration{20 * ms, 35 * ms, 60 * ms, 100 * ms, 180 * ms} {
+		leader.Pause()
+		s.HoldTerm(stall)
+		leader.Resume()
+		s.HoldTerm(time.Second)
+	}
+	var first time.Duration
+	for range 12 {
+		leader = s.Leader()
+		leader.Pause()
+		took := s.Await("a successor", 2*time.Second, func() bool { return s.Leader() != leader })
+		first = cmp.Or(first, took)
+		atMost(t, "the failover", took, first+promptly)
+		s.Run(100 * ms)
+		leader.Resume()
+		s.Run(time.Second)
+	}
+}
+
+// A leader that wakes is some hundred entries behind, and is needed for a strong quorum at the next fault.
+func TestAWriterThatWasFrozenCatchesUpAtOnce(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, frozen, f := start(t, sim.Config{Writers: 5, Seed: seed})
+			s.Latency = ms
+			all(s, func(n *sim.Node) { n.Sync = 5 * ms })
+			load := func(d time.Duration) {
+				for i := range d / (2 * ms) {
+					s.Commit(f[i%4])
+					s.Run(2 * ms)
+				}
+			}
+			frozen.Pause()
+			load(600 * ms)
+			frozen.Resume()
+			load(120 * ms)
+			for range 5 {
+				saved := applied(s.Leader())
+				load(promptly)
+				equal(t, "it keeps up", applied(frozen) >= saved, true)
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,14 +21,15 @@ import (
 func (c *Core) observation() *lead.Observation {
 	o := &lead.Observation{
 		Now: c.awake, Term: c.term(), Leader: c.lead, Voters: c.quorums.Voters, Peers: make([]lead.Writer, 0, len(c.peers.all)+1),
-		Self:    lead.Writer{ID: c.Self.ID, Pulse: c.pulse(), Present: true, Led: c.abandoned, Priority: c.roster.Priority(c.Self.ID)},
-		Waiting: c.lead == raft.None && (c.disk.writing() || c.winning() || trust.Newer(c.floor(), c.last)),
+		Self:    lead.Writer{ID: c.Self.ID, Pulse: c.pulse(), Present: true, Age: c.awake, Led: c.abandoned, Priority: c.roster.Priority(c.Self.ID)},
+		Waiting: c.lead == raft.None && (c.disk.writing() || c.winning() || c.counting() || trust.Newer(c.floor(), c.last)),
 	}
 	for _, p := range c.peers.all {
 		if c.quorums.Has(p.ID) || p.ID == c.lead {
 			o.Peers = append(o.Peers, lead.Writer{
 				ID: p.ID, Pulse: p.pulse, Present: p.present(), Live: p.live(), Current: c.caughtUp(p), Led: p.abandoned,
-				Away: p.away, Answered: p.answered, Priority: c.roster.Priority(p.ID),
+				Offered: p.appends.upTo, Untold: p.untoldSince, Loading: c.awake < p.loadingUntil,
+				Age: time.Duration(p.pulse.GetSent()), Away: p.away, Answered: p.answered, Priority: c.roster.Priority(p.ID),
 			})
 		}
 	}
@@ -130,8 +132,20 @@ func (c *Core) winning() bool {
 	return c.standing() && c.opposed < c.term() && c.awake < c.votedAt+timers.MaxBallot && c.quorums.Quorum(coming)
 }
 
+// counting reports whether another has asked for this node's vote, and could not yet have said that it has won.
+func (c *Core) counting() bool {
+	return c.lead == raft.None && c.opposed == c.term() && c.hard.GetVote() != c.Self.ID && c.awake < c.votedAt+timers.Turn+3*c.Lead.RoundTrip()/2
+}
+
+// backsAnother reports whether this node's vote is with a third writer, which may be waiting for a slower disk.
+func (c *Core) backsAnother(than uint64) bool {
+	p := c.peers.byID[c.hard.GetVote()]
+	return c.lead == raft.None && p.live() && p.ID != than && c.Lead.Balloting(c.awake)
+}
+
 // receiveCandidacy takes a request for a vote or a pre-vote.
 func (c *Core) receiveCandidacy(m *raftpb.Message) {
+	term := c.term()
 	if m.GetType() == raftpb.MsgVote {
 		// A majority has given up on the leader and the candidate's term has risen, so that leader is
 		// lost even if it has just spoken again. To ignore the vote would only cost another election.
@@ -140,12 +154,15 @@ func (c *Core) receiveCandidacy(m *raftpb.Message) {
 		if c.votedElsewhere(m) {
 			return
 		}
-	} else if c.disk.term < c.term() {
-		return // Its last vote is not on its disk yet. A pre-vote would unseat a winner, with no vote to follow.
+	} else if c.disk.term < c.term() || c.counting() || c.backsAnother(m.GetFrom()) {
+		return // Its last vote is not yet on its disk, or counted. A pre-vote would unseat the winner.
 	}
 	if !c.winning() && !trust.Newer(c.floor(), model.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}) {
 		c.step(m)
 		c.drain() // The answer is addressed now, to the process that asked.
+	}
+	if c.term() > term && c.hard.GetVote() == raft.None { // The candidate may well win without this vote.
+		c.votedAt = c.awake
 	}
 }
 

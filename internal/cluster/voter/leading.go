@@ -102,7 +102,7 @@ func (c *Core) govern() {
 // propose appends entries to the log in one message, which the library would not do by itself. It
 // reports whether they were taken: not during a handover, nor behind a change of voters (see changes).
 func (c *Core) propose(entries ...*raftpb.Entry) bool {
-	if c.applied.Index < c.changes.last || c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.Self.ID, Entries: entries}) != nil {
+	if c.applied.Index < c.changes.last || c.Lead.Closed() || c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.Self.ID, Entries: entries}) != nil {
 		return false
 	}
 	c.Lead.Appended(payload(entries))

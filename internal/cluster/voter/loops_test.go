@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
@@ -156,4 +158,39 @@ func TestAFailoverOnLongLinksTakesOneTerm(t *testing.T) {
 			equal(t, "the term", followers[0].Status().Term, term+1)
 		})
 	}
+}
+
+// Raft gives a transfer 750 ms. The log must stay closed for as long as the successor needs.
+func TestAHandoverOnLongLinksUnderLoadTakesOneTerm(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	followers[1].Crash()
+	for ; s.Delay < 400*ms; s.Delay += 5 * ms {
+		s.HoldTerm(50 * ms)
+	}
+	term := leader.Status().Term
+	leader.BucketDown = true
+	offerChanges(s, leader, 12*time.Second)
+	equal(t, "the leader", s.LastTerm().Leader, followers[0].Name)
+	equal(t, "its term", s.LastTerm().Term, term+1)
+}
+
+func TestATransferToAWriterThatSavesNothingIsTriedOnce(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	mute, term := followers[0], leader.Status().Term
+	s.Drop(raftpb.MsgApp, mute, leader)
+	s.Drop(raftpb.MsgApp, mute, followers[1])
+	s.Ask(followers[1], sim.Transfer(mute.Name))
+	s.Run(10 * time.Second)
+	atMost(t, "new terms", int(leader.Status().Term-term), 3)
+}
+
+func TestALeaderThatCommitsAndAnswersNobodyGivesWay(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	s.Intercept = func(from, _ *sim.Node, m proto.Message) bool {
+		answers, _ := m.(*peerpb.Answers)
+		return from == leader && len(answers.GetAnswers()) > 0
+	}
+	gap, terms := longestGap(s, followers...)
+	atMost(t, "the time with no change saved", gap, 5*time.Second)
+	atMost(t, "new terms", terms, 2)
 }

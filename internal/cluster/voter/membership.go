@@ -78,8 +78,13 @@ func (c *Core) nameTaken(p *peer) bool {
 	})
 }
 
+// caughtUp holds a peer against its leader, since in a bare majority nobody is fresher than the bucket allows.
 func (c *Core) caughtUp(p *peer) bool {
-	return p.pulse.GetApplied() >= c.roster.Reconfigured && time.Duration(p.pulse.GetStaleness()) < timers.Presence+3*c.Lead.RoundTrip()
+	behind := time.Duration(p.pulse.GetStaleness())
+	if own := c.staleness(); c.leading != nil && own != model.UnknownStaleness {
+		behind -= own
+	}
+	return p.pulse.GetApplied() >= c.roster.Reconfigured && behind < timers.Presence+3*c.Lead.RoundTrip()
 }
 
 // vet returns the roster after cmd, unless cmd would be vetoed or would leave no live majority. A removal

@@ -3,7 +3,6 @@ package voter
 import (
 	"bytes"
 	"encoding/binary"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,19 +14,6 @@ import (
 
 // Raft is given three messages that no peer sent as they are. Each is argued where it is made: in
 // enterTerm, in withinAcknowledged and in Fetched.
-
-const (
-	// longMessage is the size from which an append is not sent twice at once.
-	longMessage = 64 << 10
-	// repeatedMessage is the size from which it is not sent again at every heartbeat.
-	repeatedMessage = 1 << 10
-)
-
-// repeated is the entry behind which a peer was last sent an append, and when that was first and last sent.
-type repeated struct {
-	after       model.Position
-	first, last time.Duration
-}
 
 // mayReceive is the allow-list of Raft messages. The library would also take a proposal from an old
 // term, an order to hand over, or a message with no term as its own.
@@ -64,7 +50,17 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 		from.answered = c.awake
 		c.answeredHeartbeat(m)
 		c.step(m)
+	case raftpb.MsgAppResp:
+		if !m.GetReject() {
+			from.appends.acknowledged(c.awake, m.GetIndex())
+		}
+		c.step(m)
 	case raftpb.MsgApp:
+		// A leader that wakes from a pause between a pre-vote and its vote must not put this log ahead of the candidate's.
+		// That would cost a second term, and save nothing.
+		if m.GetTerm() == c.term() && c.awake < c.backingUntil && from.silence < timers.Presence {
+			return
+		}
 		if c.heardLeader(m); !c.keepsSaved(from, m) {
 			c.step(m)
 		}
@@ -74,6 +70,10 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		c.receiveCandidacy(m)
+	case raftpb.MsgPreVoteResp:
+		if !c.counting() {
+			c.step(m)
+		}
 	case raftpb.MsgVoteResp:
 		if m.GetReject() {
 			c.opposed = max(c.opposed, m.GetTerm())
@@ -136,23 +136,6 @@ func (c *Core) withinAcknowledged(m *raftpb.Message) *raftpb.Message {
 	return &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Context: m.GetContext(), Commit: &limit}
 }
 
-// sentAppend is the last append that a peer was sent: the entries after one index, and up to another.
-type sentAppend struct {
-	term, after, upTo, commit uint64
-	at                        time.Duration
-}
-
-// advance reports whether an append is worth sending. Each answer to a heartbeat has Raft ask again for
-// what is not yet acknowledged, and each confirmed read is a heartbeat too.
-func (last *sentAppend) advance(now time.Duration, m *raftpb.Message) bool {
-	next := sentAppend{m.GetTerm(), m.GetIndex(), m.GetIndex() + uint64(len(m.GetEntries())), m.GetCommit(), now}
-	if next.term == last.term && next.after >= last.after && next.upTo == last.upTo && next.commit == last.commit && now < last.at+timers.Heartbeat {
-		return false
-	}
-	*last = next
-	return true
-}
-
 func (c *Core) sendRaft(m *raftpb.Message) {
 	to := c.peers.byID[m.GetTo()]
 	if to == nil {
@@ -163,6 +146,10 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 		if !m.GetReject() {
 			c.acknowledged = trust.Newest(c.acknowledged, model.Position{Index: m.GetIndex(), Term: m.GetTerm()})
 		}
+	case raftpb.MsgPreVoteResp:
+		if !m.GetReject() && c.near() {
+			c.backingUntil = c.awake + timers.MinBallot/2
+		}
 	case raftpb.MsgHeartbeat:
 		// Followers that wait longer need only every other one. One with a context confirms a read.
 		if len(m.GetContext()) == 0 && c.awake < to.beat+3*timers.Heartbeat/2 && (!c.near() || c.peers.patience >= 2*timers.MinSilence) {
@@ -170,23 +157,11 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 		}
 		to.beat = c.awake
 	case raftpb.MsgApp:
-		if !to.lastAppend.advance(c.awake, m) {
-			return
+		if m.GetTerm() == c.term() {
+			skipAcknowledged(m, c.evidence.Acknowledged(to.ID))
 		}
-		// Until a peer has answered, Raft repeats its first append at every heartbeat. On a narrow link
-		// the copies of a long one would queue for minutes. Those of a shorter one come ever less often.
-		if size := payload(m.GetEntries()); size >= repeatedMessage {
-			after := model.Position{Index: m.GetIndex(), Term: m.GetTerm()}
-			sent, wait := &to.shorter, min(to.shorter.last-to.shorter.first+2*timers.Heartbeat, timers.Presence)
-			if size >= longMessage {
-				sent, wait = &to.long, timers.Presence
-			}
-			if after != sent.after {
-				sent.after, sent.first = after, c.awake
-			} else if c.awake < sent.last+wait || size >= longMessage && to.pulse.GetReceiving() {
-				return
-			}
-			sent.last = c.awake
+		if !to.appends.worthSending(c.awake, m, to.pulse.GetReceiving()) {
+			return
 		}
 	case raftpb.MsgTimeoutNow:
 		m.Context, m.Index = handoverNote(c.Lead.Reason()), new(c.last.Index)

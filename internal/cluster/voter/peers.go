@@ -29,6 +29,8 @@ type peer struct {
 	// givenUp is set from when this node gave up on it as a leader until it is heard again.
 	givenUp   bool
 	givenUpIn uint64
+	// silence is how long it had then been silent, and woke is when that ended.
+	silence, woke time.Duration
 	// pulse is the newest from that process.
 	pulse *peerpb.Pulse
 	// abandoned is the last term that it has stopped leading.
@@ -42,9 +44,7 @@ type peer struct {
 	arrivingUntil time.Duration
 	// loadingUntil is in the future while this node, as its leader, tells it to fetch a snapshot.
 	loadingUntil time.Duration
-	lastAppend   sentAppend
-	// Long and shorter appends are remembered apart, so that one kind cannot make a copy of the other look new.
-	long, shorter repeated
+	appends      sentAppends
 
 	// padding is the time in the last padding from it.
 	padding int64
@@ -54,6 +54,8 @@ type peer struct {
 	rivalSince time.Duration
 	// answers wait to be sent to it.
 	answers []*peerpb.Answer
+	// told is when it was last sent some. None of those since untoldSince, unless that is zero, is known to have arrived.
+	told, untoldSince time.Duration
 }
 
 func (p *peer) present() bool {
@@ -163,8 +165,12 @@ func (c *Core) admit(from Sender) *peer {
 		*p = peer{Member: from.Member, now: &c.awake, boot: from.Boot, met: c.awake, linked: c.awake}
 		c.peers.pulseSoon()
 	}
-	if p.givenUp && p.givenUpIn < c.term() {
-		c.Lead.Deposed(c.awake, c.awake-p.heard)
+	if p.givenUp {
+		p.silence, p.woke = c.awake-p.heard, c.awake
+	}
+	if p.silence != 0 && p.givenUpIn < c.term() && c.awake < p.woke+timers.Presence { // It may have woken during the vote.
+		c.Lead.Deposed(c.awake, p.silence)
+		p.silence = 0
 	}
 	p.Address, p.connected, p.heard, p.givenUp = from.Address, true, c.awake, false
 	return p

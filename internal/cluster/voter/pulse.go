@@ -105,6 +105,9 @@ func (c *Core) receivePulse(from *peer, pulse *peerpb.Pulse) {
 		return
 	}
 	from.pulse, from.abandoned = pulse, max(from.abandoned, pulse.GetAbandoned())
+	if time.Duration(pulse.GetYourPadding()) >= from.untoldSince || c.awake > from.told+timers.Answer {
+		from.untoldSince = 0
+	}
 	if from.pulsed = c.awake; from.answer(c.Boot).GetEcho() != 0 { // Each of the two clocks moves in ticks.
 		from.away = max(0, c.awake-time.Duration(pulse.GetEcho()+pulse.GetHeld())-2*timers.Tick)
 	}

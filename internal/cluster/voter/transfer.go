@@ -2,12 +2,16 @@ package voter
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
+
+// maxTransferTerms bounds the terms that are spent on a successor that does not win.
+const maxTransferTerms = 3
 
 // serveTransfer takes one step toward an operator's transfer, and reports whether it has been
 // answered. The old leader starts it; the new one, to which it is sent again, answers it.
@@ -28,7 +32,9 @@ func (c *Core) handOverFor(r *requests.Request, name, reason string) bool {
 	switch m, known := c.roster.Named(name); {
 	case c.Lead.Urgent():
 		return false
-	case r.HandedOver == c.term():
+	case reason == lead.ReasonTransfer && c.peers.byID[m.ID] != nil && c.peers.byID[m.ID].abandoned > r.Op.GetTransfer().GetFromTerm():
+		r.Fail(fmt.Errorf("%s took over, and has lost the lead again", name))
+	case r.HandedOver == c.term(), reason == lead.ReasonTransfer && c.term() > r.Op.GetTransfer().GetFromTerm()+maxTransferTerms:
 		r.Fail(errors.New("the chosen writer did not take over in time"))
 	case !c.Lead.MayHandOver(c.awake):
 		return false

@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -16,23 +15,20 @@ const (
 	leadWithin = 10 * time.Second
 	// answerWithin is how long a running node may keep a request without an answer.
 	answerWithin = 15 * time.Second
-	// While links are shared, the copies of a long change cross one after another. It may then take longAnswerWithin.
-	longChange       = 64 << 10
-	longAnswerWithin = 31 * time.Second
+	// longChange is the size from which an append must not be repeated at once.
+	longChange = 64 << 10
 )
 
 // question is a request that a process has yet to answer.
 type question struct {
 	to       *process
-	asked    time.Duration
 	waited   time.Duration
-	long     bool
 	answered bool
 }
 
 // expectAnswer wraps done. The answer takes a moment to reach the client.
-func (c *Cluster) expectAnswer(p *process, op *peerpb.Op, done requests.Done) requests.Done {
-	q := &question{to: p, asked: c.now, long: len(op.GetCommand()) >= longChange}
+func (c *Cluster) expectAnswer(p *process, done requests.Done) requests.Done {
+	q := &question{to: p}
 	c.waiting = append(c.waiting, q)
 	return func(at model.Position, err error) {
 		q.answered = true
@@ -47,12 +43,8 @@ func (c *Cluster) checkAnswered() {
 		if q.to.paused {
 			continue
 		}
-		limit := answerWithin
-		if q.long && c.queuedUntil > q.asked {
-			limit = longAnswerWithin
-		}
-		if q.waited += auditInterval; q.waited > limit {
-			c.violate(Lead, "%s has neither saved nor refused a request in %v", q.to.node.Name, limit)
+		if q.waited += auditInterval; q.waited > answerWithin {
+			c.violate(Lead, "%s has neither saved nor refused a request in %v", q.to.node.Name, answerWithin)
 		}
 	}
 }

@@ -167,7 +167,6 @@ func (e *conn) transmit(p packet, size int) error {
 func (e *conn) queue(size int) error {
 	for c, l := e.p.c, e.link(); size > 0 && l.bottleneck != nil; size -= packetBytes {
 		crossed := l.bottleneck.enter(c.now, min(size, packetBytes))
-		c.queuedUntil = max(c.queuedUntil, crossed)
 		if e.packed += min(size, packetBytes); e.packed >= packetBytes {
 			e.packed = 0
 			e.p.busy(crossed - bottleneckQueue - c.now)

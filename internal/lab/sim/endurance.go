@@ -28,8 +28,8 @@ const (
 )
 
 // timesEndurance holds the phase to its limits of time and terms. It is off because the rule for the lead
-// still misses them in a few of a hundred such seeds, and is to be on once it does not. Every other check
-// always runs. See journal/lasting.md.
+// still misses them in one or two of a thousand such seeds, and is to be on once it does not. Every other check
+// always runs. See journal/lead-sweep.md.
 var timesEndurance bool
 
 // endures reports whether a seed has the lasting phase, which costs five times the rest of it.
@@ -60,7 +60,7 @@ func (s *scenario) demandEndurance() {
 	s.tracef("scenario", "%v", o)
 	seen := s.keepBusy(o.exiles, enduranceTime)
 
-	terms, ledgerRate := s.View().Position().Term-term, float64(s.LedgerWrites()-ledgerWrites)/(s.now-began).Seconds()
+	terms, ledgerRate := s.termsSince(term), float64(s.LedgerWrites()-ledgerWrites)/(s.now-began).Seconds()
 	var broken string
 	switch {
 	case !timesEndurance:
@@ -80,6 +80,27 @@ func (s *scenario) demandEndurance() {
 	}
 	s.violate(Lead, "%s (%d writers, save gap %v, rollup gap %v, %d new terms): %v",
 		broken, len(s.writers()), seen.saveGap.Round(clientPause), seen.rollupGap.Round(clientPause), terms, o)
+}
+
+// termsSince counts the terms after one, up to the present. A restart may leap over many, which nobody has
+// entered, so a leap counts as one.
+func (s *scenario) termsSince(term uint64) (count uint64) {
+	const leap = 100
+	stood := []uint64{s.View().Position().Term}
+	for b := range s.votes.candidacies {
+		if b.term > term && b.term < stood[0] {
+			stood = append(stood, b.term)
+		}
+	}
+	for _, next := range slices.Sorted(slices.Values(stood)) {
+		if next-term < leap {
+			count += next - term
+		} else {
+			count++
+		}
+		term = next
+	}
+	return count
 }
 
 // failBriefly gives the leader, or every writer, a fault that ends. It must not be held against them.

@@ -26,8 +26,6 @@ type Network struct {
 	Intercept func(from, to *Node, m proto.Message) (drop bool)
 
 	links [maxNodes][maxNodes]*link
-	// queuedUntil is when the last packet that entered a bottleneck will have crossed it.
-	queuedUntil time.Duration
 }
 
 // link is one direction between two machines.

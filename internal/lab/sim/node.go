@@ -290,7 +290,7 @@ func (n *Node) Submit(op *peerpb.Op, done requests.Done) {
 		return
 	}
 	p.after(0, func() {
-		done := n.c.expectAnswer(p, op, done)
+		done := n.c.expectAnswer(p, done)
 		if p.member == nil {
 			done(model.Position{}, model.Refuse(model.Unreachable, "%s does not listen yet", n.Name))
 			return

@@ -120,7 +120,7 @@ var releasedBugs = []plant{
 		{"node/records.go", "result, err := w.runErrand(ctx,", "brief, cancel := w.cfg.Runtime.WithTimeout(ctx, timers.Witness)\ndefer cancel()\nresult, err := w.runErrand(brief,"},
 	}},
 	{"a leader that lands no maintenance leads on", Lead, nil, []edit{
-		{"cluster/lead/failings.go", "return c.outdid", "return false"},
+		{"cluster/lead/failings.go", "return r.outdone.Rival != 0 &&", "return false &&"},
 	}},
 	{"a leader whose probe has not passed looks healthy", Lead, nil, []edit{
 		{"maintenance/takeover.go", "awaitProbe(ctx, l.progress)", "awaitProbe(ctx, newProgress(l.Runtime))"},
@@ -132,7 +132,7 @@ var releasedBugs = []plant{
 		{"maintenance/rollup.go", `return nil, fmt.Errorf("%s cannot read file %s", w.Node, file.Key)`, "_ = fmt.Sprint(); continue"},
 	}},
 	{"a large change is sent again at each heartbeat", Lead, []string{"ALargeChangeCrossesANarrowLinkOnce"}, []edit{
-		{"cluster/voter/messages.go", "size >= repeatedMessage {", "false {"},
+		{"cluster/voter/appends.go", "(now < s.crossed || receiving):", "false:"},
 	}},
 	{"a large change topples its leader", Lead, []string{"ALargeChangeOnNarrowLinksIsAnsweredAndCostsNoTerm"}, []edit{
 		{"cluster/voter/lead.go", "p.pulse.GetReceiving() || ", ""},

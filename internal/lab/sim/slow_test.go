@@ -110,6 +110,29 @@ func TestThrottlingKeepsTheRequestsWithinTheirBudget(t *testing.T) {
 	}
 }
 
+func TestThrottlingDoesNotMultiplyTheRequests(t *testing.T) {
+	for _, down := range []int{0, 2} {
+		s := Start(t, Config{Writers: 5})
+		leader, followers := s.Writers()
+		onEach(followers[:down], (*Node).Crash)
+		requestsUnder := func(share float64) (requests int) {
+			onEach(s.Nodes, func(n *Node) { n.BucketThrottle, n.Requests = share, 0 })
+			for range 100 {
+				s.Commit(leader)
+				s.Run(clientPause)
+			}
+			onEach(s.Nodes, func(n *Node) { requests += n.Requests })
+			return requests
+		}
+		usual := requestsUnder(0)
+		for _, share := range []float64{0.3, 0.7, 1} {
+			if requests := requestsUnder(share); 2*requests > 5*usual {
+				t.Errorf("with %d writers down, %v throttled raised the requests from %d to %d", down, share, usual, requests)
+			}
+		}
+	}
+}
+
 func TestARollupLandsOnAnAwkwardStore(t *testing.T) {
 	for name, burden := range map[string]func(*Script){
 		"uploads are slow and must not overlap": func(s *Script) { s.Manners = Manners{Uploading: 3 * time.Second, Overlaps: true} },
