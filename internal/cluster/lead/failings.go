@@ -56,6 +56,8 @@ type failing struct {
 	better  func(results, candidate) bool
 	confirm time.Duration
 	ownTrip bool
+	// byCalls is set if that must also outlast the candidate's luck, which is long where calls are slow.
+	byCalls bool
 }
 
 // failings has the gravest first.
@@ -76,7 +78,7 @@ var failings = [...]failing{
 	// unlikely that one gets through a dozen times while another does not get through once. Calls that hang are
 	// fewer, so a candidate that has lately had trouble of its own starts to gain later.
 	{
-		name: "bucket", harm: noMaintenance, confirm: timers.ConfirmBucket,
+		name: "bucket", harm: noMaintenance, confirm: timers.ConfirmBucket, byCalls: true,
 		fails: func(r results) bool { return r.noBucket },
 		better: func(r results, c candidate) bool {
 			return !c.GetBucketInDoubt() && r.Bucket >= 2*min(1, c.health.Bucket) && !c.worse(r, r.Bucket)
@@ -120,12 +122,16 @@ func (f *failing) wait(o *Observation, c candidate) time.Duration {
 	sounder := func(w Writer) bool {
 		return w.Live && harm(w.GetBarred()) < c.barred && w.GetHealth().Model().Strain() < maxPeak
 	}
-	if f.ownTrip {
-		return f.confirm + 2*o.Self.trip()
-	} else if f.harm != noSaves && slices.ContainsFunc(o.Peers, sounder) {
-		return f.confirm + 2*c.trip() + timers.Rest
+	confirm := f.confirm
+	if f.byCalls {
+		confirm = max(confirm, time.Duration(c.GetLuck()))
 	}
-	return f.confirm + 2*c.trip()
+	if f.ownTrip {
+		return confirm + 2*o.Self.trip()
+	} else if f.harm != noSaves && slices.ContainsFunc(o.Peers, sounder) {
+		return confirm + 2*c.trip() + timers.Rest
+	}
+	return confirm + 2*c.trip()
 }
 
 // hidden returns the harm of a failing that the writer's measures will not show once it follows.

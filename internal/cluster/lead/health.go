@@ -2,6 +2,7 @@ package lead
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
@@ -22,6 +23,11 @@ const (
 	halfLife = 3 * time.Second
 	// failedCall is the peak that one failed call to the bucket leaves.
 	failedCall = 0.9
+
+	// So many calls in a row may get through by luck, for a writer whose own have failed within its last
+	// recentCalls, and for any other.
+	luckyCalls, luckyFirstCalls = 12, 4
+	recentCalls                 = 24
 )
 
 // Meter measures a writer's strains.
@@ -35,6 +41,9 @@ type Meter struct {
 	// stalled is set while the present one is far slower than that.
 	lastWrite, slowWrite float64
 	stalled              bool
+	// syncs is how long the last few took. usualSync is the second longest, so one stall teaches nothing.
+	syncs     [5]time.Duration
+	usualSync time.Duration
 	// wrote and reached are set once a write to the disk, and a call to the bucket, have succeeded.
 	wrote, reached bool
 	// calling is set from the start of a call to the bucket until one succeeds, and bucketWait is for how long.
@@ -44,6 +53,9 @@ type Meter struct {
 	failures   int
 	// call is the age of the last call, and usualCall is the mean of those that have lately succeeded.
 	call, usualCall time.Duration
+	// lastCall is how long the last success took. troubled counts down the successes after a failure.
+	lastCall time.Duration
+	troubled int
 }
 
 // Sample is what a writer sees at one tick.
@@ -69,7 +81,7 @@ func (m *Meter) Tick(s Sample) {
 		m.lostTime += weight * (ratio(max(0, s.Elapsed-timers.Hiccup), s.Elapsed) - m.lostTime)
 	}
 	m.diskWait += weight * (min(wait/sickWait, maxPeak) - m.diskWait)
-	m.stalled = wait >= max(1, disk.margin*m.slowWrite) || s.DiskWait >= timers.DeadDisk
+	m.stalled = wait >= max(1, disk.margin*m.slowWrite) || s.DiskWait >= m.DeadDisk()
 	if m.calling {
 		m.bucketWait, m.call = m.bucketWait+s.Awake, m.call+s.Awake
 	}
@@ -84,7 +96,7 @@ func (m *Meter) Tick(s Sample) {
 // Peak returns each strain as the other writers should see it. An idle disk is taken to be as slow as it last was.
 func (m *Meter) Peak() roster.Health {
 	peak := combine(m.peak, m.Present, math.Max)
-	peak.Disk = max(peak.Disk, m.lastWrite)
+	peak.Disk = max(peak.Disk, m.lastWrite, ratio(m.usualSync, timers.SlowDisk))
 	return peak
 }
 
@@ -92,7 +104,21 @@ func (m *Meter) Peak() roster.Health {
 func (m *Meter) Wrote(took time.Duration) {
 	m.wrote, m.lastWrite = true, min(ratio(took, timers.SlowDisk), maxPeak)
 	m.slowWrite = max(m.lastWrite, m.slowWrite*3/4)
+	copy(m.syncs[1:], m.syncs[:])
+	m.syncs[0] = min(took, timers.SlowestDisk)
+	sorted := m.syncs
+	slices.Sort(sorted[:])
+	m.usualSync = sorted[len(sorted)-2]
 }
+
+// UsualSync returns how long the disk takes over a write.
+func (m *Meter) UsualSync() time.Duration { return m.usualSync }
+
+// LongestSync returns the most that it has lately taken.
+func (m *Meter) LongestSync() time.Duration { return slices.Max(m.syncs[:]) }
+
+// DeadDisk returns the age of a write at which this writer no longer counts toward a majority.
+func (m *Meter) DeadDisk() time.Duration { return max(timers.DeadDisk, 2*m.usualSync) }
 
 // Calling reports the start of a call to the bucket.
 func (m *Meter) Calling() { m.calling, m.call = true, 0 }
@@ -100,12 +126,22 @@ func (m *Meter) Calling() { m.calling, m.call = true, 0 }
 // Called reports its end.
 func (m *Meter) Called(err error) {
 	if err != nil {
-		m.failures++
+		m.failures, m.troubled = m.failures+1, recentCalls
 		m.peak.Bucket = max(m.peak.Bucket, failedCall)
 	} else {
 		m.usualCall += (min(m.call, timers.SlowBucket) - m.usualCall) / 4
 		m.reached, m.calling, m.bucketWait, m.failures = true, false, 0, 0
+		m.lastCall, m.troubled = m.call, max(0, m.troubled-1)
 	}
+}
+
+// luck returns for how long this writer's calls could get through on a bucket that turns all away alike.
+func (m *Meter) luck() time.Duration {
+	call := max(m.lastCall, m.usualCall)
+	if m.troubled > 0 {
+		return luckyCalls * call
+	}
+	return luckyFirstCalls * call
 }
 
 // BucketFails reports whether the last call to the bucket failed.

@@ -155,8 +155,9 @@ func (p *Policy) lead(o *Observation, elapsed time.Duration) []Action {
 		return p.begin(o, to, reasonSick+why.name, !why.mild)
 	case o.Self.GetLeaving() && p.MayHandOver(o.Now): // With nobody to take over, it leads to the end.
 		return p.HandOver(o, func(uint64) bool { return true }, ReasonShutdown)
-	case len(ranked) > 0 && ranked[0].Priority > o.Self.Priority && ranked[0].spotless() && o.Now >= max(t.began, p.memory.at)+timers.FirstBar:
-		return p.begin(o, ranked[0], ReasonPriority, false) // The wait keeps a favourite that comes and goes from costing much.
+	}
+	if best, found := favourite(o, *r, ranked, o.Now-max(t.began, p.memory.at)); found {
+		return p.begin(o, best, ReasonPriority, false)
 	}
 	return nil
 }

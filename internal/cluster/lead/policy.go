@@ -201,7 +201,7 @@ func (p *Policy) Patience() time.Duration { return p.silences.patience(p.now) }
 // Report adds to a pulse what the other writers' policies need to know.
 func (p *Policy) Report(pulse *peerpb.Pulse) {
 	pulse.Health, pulse.DiskInDoubt, pulse.BucketInDoubt = peerpb.NewHealth(p.Peak()), !p.wrote, p.BucketInDoubt()
-	pulse.RoundTrip, pulse.Crossing = int64(p.trip), int64(p.padding.crossing)
+	pulse.RoundTrip, pulse.Crossing, pulse.Luck = int64(p.trip), int64(p.padding.crossing), int64(p.luck())
 	pulse.Failures, pulse.Barred = uint32(p.memory.mild), uint32(p.memory.bar(p.now, p.padding.quick()))
 	pulse.Patience, pulse.Stray = int64(p.silences.asked(p.now)), p.stray
 	pulse.Maintains, pulse.Pass = p.pass != Pass{}, p.pass.proto()

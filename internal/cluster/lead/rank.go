@@ -85,9 +85,23 @@ func (c candidate) favour() int64 {
 	return int64(c.Priority)
 }
 
-// spotless reports whether nothing is known against a candidate, so that a preference alone may give it the lead.
-func (c candidate) spotless() bool {
-	return c.cost() == 0 && c.barred == slowService && c.GetFailures() == 0 && !c.GetBucketInDoubt() && !c.GetDiskInDoubt()
+// favourite returns the candidate of the highest priority above the leader's that is healthy, or fares no worse than
+// the leader, which has held its place for so long. It must wait twice as long for each of its own failures, so one
+// that comes and goes, or that leading makes sick, costs little.
+func favourite(o *Observation, r results, ranked []candidate, held time.Duration) (best candidate, found bool) {
+	best.Priority = o.Self.Priority
+	for _, c := range ranked {
+		if c.Priority <= best.Priority || held < timers.FirstBar<<min(c.GetFailures(), 6) {
+			continue
+		}
+		own := candidate{Writer: o.Self, health: o.Self.GetHealth().Model()}
+		own.health.Disk = max(own.health.Disk, disk.median(o))
+		able := !c.lagging && c.barred == slowService && !c.GetDiskInDoubt() && (!c.GetBucketInDoubt() || r.Bucket >= 1)
+		if able && c.cost() <= max(1, own.cost()) && !c.worse(r, 1) {
+			best, found = c, true
+		}
+	}
+	return best, found
 }
 
 func (c candidate) cost() float64 {

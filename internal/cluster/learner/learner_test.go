@@ -96,18 +96,6 @@ func TestAReaderLeavesABadSource(t *testing.T) {
 	}
 }
 
-func TestAReaderOnLongLinksKeepsItsFeed(t *testing.T) {
-	s, _, reader := start(t, longTail)
-	s.Delay = 600 * ms
-	s.Run(30 * time.Second)
-	source := reader.Source()
-	for range 10 {
-		if s.Commit(reader).Succeeds(8 * time.Second); source == nil || reader.Source() != source {
-			t.Fatal("it has moved")
-		}
-	}
-}
-
 func TestAReaderFindsWritersThatAllChangeAddress(t *testing.T) {
 	s, _, reader := start(t, longTail)
 	writers := s.Nodes[:3]

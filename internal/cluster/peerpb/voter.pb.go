@@ -366,6 +366,8 @@ type Pulse struct {
 	// its followers call it more often.
 	DiskInDoubt   bool `protobuf:"varint,35,opt,name=disk_in_doubt,json=diskInDoubt,proto3" json:"disk_in_doubt,omitempty"`
 	BucketInDoubt bool `protobuf:"varint,30,opt,name=bucket_in_doubt,json=bucketInDoubt,proto3" json:"bucket_in_doubt,omitempty"`
+	// The nanoseconds for which the sender's calls to the bucket could get through by luck. Builds of levels 1 to 3 send none.
+	Luck int64 `protobuf:"varint,57,opt,name=luck,proto3" json:"luck,omitempty"`
 	// From a leader: its entries are slow to arrive. Its followers send each other padding.
 	LinksInDoubt bool `protobuf:"varint,37,opt,name=links_in_doubt,json=linksInDoubt,proto3" json:"links_in_doubt,omitempty"`
 	// From a follower: the nanoseconds that 256 KiB would take to reach a majority, or zero.
@@ -395,6 +397,11 @@ type Pulse struct {
 	LeavesBare bool `protobuf:"varint,40,opt,name=leaves_bare,json=leavesBare,proto3" json:"leaves_bare,omitempty"`
 	// The padded_at of the last padding or answers from the receiver.
 	YourPadding int64 `protobuf:"varint,39,opt,name=your_padding,json=yourPadding,proto3" json:"your_padding,omitempty"`
+	// From a follower: the bytes of the next long change that it would pass on, and of those that it has and that have no answer.
+	LongWaiting uint64 `protobuf:"varint,58,opt,name=long_waiting,json=longWaiting,proto3" json:"long_waiting,omitempty"`
+	LongSent    uint64 `protobuf:"varint,59,opt,name=long_sent,json=longSent,proto3" json:"long_sent,omitempty"`
+	// From a leader: the receiver must keep its long changes for now. Builds of levels 1 to 3 take all.
+	Withhold bool `protobuf:"varint,61,opt,name=withhold,proto3" json:"withhold,omitempty"`
 	// The bytes of a long message from the receiver are arriving.
 	Receiving bool      `protobuf:"varint,33,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	Objection Objection `protobuf:"varint,18,opt,name=objection,proto3,enum=keelson.peer.v1.Objection" json:"objection,omitempty"`
@@ -626,6 +633,13 @@ func (x *Pulse) GetBucketInDoubt() bool {
 	return false
 }
 
+func (x *Pulse) GetLuck() int64 {
+	if x != nil {
+		return x.Luck
+	}
+	return 0
+}
+
 func (x *Pulse) GetLinksInDoubt() bool {
 	if x != nil {
 		return x.LinksInDoubt
@@ -729,6 +743,27 @@ func (x *Pulse) GetYourPadding() int64 {
 		return x.YourPadding
 	}
 	return 0
+}
+
+func (x *Pulse) GetLongWaiting() uint64 {
+	if x != nil {
+		return x.LongWaiting
+	}
+	return 0
+}
+
+func (x *Pulse) GetLongSent() uint64 {
+	if x != nil {
+		return x.LongSent
+	}
+	return 0
+}
+
+func (x *Pulse) GetWithhold() bool {
+	if x != nil {
+		return x.Withhold
+	}
+	return false
 }
 
 func (x *Pulse) GetReceiving() bool {
@@ -1235,7 +1270,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x06holdup\x18\x03 \x01(\tR\x06holdup\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\xa7\f\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\x97\r\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
@@ -1265,7 +1300,8 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\awriting\x18\x1d \x01(\bR\awriting\x12\x18\n" +
 	"\astalled\x18\x14 \x01(\bR\astalled\x12\"\n" +
 	"\rdisk_in_doubt\x18# \x01(\bR\vdiskInDoubt\x12&\n" +
-	"\x0fbucket_in_doubt\x18\x1e \x01(\bR\rbucketInDoubt\x12$\n" +
+	"\x0fbucket_in_doubt\x18\x1e \x01(\bR\rbucketInDoubt\x12\x12\n" +
+	"\x04luck\x189 \x01(\x03R\x04luck\x12$\n" +
 	"\x0elinks_in_doubt\x18% \x01(\bR\flinksInDoubt\x12\x1a\n" +
 	"\bcrossing\x18& \x01(\x03R\bcrossing\x12\x16\n" +
 	"\x06behind\x18\x1f \x01(\bR\x06behind\x12\x1c\n" +
@@ -1283,7 +1319,10 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\vreplaceable\x18$ \x01(\bR\vreplaceable\x12\x1f\n" +
 	"\vleaves_bare\x18( \x01(\bR\n" +
 	"leavesBare\x12!\n" +
-	"\fyour_padding\x18' \x01(\x03R\vyourPadding\x12\x1c\n" +
+	"\fyour_padding\x18' \x01(\x03R\vyourPadding\x12!\n" +
+	"\flong_waiting\x18: \x01(\x04R\vlongWaiting\x12\x1b\n" +
+	"\tlong_sent\x18; \x01(\x04R\blongSent\x12\x1a\n" +
+	"\bwithhold\x18= \x01(\bR\bwithhold\x12\x1c\n" +
 	"\treceiving\x18! \x01(\bR\treceiving\x128\n" +
 	"\tobjection\x18\x12 \x01(\x0e2\x1a.keelson.peer.v1.ObjectionR\tobjection\x12\x12\n" +
 	"\x04sent\x18\x17 \x01(\x03R\x04sent\x12\x12\n" +

@@ -69,6 +69,8 @@ type Queue struct {
 	// Node names its owner in a refusal.
 	Node               string
 	MaxCount, MaxBytes int
+	// Withheld keeps the long changes waiting, while the leader does not admit them.
+	Withheld bool
 
 	waiting      []*Request
 	sent         map[uint64]*Request
@@ -104,7 +106,7 @@ func (q *Queue) Send(wanted func(*Request) bool, send func(batch []*Request) (ke
 	var batch []*Request
 	room := q.window.room()
 	for _, r := range q.waiting {
-		if wanted(r) && (room > 0 || r.cost() == 0) {
+		if wanted(r) && (room > 0 || r.cost() == 0) && !q.withholds(r) {
 			batch, room = append(batch, r), room-r.cost()
 		}
 	}
@@ -122,6 +124,25 @@ func (q *Queue) Send(wanted func(*Request) bool, send func(batch []*Request) (ke
 	})
 }
 
+func (q *Queue) withholds(r *Request) bool { return q.Withheld && r.longCost() > 0 }
+
+// Window returns the bytes that may be in flight.
+func (q *Queue) Window() int { return q.window.size() }
+
+// Demand returns what this node, which has the given id, asks of its leader's Admission.
+func (q *Queue) Demand(id uint64) Demand {
+	d := Demand{Writer: id, Sent: q.window.longInFlight}
+	if i := slices.IndexFunc(q.waiting, func(r *Request) bool { return r.longCost() > 0 }); i >= 0 {
+		d.Waiting = q.waiting[i].longCost()
+	}
+	return d
+}
+
+// ShedWithheld refuses the long changes that were taken by the given time, and are still not admitted.
+func (q *Queue) ShedWithheld(by time.Duration) {
+	q.shed(func(r *Request) bool { return q.withholds(r) && r.Since <= by })
+}
+
 // Shed refuses the changes that wait for room and would not get it in time. Past capacity, the rest
 // are then still served.
 func (q *Queue) Shed() {
@@ -132,11 +153,14 @@ func (q *Queue) Shed() {
 	if q.window.congested() {
 		patience = timers.Retry
 	}
-	refusal := model.Refuse(model.Overloaded, "%s is sent more changes than the cluster can save; try again later", q.Node)
+	q.shed(func(r *Request) bool { return r.cost() > 0 && q.window.now-r.Since >= patience })
+}
+
+func (q *Queue) shed(late func(*Request) bool) {
 	q.Serve(func(r *Request) bool {
-		shed := r.cost() > 0 && q.window.now-r.Since >= patience
+		shed := late(r)
 		if shed {
-			r.Fail(refusal)
+			r.Fail(model.Refuse(model.Overloaded, "%s is sent more changes than the cluster can save; try again later", q.Node))
 		}
 		return shed
 	})

@@ -22,6 +22,8 @@ const (
 type window struct {
 	now      time.Duration
 	inFlight int
+	// longInFlight is the part of that which needed admission.
+	longInFlight int
 	// saved is the bytes that have been, each fading with the time constant timers.Backlog.
 	saved float64
 	// took is how long the last answer did. moved is when that came, or when sending began after a rest.
@@ -34,7 +36,9 @@ func (w *window) tick(now time.Duration) {
 }
 
 // room returns the bytes that may be sent. The last change may overrun it, so that none is too large.
-func (w *window) room() int { return max(leastWindow, int(w.saved)) - w.inFlight }
+func (w *window) room() int { return w.size() - w.inFlight }
+
+func (w *window) size() int { return max(leastWindow, int(w.saved)) }
 
 // congested reports whether the window is full, and will not soon open.
 func (w *window) congested() bool {
@@ -46,9 +50,11 @@ func (w *window) sent(r *Request) {
 		w.took, w.moved = 0, w.now
 	}
 	w.inFlight, r.sentAt = w.inFlight+r.cost(), w.now
+	w.longInFlight += r.longCost()
 }
 
 func (w *window) left(r *Request, saved bool) {
+	w.longInFlight -= r.longCost()
 	if w.inFlight -= r.cost(); saved && r.cost() > 0 {
 		w.saved, w.took, w.moved = w.saved+float64(r.cost()), w.now-r.sentAt, w.now
 	}
@@ -59,6 +65,14 @@ func (w *window) left(r *Request, saved bool) {
 func (r *Request) cost() int {
 	if size := len(r.Op.GetCommand()); size > 0 && (r.Term == 0 || r.Relayed) {
 		return size + overheadBytes
+	}
+	return 0
+}
+
+// longCost is zero for a request that needs no Admission. One that a peer has relayed has had it.
+func (r *Request) longCost() int {
+	if cost := r.cost(); cost >= leastWindow && !r.Relayed {
+		return cost
 	}
 	return 0
 }

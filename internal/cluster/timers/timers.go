@@ -46,8 +46,10 @@ const (
 	QuorumCheck = 750 * ms
 	// MaxRoundTrip is the most that a measured round trip adds to any wait. An election and a save take five.
 	MaxRoundTrip = 1500 * ms
-	// DeadDisk is the age of a write at which its writer no longer counts toward a majority.
-	DeadDisk = 2 * time.Second
+	// DeadDisk is the age of a write at which its writer no longer counts toward a majority, or else twice
+	// the time of its usual sync, of which up to SlowestDisk counts.
+	DeadDisk    = 2 * time.Second
+	SlowestDisk = 5 * time.Second
 )
 
 // Elections.
@@ -155,8 +157,8 @@ const (
 const (
 	// NoLeader is the wait for a leader that can save, after which it is refused.
 	NoLeader = 1500 * ms
-	// Answer is the wait for such a leader's answer, and LongAnswer the same for a long change while the
-	// bytes of such a message are moving. A short one then waits twice Answer.
+	// Answer is the wait for such a leader's answer. It grows with slow disks and long links, and is LongAnswer
+	// while the bytes of a long message are moving. A short change waits twice Answer at most.
 	Answer     = 5 * time.Second
 	LongAnswer = 14 * time.Second
 	// Backlog is the most work that a node has in flight. Once that is so and answers take as long as

@@ -52,6 +52,8 @@ type round struct {
 	term  uint64
 	marks map[uint64]uint64
 	held  []*raftpb.Message
+	// first is the index of a leader's first entry.
+	first uint64
 	// proven is the highest mark that has its evidence.
 	proven uint64
 	// A majority has had the mark awaited since the time since.
@@ -78,7 +80,7 @@ func markOf(m *raftpb.Message) uint64 {
 // Lead begins a term whose first entry is at first. Raft commits no earlier entry by counting its
 // copies, so acknowledgements of those need no evidence.
 func (e *Evidence) Lead(term, first uint64) {
-	e.round = round{kind: raftpb.MsgAppResp, term: term, marks: map[uint64]uint64{}, proven: first - 1}
+	e.round = round{kind: raftpb.MsgAppResp, term: term, marks: map[uint64]uint64{}, proven: first - 1, first: first}
 }
 
 // Reset drops what is held, as Raft drops its own count when it starts again or follows.
@@ -166,6 +168,8 @@ func (e *Evidence) Next(s Situation, live func(id uint64) bool) (write *Stored, 
 	switch leading := r.kind == raftpb.MsgAppResp; {
 	case leading && e.Wait(s.Now) < timers.Straggler && s.Quorums.Strong(live) && s.Quorums.strongMark(r.mark) >= e.recorded(s):
 		return nil, 0 // A strong quorum has been keeping up, and is quicker.
+	case leading && e.Wait(s.Now) < timers.Straggler && s.Quorums.majorityMark(r.mark) == r.first:
+		return nil, 0 // That entry is empty, and the changes behind it would have to wait for a second write.
 	case !leading && Newer(e.ledger.Saved, s.Last):
 		return nil, 0
 	// A leader may find its own term there, taken by a candidate that then lost to a strong quorum.

@@ -2,6 +2,7 @@ package voter_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
@@ -226,6 +228,40 @@ func TestPatienceFitsTheJitterSeen(t *testing.T) {
 		leader.PowerOff()
 		s.Commit(followers[0]).Succeeds(70*ms + ledger)
 	})
+}
+
+// A first pause of 60 ms cannot be told from a freeze whose failover is to be over in 70.
+func TestAFirstShortPauseCostsNoTerm(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	term := leader.Status().Term
+	leader.Pause()
+	s.Run(60 * ms)
+	leader.Resume()
+	s.Run(time.Second)
+	var wrong error
+	if leader.Status().Term != term {
+		wrong = errors.New("a pause of 60 ms cost an election")
+	}
+	known.Bug(t, wrong)
+}
+
+func TestOnlyALeadersOwnPausesLengthenTheWaitForIt(t *testing.T) {
+	s, _, _ := start(t, writers(5))
+	pause := func(n *sim.Node, d time.Duration) {
+		n.Pause()
+		s.Run(d)
+		n.Resume()
+		s.Run(time.Second)
+	}
+	for _, d := range []time.Duration{35 * ms, 60 * ms, 100 * ms, 180 * ms, 900 * ms} {
+		pause(s.Leader(), d)
+	}
+	leader, followers := s.Writers()
+	for _, follower := range followers {
+		pause(follower, 90*ms)
+	}
+	leader.PowerOff()
+	s.Commit(followers[0]).Succeeds(70 * ms)
 }
 
 func TestARealFaultTeachesNoPatience(t *testing.T) {

@@ -22,7 +22,7 @@ func (c *Core) observation() *lead.Observation {
 	o := &lead.Observation{
 		Now: c.awake, Term: c.term(), Leader: c.lead, Voters: c.quorums.Voters, Peers: make([]lead.Writer, 0, len(c.peers.all)+1),
 		Self:    lead.Writer{ID: c.Self.ID, Pulse: c.pulse(), Present: true, Age: c.awake, Led: c.abandoned, Priority: c.roster.Priority(c.Self.ID)},
-		Waiting: c.lead == raft.None && (c.disk.writing() || c.winning() || c.counting() || trust.Newer(c.floor(), c.last)),
+		Waiting: c.lead == raft.None && (c.diskBars() || c.winning() || c.counting() || trust.Newer(c.floor(), c.last)),
 	}
 	for _, p := range c.peers.all {
 		if c.quorums.Has(p.ID) || p.ID == c.lead {
@@ -38,6 +38,13 @@ func (c *Core) observation() *lead.Observation {
 		o.Working, o.Unheard = c.enough(c.atWork), c.quorums.Quorum(c.live) && !c.quorums.Quorum(c.atWork)
 	}
 	return o
+}
+
+// diskBars reports whether this writer's last vote has yet to be sent, or its next would be late. A disk that is
+// always slow is always writing, and a pre-vote, which promises nothing, passes meanwhile.
+func (c *Core) diskBars() bool {
+	usual := c.Lead.UsualSync()
+	return c.disk.writing() && (c.disk.term < c.term() || usual < timers.SlowDisk || c.disk.wait(c.awake) > 2*usual)
 }
 
 // atWork reports whether a voter does its part toward the next commit. Slow progress is progress: it
@@ -129,7 +136,9 @@ func (c *Core) winning() bool {
 	if c.evidence.Pending(c.last) {
 		return c.standing() && c.hasBucket()
 	}
-	return c.standing() && c.opposed < c.term() && c.awake < c.votedAt+timers.MaxBallot && c.quorums.Quorum(coming)
+	// A vote waits for the sync under way, and then for its own.
+	longest := max(timers.MaxBallot, 3*c.Lead.UsualSync()+c.Lead.RoundTrip())
+	return c.standing() && c.opposed < c.term() && c.awake < c.votedAt+longest && c.quorums.Quorum(coming)
 }
 
 // counting reports whether another has asked for this node's vote, and could not yet have said that it has won.

@@ -8,12 +8,16 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
+
+// farAppend bounds a term's first append where the links are long, since they may be full too.
+const farAppend = 8 << 10
 
 // leading is the state of a leader. It lasts one term.
 type leading struct {
@@ -29,6 +33,8 @@ type leading struct {
 	unappliedAt time.Duration
 	// reads holds the answers to reads until they have their evidence.
 	reads trust.Reads
+	// admission shares the links among the writers' long changes.
+	admission requests.Admission
 
 	// rosterIndex is the last entry that may change the writers; no other is proposed until it applies.
 	rosterIndex   uint64
@@ -56,11 +62,10 @@ func (c *Core) beginTerm() {
 // So the clock and the waiting changes go with it. That is the append which Raft itself would send next, if
 // the first were lost.
 func (c *Core) openTerm(won raft.Ready) {
+	empty, most := c.last.Index, c.Batches.MessageBytes
 	if !c.near() {
-		c.carryOut(won)
-		return
+		most = min(most, farAppend)
 	}
-	empty := c.last.Index
 	if c.quorums.Quorum(c.live) {
 		c.keepTime()
 	}
@@ -69,15 +74,27 @@ func (c *Core) openTerm(won raft.Ready) {
 	}
 	next := c.raft.Ready()
 	c.observe(next)
-	if payload(next.Entries) <= c.Batches.MessageBytes {
+	if payload(next.Entries) <= most {
 		for _, m := range won.Messages {
 			if m.GetType() == raftpb.MsgApp && m.GetTerm() == c.term() && m.GetIndex()+uint64(len(m.GetEntries())) == empty {
 				m.Entries = slices.Concat(m.GetEntries(), next.Entries)
 			}
 		}
 	}
+	joinWrites(&won, &next)
 	c.carryOut(won)
 	c.carryOut(next)
+}
+
+// joinWrites moves the write of one Ready into that of the next. The leader would otherwise acknowledge the first
+// entries a sync before the rest, and a bare majority would take those alone to the ledger.
+func joinWrites(first, next *raft.Ready) {
+	isWrite := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgStorageAppend }
+	if i, j := slices.IndexFunc(first.Messages, isWrite), slices.IndexFunc(next.Messages, isWrite); i >= 0 && j >= 0 {
+		early, late := first.Messages[i], next.Messages[j]
+		late.Entries, late.Responses = slices.Concat(early.GetEntries(), late.GetEntries()), slices.Concat(early.GetResponses(), late.GetResponses())
+		first.Messages, next.MustSync = slices.Delete(first.Messages, i, i+1), true
+	}
 }
 
 // near reports whether a majority answers at once. Otherwise the links may be full, and whatever is sent

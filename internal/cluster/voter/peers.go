@@ -94,6 +94,11 @@ type peers struct {
 
 func newPeers(now *time.Duration) peers { return peers{now: now, byID: map[uint64]*peer{}} }
 
+// crossing reports whether a long message is on its way to or from this node.
+func (ps *peers) crossing() bool {
+	return slices.ContainsFunc(ps.all, func(p *peer) bool { return p.arriving() || p.present() && p.pulse.GetReceiving() })
+}
+
 func (ps *peers) pulseSoon() { ps.nextPulse = 0 }
 
 func (ps *peers) forgetStrangers(members roster.Roster) {
@@ -219,7 +224,7 @@ func (c *Core) Disconnected(from Sender) {
 // live reports whether the writer with this id, which may be this one, could acknowledge an entry.
 func (c *Core) live(id uint64) bool {
 	if id == c.Self.ID {
-		return c.restart.Cleared() && !c.disk.dead(c.awake)
+		return c.restart.Cleared() && !c.diskDead()
 	}
 	return c.peers.byID[id].live()
 }

@@ -17,6 +17,9 @@ func (c *Core) sendPulses() {
 		return
 	}
 	c.peers.nextPulse = c.awake + timers.Pulse
+	if !c.near() && c.peers.crossing() { // The links are full, and pulses would take a third of a narrow one.
+		c.peers.nextPulse = c.awake + min(timers.Pulse+c.Lead.RoundTrip(), timers.Presence/3)
+	}
 	if patience := c.Lead.Patience(); patience > c.peers.patience && c.peers.patience != 0 {
 		c.Logger.Info("no majority answered for a moment, so followers will wait longer for this writer", "patience", patience.Round(time.Millisecond))
 	}
@@ -63,7 +66,7 @@ func (c *Core) pulse() *peerpb.Pulse {
 		Unheard:     c.unheard(),
 		Faults:      peerpb.NewFaults(c.peers.faults),
 		Writing:     c.disk.writing(),
-		Stalled:     c.disk.dead(c.awake),
+		Stalled:     c.diskDead(),
 	}
 	if saved := c.saved(); saved != c.applied {
 		pulse.Saved = peerpb.NewPosition(saved)
@@ -79,6 +82,7 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 	pulse := c.pulse()
 	pulse.YourBoot, pulse.YourPadding, pulse.Receiving, pulse.Objection = to.boot, to.padding, to.arriving(), c.objectionTo(to)
 	pulse.Sent, pulse.Echo, pulse.Held = int64(c.awake), to.pulse.GetSent(), int64(c.awake-to.pulsed)
+	pulse.LongWaiting, pulse.LongSent = uint64(c.demand.Waiting), uint64(c.demand.Sent)
 	if c.leading != nil {
 		// Beyond the applied index, the durable log may still hold an entry that is being overwritten.
 		// The term is then left out, and the peer checks only that its log is long enough.
@@ -88,7 +92,7 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 		}
 		others := func(id uint64) bool { return id != to.ID && c.live(id) }
 		pulse.Replaceable, pulse.LeavesBare = c.rosterIdle() && c.enough(others), !c.quorums.Strong(others)
-		pulse.YourMatch = peerpb.NewPosition(match)
+		pulse.YourMatch, pulse.Withhold = peerpb.NewPosition(match), !c.leading.admission.Admits(c.awake, to.ID)
 	}
 	return pulse
 }

@@ -102,6 +102,11 @@ func (c *Cluster) setPolicy(table string, policy *logpb.Policy) *Change {
 	return c.order(&logpb.Order{Table: table, Action: &logpb.Order_Set{Set: policy}})
 }
 
+// NewPriority returns an operator's order that sets a writer's priority.
+func (c *Cluster) NewPriority(n *Node, priority uint32) *Change {
+	return c.order(&logpb.Order{Action: &logpb.Order_Priority{Priority: &logpb.Priority{Name: n.Name, Priority: priority}}})
+}
+
 func (c *Cluster) confirmClock() *Change {
 	return c.order(&logpb.Order{Action: &logpb.Order_ConfirmClock{ConfirmClock: c.trueTime().UnixNano()}})
 }

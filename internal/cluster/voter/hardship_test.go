@@ -1,0 +1,109 @@
+package voter_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
+)
+
+// These tests give all writers one hardship, which must neither stop the service nor move the lead.
+
+func TestLuckWinsNoLeadOnABucketThatIsSlowAndThrottles(t *testing.T) {
+	need.Long(t)
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, _, _ := start(t, sim.Config{Writers: 5, Seed: seed})
+			s.Run(2 * time.Second)
+			all(s, func(n *sim.Node) { n.BucketLatency, n.BucketThrottle = 2*time.Second, 0.5 })
+			s.HoldTerm(75 * time.Second)
+		})
+	}
+}
+
+func TestChangesAreConfirmedOnDisksThatTakeSeconds(t *testing.T) {
+	for _, sync := range []time.Duration{2400 * ms, 3 * time.Second} {
+		t.Run(fmt.Sprint(sync), func(t *testing.T) {
+			s, _, _ := start(t, writers(3))
+			all(s, func(n *sim.Node) { n.Sync = sync })
+			s.Run(20 * time.Second)
+			var replies []*sim.Reply
+			for i := range 20 {
+				replies = append(replies, s.Commit(s.Nodes[i%3]))
+				s.HoldTerm(time.Second)
+			}
+			for _, r := range replies {
+				r.Succeeds(promised)
+			}
+		})
+	}
+}
+
+func TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, _, _ := start(t, sim.Config{Writers: 5, Seed: seed})
+			all(s, func(n *sim.Node) { n.Sync = 1200 * ms })
+			for ; s.Delay < 600*ms; s.Delay += 10 * ms {
+				s.Run(100 * ms)
+			}
+			s.Run(10 * time.Second)
+			leader, f := s.Writers()
+			leader.Pause()
+			f[0].Pause()
+			took := outage(s, 100*ms, time.Minute, f[1:]...)
+			t.Log(took)
+			atMost(t, "time with no change saved", took, promised)
+		})
+	}
+}
+
+// Each long change takes over half of the promised time to reach four followers.
+func TestLongChangesTakeTurnsOnALinkThatAllShare(t *testing.T) {
+	need.Long(t)
+	s, _, _ := start(t, writers(5))
+	s.Share(s.Nodes, s.Nodes, len(s.NewLargeChange(5000).Command)*4/6)
+	var long, short []*sim.Reply
+	saved := func(r *sim.Reply) bool { return r.Done && r.Err == nil }
+	last, longSaved := s.Now(), 0
+	for i := range 160 {
+		long, short = append(long, s.Send(s.Nodes[i%5], s.NewLargeChange(5000))), append(short, s.Commit(s.Nodes[(i+2)%5]))
+		s.HoldTerm(250 * ms)
+		before, all := len(long), len(long)+len(short)
+		if long, short = slices.DeleteFunc(long, saved), slices.DeleteFunc(short, saved); len(long)+len(short) < all {
+			last, longSaved = s.Now(), longSaved+before-len(long)
+		}
+		atMost(t, "time with no change saved", s.Now()-last, promised)
+	}
+	atMost(t, "the long changes that were due, against those saved", 3, longSaved)
+}
+
+func TestPriorityHoldsUnderAHardshipThatAllShare(t *testing.T) {
+	for name, burden := range map[string]func(*sim.Node){
+		"a slow bucket": func(n *sim.Node) { n.BucketLatency = 600 * ms },
+		"no bucket":     func(n *sim.Node) { n.BucketDown = true },
+		"slow disks":    func(n *sim.Node) { n.Sync = 100 * ms },
+		"load":          func(n *sim.Node) { n.Load = 0.7 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, f := start(t, writers(3))
+			all(s, burden)
+			s.Send(leader, s.NewPriority(f[1], 5)).Succeeds(time.Second)
+			s.Await("it leads", 15*time.Second, func() bool { return s.Leader() == f[1] })
+			s.HoldTerm(15 * time.Second)
+		})
+	}
+}
+
+func TestAFavouriteLeadsAgainSoonAfterAMildFailure(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	s.Send(leader, s.NewPriority(leader, 5)).Succeeds(time.Second)
+	leader.Load = 2
+	s.AwaitSuccessor(leader, time.Second)
+	leader.Load = 0
+	s.HoldTerm(15 * time.Second)
+	s.Await("it leads again", 10*time.Second, func() bool { return s.Leader() == leader })
+}
