@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,12 +35,16 @@ func TestManyRestores(t *testing.T) {
 }
 
 func searchRestores(t *testing.T, from, count uint64) {
+	var failed atomic.Int64
 	for seed := from; seed < from+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
+			if t.Parallel(); failed.Load() >= int64(*failures) {
+				t.Skip("enough seeds have failed")
+			}
 			synctest.Test(t, func(t *testing.T) {
 				o := newOperator(rand.New(rand.NewPCG(seed, 0)))
-				if err := o.live(); err != nil {
+				if err := o.live(); err != nil && regexp.MustCompile(*wanted).MatchString(err.Error()) {
+					failed.Add(1)
 					t.Errorf("seed %d: %v\n%s", seed, err, strings.Join(o.Trace, "\n"))
 				}
 				o.node.stop()
@@ -112,8 +117,8 @@ func TestPlantedRestoreBugsAreFound(t *testing.T) {
 			if i > 0 && !*everyPlant {
 				t.Skip("run with -plants")
 			}
-			output := patched.Test("-run", "^TestManyRestores$", "-failfast", ".", "-restore-seeds", fmt.Sprint(*plantSeeds))
-			found := regexp.MustCompile(`seed \d+: .*(` + p.fault + `).*`).FindString(output)
+			output := patched.Test("-run", "^TestManyRestores$", ".", "-restore-seeds", fmt.Sprint(*plantSeeds), "-failures", "1", "-fault", p.fault)
+			found := regexp.MustCompile(`seed \d+: .*`).FindString(output)
 			if found == "" {
 				t.Fatalf("it was not found:\n%s", output)
 			}
