@@ -10,7 +10,7 @@
 One that it had replaced is skipped. From level 4 a write's file carries its own index, so the same holds after the checkpoint.
 
 **What failed.** One low rank for all replaced objects passed every case, and let 19 corrections tie after `--undo-delete`. The lowest rank for a write that was on its way at the checkpoint made it lose to values that were hours older,
-so it ranks just below the first file with a later id.
+so it ranks just below the first file with a later id. A state is up to a tick newer than its time, and the random histories found a retried upload of that tick which beat its correction.
 
 **What is left.** Below level 4, a write that no checkpoint has still goes by the clocks, and the rows that an undone delete brings back by a count. Taking back names those where it can matter.
 

@@ -89,7 +89,7 @@ history, and trusted it blindly. And silence counted as success. So the restore 
 | Lists it, as a rollup whose raw rows it still has | `remade` | Skips it |
 | Has its tombstone | `replaced` | Skips it, unless an undone delete or an expiry meets it |
 | Is older than it | `late` | Last, by id. A merge is skipped unless its inputs may be gone. |
-| Does not know it, and is under a minute newer | `unsure` | Just below the first file with a later id, and named |
+| Does not know it, and is under a minute newer or has a later file | `unsure` | Just below the first file with a later id, and named |
 | Does not know it and is newer still, or its writer marked it | `never saved` | Leaves and names it |
 
 From level 4 a write's file carries its own index, which then decides for `late` and `unsure` too.
@@ -98,7 +98,7 @@ From level 4 a write's file carries its own index, which then decides for `late`
 - *Put each file's index into its tombstone.* Needless once the files carry theirs, and of no use below that level.
 - *Take only what the checkpoint lists.* That loses what `--undo-delete` is for, and the last 30 s.
 
-None of this had a random test, which is why it was missed. The one that it has now found four mistakes in the new code within its first 1,200 seeds, all across two or more restores or a short grace.
+None of this had a random test, which is why it was missed. The one that it has now found six mistakes in the new code within its first 2,500 seeds.
 
 ## Comparing replicas
 

@@ -46,7 +46,7 @@ type judge struct {
 	refused map[string]bool
 
 	byKey map[string]*Object
-	// recent holds, by folder, the files that were saved just before the latest state.
+	// recent holds, by folder, the files that were saved just before the latest state, in the order of their ids.
 	recent map[string][]saved
 }
 
@@ -67,6 +67,9 @@ func (j judge) decide() {
 	j.findListed()
 	j.findReplaced()
 	j.carryOver()
+	for _, files := range j.recent {
+		slices.SortFunc(files, func(a, b saved) int { return a.id.Compare(b.id) })
+	}
 	reserved := map[string]bool{}
 	for _, job := range j.past.latest.Jobs().Open() {
 		for _, key := range job.Outputs {
@@ -192,7 +195,7 @@ func (j judge) judgeUnknown(o *Object, last uint64, reserved bool) {
 	switch made := o.id().Timestamp(); {
 	case j.refused[o.Key], !reserved && made.Before(j.ended().Add(-commitWithin)):
 		o.Fate, o.Index = NeverSaved, unranked
-	case reserved || !made.Before(j.ended()):
+	case reserved || !made.Before(j.ended()) && !j.overtaken(*o):
 		o.Fate, o.Index, o.Sole = Late, last, j.thinned
 		if j.past.fork == nil {
 			o.Seen = j.past.latest.Position().Index
@@ -200,6 +203,13 @@ func (j judge) judgeUnknown(o *Object, last uint64, reserved bool) {
 	default:
 		o.Fate, o.Index, o.Sole = Unsure, j.rankUnsure(*o), j.thinned
 	}
+}
+
+// overtaken reports whether the latest state has a file of the same folder that was made after an object. That
+// state is up to a tick newer than its time, and a fork may be far newer than its last checkpoint.
+func (j judge) overtaken(o Object) bool {
+	recent := j.recent[path.Dir(o.Key)]
+	return len(recent) > 0 && recent[len(recent)-1].id.Compare(o.id()) > 0
 }
 
 // rankUnsure puts an object just below every file of its folder that has a later id. If it was saved, it then overrides

@@ -133,14 +133,16 @@ func (r *Restore) isFork(view *state.View) bool {
 func (r *Restore) leaveFork(newest *state.State) {
 	fork := r.past.source
 	r.past.fork = fork
-	if newest != nil && newest.View().Roster().Epoch == fork.Roster().Epoch && !descends(fork, newest.View()) {
-		r.addCaveat("The backup is of disks that were rolled back to before the newest checkpoint, so that is restored in its place.")
-		r.source, r.past.source = newest, newest.View()
-		r.past.latest, r.past.whole = r.past.source, pointOf(r.past.source.Summary())
+	if newest == nil || newest.View().Roster().Epoch != fork.Roster().Epoch {
+		last := fork.Jobs().Checkpoint()
+		r.past.whole = Point{Epoch: fork.Roster().Epoch, Index: last.GetIndex(), Time: instant(last.GetWall())}
 		return
 	}
-	last := fork.Jobs().Checkpoint()
-	r.past.whole = Point{Epoch: fork.Roster().Epoch, Index: last.GetIndex(), Time: instant(last.GetWall())}
+	if r.past.whole = pointOf(newest.View().Summary()); !descends(fork, newest.View()) {
+		r.addCaveat("The backup is of disks that were rolled back to before the newest checkpoint, so that is restored in its place.")
+		r.source, r.past.source = newest, newest.View()
+		r.past.latest = r.past.source
+	}
 }
 
 // descends reports whether a state is writing a checkpoint, or has landed that or a later one. One that a fork has

@@ -45,12 +45,12 @@ func TestARestoreRepeatsMoreDeletesThanMayBePending(t *testing.T) {
 func TestARestoreRepeatsADeleteFromARollupWhoseRawRowsAreBack(t *testing.T) {
 	for _, stage := range []string{"made", "due", "not set"} {
 		r, backups := newRuin(t), map[string]*state.State{}
-		raw := r.save(t, "wind", firstHour)
-		r.rollUp(t, "wind", "beside", firstHour)
+		raw := r.save(t, firstHour)
+		r.rollUp(t, "beside", firstHour)
 		backups["not set"] = r.backUp(t)
-		r.setRollup(t, "wind", "hours")
+		r.setRollup(t, "hours")
 		backups["due"] = r.backUp(t)
-		r.rollUp(t, "wind", "hours", firstHour)
+		r.rollUp(t, "hours", firstHour)
 		backups["made"] = r.backUp(t)
 		r.expire(t, raw)
 		r.erase(t, "hours", firstHour)
@@ -111,9 +111,9 @@ func TestASecondRestoreKnowsWhatTheFirstDid(t *testing.T) {
 	for _, from := range []string{"the backup", "the checkpoint"} {
 		r := newRuin(t)
 		backup, again := r.backUp(t), r.backUp(t)
-		r.save(t, "wind", model.Span{Min: 1, Max: 1})
+		r.save(t, model.Span{Min: 1, Max: 1})
 		index := r.erase(t, "wind", model.AllTime())
-		r.save(t, "wind", model.Span{Min: 2, Max: 2})
+		r.save(t, model.Span{Min: 2, Max: 2})
 		r.checkpoint(t)
 		h := r.restore(t, backup)
 		known := h.report.DeletesKnown
@@ -171,9 +171,9 @@ func TestNoFileIsLeftOutOnTheWordOfAListing(t *testing.T) {
 		"skips one table": func(page []bucket.Object) []bucket.Object { return slices.DeleteFunc(page, isOfWind) },
 	} {
 		r := newRuin(t)
-		r.save(t, "wind", firstHour)
+		r.save(t, firstHour)
 		backup := r.backUp(t)
-		later := r.save(t, "wind", firstHour)
+		later := r.save(t, firstHour)
 		r.checkpoint(t)
 		report := must(recovery.Survey(t.Context(), faulty{Store: r.store, list: list}, backup, recovery.Watch{})).Report
 		found := slices.ContainsFunc(report.Unlisted, func(o recovery.Object) bool { return o.Key == later.Key })
@@ -188,7 +188,7 @@ func isOfWind(o bucket.Object) bool { return strings.Contains(o.Key, "/wind/") }
 func TestAHaltedForkYieldsToTheCheckpoint(t *testing.T) {
 	r := newRuin(t)
 	rolledBack := r.backUp(t)
-	saved := r.save(t, "wind", firstHour)
+	saved := r.save(t, firstHour)
 	r.checkpoint(t)
 	r.State, r.Term = rolledBack, r.Term+1000
 	r.erase(t, "solar", firstHour)
@@ -231,7 +231,7 @@ func TestAReleasedBackupStaysReleased(t *testing.T) {
 // The lost history may have landed the job, so its output is no upload in vain.
 func TestARestoredStateHasNoOpenJob(t *testing.T) {
 	r := newRuin(t)
-	r.save(t, "wind", firstHour)
+	r.save(t, firstHour)
 	r.open(t, &logpb.Job{Kind: jobs.Delete, Table: "wind", Cause: r.erase(t, "wind", model.Span{}), Outputs: []string{r.File("wind", "0", firstHour).Key}})
 	if h := r.restore(t, r.backUp(t)); len(h.State.View().Jobs().Open()) != 0 || h.State.View().Jobs().TombstoneCount() != 0 {
 		t.Errorf("the open jobs are %v", h.State.View().Jobs().Open())
@@ -242,8 +242,8 @@ func TestARestoredStateHasNoOpenJob(t *testing.T) {
 func TestTheWayBackKeepsWhatLaterLevelsErased(t *testing.T) {
 	for _, drops := range []bool{false, true} {
 		r := newRuinAt(t, level.Two)
-		raw := r.save(t, "wind", firstHour)
-		r.rollUp(t, "wind", "hours", firstHour)
+		raw := r.save(t, firstHour)
+		r.rollUp(t, "hours", firstHour)
 		r.expire(t, raw)
 		backup := r.backUp(t)
 		check(t, r.Apply(state.EncodeRaise(level.Newest)).Err())
@@ -258,6 +258,27 @@ func TestTheWayBackKeepsWhatLaterLevelsErased(t *testing.T) {
 		filled := h.State.View().Jobs().Table("hours").Rollup != nil
 		if h.report.Deletes[0].NotApplied != "" || pending(h.State, "hours") != 1 || filled == drops || len(h.report.Unheld) != 1 || h.report.Unheld[0].Name != "after-finish" {
 			t.Errorf("after a drop: %v; the rollup stands: %v; the report is %+v", drops, filled, h.report)
+		}
+	}
+}
+
+// A state is up to a tick newer than its time, so an upload that was stored and tried again may look later than it.
+func TestAnObjectOfTheLastTickBeatsNoCorrection(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	inTick := func(after time.Duration) model.File {
+		file := r.File("wind", "", model.Span{})
+		file.ID = r.IDAt(r.Now.Add(after))
+		file.Key = "test/wind/" + file.ID.String()
+		must(r.store.Create(t.Context(), file.Key, []byte("rows")))
+		return file
+	}
+	orphan := inTick(10 * time.Millisecond)
+	corrected := r.Commit([]model.File{inTick(20 * time.Millisecond)}, nil).Index
+	r.checkpoint(t)
+	for _, o := range must(recovery.Survey(t.Context(), r.store, backup, recovery.Watch{})).Unlisted {
+		if o.Key == orphan.Key && o.Index >= corrected {
+			t.Errorf("%+v ranks above the correction at %d", o, corrected)
 		}
 	}
 }

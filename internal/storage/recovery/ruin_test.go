@@ -44,8 +44,9 @@ func (r ruin) upload(t *testing.T, table string, span model.Span) model.File {
 	return file
 }
 
-func (r ruin) save(t *testing.T, table string, span model.Span) model.File {
-	file := r.upload(t, table, span)
+// save adds a file to wind.
+func (r ruin) save(t *testing.T, span model.Span) model.File {
+	file := r.upload(t, "wind", span)
 	r.Commit([]model.File{file}, nil)
 	return file
 }
@@ -81,13 +82,13 @@ func (r ruin) run(t *testing.T, job *logpb.Job, result *logpb.JobResult) {
 	r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: &logpb.JobEnd{Id: job.Id, Result: result}}})
 }
 
-func (r ruin) setRollup(t *testing.T, table, into string) {
-	r.order(t, &logpb.Order{Table: table, Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: into, Window: hour}}})
+func (r ruin) setRollup(t *testing.T, into string) {
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: into, Window: hour}}})
 }
 
-// rollUp sets a rollup by the hour, and lands one window.
-func (r ruin) rollUp(t *testing.T, table, into string, window model.Span) model.File {
-	r.setRollup(t, table, into)
+// rollUp sets a rollup of wind by the hour, and lands one window.
+func (r ruin) rollUp(t *testing.T, into string, window model.Span) model.File {
+	r.setRollup(t, into)
 	sums := r.upload(t, into, model.Span{Min: window.Min, Max: window.Min})
 	sums.Shard = model.RollupShard
 	r.uploaded[sums.Key] = sums

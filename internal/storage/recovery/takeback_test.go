@@ -161,7 +161,7 @@ func TestOnlyRowsThatWereNotTakenBackStandInTheWayOfTheSweep(t *testing.T) {
 func TestAFileWhoseObjectIsDeletedAfterTheRestoreIsDropped(t *testing.T) {
 	for _, at := range []level.Level{level.Two, level.Four} {
 		r := newRuinAt(t, at)
-		merged := r.save(t, "wind", model.Span{Min: 1, Max: 1})
+		merged := r.save(t, model.Span{Min: 1, Max: 1})
 		backup := r.backUp(t)
 		r.Commit([]model.File{r.upload(t, "wind", model.Span{Min: 1, Max: 2})}, []model.File{merged})
 		r.checkpoint(t)
@@ -196,7 +196,7 @@ func TestATableKeepsItsOrigin(t *testing.T) {
 // The restored retention is shorter than the one that the operator then repeats.
 func TestOnlyThePresentRetentionKeepsRowsOut(t *testing.T) {
 	r := newRuin(t)
-	first := r.save(t, "wind", model.Span{Min: 3 * hour, Max: 3 * hour})
+	first := r.save(t, model.Span{Min: 3 * hour, Max: 3 * hour})
 	backup := r.backUp(t)
 	r.upload(t, "wind", model.Span{Min: 0, Max: 2 * hour})
 	h := r.restore(t, backup)
@@ -211,8 +211,8 @@ func TestOnlyThePresentRetentionKeepsRowsOut(t *testing.T) {
 func TestAFrozenWindowKeepsOutNoMoreThanItMust(t *testing.T) {
 	for at, want := range map[level.Level][]int64{level.Three: {0}, level.Four: {0, hour}} {
 		r := newRuinAt(t, at)
-		merged := r.save(t, "wind", model.Span{Min: hour, Max: hour})
-		r.rollUp(t, "wind", "hours", model.Span{Min: hour, Max: 2*hour - 1})
+		merged := r.save(t, model.Span{Min: hour, Max: hour})
+		r.rollUp(t, "hours", model.Span{Min: hour, Max: 2*hour - 1})
 		backup := r.backUp(t)
 		r.upload(t, "wind", model.Span{Min: 0, Max: hour})
 		check(t, r.store.Delete(t.Context(), []string{merged.Key}))
@@ -227,8 +227,8 @@ func TestARollupThatHasOutlivedItsRowsIsReportedAsLeft(t *testing.T) {
 	r := newRuin(t)
 	backup := r.backUp(t)
 	window := model.Span{Max: hour - 1}
-	raw := r.save(t, "wind", window)
-	sums := r.rollUp(t, "wind", "hours", window)
+	raw := r.save(t, window)
+	sums := r.rollUp(t, "hours", window)
 	r.expire(t, raw)
 	check(t, r.store.Delete(t.Context(), []string{raw.Key}))
 	r.checkpoint(t)
