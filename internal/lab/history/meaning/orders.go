@@ -95,6 +95,11 @@ func (m *Model) Delete(name string, span Span, picks func(series string) bool) {
 	atOnce := span
 	if m.lenient {
 		atOnce = Span{}
+		for _, above := range m.upward(t)[1:] {
+			if m.halted(above, Cleared) { // The raise freezes it there, lest it shrink when it is set again.
+				above.sealed = append(above.sealed, span)
+			}
+		}
 	}
 	m.withdraw(t, deleted, func(p Point) bool { return span.holds(p.Time) && picks(p.Series) }, atOnce)
 }
