@@ -138,7 +138,7 @@ type MaintenanceServiceClient interface {
 	// HoldSweep stops the search for orphaned objects.
 	HoldSweep(context.Context, *connect.Request[SweepRequest]) (*connect.Response[OrderResponse], error)
 	ReleaseSweep(context.Context, *connect.Request[SweepRequest]) (*connect.Response[OrderResponse], error)
-	// ConfirmClock lets retention and deletion catch up at once with a clock that has jumped ahead.
+	// ConfirmClock lets retention and the sweep catch up at once with a clock that has jumped ahead. It shortens no grace.
 	ConfirmClock(context.Context, *connect.Request[ConfirmClockRequest]) (*connect.Response[OrderResponse], error)
 	// ListOrders says who changed a policy or deleted what, oldest first.
 	ListOrders(context.Context, *connect.Request[ListOrdersRequest]) (*connect.Response[ListOrdersResponse], error)
@@ -455,7 +455,7 @@ type MaintenanceServiceHandler interface {
 	// HoldSweep stops the search for orphaned objects.
 	HoldSweep(context.Context, *connect.Request[SweepRequest]) (*connect.Response[OrderResponse], error)
 	ReleaseSweep(context.Context, *connect.Request[SweepRequest]) (*connect.Response[OrderResponse], error)
-	// ConfirmClock lets retention and deletion catch up at once with a clock that has jumped ahead.
+	// ConfirmClock lets retention and the sweep catch up at once with a clock that has jumped ahead. It shortens no grace.
 	ConfirmClock(context.Context, *connect.Request[ConfirmClockRequest]) (*connect.Response[OrderResponse], error)
 	// ListOrders says who changed a policy or deleted what, oldest first.
 	ListOrders(context.Context, *connect.Request[ListOrdersRequest]) (*connect.Response[ListOrdersResponse], error)

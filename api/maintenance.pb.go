@@ -2445,7 +2445,7 @@ type ListJobsResponse struct {
 	// The objects that wait for deletion, and how long the first has waited past the grace.
 	Tombstones     uint64               `protobuf:"varint,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	CollectionLate *durationpb.Duration `protobuf:"bytes,5,opt,name=collection_late,json=collectionLate,proto3" json:"collection_late,omitempty"`
-	// How far the clock that retention and deletion follow is behind the writers' clocks.
+	// How far the clock that retention and the sweep follow is behind the writers' clocks.
 	ClockBehind   *durationpb.Duration `protobuf:"bytes,6,opt,name=clock_behind,json=clockBehind,proto3" json:"clock_behind,omitempty"`
 	Read          *Read                `protobuf:"bytes,7,opt,name=read,proto3" json:"read,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -3,15 +3,18 @@ package e2e_test
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/fault"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestResumingARetentionAsksBeforeMuchExpires(t *testing.T) {
@@ -64,4 +67,15 @@ func TestHistoryNamesWhoMovedTheLead(t *testing.T) {
 	c.eventually("the lead moves", func(context.Context) error { return c.try("transfer", "--token", token).is(0) })
 	c.eventually("that is recorded", func(context.Context) error { return c.try("history").is(0, "transfer the lead") })
 	known.Bug(t, c.try("history").is(0, "night-shift"))
+}
+
+func TestStatusNamesDeniedUploadsBeforeAnyPointFails(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	c, proxy := startBehindProxy(t, local.Config{Writers: 1})
+	proxy.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusForbidden, Match: func(r fault.Request) bool {
+		return r.Method == http.MethodPut && !strings.Contains(r.Key, model.OwnPrefix)
+	}})
+	time.Sleep(10 * time.Second)
+	known.Bug(t, c.try("status").is(3, "403"))
 }
