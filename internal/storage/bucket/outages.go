@@ -16,7 +16,8 @@ const (
 
 	// lasting is how long every call of a class must have failed for that to be more than bad luck.
 	lasting = 3 * time.Second
-	// doubtful is the run of failures after which nobody should count on the ledger.
+	// doubtful is the run of failed trials after which nobody should count on the ledger. Its real writes
+	// come faster than some stores take them, so a short run of those says nothing.
 	doubtful = 3
 	// forgotten is how long after the last failed call nothing is known any more.
 	forgotten = 30 * time.Second
@@ -103,7 +104,7 @@ func (t *outages) faults(now time.Time) (uploads, ledger bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for c, o := range t.byClass {
-		ledger = ledger || c.area == ledgerArea && o.failures >= doubtful && o.current(now)
+		ledger = ledger || c.area == ledgerArea && (o.lasts(now) || c.trial && o.failures >= doubtful && o.current(now))
 	}
 	return t.byClass[class{operation: putObject, area: dataArea}].lasts(now), ledger
 }
@@ -111,5 +112,5 @@ func (t *outages) faults(now time.Time) (uploads, ledger bool) {
 // Failure returns the store's last error if every read, or every write, of one kind of object has lately failed.
 func (s *S3) Failure() error { return s.traffic.failure(time.Now()) }
 
-// Faults reports whether that is so of the uploads of data, and whether the last few calls on the ledger have failed.
+// Faults reports whether that is so of the uploads of data, and of the calls on the ledger or its last few trials.
 func (s *S3) Faults() (uploads, ledger bool) { return s.traffic.faults(time.Now()) }

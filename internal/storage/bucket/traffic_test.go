@@ -59,3 +59,14 @@ func TestCallsThatWorkHideNoOutageOfAnotherKindOfObject(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewWritesOfTheLedgerThatAreTurnedAwayAreNoFault(t *testing.T) {
+	calls, now := newTraffic(slog.New(slog.DiscardHandler), ""), time.Now()
+	for range 2 * doubtful {
+		now = now.Add(100 * time.Millisecond)
+		calls.count(putObject, LedgerPrefix+"cluster/1", now, now, ErrThrottled)
+	}
+	if _, ledger := calls.faults(now); ledger {
+		t.Error("the ledger is said to fail")
+	}
+}
