@@ -13,3 +13,6 @@ A header would be cheaper, but not every store sends one that a gateway lacks. O
 **Cost.** Two more requests for each read of a damaged object.
 
 **Tests.** `TestOnlyAWholeListingShowsThatThereIsNoKey`, `TestAGatewaysPageIsNeitherAbsenceNorDamage`, `TestAnEmptyReplyIsNoEmptyObject`, `TestOnlyTheStoresOwnAnswerShowsThatItWorks`.
+
+**A fault of this fix.** Reads of these keys had just been capped in size, so the body of a huge foreign object never had the size that the listing gave,
+and a cluster could not be founded over one. `TestObjectsThatKeelsonDidNotWriteBreakNothing` showed it. The comparison now allows for the cap.

@@ -16,3 +16,6 @@ a lost disk is replaced under the same leader. Counting the speakers by this nod
 **Cost.** Up to 50 ms before a replacement begins.
 
 **Test.** `TestAnOldDiskIsKeptIfAnotherWriterHasJustFrozen`.
+
+Two tests on real sockets demanded that an old disk be replaced. On a busy machine a handover, or now a silent peer, sends the writer the other way, and one failed so.
+They demand that the disk is found old, by either way, and that nothing is lost. The simulator's tests still demand the replacement.

@@ -1,10 +1,12 @@
 package node_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -56,6 +58,7 @@ func (b *flakyBucket) Get(ctx context.Context, key string) ([]byte, string, erro
 type member struct {
 	*node.Node
 	replica *replica.Replica
+	log     *nodeLog
 	stop    func()
 	ended   chan error
 }
@@ -93,12 +96,12 @@ func (c *cluster) start(name string, role model.Role) *member {
 }
 
 func (c *cluster) open(name string, role model.Role, dir string) (*member, error) {
-	listener, n := c.listen(name), &member{replica: replica.New(), ended: make(chan error, 1)}
+	listener, n := c.listen(name), &member{replica: replica.New(), log: &nodeLog{Writer: c.Output()}, ended: make(chan error, 1)}
 	var err error
 	n.Node, err = node.Open(node.Config{
 		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers,
 		Runtime: machine.System(), Disk: cmp.Or[disk.FS](c.disk, disk.OS{}), Network: peer.TCP{}, Bucket: c.bucket, Place: c.place, Uptime: c.uptime,
-		Replica: n.replica, Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
+		Replica: n.replica, Logger: slog.New(slog.NewTextHandler(n.log, nil)).With("node", name),
 	})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
@@ -234,11 +237,39 @@ func (c *cluster) copyDir(from, to string) {
 // awaitReplaced waits until the name votes under a new id, and the old id is gone.
 func (c *cluster) awaitReplaced(name string, old uint64) {
 	c.Helper()
-	c.await(name+" has replaced its old id", func() bool {
-		r := c.nodes[name].replica.Roster()
-		retired, ok := r.Retirement(old)
-		return ok && retired.Replaced && len(r.Voters().New) == c.writers && c.nodes[name].Status().Waiting == ""
+	c.await(name+" has replaced its old id", func() bool { return c.replaced(name, old) })
+}
+
+func (c *cluster) replaced(name string, old uint64) bool {
+	r := c.nodes[name].replica.Roster()
+	retired, ok := r.Retirement(old)
+	return ok && retired.Replaced && len(r.Voters().New) == c.writers && c.nodes[name].Status().Waiting == ""
+}
+
+// awaitFoundOld waits until an old disk has been found out, and its writer is ready. It reports whether the disk
+// was replaced. It is kept, and catches up in a new term, if the leader cannot spare it just then, which a busy
+// machine can bring about. The simulator's tests hold each of the two ways to its own conditions.
+func (c *cluster) awaitFoundOld(name string, old uint64) (replaced bool) {
+	c.Helper()
+	n := c.nodes[name]
+	c.await(name+" has found its disk old", func() bool {
+		replaced = c.replaced(name, old)
+		return replaced || n.log.keptOldDisk.Load() && n.Status().Waiting == ""
 	})
+	return replaced
+}
+
+// nodeLog notes the line by which a writer says that it keeps an old disk.
+type nodeLog struct {
+	io.Writer
+	keptOldDisk atomic.Bool
+}
+
+func (l *nodeLog) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("this disk is old, and catches up in a new term")) {
+		l.keptOldDisk.Store(true)
+	}
+	return l.Writer.Write(line)
 }
 
 func refusedFor(err error, reason model.Reason) bool {

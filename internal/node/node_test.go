@@ -163,16 +163,19 @@ func TestUntrustedDiskIsReplaced(t *testing.T) {
 
 			harm(c, victim)
 			c.start(victim, model.Writer)
-			c.awaitReplaced(victim, old)
+			replaced := c.awaitFoundOld(victim, old)
 			c.checkSaved()
-			if aside, _ := os.ReadDir(filepath.Join(c.dir, victim, "set-aside")); len(aside) == 0 && kind != "empty" {
+			if !replaced && kind != "old" {
+				t.Fatal("it kept its id")
+			}
+			if aside, _ := os.ReadDir(filepath.Join(c.dir, victim, "set-aside")); replaced && len(aside) == 0 && kind != "empty" {
 				t.Fatal("the old data was not set aside")
 			}
 		})
 	}
 }
 
-func TestACopyFromBeforeTheDirectoryJoinedIsReplaced(t *testing.T) {
+func TestACopyFromBeforeTheDirectoryJoinedIsFoundOld(t *testing.T) {
 	c := newCluster(t, 3)
 	c.bucket.down.Store(true)
 	c.start("w4", model.Writer)
@@ -191,7 +194,9 @@ func TestACopyFromBeforeTheDirectoryJoinedIsReplaced(t *testing.T) {
 
 	c.copyDir("copy", "w4")
 	c.start("w4", model.Writer)
-	c.awaitReplaced("w4", old)
+	c.awaitFoundOld("w4", old)
+	c.save("w4")
+	c.checkSaved()
 }
 
 func TestSecondProcessOnACopyEnds(t *testing.T) {

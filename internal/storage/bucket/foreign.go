@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -57,7 +58,7 @@ func Confirm(ctx context.Context, store Store, key string, body []byte) error {
 		return cmp.Or(err, doubt)
 	}
 	for o, err := range Objects(ctx, store, key) {
-		if err != nil || o.Key == key && o.Size == int64(len(body)) {
+		if err != nil || o.Key == key && slices.Contains([]int64{o.Size, min(o.Size, mostOf(key))}, int64(len(body))) { // Get cuts a huge one.
 			return err
 		}
 	}
