@@ -29,6 +29,13 @@ var restoreSeeds = flag.Uint64("restore-seeds", longRestoreSeeds, "how many seed
 
 func TestAFewRestores(t *testing.T) { searchRestores(t, 1, quickRestoreSeeds) }
 
+// Each of these seeds has found a mistake.
+func TestKnownRestores(t *testing.T) {
+	for _, seed := range []uint64{1678, 2357, 10333} {
+		searchRestores(t, seed, 1)
+	}
+}
+
 func TestManyRestores(t *testing.T) {
 	need.Long(t)
 	searchRestores(t, *first, *restoreSeeds)

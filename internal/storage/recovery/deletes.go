@@ -228,6 +228,10 @@ func (p *past) deletesOfLatest() (found map[string]Delete, knownUpTo uint64) {
 				(stays || slices.ContainsFunc(orders[i:], droppedLater)) {
 				tiers.lower(&d)
 			}
+			// The source may be of another branch, and an object that it lacks older than a delete that it has obeyed.
+			if r := p.latest.Jobs().Table(d.Table).Rollup; d.obeyed && len(reached[d.ID]) > 0 && r != nil && r.Index < d.Index {
+				last.lower(&d)
+			}
 			if tables := reached[d.ID]; len(tables) > 1 {
 				d.Above = tables[1:]
 			}
