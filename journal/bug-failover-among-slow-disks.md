@@ -13,6 +13,7 @@
 | On long links the term's empty entry went alone, and changes a round trip and a sync later | Up to 8 KiB go with it |
 | The leader synced that entry apart from the rest, and a bare majority took it alone to the ledger | They are one write, and the ledger waits 15 ms for more than the empty entry |
 
-**Left.** The silence, the pre-vote, the vote and the first append take 4.5 round trips and two syncs, and no less. That is 8.8 s here, so there is little room for bad luck.
+**Left.** The silence, the pre-vote, the vote and the first append take 4.5 round trips and two syncs, and no less. That is 8.8 s here, so there is little room for bad luck, and **the bug is not closed**: four runs of the case took 9.0, 10.0, 10.7 and 12.4 s.
+A voter whose log lags refuses the first append, which costs a round trip and may cost a sync.
 
 **Test.** `TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise`.

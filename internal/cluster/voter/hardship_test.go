@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
@@ -79,6 +80,20 @@ func TestLongChangesTakeTurnsOnALinkThatAllShare(t *testing.T) {
 		atMost(t, "time with no change saved", s.Now()-last, promised)
 	}
 	atMost(t, "the long changes that were due, against those saved", 3, longSaved)
+}
+
+// Nothing measures a link before it is used, so one change is always admitted.
+func TestOneVeryLongChangeHoldsUpNoOther(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	long := s.NewLargeChange(20_000)
+	s.Share(s.Nodes, s.Nodes, len(long.Command)*2/12)
+	s.Send(leader, long)
+	s.Run(promptly)
+	var wrong error
+	if took := outage(s, 250*ms, time.Minute, leader); took > promised {
+		wrong = fmt.Errorf("no other change was saved for %v", took)
+	}
+	known.Bug(t, wrong)
 }
 
 func TestPriorityHoldsUnderAHardshipThatAllShare(t *testing.T) {
