@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -334,4 +335,36 @@ func TestURLsAsPeopleTypeThem(t *testing.T) {
 			t.Errorf("%q was accepted", url)
 		}
 	}
+}
+
+func (f *fake) Commit(ctx context.Context, req *connect.Request[api.CommitRequest]) (*connect.Response[api.CommitResponse], error) {
+	return connect.NewResponse(&api.CommitResponse{Index: 7, Term: 1}), f.answer(ctx, req.Msg.Id)
+}
+
+func TestChangesWithTermsDoNotWaitForEachOther(t *testing.T) {
+	const changes = 50
+	var arrived atomic.Int32
+	allHere := make(chan struct{})
+	c := connectTo(t, node(t, func(ctx context.Context) error {
+		if arrived.Add(1) == changes {
+			close(allHere)
+		}
+		select {
+		case <-allHere:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), 14*time.Second)
+	defer cancel()
+	var commits sync.WaitGroup
+	for range changes {
+		commits.Go(func() {
+			if _, err := c.Commit(ctx, model.Change{NotAfter: time.Now().Add(time.Hour).UnixNano()}); err != nil {
+				t.Errorf("with %d of %d changes at the node: %v", arrived.Load(), changes, err)
+			}
+		})
+	}
+	commits.Wait()
 }

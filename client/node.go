@@ -61,19 +61,23 @@ type node struct {
 	mu       sync.Mutex
 	queue    []attempt
 	inFlight int
-	latency  time.Duration // moving average over answered batches
+	// alone counts the changes with terms that are out. Each travels by itself, and takes no batch's place.
+	alone   int
+	latency time.Duration // moving average over answered batches
 }
 
 // enqueue arranges for a to be answered once, and returns how long that may reasonably take.
 func (n *node) enqueue(a attempt) (patience time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.queue) >= maxQueued {
+	if len(n.queue)+n.alone >= maxQueued {
 		a.answers <- answer{node: n, err: model.Refuse(model.Overloaded, "%d changes are waiting for %s", maxQueued, n.url.Host)}
 		return maxPatience
 	}
-	n.queue = append(n.queue, a)
-	if n.inFlight < maxInFlight {
+	if a.hasTerms() {
+		n.alone++
+		go n.sendAlone(a)
+	} else if n.queue = append(n.queue, a); n.inFlight < maxInFlight {
 		n.inFlight++
 		go n.drain()
 	}
@@ -94,14 +98,14 @@ func (n *node) drain() {
 }
 
 // take returns the next batch, or nil after giving up the caller's place among those in flight.
-// A change too large to share a batch travels alone, and so does one that has terms.
+// A change too large to share a batch travels alone.
 func (n *node) take() []attempt {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var batch []attempt
 	for size := 0; len(n.queue) > 0 && len(batch) < maxBatchChanges; {
 		if a := n.queue[0]; a.ctx.Err() == nil {
-			if size += a.size; batch != nil && (size > maxBatchBytes || a.hasTerms() || batch[0].hasTerms()) {
+			if size += a.size; batch != nil && size > maxBatchBytes {
 				break
 			}
 			batch = append(batch, a)
@@ -118,13 +122,6 @@ func (n *node) take() []attempt {
 func (n *node) send(batch []attempt) ([]*api.CommitResult, error) {
 	ctx, cancel := context.WithTimeout(routeTo(context.Background(), n.url), batchTimeout)
 	defer cancel()
-	if batch[0].hasTerms() {
-		res, err := n.catalog.Commit(ctx, connect.NewRequest(batch[0].request))
-		if err != nil {
-			return nil, err
-		}
-		return []*api.CommitResult{{Index: res.Msg.Index, Term: res.Msg.Term}}, nil
-	}
 	request := &api.CommitBatchRequest{Changes: make([]*api.CommitRequest, len(batch))}
 	for i, a := range batch {
 		request.Changes[i] = a.request
@@ -137,11 +134,31 @@ func (n *node) send(batch []attempt) ([]*api.CommitResult, error) {
 	if len(res.Msg.Results) != len(batch) {
 		return nil, fmt.Errorf("%s answered %d of %d changes", n.url.Host, len(res.Msg.Results), len(batch))
 	}
+	n.noteLatency(began, batch...)
+	return res.Msg.Results, nil
+}
+
+func (n *node) sendAlone(a attempt) {
+	ctx, cancel := context.WithTimeout(routeTo(context.Background(), n.url), batchTimeout)
+	defer cancel()
+	began := time.Now()
+	res, err := n.catalog.Commit(ctx, connect.NewRequest(a.request))
+	reply := answer{node: n, err: err}
+	if err == nil {
+		reply.at = model.Position{Index: res.Msg.Index, Term: res.Msg.Term}
+		n.noteLatency(began, a)
+	}
+	a.answers <- reply
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.alone--
+}
+
+func (n *node) noteLatency(began time.Time, answered ...attempt) {
 	// If others have answered it all, this node was frozen or cut off, which says nothing of its usual time.
-	if slices.ContainsFunc(batch, func(a attempt) bool { return a.ctx.Err() == nil }) {
+	if slices.ContainsFunc(answered, func(a attempt) bool { return a.ctx.Err() == nil }) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.latency += (time.Since(began) - n.latency) / 8
 	}
-	return res.Msg.Results, nil
 }
