@@ -40,6 +40,7 @@ type Files struct {
 	runtime machine.Runtime
 	// Each is what a kind of request takes beyond the time for its bytes.
 	ranges, wholes, uploads machine.Usual
+	uploadTurns             turns
 }
 
 // NewFiles returns one that knows nothing of the store yet.
@@ -61,7 +62,7 @@ func (f *Files) Get(ctx context.Context, from bucket.Store, key string) ([]byte,
 // Upload creates an object. It returns bucket.ErrPrecondition only if the key holds another than this call's.
 func (f *Files) Upload(ctx context.Context, to bucket.Store, key string, body []byte) error {
 	var sent atomic.Int32
-	t := transfer{usual: &f.uploads, least: uploadDelay, bytesTime: uploadSlack * TransferTime(int64(len(body))), most: uploadCopies}
+	t := transfer{usual: &f.uploads, least: uploadDelay, bytesTime: uploadSlack * TransferTime(int64(len(body))), most: uploadCopies, turns: &f.uploadTurns}
 	_, err := send(ctx, f.runtime, t, func(ctx context.Context) (string, error) {
 		sent.Add(1)
 		return to.Create(ctx, key, body)
@@ -81,6 +82,8 @@ type transfer struct {
 	least, bytesTime time.Duration
 	// most is as in a machine.Hedging.
 	most int
+	// turns, if set, is what each copy waits for.
+	turns *turns
 }
 
 func read[T any](ctx context.Context, f *Files, t transfer, request func(context.Context) (T, error)) (T, error) {
@@ -99,9 +102,15 @@ func send[T any](ctx context.Context, runtime machine.Runtime, t transfer, reque
 		Delay: max(t.least, 2*t.usual.Time()) + t.bytesTime, MaxDelay: timers.SlowestBucket, Most: t.most,
 		Settles: func(err error) bool { return settles(err) || errors.Is(err, model.ErrNoObject) },
 	}
-	result, err := machine.Hedge(bucket.CountingArrivals(ctx, &arrived), runtime, hedging, func(ctx context.Context, _ int) (result T, err error) {
+	result, err := machine.Hedge(bucket.CountingArrivals(ctx, &arrived), runtime, hedging, func(ctx context.Context, number int) (result T, err error) {
 		if arrived.Swap(0) >= leastMoved {
 			return result, errMoving
+		}
+		if number > 0 && t.turns != nil {
+			if err = t.turns.await(ctx, runtime); err != nil {
+				return result, err
+			}
+			defer func() { t.turns.end(err == nil) }()
 		}
 		began := runtime.Now()
 		if result, err = request(ctx); err == nil {
