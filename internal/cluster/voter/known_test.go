@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -15,4 +16,25 @@ func TestABareMajoritySavesWithoutTheBucket(t *testing.T) {
 	followers[0].Crash()
 	s.Run(10 * time.Second)
 	known.Bug(t, s.Commit(leader).Wait().Err)
+}
+
+// After the handover a change may wait for two calls to the ledger, which takes up to 38 ms in some seeds.
+func TestAStopDelaysNoChangeByMoreThanAHandover(t *testing.T) {
+	var late error
+	for seed := range uint64(8) {
+		s, leader, followers := start(t, sim.Config{Writers: 3, Seed: seed})
+		all(s, func(n *sim.Node) { n.BucketLatency = 10 * ms })
+		leader.Terminate()
+		var replies []*sim.Reply
+		for range 40 {
+			replies = append(replies, s.Commit(followers[0]), s.Commit(followers[1]))
+			s.Run(ms)
+		}
+		for _, reply := range replies {
+			if reply.Succeeds(time.Second); reply.Took > promptly {
+				late = fmt.Errorf("in seed %d a change took %v, and not %v", seed, reply.Took, promptly)
+			}
+		}
+	}
+	known.Race(t, late)
 }
