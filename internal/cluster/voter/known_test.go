@@ -20,21 +20,23 @@ func TestABareMajoritySavesWithoutTheBucket(t *testing.T) {
 
 // After the handover a change may wait for two calls to the ledger, which takes up to 38 ms in some seeds.
 func TestAStopDelaysNoChangeByMoreThanAHandover(t *testing.T) {
-	var late error
 	for seed := range uint64(8) {
-		s, leader, followers := start(t, sim.Config{Writers: 3, Seed: seed})
-		all(s, func(n *sim.Node) { n.BucketLatency = 10 * ms })
-		leader.Terminate()
-		var replies []*sim.Reply
-		for range 40 {
-			replies = append(replies, s.Commit(followers[0]), s.Commit(followers[1]))
-			s.Run(ms)
-		}
-		for _, reply := range replies {
-			if reply.Succeeds(time.Second); reply.Took > promptly {
-				late = fmt.Errorf("in seed %d a change took %v, and not %v", seed, reply.Took, promptly)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, leader, followers := start(t, sim.Config{Writers: 3, Seed: seed})
+			all(s, func(n *sim.Node) { n.BucketLatency = 10 * ms })
+			leader.Terminate()
+			var replies []*sim.Reply
+			for range 40 {
+				replies = append(replies, s.Commit(followers[0]), s.Commit(followers[1]))
+				s.Run(ms)
 			}
-		}
+			var late error
+			for _, reply := range replies {
+				if reply.Succeeds(time.Second); reply.Took > promptly {
+					late = fmt.Errorf("a change took %v, and not %v", reply.Took, promptly)
+				}
+			}
+			known.Race(t, late)
+		})
 	}
-	known.Race(t, late)
 }
