@@ -27,3 +27,5 @@ without its speed work. A change shifts all later draws, so a failing seed canno
 - The throttling test has its limit of 2.5 times again, beside the budget.
 - `checkRestartTerm` is unchanged. Its alarm came from a pulse that was made between a writer's clearance and its new term, which it now notes at once.
 - A restart's leap over millions of terms counts as one new term.
+
+A second reader (a model) found that an exception in `noteRecovery`, for a directory whose namesake has been admitted, suspended other checks too. It is gone, and the default seeds pass without it.

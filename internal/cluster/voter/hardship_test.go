@@ -44,10 +44,25 @@ func TestChangesAreConfirmedOnDisksThatTakeSeconds(t *testing.T) {
 }
 
 func TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise(t *testing.T) {
+	failOverAmongSlowDisks(t, 1200*ms, func(t *testing.T, took time.Duration) { atMost(t, "time with no change saved", took, promised) })
+}
+
+func TestAFailoverAmongStillSlowerDisksKeepsThePromise(t *testing.T) {
+	failOverAmongSlowDisks(t, 1500*ms, func(t *testing.T, took time.Duration) {
+		var late error
+		if took > promised {
+			late = fmt.Errorf("no change was saved for %v", took)
+		}
+		known.Race(t, late)
+	})
+}
+
+// failOverAmongSlowDisks pauses two writers of five on long links, and has the time until the next save judged.
+func failOverAmongSlowDisks(t *testing.T, sync time.Duration, judge func(t *testing.T, took time.Duration)) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, _, _ := start(t, sim.Config{Writers: 5, Seed: seed})
-			all(s, func(n *sim.Node) { n.Sync = 1200 * ms })
+			all(s, func(n *sim.Node) { n.Sync = sync })
 			for ; s.Delay < 600*ms; s.Delay += 10 * ms {
 				s.Run(100 * ms)
 			}
@@ -55,9 +70,7 @@ func TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise(t *testing.T) {
 			leader, f := s.Writers()
 			leader.Pause()
 			f[0].Pause()
-			took := outage(s, 100*ms, time.Minute, f[1:]...)
-			t.Log(took)
-			atMost(t, "time with no change saved", took, promised)
+			judge(t, outage(s, 100*ms, time.Minute, f[1:]...))
 		})
 	}
 }

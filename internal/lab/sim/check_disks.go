@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
-	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -146,9 +145,6 @@ func (c *Cluster) noteRecovery(w *writer, pulse *peerpb.Pulse) {
 	}
 	if owed := c.votes.forgotten[id]; pulse.GetApplied() < owed.Index {
 		c.violate(Disks, "%s is ready at index %d, and had acknowledged %d before its rollback", n.Name, pulse.GetApplied(), owed.Index)
-	}
-	if slices.ContainsFunc(c.View().Roster().Writers(), func(m roster.Member) bool { return m.Name == n.Name && m.ID != id }) {
-		return // A directory that it had for a while has been admitted, and is about to replace this one.
 	}
 	if n.disk.rolledBack {
 		c.note(n.Name, "a rolled-back disk catches up under its old id")

@@ -29,7 +29,7 @@ const (
 
 // timesEndurance holds the phase to its limits of time and terms. It is off because the rule for the lead
 // still misses them in one or two of a thousand such seeds, and is to be on once it does not. Every other check
-// always runs. See journal/lead-sweep.md.
+// always runs. See journal/bug-faults-of-the-lasting-seeds.md.
 var timesEndurance bool
 
 // endures reports whether a seed has the lasting phase, which costs five times the rest of it.
@@ -85,7 +85,7 @@ func (s *scenario) demandEndurance() {
 // termsSince counts the terms after one, up to the present. A restart may leap over many, which nobody has
 // entered, so a leap counts as one.
 func (s *scenario) termsSince(term uint64) (count uint64) {
-	const leap = 100
+	const leap = 1000
 	stood := []uint64{s.View().Position().Term}
 	for b := range s.votes.candidacies {
 		if b.term > term && b.term < stood[0] {
