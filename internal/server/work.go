@@ -137,8 +137,6 @@ func describeOrder(order *logpb.Order) string {
 		return "reopen: " + describeSpan(jobs.SpanOf(action.Reopen))
 	case *logpb.Order_Vouch:
 		return "vouch: " + describeSpan(jobs.SpanOf(action.Vouch))
-	case *logpb.Order_LeftBehind:
-		return "not taken back: " + describeSpan(jobs.SpanOf(action.LeftBehind))
 	case *logpb.Order_Lost:
 		return "drop the lost file " + model.ID(action.Lost.Id).String()
 	case *logpb.Order_Priority:

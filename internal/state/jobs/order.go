@@ -74,7 +74,11 @@ func (s *State) takeOrder(order *logpb.Order, env Env) error {
 	return err
 }
 
+// recordOrder leaves out what take-back reports: there is no bound on that, and it would push out the deletes.
 func (s *State) recordOrder(order *logpb.Order, env Env) {
+	if order.GetLeftBehind() != nil {
+		return
+	}
 	order.Index, order.At = env.At.Index, env.Clock.Wall
 	s.orders.pushMessage(order, maxOrders)
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -26,6 +28,8 @@ type host struct {
 	// beforeCommit runs once. unreadable fails every read.
 	beforeCommit func()
 	unreadable   error
+	// orders are those that were proposed and accepted.
+	orders []*logpb.Order
 }
 
 func (h *host) Read(context.Context, model.Freshness) (*state.View, model.Read, error) {
@@ -42,6 +46,9 @@ func (h *host) Propose(_ context.Context, command []byte) (model.Position, error
 		before()
 	}
 	outcome := h.Apply(command)
+	if decoded := new(logpb.Command); outcome.Err() == nil && state.IsOrder(command) && proto.Unmarshal(command, decoded) == nil {
+		h.orders = append(h.orders, decoded.GetJobs().GetOrder())
+	}
 	return outcome.Position, outcome.Err()
 }
 
@@ -234,11 +241,24 @@ func TestARollupThatHasOutlivedItsRowsIsReportedAsLeft(t *testing.T) {
 	r.checkpoint(t)
 	h := r.restore(t, backup)
 	taken := h.takeBack(t)
-	reported := slices.ContainsFunc(slices.Collect(h.State.View().Jobs().Orders()), func(order *logpb.Order) bool {
+	reported := slices.ContainsFunc(h.orders, func(order *logpb.Order) bool {
 		return order.GetLeftBehind() != nil && order.Table == "hours" && jobs.SpanOf(order.GetLeftBehind()).Covers(sums.Span)
 	})
 	if len(taken.Left) != 1 || taken.Left[0].Key != sums.Key || !reported {
 		t.Errorf("got %+v; the log knows of it: %v", taken, reported)
+	}
+}
+
+func TestWhatIsLeftBehindPushesOutNoOrder(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	r.upload(t, "wind", model.Span{Min: 1, Max: 2})
+	h := r.restore(t, backup)
+	for range 10_001 {
+		h.order(t, &logpb.Order{Table: "other", Action: &logpb.Order_LeftBehind{LeftBehind: &logpb.Span{}}})
+	}
+	if h.takeBack(t); !slices.Equal(h.shown(), []int64{1, 2}) {
+		t.Errorf("the table shows %v", h.shown())
 	}
 }
 
