@@ -17,9 +17,10 @@ func (s *State) InheritHolds(index uint64, later *View, newer ...*logpb.Hold) {
 }
 
 // InheritOrigins keeps each table to the origin of the rows that can be taken back into it.
-func (s *State) InheritOrigins(later *View) {
+// A table that was dropped after the later state has none of its rows.
+func (s *State) InheritOrigins(later *View, dropped map[string]bool) {
 	for table := range later.jobs.Tables() {
-		if table.Origin != "" && s.Level() >= level.Three && s.jobs.Table(table.Name).Origin == "" {
+		if table.Origin != "" && !dropped[table.Name] && s.Level() >= level.Three && s.jobs.Table(table.Name).Origin == "" {
 			s.jobs.RecordOrigins(map[string]string{table.Name: table.Origin})
 		}
 	}

@@ -53,7 +53,7 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	r.source.FreezeWaiting(r.lost)
 	repeater{r.source}.inheritHolds(r.Source.Index, &r.past)
 	repeater{r.source}.repeatAll(r.Deletes)
-	r.source.InheritOrigins(r.past.latest)
+	r.source.InheritOrigins(r.past.latest, r.droppedSinceLatest())
 	r.Orders, _ = r.source.View().Jobs().OrderCount()
 
 	claim := discovery.Claim{
@@ -75,6 +75,17 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	}
 	r.tidy(ctx)
 	return nil
+}
+
+// droppedSinceLatest returns the tables whose repeated drops the latest state does not know.
+func (r *Restore) droppedSinceLatest() map[string]bool {
+	dropped := map[string]bool{}
+	for _, d := range r.Deletes {
+		if d.Drop && d.NotApplied == "" && d.Index > r.past.latest.Position().Index {
+			dropped[d.Table] = true
+		}
+	}
+	return dropped
 }
 
 // now takes the earlier of this machine's clock and the bucket's. The horizon never moves back, so

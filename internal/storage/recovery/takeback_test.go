@@ -200,6 +200,18 @@ func TestATableKeepsItsOrigin(t *testing.T) {
 	}
 }
 
+func TestADropThatOnlyAReceiptShowsEndsTheOrigin(t *testing.T) {
+	r := newRuin(t)
+	file := r.upload(t, "wind", model.Span{})
+	check(t, r.Apply(r.Encode(model.Change{Add: []model.File{file}, Origins: map[string]string{"wind": "old"}})).Err())
+	backup := r.backUp(t)
+	r.checkpoint(t)
+	r.leaveReceipt(t, r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}}))
+	if origin := r.restore(t, backup).State.View().Jobs().Table("wind").Origin; origin != "" {
+		t.Errorf("the dropped table has the origin %q", origin)
+	}
+}
+
 // The restored retention is shorter than the one that the operator then repeats.
 func TestOnlyThePresentRetentionKeepsRowsOut(t *testing.T) {
 	r := newRuin(t)
