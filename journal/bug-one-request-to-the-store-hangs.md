@@ -18,3 +18,6 @@ while its bytes arrive, and that query takes 8 s again.
 **Cost.** A query now sends a second request beside each that brings nothing for 150 ms and twice the usual time.
 
 **Tests.** `TestAReadOutlivesALostRequestAndABusyStore`, `TestAnUploadOutlivesALostRequestAndKnowsItsOwnObject`, `TestAReadGetsNoCopyWhileItsBytesArrive`, `TestOneLostRequestHoldsUpNoUploadOrRead`.
+
+**Still open.** A tester (a model) found that a query of 100 files on 4 Mbit/s takes 28 s and 14 MB, where the third release takes 7.5 s and 3.8 MB. Dozens of reads share the link,
+so each brings under 4 KiB between two looks, and gets a copy. The likely fix is no copy of a read that has had any byte, and one budget of copies for the node.
