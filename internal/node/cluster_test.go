@@ -246,17 +246,25 @@ func (c *cluster) replaced(name string, old uint64) bool {
 	return ok && retired.Replaced && len(r.Voters().New) == c.writers && c.nodes[name].Status().Waiting == ""
 }
 
-// awaitFoundOld waits until an old disk has been found out, and its writer is ready. It reports whether the disk
-// was replaced. It is kept, and catches up in a new term, if the leader cannot spare it just then, which a busy
-// machine can bring about. The simulator's tests hold each of the two ways to its own conditions.
-func (c *cluster) awaitFoundOld(name string, old uint64) (replaced bool) {
+// replaceOldDisk starts a stopped writer on an old copy of its directory, and waits until it is replaced. If the leader
+// cannot spare the disk just then, which a busy machine can bring about, the writer must say so and catch up in a new
+// term. It then gets the old copy again.
+func (c *cluster) replaceOldDisk(name string, old uint64, copied string) {
 	c.Helper()
-	n := c.nodes[name]
-	c.await(name+" has found its disk old", func() bool {
-		replaced = c.replaced(name, old)
-		return replaced || n.log.keptOldDisk.Load() && n.Status().Waiting == ""
-	})
-	return replaced
+	for range 10 {
+		c.copyDir(copied, name)
+		n, replaced := c.start(name, model.Writer), false
+		c.await(name+" has found its disk old", func() bool {
+			replaced = c.replaced(name, old)
+			return replaced || n.log.keptOldDisk.Load() && n.Status().Waiting == ""
+		})
+		if replaced {
+			return
+		}
+		c.checkSaved()
+		c.stop(name)
+	}
+	c.Fatalf("%s kept an old disk ten times in a row", name)
 }
 
 // nodeLog notes the line by which a writer says that it keeps an old disk.

@@ -140,7 +140,7 @@ func TestUntrustedDiskIsReplaced(t *testing.T) {
 	need.Long(t)
 	harms := map[string]func(c *cluster, name string){
 		"empty":       func(c *cluster, name string) { c.must(os.RemoveAll(filepath.Join(c.dir, name))) },
-		"old":         func(c *cluster, name string) { c.copyDir("copy", name) },
+		"old":         nil,
 		"no log":      func(c *cluster, name string) { c.must(os.RemoveAll(filepath.Join(c.dir, name, "log"))) },
 		"no snapshot": func(c *cluster, name string) { c.must(os.RemoveAll(filepath.Join(c.dir, name, "snapshot"))) },
 		"flipped bit in the identity": func(c *cluster, name string) {
@@ -161,21 +161,22 @@ func TestUntrustedDiskIsReplaced(t *testing.T) {
 			c.checkSaved()
 			c.stop(victim)
 
-			harm(c, victim)
-			c.start(victim, model.Writer)
-			replaced := c.awaitFoundOld(victim, old)
-			c.checkSaved()
-			if !replaced && kind != "old" {
-				t.Fatal("it kept its id")
+			if kind == "old" {
+				c.replaceOldDisk(victim, old, "copy")
+			} else {
+				harm(c, victim)
+				c.start(victim, model.Writer)
+				c.awaitReplaced(victim, old)
 			}
-			if aside, _ := os.ReadDir(filepath.Join(c.dir, victim, "set-aside")); replaced && len(aside) == 0 && kind != "empty" {
+			c.checkSaved()
+			if aside, _ := os.ReadDir(filepath.Join(c.dir, victim, "set-aside")); len(aside) == 0 && kind != "empty" {
 				t.Fatal("the old data was not set aside")
 			}
 		})
 	}
 }
 
-func TestACopyFromBeforeTheDirectoryJoinedIsFoundOld(t *testing.T) {
+func TestACopyFromBeforeTheDirectoryJoinedIsReplaced(t *testing.T) {
 	c := newCluster(t, 3)
 	c.bucket.down.Store(true)
 	c.start("w4", model.Writer)
@@ -192,9 +193,7 @@ func TestACopyFromBeforeTheDirectoryJoinedIsFoundOld(t *testing.T) {
 	c.awaitReady()
 	c.stop("w4")
 
-	c.copyDir("copy", "w4")
-	c.start("w4", model.Writer)
-	c.awaitFoundOld("w4", old)
+	c.replaceOldDisk("w4", old, "copy")
 	c.save("w4")
 	c.checkSaved()
 }
