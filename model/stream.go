@@ -92,7 +92,7 @@ func (r Rewritten) Check(inputs []File, outputs []Output) error {
 }
 
 // Confirmer is an Executor that can check, cheaply, what a compactor says that it wrote. A writer asks it
-// before a merge lands.
+// before a merge lands, unless it owns neither that output nor any of the inputs.
 type Confirmer interface {
 	// Confirm returns an error unless the file's object is sound, and has the rows and the span that it states.
 	// The file names no table.

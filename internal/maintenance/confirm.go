@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,23 +16,38 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Unconfirmed returns the files that a compactor's command would put in the place of its inputs. A writer
-// must confirm them before the command enters the log.
-func (w *Runner) Unconfirmed(command []byte) (files []model.File) {
-	var cmd logpb.Command
-	if proto.Unmarshal(command, &cmd) != nil || len(cmd.Id) == len(model.ID{}) && w.deps.Replica.View().Answered(model.ID(cmd.Id)) {
-		return nil // A retry gets its first answer, although its outputs may have been merged away since.
-	}
-	for _, output := range cmd.GetJobs().GetEnd().GetResult().GetOutputs() {
-		id, _ := model.KeyID(output.Key) // The log refuses a key that has none.
-		files = append(files, model.File{ID: id, Key: output.Key, Shard: output.Shard, Span: jobs.SpanOf(output), Rows: output.Rows, Bytes: output.Bytes, Meta: output.Meta})
-	}
-	return files
+// Merged is what a compactor says that it wrote.
+type Merged struct {
+	Outputs []model.File
+	// foreign is set if this node's executor owns none of the files that the outputs replace.
+	foreign bool
 }
 
-// Confirm returns a refusal unless the bucket holds what the files say, as far as this node can tell without
-// reading their rows.
-func (w *Runner) Confirm(ctx context.Context, files []model.File) error {
+// Unconfirmed returns what a compactor's command would put in the place of its inputs. A writer
+// must confirm that before the command enters the log.
+func (w *Runner) Unconfirmed(command []byte) (m Merged) {
+	var cmd logpb.Command
+	view := w.deps.Replica.View()
+	if proto.Unmarshal(command, &cmd) != nil || len(cmd.Id) == len(model.ID{}) && view.Answered(model.ID(cmd.Id)) {
+		return m // A retry gets its first answer, although its outputs may have been merged away since.
+	}
+	end := cmd.GetJobs().GetEnd()
+	for _, output := range end.GetResult().GetOutputs() {
+		id, _ := model.KeyID(output.Key) // The log refuses a key that has none.
+		m.Outputs = append(m.Outputs, model.File{ID: id, Key: output.Key, Shard: output.Shard, Span: jobs.SpanOf(output), Rows: output.Rows, Bytes: output.Bytes, Meta: output.Meta})
+	}
+	if job := view.Jobs().Job(end.GetId()); job != nil && len(m.Outputs) > 0 {
+		// The inputs decide, since the outputs' meta is the compactor's word. One that this node lacks may be its own.
+		inputs, err := jobs.Replaced(view.Catalog(), job, end.Result)
+		m.foreign = err == nil && !slices.ContainsFunc(inputs, w.deps.owns)
+	}
+	return m
+}
+
+// Confirm returns a refusal unless the bucket holds what the outputs say, as far as this node can tell without
+// reading their rows. Of a format that it does not know, it can tell only the size.
+func (w *Runner) Confirm(ctx context.Context, m Merged) error {
+	files := m.Outputs
 	if len(files) > model.StripeCount {
 		return model.Refuse(model.Invalid, "a merge has at most %d outputs", model.StripeCount)
 	}
@@ -40,7 +56,7 @@ func (w *Runner) Confirm(ctx context.Context, files []model.File) error {
 	defer cancel()
 	err := machine.Each(d.Runtime, files, func(_ int, file model.File) error {
 		err := CheckSize(ctx, d.Bucket, file)
-		if confirmer, ok := guard.As[model.Confirmer](d.Executor); ok && err == nil {
+		if confirmer, ok := guard.As[model.Confirmer](d.Executor); ok && err == nil && (!m.foreign || d.owns(file)) {
 			err = confirmer.Confirm(ctx, d.Objects, file)
 		}
 		return err

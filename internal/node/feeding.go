@@ -145,8 +145,8 @@ func (w *writer) receiveFeed(from rights.Learner, message proto.Message, out *ou
 func (w *writer) submitConfirmed(role model.Role, op *peerpb.Op, done requests.Done) {
 	submit := func() { w.tell(func(c *voter.Core) { c.SubmitFor(role, op, done) }) }
 	runner := w.node.maintainer.runner
-	switch outputs := runner.Unconfirmed(op.GetCommand()); {
-	case len(outputs) == 0:
+	switch merged := runner.Unconfirmed(op.GetCommand()); {
+	case len(merged.Outputs) == 0:
 		submit()
 	case w.feeds.confirming.Add(1) > maxConfirming:
 		w.feeds.confirming.Add(-1)
@@ -154,7 +154,7 @@ func (w *writer) submitConfirmed(role model.Role, op *peerpb.Op, done requests.D
 	default:
 		w.cfg.Runtime.NewGroup().Go(func() {
 			defer w.feeds.confirming.Add(-1)
-			if err := runner.Confirm(w.ctx, outputs); err != nil {
+			if err := runner.Confirm(w.ctx, merged); err != nil {
 				done(model.Position{}, err)
 				return
 			}

@@ -96,8 +96,13 @@ func spanOfInput(input *logpb.JobResult_Input) model.Span {
 	return model.Span{Min: input.MinTime, Max: input.MinTime + int64(input.Length)}
 }
 
+// Finder finds a live file.
+type Finder interface {
+	Lookup(table string, id model.ID, span model.Span) (model.File, bool)
+}
+
 // inputFiles returns those of the named files that are live.
-func inputFiles(catalog Catalog, table string, inputs []*logpb.JobResult_Input) ([]model.File, error) {
+func inputFiles(catalog Finder, table string, inputs []*logpb.JobResult_Input) ([]model.File, error) {
 	if len(inputs) > MaxFiles {
 		return nil, model.Refuse(model.Invalid, "the job removes %d files; the limit is %d", len(inputs), MaxFiles)
 	}

@@ -43,14 +43,19 @@ func StripingOver(files []model.File) model.Striping {
 	return striping
 }
 
-// rewrittenFiles returns the outputs of a rewrite and its inputs, which must all be live. The outputs
-// have seen the state that the job read.
-func rewrittenFiles(job *logpb.Job, result *logpb.JobResult, env Env) (add, remove []model.File, err error) {
-	if remove, err = inputFiles(env.Catalog, job.Table, result.Rewritten); err != nil {
-		return nil, nil, err
+// Replaced returns the inputs of a rewrite, which must all be live.
+func Replaced(catalog Finder, job *logpb.Job, result *logpb.JobResult) ([]model.File, error) {
+	files, err := inputFiles(catalog, job.Table, result.Rewritten)
+	if err == nil && len(files) < len(result.Rewritten) {
+		return nil, model.Refuse(model.Conflict, "a file that the job rewrote is no longer live")
 	}
-	if len(remove) < len(result.Rewritten) {
-		return nil, nil, model.Refuse(model.Conflict, "a file that the job rewrote is no longer live")
+	return files, err
+}
+
+// rewrittenFiles returns the outputs of a rewrite and its inputs. The outputs have seen the state that the job read.
+func rewrittenFiles(job *logpb.Job, result *logpb.JobResult, env Env) (add, remove []model.File, err error) {
+	if remove, err = Replaced(env.Catalog, job, result); err != nil {
+		return nil, nil, err
 	}
 	if err := checkRead(result.ReadIndex, remove, env); err != nil {
 		return nil, nil, err

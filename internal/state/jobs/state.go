@@ -82,7 +82,7 @@ type Lister interface {
 // Catalog is the files that a command acts on.
 type Catalog interface {
 	Lister
-	Lookup(table string, id model.ID, span model.Span) (model.File, bool)
+	Finder
 	// Extent covers all of a table's files, and is the same on every replica.
 	Extent(table string) (model.Span, bool)
 	// Spend marks a fresh file id as used, so that nothing else can take it.
