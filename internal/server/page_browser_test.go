@@ -79,7 +79,7 @@ func openTab(t *testing.T, width int64, status func() *api.GetStatusResponse, ru
 
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(need.Program(t, "chromium")), chromedp.WSURLReadTimeout(time.Minute),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	ctx, stop := context.WithTimeout(context.Background(), 10*time.Minute)
+	ctx, stop := context.WithTimeout(context.Background(), 3*time.Minute)
 	t.Cleanup(stop)
 	ctx, stop = chromedp.NewExecAllocator(ctx, options...)
 	t.Cleanup(stop)
@@ -94,7 +94,7 @@ func (b *tab) await(what, script string) {
 	b.t.Helper()
 	script = `{ const $ = (q) => document.querySelector(q), $$ = (q) => [...document.querySelectorAll(q)],
 		says = (q, phrase) => $(q)?.textContent.includes(phrase); Boolean(` + script + `) }`
-	for deadline := time.Now().Add(90 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(50 * time.Millisecond) {
 		holds, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](script))
 		switch {
 		case err != nil:
