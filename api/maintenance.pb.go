@@ -944,7 +944,7 @@ type Deletion struct {
 	// What it takes, such as `from 2027-01-01T00:00:00Z to 2027-01-02T00:00:00Z, "turbine"="t7"`.
 	Selects string `protobuf:"bytes,3,opt,name=selects,proto3" json:"selects,omitempty"`
 	// "pending": its rows are hidden, and live files still hold them. "removed": no live file does, but
-	// old or orphaned objects may. "erased": no object does.
+	// old or orphaned objects may. "erased": no object that the cluster listed or sweeps does.
 	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// What it waits for, unless it is erased.
 	WaitsFor string `protobuf:"bytes,5,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
