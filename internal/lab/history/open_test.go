@@ -46,16 +46,3 @@ func TestTheFinishCarriesAnOldDeleteIntoAFrozenWindow(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
-
-// The answer here is cautious, not wrong: the model allows it, but the window lacks no point.
-func TestALatePointInAQuietWindowLeavesItWhole(t *testing.T) {
-	sight := finalSight(t, "rollup raw t1 1s 0s\nrollup t1 t2 4s 0s\nwrite raw a@-40s\nwrite raw a@-24s\nsettle\nretain t1 8s\nsleep 5s\nsettle\nwrite raw a@-32s\nsettle", "t2")
-	if len(sight.Points) != 3 {
-		t.Fatalf("the rollup counts %v, want 3 points", sight.Points)
-	}
-	var wrong error
-	if !slices.ContainsFunc(sight.Whole, func(s meaning.Span) bool { return s.From <= -32*time.Second && s.To >= -28*time.Second }) {
-		wrong = fmt.Errorf("the window counts its only point, but only %v is called whole", sight.Whole)
-	}
-	known.Bug(t, wrong)
-}

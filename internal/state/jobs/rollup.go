@@ -117,7 +117,6 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env Env) err
 	changed := more || len(add)+len(remove) > 0
 	for _, made := range s.settle(r, job, result.ReadIndex) {
 		if changed {
-			s.judge(r, made.Span)
 			s.deliver(r, made, striping, env)
 		}
 	}

@@ -11,6 +11,9 @@ import (
 // A window is whole only on evidence: it is made, in all of its series, from a source that lacks no point there.
 // So grant is the one way in, and whatever nobody has thought of leaves a window out. The evidence rests on one
 // rule, that a table which loses rows other than by a delete records where: in gone if it is raw, and else in whole.
+//
+// That record is coarse, so it only keeps windows out. One that is whole already is decided when the loss happens:
+// if it waits for points it is withheld, if it has rows it freezes, and if neither, it had no point to lose.
 
 // lacks yields the parts of a span in which a table may lack points that were saved for it.
 func (t *Table) lacks(span model.Span) iter.Seq[model.Span] {
@@ -25,13 +28,6 @@ func (s *State) grant(r *Tier, span model.Span) {
 	lacking := timelineOf(s.Table(r.Source).lacks(span))
 	for intact := range lacking.gaps(span, r.Window) {
 		s.edit(r.Into).Rollup.whole.add(intact)
-	}
-}
-
-// judge follows the landing of rows in some windows, which lack what their source does.
-func (s *State) judge(r *Tier, span model.Span) {
-	for lack := range s.Table(r.Source).lacks(span) {
-		s.edit(r.Into).Rollup.whole.cut(r.align(lack))
 	}
 }
 

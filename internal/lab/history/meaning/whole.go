@@ -35,7 +35,7 @@ func (m *Model) belongs(t *table, p Point) bool {
 func (m *Model) mayLack(t *table, row Span) bool {
 	return t.raw() || slices.ContainsFunc(m.downward(t), func(below *table) bool {
 		return !below.raw() && row.From < max(below.From, below.missed) || (len(below.lost) > 0 || below.interrupted) && m.worn(t, row) ||
-			below != t && row.From < below.reached && below.hull().From < row.To || // between rows that have expired
+			below != t && row.From < min(t.reached, below.reached) && below.hull().From < row.To || // made again between expired rows
 			slices.ContainsFunc(m.doubted, row.overlaps)
 	})
 }
