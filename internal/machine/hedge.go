@@ -19,6 +19,16 @@ type Hedging struct {
 	Most int
 	// Settles, if set, tells the errors that are answers, and so end the call as a success does.
 	Settles func(error) bool
+	// Admit, if set, is asked before an attempt starts beside one that is under way. It returns when to ask
+	// again, or else zero and what is to be told how that attempt ends, which may be nil.
+	Admit func() (wait time.Duration, ended func(error))
+}
+
+func (h Hedging) admit(underWay int) (wait time.Duration, ended func(error)) {
+	if h.Admit == nil || underWay == 0 {
+		return 0, nil
+	}
+	return h.Admit()
 }
 
 // Hedge makes numbered attempts side by side, until one settles the call or all have failed. So a
@@ -38,11 +48,17 @@ func Hedge[T any](ctx context.Context, runtime Runtime, h Hedging, attempt func(
 	var failure error
 	for started, failed, delay, next := 0, 0, h.Delay, runtime.Now(); ; {
 		if now, number := runtime.Now(), started; !now.Before(next) && number != cmp.Or(h.Most, -1) {
-			attempts.Go(func() {
-				value, err := attempt(ctx, number)
-				results.Offer(result{value, err})
-			})
-			started, next, delay = started+1, now.Add(delay), min(2*delay, max(h.Delay, h.MaxDelay))
+			wait, ended := h.admit(started - failed)
+			if next = now.Add(wait); wait == 0 {
+				attempts.Go(func() {
+					value, err := attempt(ctx, number)
+					if ended != nil {
+						ended(err)
+					}
+					results.Offer(result{value, err})
+				})
+				started, next, delay = started+1, now.Add(delay), min(2*delay, max(h.Delay, h.MaxDelay))
+			}
 		}
 		if started == h.Most {
 			next = runtime.Now().Add(time.Hour)

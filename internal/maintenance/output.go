@@ -100,9 +100,14 @@ func (w *worker) seal(ctx context.Context, key string) (taken bool, err error) {
 func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
 	size, usual := int64(len(o.body)), 2*w.usualWrite.Time()
 	settles := func(err error) bool { return errors.Is(err, bucket.ErrPrecondition) }
-	patient := machine.Hedging{Delay: max(2*minPatience, usual) + timeFor(size), MaxDelay: maxPatience, Tries: createAttempts, Most: 2 * createAttempts, Settles: settles}
+	ctx, pace := w.files.PaceUpload(ctx)
+	// These copies take no turns, or a table whose uploads hang would keep them from all others.
+	patient := machine.Hedging{
+		Delay: max(2*minPatience, usual) + timeFor(size), MaxDelay: maxPatience, Tries: createAttempts, Most: 2 * createAttempts,
+		Settles: settles, Admit: pace.OnceStill,
+	}
 	// The first attempt also gets one early copy, which cuts the store's tail and uses up no attempt.
-	early := machine.Hedging{Delay: max(timers.Hedge, usual) + hedge.TransferTime(size), Most: 2, Settles: settles}
+	early := machine.Hedging{Delay: max(timers.Hedge, usual) + hedge.TransferTime(size), Most: 2, Settles: settles, Admit: pace.InTurn}
 	var open atomic.Int32 // counts the requests that have not been refused
 	send := func(ctx context.Context, _ int) (etag string, err error) {
 		ctx, cancel := w.Runtime.WithTimeout(ctx, patient.Delay<<createAttempts)

@@ -105,7 +105,7 @@ func (b watchedBody) Read(p []byte) (int, error) {
 
 type arrivalsKey struct{}
 
-// CountingArrivals returns a context whose reads add to a count as their bytes arrive.
+// CountingArrivals returns a context whose reads and uploads add to a count as their bytes reach the other end.
 func CountingArrivals(ctx context.Context, count *atomic.Int64) context.Context {
 	return context.WithValue(ctx, arrivalsKey{}, count)
 }

@@ -76,7 +76,7 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	}
 	followKeysFile(ctx, &settings)
 	clock, calls := new(storeClock), newTraffic(cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), location.Prefix)
-	wrap := func(c s3.HTTPClient) s3.HTTPClient { return awaitsContinue{readsDates{c, clock}} }
+	wrap := func(c s3.HTTPClient) s3.HTTPClient { return awaitsContinue{followsUploads{readsDates{c, clock}}} }
 	// The settings' client is newHTTPClient's, with any roots that AWS_CA_BUNDLE names.
 	lister := wrap(settings.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(func(t *http.Transport) { t.ResponseHeaderTimeout = listTimeout }))
 	client := s3.NewFromConfig(settings, func(o *s3.Options) {

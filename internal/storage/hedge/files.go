@@ -20,15 +20,11 @@ const (
 	// job or query, one of many reads would never end on a busy store.
 	throttledReads = 5
 	throttledPause = 20 * time.Millisecond
-	// A read that has brought leastMoved bytes since the last look gets no copy, which would only share its link.
-	leastMoved = 4 << 10
 	// The copies of an upload share its link, so they are few, and come only once it is far slower than usual.
 	uploadDelay  = time.Second
 	uploadCopies = 3
 	uploadSlack  = 10
 )
-
-var errMoving = errors.New("no copy was sent")
 
 // TransferTime is what a request is given for its bytes, before it counts as slow.
 func TransferTime(size int64) time.Duration {
@@ -40,11 +36,18 @@ type Files struct {
 	runtime machine.Runtime
 	// Each is what a kind of request takes beyond the time for its bytes.
 	ranges, wholes, uploads machine.Usual
-	uploadTurns             turns
+	readTurns, uploadTurns  turns
 }
 
 // NewFiles returns one that knows nothing of the store yet.
-func NewFiles(runtime machine.Runtime) *Files { return &Files{runtime: runtime} }
+func NewFiles(runtime machine.Runtime) *Files {
+	return &Files{runtime: runtime, readTurns: turns{pause: timers.Hedge}, uploadTurns: turns{pause: uploadDelay}}
+}
+
+// PaceUpload is for a caller that hedges an upload by itself. The upload and its copies must use the context.
+func (f *Files) PaceUpload(ctx context.Context) (context.Context, *Pace) {
+	return newPace(ctx, f.runtime, &f.uploadTurns)
+}
 
 // GetRange reads part of an object.
 func (f *Files) GetRange(ctx context.Context, from model.Objects, key string, offset, length int64) ([]byte, error) {
@@ -82,11 +85,12 @@ type transfer struct {
 	least, bytesTime time.Duration
 	// most is as in a machine.Hedging.
 	most int
-	// turns, if set, is what each copy waits for.
+	// turns is what each copy waits for.
 	turns *turns
 }
 
 func read[T any](ctx context.Context, f *Files, t transfer, request func(context.Context) (T, error)) (T, error) {
+	t.turns = &f.readTurns
 	for again := 0; ; again++ {
 		result, err := send(ctx, f.runtime, t, request)
 		if again == throttledReads || !errors.Is(err, bucket.ErrThrottled) || f.runtime.Sleep(ctx, throttledPause<<again) != nil {
@@ -96,34 +100,17 @@ func read[T any](ctx context.Context, f *Files, t transfer, request func(context
 }
 
 func send[T any](ctx context.Context, runtime machine.Runtime, t transfer, request func(context.Context) (T, error)) (T, error) {
-	var arrived atomic.Int64
-	var failure atomic.Pointer[error]
+	ctx, pace := newPace(ctx, runtime, t.turns)
 	hedging := machine.Hedging{
-		Delay: max(t.least, 2*t.usual.Time()) + t.bytesTime, MaxDelay: timers.SlowestBucket, Most: t.most,
+		Delay: max(t.least, 2*t.usual.Time()) + t.bytesTime, MaxDelay: timers.SlowestBucket, Most: t.most, Admit: pace.InTurn,
 		Settles: func(err error) bool { return settles(err) || errors.Is(err, model.ErrNoObject) },
 	}
-	result, err := machine.Hedge(bucket.CountingArrivals(ctx, &arrived), runtime, hedging, func(ctx context.Context, number int) (result T, err error) {
-		if arrived.Swap(0) >= leastMoved {
-			return result, errMoving
-		}
-		if number > 0 && t.turns != nil {
-			if err = t.turns.await(ctx, runtime); err != nil {
-				return result, err
-			}
-			defer func() { t.turns.end(err == nil) }()
-		}
+	return machine.Hedge(ctx, runtime, hedging, func(ctx context.Context, _ int) (T, error) {
 		began := runtime.Now()
-		if result, err = request(ctx); err == nil {
+		result, err := request(ctx)
+		if err == nil {
 			t.usual.Observe(runtime.Now().Sub(began) - t.bytesTime)
-		} else {
-			failure.Store(new(err))
 		}
 		return result, err
 	})
-	if errors.Is(err, errMoving) { // It is the first failure, and says nothing of the store.
-		if err = ctx.Err(); err == nil {
-			err = *failure.Load()
-		}
-	}
-	return result, err
 }

@@ -1,0 +1,95 @@
+package hedge_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/hedge"
+)
+
+// sharedLink carries 4 Mbit/s, a packet at a time for its requests in turn, and tells each of its progress.
+type sharedLink struct {
+	bucket.Store
+	wire    chan struct{}
+	carried atomic.Int64
+}
+
+func (l *sharedLink) carry(ctx context.Context, size int64) error {
+	const packet = 1500
+	for sent := int64(0); sent < size && ctx.Err() == nil; sent += packet {
+		l.wire <- struct{}{}
+		time.Sleep(3 * time.Millisecond)
+		<-l.wire
+		l.carried.Add(packet)
+		bucket.Arrivals(ctx).Add(packet)
+	}
+	return ctx.Err()
+}
+
+func (l *sharedLink) Create(ctx context.Context, _ string, body []byte) (string, error) {
+	return "", l.carry(ctx, int64(len(body)))
+}
+
+func (l *sharedLink) GetRange(ctx context.Context, _ string, _, length int64) ([]byte, error) {
+	return nil, l.carry(ctx, length)
+}
+
+func TestReadsThatFillTheirLinkAreHardlySlowedByCopies(t *testing.T) {
+	const total = 3_600_000
+	for _, reads := range []int64{1, 8, 100, 400} {
+		synctest.Test(t, func(t *testing.T) {
+			link, files := &sharedLink{wire: make(chan struct{}, 1)}, hedge.NewFiles(machine.System())
+			var all sync.WaitGroup
+			for range reads {
+				all.Go(func() {
+					if _, err := files.GetRange(t.Context(), link, "key", 0, total/reads); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			all.Wait()
+			time.Sleep(time.Minute) // The cancelled copies leave the link.
+			if carried := link.carried.Load(); carried > total+total/10 {
+				t.Errorf("%d reads of %d bytes in all took %d", reads, total, carried)
+			}
+		})
+	}
+}
+
+func TestAnUploadGetsNoCopyWhileItsBytesLeave(t *testing.T) {
+	const total = 6_000_000 // They take 12 s.
+	for _, objects := range []int{1, 2, 4} {
+		synctest.Test(t, func(t *testing.T) {
+			link := &sharedLink{wire: make(chan struct{}, 1)}
+			uploadAll(t, link, objects, total/objects, 15*time.Second)
+			if time.Sleep(time.Second); link.carried.Load() != total {
+				t.Errorf("%d uploads of %d bytes in all took %d", objects, total, link.carried.Load())
+			}
+		})
+	}
+}
+
+// stopping carries its first upload for ten seconds, and then no further.
+type stopping struct {
+	sharedLink
+	begun atomic.Bool
+}
+
+func (s *stopping) Create(ctx context.Context, _ string, _ []byte) (string, error) {
+	if !s.begun.Swap(true) && s.carry(ctx, 5_000_000) == nil {
+		<-ctx.Done()
+	}
+	return "", ctx.Err()
+}
+
+func TestAnUploadThatStopsMovingGetsACopySoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		uploadAll(t, &stopping{sharedLink: sharedLink{wire: make(chan struct{}, 1)}}, 1, 1, 13*time.Second)
+	})
+}
