@@ -19,5 +19,4 @@ while its bytes arrive, and that query takes 8 s again.
 
 **Tests.** `TestAReadOutlivesALostRequestAndABusyStore`, `TestAnUploadOutlivesALostRequestAndKnowsItsOwnObject`, `TestAReadGetsNoCopyWhileItsBytesArrive`, `TestOneLostRequestHoldsUpNoUploadOrRead`.
 
-**Still open.** A tester (a model) found that a query of 100 files on 4 Mbit/s takes 28 s and 14 MB, where the third release takes 7.5 s and 3.8 MB. Dozens of reads share the link,
-so each brings under 4 KiB between two looks, and gets a copy. The likely fix is no copy of a read that has had any byte, and one budget of copies for the node.
+Many reads on one link [still got copies](bug-copies-crowd-a-narrow-link.md), until a later fix.

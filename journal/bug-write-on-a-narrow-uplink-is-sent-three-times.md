@@ -9,6 +9,6 @@
 **Fix.** The copies of a node's uploads take turns: one goes at once if none is under way, and otherwise 2, 4 or 8 s after the last. A copy that succeeds lets two more go,
 so many lost requests are still made good soon. Counting the bytes sent was rejected: a socket's buffer takes a small file whole, long before the link does.
 
-**Cost.** While one copy hangs, the next waits, even if it is another upload's. A flush of very few files is still slowed on a full link, since its two or three copies are a large share of it.
+**Cost.** While one copy hangs, the next waits, even if it is another upload's. A flush of very few files was still slowed on a full link, until [a later fix](bug-copies-crowd-a-narrow-link.md).
 
 **Tests.** `TestUploadsThatFillTheirLinkAreHardlySlowedByCopies` shows the fault, and `TestManyLostUploadsAreAllSentAgainSoon` guards what the turns could cost.
