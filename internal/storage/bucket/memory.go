@@ -15,6 +15,7 @@ import (
 
 // Memory is a Store for tests and the simulator. It is deterministic and safe for concurrent use.
 // As on S3 an ETag is the MD5 of the body, so writing A, B, A makes A's first ETag valid again.
+// A write looks at its context under the lock, so the bucket stands still once every caller's context has ended.
 type Memory struct {
 	now func() time.Time
 
@@ -83,12 +84,12 @@ func (m *Memory) Swap(ctx context.Context, key string, body []byte, etag string)
 
 // put stores body if the key's ETag is expected, where an absent key has the empty one.
 func (m *Memory) put(ctx context.Context, key string, body []byte, expected string) (string, error) {
-	if err := cmp.Or(ctx.Err(), checkKey("", key)); err != nil {
-		return "", err
-	}
 	next := memoryObject{body: bytes.Clone(body), etag: fmt.Sprintf(`"%x"`, md5.Sum(body)), modified: m.now()}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if err := cmp.Or(ctx.Err(), checkKey("", key)); err != nil {
+		return "", err
+	}
 	switch current, exists := m.objects.Get(key); {
 	case current.etag == expected:
 		m.objects.Set(key, next)
@@ -102,11 +103,11 @@ func (m *Memory) put(ctx context.Context, key string, body []byte, expected stri
 
 // Delete implements Store.
 func (m *Memory) Delete(ctx context.Context, keys []string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if err := cmp.Or(ctx.Err(), checkBatch("", keys)); err != nil {
 		return err
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	for _, key := range keys {
 		m.objects.Delete(key)
 	}
