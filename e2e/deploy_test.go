@@ -71,17 +71,3 @@ func TestTheSystemdUnitIsValid(t *testing.T) {
 		t.Error(o.err)
 	}
 }
-
-func TestTheGuidesNameOnlyTestsThatExist(t *testing.T) {
-	var tests strings.Builder
-	for _, text := range readFiles(t, "e2e/*_test.go", "e2e/*/*_test.go", "internal/node/*_test.go", "internal/cluster/voter/*_test.go") {
-		tests.WriteString(text)
-	}
-	for path, text := range readFiles(t, "README.md", "docs/operating.md") {
-		for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(text, -1) {
-			if !strings.Contains(tests.String(), "func "+name+"(") {
-				t.Errorf("%s names %s", path, name)
-			}
-		}
-	}
-}

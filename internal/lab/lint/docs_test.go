@@ -52,18 +52,27 @@ func TestTheTableOfFormatsIsCurrent(t *testing.T) {
 
 func TestTheKnownIssuesNameEachTestThatIsExpectedToFail(t *testing.T) {
 	_, issues, _ := strings.Cut(read(t, "README.md"), "## Known issues")
-	marked, tests := regexp.MustCompile(`\sknown\.(Bug|Race)\(`), map[string]bool{}
+	marked := regexp.MustCompile(`\sknown\.(Bug|Race)\(`)
 	for _, file := range files(t, "*_test.go") {
 		for _, function := range strings.Split(read(t, file), "\nfunc ")[1:] {
 			name, _, _ := strings.Cut(function, "(")
-			if tests[name] = true; marked.MatchString(function) && !strings.Contains(issues, "`"+name+"`") {
+			if marked.MatchString(function) && !strings.Contains(issues, "`"+name+"`") {
 				t.Errorf("%s: the README's known issues lack %s", file, name)
 			}
 		}
 	}
-	for _, name := range regexp.MustCompile(`Test\w+`).FindAllString(issues, -1) {
-		if !tests[name] {
-			t.Errorf("the README's known issues name %s, which is gone", name)
+}
+
+func TestTheGuidesNameOnlyTestsThatExist(t *testing.T) {
+	var tests strings.Builder
+	for _, file := range files(t, "*_test.go") {
+		tests.WriteString(read(t, file))
+	}
+	for _, guide := range []string{"README.md", "docs/operating.md"} {
+		for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(read(t, guide), -1) {
+			if !strings.Contains(tests.String(), "func "+name+"(") {
+				t.Errorf("%s names %s", guide, name)
+			}
 		}
 	}
 }
