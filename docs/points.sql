@@ -32,9 +32,9 @@ with footers as (
     select file_name as path, value as footer, from_json(decode(value) -> 'columns', '[{"name": "text", "role": "text"}]') as columns
     from parquet_kv_metadata(getvariable('paths')) where key = 'keelson'),
 chunks as (
-    select file_name as path, column_id + 1 as position, bool_or(stats_null_count is distinct from row_group_num_rows) as filled
+    select file_name as path, column_id + 1 as position, type, bool_or(stats_null_count is distinct from row_group_num_rows) as filled
     from parquet_metadata(getvariable('paths')) group by all)
-select path, footer, position, filled, case
+select path, footer, position, type, filled, case
     when columns is null or columns[position].role = 'cells' then error(path || ' is not an ordinary table of points')
     when columns[position].role in ('time', 'version', 'tag') then columns[position].role else 'field' end as kind,
     columns[position].name || if(columns[position].role similar to '(count|sum|min|max|strings|integers)(_.*)?', '_' || columns[position].role, '') as name
@@ -46,11 +46,13 @@ select name, kind, name || if(kind in ('tag', 'field') and (count(*) over alike 
     '::' || row_number() over (alike order by name, kind), '') as label, filled
 from (select name, kind, bool_or(filled) as filled from stored group by all) window alike as (partition by lower(name));
 
--- One read for each set of files with the same columns.
+-- One read for each set of files with the same columns. A field's columns take its widest type, as they do across files.
 create macro quoted(text, mark) as mark || replace(text, mark, mark || mark) || mark;
 set variable reads = (
     with parts as (
-        select path, footer, 'coalesce(' || string_agg('#' || position, ', ' order by position) || ') as ' || quoted(label, '"') as part
+        select path, footer, format('coalesce({}) as {}', array_to_string([
+            '#' || p || case when bool_or(type = 'BYTE_ARRAY') then '::varchar' when bool_or(type = 'DOUBLE') then '::double' else '' end
+            for p in list(position order by position)], ', '), quoted(label, '"')) as part
         from stored join labels using (name, kind) where stored.filled or not labels.filled group by path, footer, label),
     layouts as (select path, footer, string_agg(part, ', ' order by part) as layout from parts group by path, footer)
     select string_agg(read, ' union all by name ') from (

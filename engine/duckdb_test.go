@@ -128,7 +128,9 @@ func TestTheDocumentedScriptReadsAFieldWhateverItsColumnIsCalled(t *testing.T) {
 			twin.Key += ".parquet"
 			n.files, n.objects[twin.Key] = append(n.files, twin), n.objects[n.files[0].Key]
 		}},
-		"two types in one file":     {writes: []string{tags + "kw=1i 1000\n" + tags + "kw=1.5 2000"}, field: "kw", want: "2,2.5\n"},
+		"two types in one file": {writes: []string{tags + "kw=1i 1000\n" + tags + "kw=1.5 2000"}, field: "kw", want: "2,2.5\n"},
+		"beside fields of many types": {writes: []string{tags + "kw=1i,a=1,b=1,c=1i,d=true 1000\n" + tags + `kw=2i,a="x",b=true,c=1u,d="x" 2000` + "\n" + tags + "c=true 3000", tags + `a=1u,b="x",c=1.5,d=1i 4000`},
+			field: "kw", want: "2,3\n"},
 		"names that differ in case": {writes: []string{tags + "kw=1i 1000", tags + "kW=5i 2000", tags + "kw=2i,kW=7i 3000"}, field: "kw::2", want: "2,3\n"},
 		"the script's own names":    {writes: []string{tags + "kw=1i,_version=9i,r=1,filename=1,_row=1 1000", tags + "kw=2i,_version=1i 1000"}, field: "kw", want: "1,2\n"},
 	} {

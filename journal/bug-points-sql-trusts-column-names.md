@@ -9,6 +9,9 @@
 **Fix.** The script reads each footer, and picks columns by position. It joins the columns of one field, skips empty ones, numbers the names that DuckDB would mix up, and fails on a packed file,
 which it used to pass over. Leaving empty columns out of a rewrite would not have helped the files that exist.
 
+**The fix's own bug.** A tester (a model) found that the script then failed for a whole table if any one field was a string and a number in one file: DuckDB's `coalesce` refuses types that its
+`union` widens. A boolean beside a float was the twin. The script now widens a field's columns itself.
+
 **Cost.** Each footer is read twice more.
 
 **Test.** `TestTheDocumentedScriptReadsAFieldWhateverItsColumnIsCalled`.
