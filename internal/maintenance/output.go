@@ -19,9 +19,25 @@ const createAttempts = 4
 
 var errSealed = errors.New("the key has been sealed")
 
+// deniedError is that of uploads of which none can land later: the bucket has stored each, or denied all its attempts.
+type deniedError struct{ error }
+
+func (e deniedError) Unwrap() error { return e.error }
+
 func (w *worker) uploadAll(ctx context.Context, job *logpb.Job, objects []object) error {
 	defer w.progress.begin(job, "an upload", timeFor(sizeOf(objects))).end()
-	return machine.Each(w.Runtime, objects, func(_ int, o object) error { return w.upload(ctx, o) })
+	var unsettled atomic.Bool
+	err := machine.Each(w.Runtime, objects, func(_ int, o object) error {
+		doubt, err := w.upload(ctx, o)
+		if err != nil && (doubt || ctx.Err() != nil || !errors.Is(err, bucket.ErrDenied)) {
+			unsettled.Store(true)
+		}
+		return err
+	})
+	if err != nil && !unsettled.Load() {
+		return deniedError{err}
+	}
+	return err
 }
 
 func sizeOf(objects []object) (size int64) {
@@ -33,8 +49,8 @@ func sizeOf(objects []object) (size int64) {
 
 // upload creates a reserved key. Only its job writes content there, so after an attempt with an
 // unknown outcome, an object that has content is that attempt's, and an empty one is a seal.
-func (w *worker) upload(ctx context.Context, o object) error {
-	doubt, err := w.create(ctx, o)
+func (w *worker) upload(ctx context.Context, o object) (doubt bool, err error) {
+	doubt, err = w.create(ctx, o)
 	if errors.Is(err, bucket.ErrPrecondition) {
 		if err = errSealed; doubt {
 			err = w.checkContent(ctx, o.key)
@@ -44,9 +60,9 @@ func (w *worker) upload(ctx context.Context, o object) error {
 		w.countFenced()
 	}
 	if err != nil {
-		return fmt.Errorf("upload %s: %w", o.key, err)
+		return doubt, fmt.Errorf("upload %s: %w", o.key, err)
 	}
-	return nil
+	return false, nil
 }
 
 func (w *worker) checkContent(ctx context.Context, key string) error {
@@ -117,7 +133,7 @@ func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
 		switch etag, err = w.Bucket.Create(ctx, o.key, o.body); {
 		case err == nil:
 			w.usualWrite.Observe(w.Runtime.Now().Sub(began) - hedge.TransferTime(size))
-		case errors.Is(err, bucket.ErrPrecondition), errors.Is(err, bucket.ErrConflict):
+		case errors.Is(err, bucket.ErrPrecondition), errors.Is(err, bucket.ErrConflict), errors.Is(err, bucket.ErrDenied):
 			open.Add(-1)
 		}
 		return etag, err

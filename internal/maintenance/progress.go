@@ -151,6 +151,18 @@ func (p *progress) abandonStalled(job *logpb.Job) {
 	}
 }
 
+// abandonCalls ends the calls to the executor that have stalled for so long, and whose jobs are picked.
+func (p *progress) abandonCalls(stalledFor time.Duration, picks func(*logpb.Job) bool) {
+	before := p.runtime.Now().Add(-stalledFor)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.steps {
+		if s.executes && s.deadline.Before(before) && picks(s.job) {
+			s.abandon()
+		}
+	}
+}
+
 // underWay reports whether a job has a step.
 func (p *progress) underWay(id []byte) bool {
 	p.mu.Lock()

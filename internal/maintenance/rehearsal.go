@@ -21,7 +21,7 @@ const maxTriedSeals = 8
 // trialLimit keeps trials from leaving behind the stuck calls that would stop this node as leader.
 var trialLimit = callLimit{table: workLimit.table / 2, all: workLimit.all / 2}
 
-// rehearsal is a worker with no log, and with a bucket that it cannot change.
+// rehearsal is a worker with no log, and with a bucket in which it can change no key that anything reads.
 type rehearsal struct {
 	worker
 	runner *Runner
@@ -30,9 +30,9 @@ type rehearsal struct {
 	gateWrites atomic.Pointer[[]object]
 }
 
-func (w *Runner) newRehearsal() *rehearsal {
+func (w *Runner) newRehearsal(stores bool) *rehearsal {
 	deps := w.deps
-	deps.Bucket, deps.Fenced = harmless{deps.Bucket}, nil
+	deps.Bucket, deps.Fenced = harmless{deps.Bucket, stores}, nil
 	r := &rehearsal{worker: newWorker(deps, nil, w.calls), runner: w}
 	r.callLimit, r.Objects = trialLimit, countedReads{r.Objects, r.repeats}
 	return r
@@ -181,7 +181,11 @@ const maxOffered = 1 << 20
 // harmless is a bucket whose writes and deletes are sent, and change nothing. The store answers them
 // as it would the real ones, if this node lacks the right or the route. It does not embed the Store,
 // so that no new way to write can pass through it unnoticed.
-type harmless struct{ store bucket.Store }
+type harmless struct {
+	store bucket.Store
+	// stores has a stand-in stored for each output, since some faults come only after a write's condition.
+	stores bool
+}
 
 func (h harmless) Get(ctx context.Context, key string) ([]byte, string, error) {
 	return h.store.Get(ctx, key)
@@ -202,7 +206,20 @@ func (h harmless) Swap(ctx context.Context, key string, body []byte, _ string) (
 }
 
 func (h harmless) Create(ctx context.Context, key string, body []byte) (string, error) {
+	if h.stores && len(body) > 0 { // The keys that a real job has reserved are tried with no body.
+		return bucket.NoETag, h.storeStandIn(ctx, key, len(body))
+	}
 	return bucket.NoETag, bucket.Offer(ctx, h.store, key, body[:min(len(body), maxOffered)])
+}
+
+// storeStandIn writes zeros beside a key, and deletes them. If that fails, they are an orphan like any other.
+func (h harmless) storeStandIn(ctx context.Context, key string, size int) error {
+	_, err := h.store.Create(ctx, key+bucket.TrialSuffix, make([]byte, size))
+	if err != nil && !errors.Is(err, bucket.ErrPrecondition) { // Only its own copy can have come first.
+		return err
+	}
+	_ = h.Delete(ctx, []string{key})
+	return nil
 }
 
 // Delete takes no condition, so it names a key beside each of the real ones.

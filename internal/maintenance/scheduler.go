@@ -70,6 +70,7 @@ func (s *scheduler) round(ctx context.Context) (again bool) {
 	s.settleStrays(ctx)
 	view := s.Replica.View()
 	batch, again := s.planner.Next(view, now)
+	s.progress.abandonCalls(plan.LongSilence, s.planner.Displaces)
 	s.blocked.Store(s.planner.Blocked(view))
 	if len(batch) == 0 {
 		return again

@@ -1,13 +1,20 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -30,36 +37,150 @@ func TestAKeyThatNobodyCanSealHoldsUpOnlyItsOwnWindow(t *testing.T) {
 	})
 }
 
-func TestALeaderWhoseUploadsAloneAreNotStoredGivesWay(t *testing.T) {
+func TestUploadsThatWereDeniedHoldUpNoLaterLeader(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.dueWindow()
-		c.newWriters(on("create data", failWith(errLost)), spared, spared)
+		forbidden := onWrite("data/sums", failWith(bucket.ErrDenied))
+		old := c.elect(forbidden)
 		time.Sleep(time.Minute)
-		known.Bug(c.t, unless(aRollup.done(c), "it leads on, and the window has not landed"))
+		old.stop()
+		c.rollUp("other", "other-sums", time.Minute)
+		c.write("other", point(-time.Hour, "a", 4))
+		c.elect(forbidden)
+		c.await("other-sums", 4)
 	})
+}
+
+func TestAnUploadThatWasLostAndThenDeniedIsStillSealed(t *testing.T) {
+	for name, first := range map[string]func(context.Context, func() error) error{"reset": failWith(errLost), "hung": hang} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.dueWindow()
+				c.elect(onWrite("data/sums", failWith(bucket.ErrDenied)), on("create data/sums", once(first)))
+				time.Sleep(2 * time.Minute)
+				c.equal("its job is open", slices.ContainsFunc(c.view().Jobs().Open(), func(job *logpb.Job) bool { return job.Kind == jobs.Rollup }), true)
+			})
+		})
+	}
+}
+
+// A fault that comes after a write's condition spares every write that cannot land.
+var faultsOfStoring = map[string]option{"fail": on("create data", failWith(errLost)), "hang": on("create data", hang)}
+
+func TestALeaderWhoseUploadsAloneAreNotStoredGivesWay(t *testing.T) {
+	for name, fault := range faultsOfStoring {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.dueWindow()
+				w, _ := c.newWriters(fault, spared, spared)
+				c.until("the window lands", time.Minute, func() bool { return aRollup.done(c) })
+				time.Sleep(5 * settings.Horizon)
+				c.equal("moves", w.moved(), 1)
+				for o := range bucket.Objects(c.ctx, c.store, "data") {
+					c.equal(o.Key+" is left of a trial", strings.HasSuffix(o.Key, bucket.TrialSuffix), false)
+				}
+			})
+		})
+	}
+}
+
+func TestUploadsThatAreStoredForNoWriterMoveNothing(t *testing.T) {
+	for name, fault := range faultsOfStoring {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.dueWindow()
+				w, _ := c.newWriters(fault, fault, fault)
+				time.Sleep(3 * time.Minute)
+				c.equal("moves", w.moved(), 0)
+			})
+		})
+	}
+}
+
+// largeWindows makes a window due in each of some tables, four of which fill the pool of rollups.
+func (c *cluster) largeWindows(tables int) {
+	for i := range tables {
+		table := fmt.Sprint("large", i)
+		c.rollUp(table, table+"-sums", time.Minute)
+		large := foreign(table, -time.Hour, -time.Hour)
+		large.Key, large.Bytes, large.Meta = toy{}.Key(table, "", large.ID), 8<<20, []byte("toy")
+		_, err := c.store.Create(c.ctx, large.Key, make([]byte, large.Bytes))
+		c.check(err)
+		c.add(large)
+	}
+}
+
+// silentOnLarge is an executor that shows no sign of life for so long on each of those tables.
+type silentOnLarge struct {
+	toy
+	silence time.Duration
+}
+
+func (x silentOnLarge) Rollup(ctx context.Context, objects model.Objects, task model.RollupTask) (model.Output, error) {
+	if strings.HasPrefix(task.Table, "large") {
+		return encode([]row{point(-time.Hour, "a", 1)}), machine.System().Sleep(ctx, x.silence)
+	}
+	return x.toy.Rollup(ctx, objects, task)
 }
 
 func TestFourLargeJobsThatHangHoldUpNoOtherTable(t *testing.T) {
 	scenario(t, func(c *cluster) {
-		for i := range 4 {
-			table := fmt.Sprint("large", i)
+		c.largeWindows(4)
+		c.elect(using(silentOnLarge{silence: time.Hour}))
+		for i, limit := range []time.Duration{40 * time.Second, time.Second, time.Second} {
+			table := fmt.Sprint("other", i)
+			time.Sleep(time.Second + time.Duration(i)*4*time.Minute)
 			c.rollUp(table, table+"-sums", time.Minute)
-			large := foreign(table, -time.Hour, -time.Hour)
-			large.Key, large.Bytes, large.Meta = toy{}.Key(table, "", large.ID), 8<<20, []byte("toy")
-			_, err := c.store.Create(c.ctx, large.Key, make([]byte, large.Bytes))
-			c.check(err)
-			c.add(large)
+			c.write(table, point(-time.Hour, "a", 4))
+			c.until("another table is rolled up", limit, func() bool { return len(c.files(table+"-sums")) == 1 })
 		}
-		c.elect(using(rolling{do: func(ctx context.Context, _ model.Objects, first model.File) error {
-			if first.Table != "other" {
-				<-ctx.Done()
-			}
-			return ctx.Err()
-		}}))
-		time.Sleep(time.Second)
-		c.rollUp("other", "other-sums", time.Minute)
-		c.write("other", point(-time.Hour, "a", 4))
-		time.Sleep(2 * time.Minute)
-		known.Bug(c.t, unless(len(c.files("other-sums")) == 1, "another table is not rolled up"))
+	})
+}
+
+func TestLargeJobsThatAreSlowAndSilentAllLand(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.largeWindows(6)
+		c.elect(using(silentOnLarge{silence: time.Minute}))
+		c.until("all land", 4*time.Minute, func() bool { return len(c.runs(jobs.Rollup)) == 6 })
+	})
+}
+
+func TestADeleteGoesOnSoonAfterUploadsHaveLongFailed(t *testing.T) {
+	for name, fault := range map[string]func(context.Context, func() error) error{"hung": hang, "reset": failWith(errLost)} {
+		for _, lasts := range []time.Duration{30 * time.Minute, 33 * time.Minute} {
+			t.Run(fmt.Sprint(name, " for ", lasts), func(t *testing.T) {
+				scenario(t, func(c *cluster) {
+					aDelete.prepare(c)
+					leader := c.elect(onWrite("data", fault))
+					time.Sleep(lasts)
+					leader.set(healthy)
+					c.until("the delete", 40*time.Second, func() bool { return aDelete.done(c) })
+				})
+			})
+		}
+	}
+}
+
+func TestTheSweepOutwaitsASlowPage(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.elect(on("list data", func(ctx context.Context, call func() error) error {
+			return cmp.Or(machine.System().Sleep(ctx, 90*time.Second), call())
+		}))
+		c.until("a pass", 10*time.Minute, func() bool { return aSweep.done(c) })
+	})
+}
+
+func TestAnOrphanThatCannotBeDeletedIsNamedAndHoldsUpErasures(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		orphan := c.upload("raw", point(0, "a", 1))
+		c.write("raw", point(0, "a", 1))
+		at := c.delete("raw", model.AllTime(), "a")
+		c.elect(func(n *node) { n.refusesOnly = orphan.Key })
+		time.Sleep(10 * settings.Horizon)
+		c.equal("it is erased while the orphan holds its rows", c.erased(at.Index), false)
+		c.equal("the collection is parked", slices.ContainsFunc(c.setbacks(), jobs.Parked), true)
+		for erasure := range c.view().Jobs().Erasures() {
+			c.equal("the delete says so", c.view().Jobs().HeldByUndeleted(erasure), true)
+		}
 	})
 }

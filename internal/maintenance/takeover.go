@@ -92,7 +92,7 @@ func (l *leader) settleStrays(ctx context.Context) {
 // sealBacksOff reports whether sealing a job has failed too lately to try again.
 func sealBacksOff(view *state.View, job *logpb.Job) bool {
 	setback := setbackOf(view, job)
-	return setback != nil && jobs.BacksOff(setback, view.Position().Term, clockOf(view))
+	return setback != nil && view.Jobs().BacksOff(setback, view.Position().Term, clockOf(view))
 }
 
 // setbackOf returns the failure of this very job, or nil.

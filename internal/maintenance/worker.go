@@ -100,9 +100,13 @@ func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 		return errors.Join(errNotLanded, e.failure)
 	}
 	if err := w.act(ctx, job, e); err != nil {
-		if e.paced && errors.Is(err, bucket.ErrThrottled) {
+		switch _, denied := errors.AsType[deniedError](err); {
+		case e.paced && errors.Is(err, bucket.ErrThrottled):
 			w.close(ctx, job, nil) // pacing, and no fault of these keys
-		} else {
+		case denied && !e.streamed && e.write == nil:
+			// Its seals would be denied too, and a job that stays open holds up the next leader's takeover.
+			w.close(ctx, job, err, w.withContent(ctx, keysOf(e.result))...)
+		default:
 			w.abandon(ctx, job, err)
 		}
 		return err

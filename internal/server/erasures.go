@@ -105,6 +105,8 @@ func objectsLeft(view *state.View, erasure *logpb.Erasure) string {
 		return "the end of the backups that keep its old objects: " + strings.Join(backups, ", ")
 	case !swept && work.Sweep().Held:
 		return "the sweep, which is held"
+	case (!swept || !work.Deleted(erasure)) && work.HeldByUndeleted(erasure):
+		return "objects that may hold its rows, and that the store will not delete: see the parked collection"
 	case !work.Deleted(erasure):
 		return "the delete grace, and then the deletion of the old objects"
 	case !swept:

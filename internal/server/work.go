@@ -77,7 +77,7 @@ func jobsOf(view *state.View, deletes []*api.Job, table string, now time.Time) *
 	for setback := range work.Setbacks(jobs.Clock(clock)) {
 		job := jobOf(setback.Job, "failing")
 		job.Id = model.ID(setback.Id).String()
-		job.StuckOn, job.Attempts, job.NextAttempt = setback.Failure, setback.Attempts, api.TimeOf(jobs.NextAttempt(setback))
+		job.StuckOn, job.Attempts, job.NextAttempt = setback.Failure, setback.Attempts, api.TimeOf(work.NextAttempt(setback))
 		if jobs.Parked(setback) {
 			job.State = "parked"
 		}

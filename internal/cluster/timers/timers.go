@@ -107,7 +107,7 @@ const (
 	// SlowestBucket is what that wait grows to for a bucket that is slow, and what a listing is always given.
 	// A listing's wait for each page grows to SlowestListing.
 	SlowestBucket  = 30 * time.Second
-	SlowestListing = time.Minute
+	SlowestListing = 8 * time.Minute
 	// Caution is how long it then votes for no log but the newest.
 	Caution = 2 * time.Second
 	// Objection is how long a peer must object to a process before that stops. One that lags may

@@ -28,6 +28,9 @@ type Job struct {
 
 	kind *kind
 	lane string
+	// began is when it was offered, and suspect is that of its lane then.
+	began   time.Duration
+	suspect bool
 	// rest is how long the lane rests once the job has landed.
 	rest time.Duration
 	// ended tells the lane what it should learn from the outcome.
@@ -62,10 +65,22 @@ func MemoryFor(bytes uint64) int64 {
 	return min(leastMemory+expansion*int64(min(bytes, jobMemory)), jobMemory)
 }
 
-// pool is what the running jobs of one kind hold.
-type pool struct {
+// share is what some running jobs hold.
+type share struct {
 	jobs   int
 	memory int64
+}
+
+func (s share) with(job *Job) share    { return share{s.jobs + 1, s.memory + job.Budget.Memory} }
+func (s share) without(job *Job) share { return share{s.jobs - 1, s.memory - job.Budget.Memory} }
+func (s share) overHalf(maxOpen int) bool {
+	return s.jobs > maxOpen/2 || s.memory > poolMemory/2
+}
+
+// pool is what the running jobs of one kind hold.
+type pool struct {
+	// The jobs of suspect lanes get half of it together, since any of them may hang for as long as it is allowed.
+	all, suspects share
 	// exhausted is set while a lane waits to start its first job. Those behind it wait too, or a
 	// stream of small jobs would keep a large one out for ever.
 	exhausted bool
@@ -73,18 +88,24 @@ type pool struct {
 
 // admit takes a job's share, unless that is too much for a lane that has so many running.
 func (p *pool) admit(job *Job, running, maxOpen int) bool {
-	count, memory := p.jobs+1, p.memory+job.Budget.Memory
+	all := p.all.with(job)
 	switch {
-	case running == 0 && (count > maxOpen || memory > poolMemory):
+	case job.suspect && p.suspects.with(job).overHalf(maxOpen):
+		return false
+	case running == 0 && (all.jobs > maxOpen || all.memory > poolMemory):
 		p.exhausted = true
 		return false
-	case running > 0 && (count > maxOpen/2 || memory > poolMemory/2 || running >= laneJobs):
+	case running > 0 && (all.overHalf(maxOpen) || running >= laneJobs):
 		return false
 	}
-	p.jobs, p.memory = count, memory
+	if p.all = all; job.suspect {
+		p.suspects = p.suspects.with(job)
+	}
 	return true
 }
 
 func (p *pool) release(job *Job) {
-	p.jobs, p.memory, p.exhausted = p.jobs-1, p.memory-job.Budget.Memory, false
+	if p.all, p.exhausted = p.all.without(job), false; job.suspect {
+		p.suspects = p.suspects.without(job)
+	}
 }

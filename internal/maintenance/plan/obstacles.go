@@ -38,7 +38,7 @@ func (o *obstacles) update(view *state.View, kind jobs.Kind) (freed []string) {
 		}
 	}
 	for setback := range view.Jobs().Setbacks(clock) {
-		if setback.Job.Kind == kind && jobs.BacksOff(setback, view.Position().Term, clock) {
+		if setback.Job.Kind == kind && view.Jobs().BacksOff(setback, view.Position().Term, clock) {
 			o.see(view, setback.Job)
 		}
 	}

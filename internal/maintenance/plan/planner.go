@@ -9,9 +9,11 @@
 //   - Each kind has its own queue of lanes and its own pool of jobs and memory, so no kind waits for another.
 //   - A lane's first job may use all of the pool, and its others only half. So a table with a backlog, or
 //     one whose jobs hang, leaves room for the rest.
+//   - If the first jobs of several lanes fill the pool and hang, they are displaced, and then share half of it.
 package plan
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -31,6 +33,9 @@ const (
 	retryRest = 100 * time.Millisecond
 	// filePause is the rest for each file that was read in vain, so that searching cannot hold a core.
 	filePause = 10 * time.Microsecond
+
+	// LongSilence is how long a job may have stalled before it is displaced.
+	LongSilence = 30 * time.Second
 )
 
 // Planner is what one term remembers of its lanes. It is not safe for concurrent use.
@@ -71,6 +76,8 @@ type lane struct {
 	passes  []*pass
 	// wide holds the files from which retention wants the expired rows cut out.
 	wide []model.File
+	// suspect is set from when a job is displaced until one lands too soon for that.
+	suspect bool
 }
 
 func (k *kind) lane(table string) *lane {
@@ -177,9 +184,9 @@ func (p *Planner) takeTurn(k *kind, table string, now time.Duration) *turn {
 	if k.concerns(t.table) || len(t.lane.wide) > 0 {
 		k.plan(t)
 	} else {
-		t.lane.rollup, t.lane.passes = rollupLane{}, nil
+		t.lane.rollup, t.lane.passes, t.lane.suspect = rollupLane{}, nil, false
 	}
-	if len(t.lane.running)+len(t.lane.passes) == 0 && t.lane.rollup.blank() {
+	if len(t.lane.running)+len(t.lane.passes) == 0 && t.lane.rollup.blank() && !t.lane.suspect {
 		delete(k.lanes, table)
 	}
 	if k.pool.exhausted {
@@ -212,6 +219,9 @@ func (p *Planner) End(job *Job, outcome Outcome, now time.Duration) {
 	lane := k.lanes[table]
 	lane.running = slices.DeleteFunc(lane.running, func(other *Job) bool { return other == job })
 	k.pool.release(job)
+	if job.suspect && outcome == Landed && now-job.began < LongSilence {
+		lane.suspect = false
+	}
 	if job.ended != nil {
 		job.ended(outcome, now)
 	}
@@ -222,6 +232,22 @@ func (p *Planner) End(job *Job, outcome Outcome, now time.Duration) {
 		k.queue.rest(table, now+job.rest)
 	}
 	k.queue.wake(table)
+}
+
+// Displaces reports whether a job that has stalled for LongSilence must be given up, since another lane waits for
+// its room. The next attempt is not, so an executor that is merely slow and silent still gets it done.
+func (p *Planner) Displaces(stalled *logpb.Job) bool {
+	for _, k := range p.kinds {
+		lane := k.lanes[laneOf(p.view, stalled)]
+		if k.Kind != stalled.Kind || !k.pool.exhausted || lane == nil {
+			continue
+		}
+		if slices.ContainsFunc(lane.running, func(job *Job) bool { return !job.suspect && bytes.Equal(job.Record.Id, stalled.Id) }) {
+			lane.suspect = true
+			return true
+		}
+	}
+	return false
 }
 
 // Wakes returns the first time at which a lane's rest ends, or a window closes before the next tick.

@@ -55,6 +55,7 @@ func (t *turn) offer(job *Job) bool {
 	if job.Fold != nil {
 		running = 0
 	}
+	job.began, job.suspect = t.now, t.lane.suspect
 	if !t.kind.pool.admit(job, running, t.view.Jobs().MaxOpen()) {
 		t.dueAt(t.kind.clock(t.view.Clock()) + int64(retryRest)) // its own jobs may hang while others make room
 		return false

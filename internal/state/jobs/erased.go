@@ -29,6 +29,11 @@ func (v *View) Deleted(erasure *logpb.Erasure) bool {
 	return v.collectedFor(erasure) >= erasure.Tombstones
 }
 
+// HeldByUndeleted reports whether objects that the bucket has refused to delete count against a finished delete.
+func (v *View) HeldByUndeleted(erasure *logpb.Erasure) bool {
+	return v.requeued != nil && v.collectedFor(erasure) == v.requeued.Since
+}
+
 // collectedFor is Collected, less regard for objects of other tables that the bucket will not delete.
 func (v *View) collectedFor(erasure *logpb.Erasure) uint64 {
 	if tables := v.requeued.GetTables(); len(tables) > 0 && !slices.ContainsFunc(tables, func(table string) bool { return partOf(erasure, table) >= 0 }) {

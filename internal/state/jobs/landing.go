@@ -1,9 +1,11 @@
 package jobs
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -34,6 +36,8 @@ func (s *State) end(end *logpb.JobEnd, env Env) error {
 		s.setBack(job, end, env)
 	case end.Result != nil:
 		s.clearSetbacks(job, env.Clock)
+	case env.Level >= level.Four: // If it had failed and stayed open, the bucket has taken its seals at last.
+		s.hasten(func(failed *logpb.Job) bool { return len(job.Outputs) > 0 && bytes.Equal(failed.Id, job.Id) })
 	}
 	return nil
 }

@@ -19,6 +19,8 @@ const (
 
 	firstBackoff = 250 * time.Millisecond
 	maxBackoff   = 5 * time.Minute
+	// maxSealBackoff is that of a job which is still open. Only its seals are tried again, which costs next to nothing.
+	maxSealBackoff = 10 * time.Second
 	// setbackLife forgets work that is no longer attempted, such as a merge of files now gone.
 	setbackLife = 4 * maxBackoff
 
@@ -30,17 +32,21 @@ const (
 func Parked(b *logpb.Setback) bool { return b.Attempts >= parkAfter }
 
 // NextAttempt is when failed work is tried again, by Clock.Wall. That is at once if it has no term.
-func NextAttempt(b *logpb.Setback) int64 {
+func (v *View) NextAttempt(b *logpb.Setback) int64 {
 	if b.Term == 0 {
 		return b.At
 	}
-	return plus(b.At, int64(min(firstBackoff<<min(b.Attempts-1, 16), maxBackoff)))
+	wait := min(firstBackoff<<min(b.Attempts-1, 16), maxBackoff)
+	if wait > maxSealBackoff && v.Job(b.Job.Id) != nil {
+		wait = maxSealBackoff
+	}
+	return plus(b.At, int64(wait))
 }
 
 // BacksOff reports whether failed work must wait. A new term tries it at once, since the fault may
 // have been the old leader's.
-func BacksOff(b *logpb.Setback, term uint64, clock Clock) bool {
-	return b.Term == term && b.At <= clock.Wall && clock.Wall < NextAttempt(b)
+func (v *View) BacksOff(b *logpb.Setback, term uint64, clock Clock) bool {
+	return b.Term == term && b.At <= clock.Wall && clock.Wall < v.NextAttempt(b)
 }
 
 // Setbacks yields the jobs that failed and whose work has not landed since.
@@ -66,7 +72,7 @@ func (v *View) Obstacles(kind Kind, table string, term uint64, clock Clock) []*l
 		}
 	}
 	for _, b := range v.setbacks {
-		if b.Job.Kind == kind && b.Job.Table == table && BacksOff(b, term, clock) {
+		if b.Job.Kind == kind && b.Job.Table == table && v.BacksOff(b, term, clock) {
 			obstacles = append(obstacles, b.Job)
 		}
 	}
@@ -105,9 +111,16 @@ func (s *State) hastenRollups(removed []model.File) {
 	if s.early {
 		return
 	}
+	s.hasten(func(failed *logpb.Job) bool {
+		wasInput := func(f model.File) bool { return f.Table == failed.Table && f.Span.Overlaps(SpanOf(failed)) }
+		return failed.Kind == Rollup && slices.ContainsFunc(removed, wasInput)
+	})
+}
+
+// hasten ends the back-off of some failed jobs.
+func (s *State) hasten(picks func(failed *logpb.Job) bool) {
 	for i, b := range s.setbacks {
-		wasInput := func(f model.File) bool { return f.Table == b.Job.Table && f.Span.Overlaps(SpanOf(b.Job)) }
-		if b.Job.Kind == Rollup && b.Term != 0 && slices.ContainsFunc(removed, wasInput) {
+		if b.Term != 0 && picks(b.Job) {
 			s.setbacks = slices.Clone(s.setbacks)
 			s.setbacks[i] = proto.CloneOf(b)
 			s.setbacks[i].Term = 0

@@ -25,9 +25,9 @@ import (
 const (
 	dialTimeout   = 3 * time.Second
 	answerTimeout = 20 * time.Second // from a request's last byte to the reply's first
-	listTimeout   = time.Minute      // the same for a listing, which may have to pass many old versions
+	listTimeout   = time.Minute      // the first attempt at a page, which may have to pass many old versions
 	bodyTimeout   = 5 * time.Second  // between any two bytes of an object
-	callTimeout   = 2 * time.Minute  // retries and the transfer included
+	callTimeout   = 2 * time.Minute  // any call but a listing, retries and the transfer included
 	// idleTimeout is short so that we close a pooled connection before the store does. A write
 	// that races with the store's close has an unknown outcome.
 	idleTimeout     = 4 * time.Second
@@ -78,7 +78,7 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	clock, calls := new(storeClock), newTraffic(cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), location.Prefix)
 	wrap := func(c s3.HTTPClient) s3.HTTPClient { return awaitsContinue{followsUploads{readsDates{c, clock}}} }
 	// The settings' client is newHTTPClient's, with any roots that AWS_CA_BUNDLE names.
-	lister := wrap(settings.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(func(t *http.Transport) { t.ResponseHeaderTimeout = listTimeout }))
+	lister := wrap(settings.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(func(t *http.Transport) { t.ResponseHeaderTimeout = 0 }))
 	client := s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.HTTPClient = wrap(o.HTTPClient)
 		o.APIOptions = append(o.APIOptions, calls.install, refuseForeignReplies)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
@@ -16,14 +17,6 @@ type emptyRun struct {
 
 type emptyRunKey struct{}
 
-// emptyRunOf returns the run that ListPatiently keeps for a call, or a new one.
-func emptyRunOf(ctx context.Context) *emptyRun {
-	if run, ok := ctx.Value(emptyRunKey{}).(*emptyRun); ok {
-		return run
-	}
-	return &emptyRun{alive: func() {}}
-}
-
 // pass records an empty page, and the token of the next.
 func (r *emptyRun) pass(token *string) {
 	r.token.Store(token)
@@ -32,15 +25,22 @@ func (r *emptyRun) pass(token *string) {
 
 // ListPatiently is List for a bucket that may have any number of delete markers ahead of the next key. An attempt
 // has a limit, but one that has passed an empty page is followed by another, from there. Each such page calls alive.
+// One that meets its limit is followed by one with twice as long, up to timers.SlowestListing.
 func ListPatiently(ctx context.Context, runtime machine.Runtime, store Store, prefix, after string, limit time.Duration, alive func()) ([]Object, bool, error) {
 	run := &emptyRun{alive: alive}
 	for {
 		from := run.token.Load()
 		attempt, cancel := runtime.WithTimeout(context.WithValue(ctx, emptyRunKey{}, run), limit)
 		page, more, err := store.List(attempt, prefix, after)
-		cancel()
-		if err == nil || ctx.Err() != nil || run.token.Load() == from {
+		expired := attempt.Err() != nil
+		switch cancel(); {
+		case err == nil || ctx.Err() != nil:
 			return page, more, err
+		case run.token.Load() != from:
+		case expired && limit < timers.SlowestListing:
+			limit = min(2*limit, timers.SlowestListing)
+		default:
+			return nil, false, err
 		}
 	}
 }

@@ -19,6 +19,8 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 var errWrongRange = errors.New("the store sent another range")
@@ -156,6 +158,10 @@ func (s *S3) Delete(ctx context.Context, keys []string) error {
 
 // List implements Store.
 func (s *S3) List(ctx context.Context, prefix, after string) ([]Object, bool, error) {
+	run, limited := ctx.Value(emptyRunKey{}).(*emptyRun)
+	if !limited {
+		return ListPatiently(ctx, machine.System(), s, prefix, after, listTimeout, func() {})
+	}
 	in := &s3.ListObjectsV2Input{
 		Bucket:  &s.location.Bucket,
 		Prefix:  s.absolute(prefix),
@@ -170,12 +176,10 @@ func (s *S3) List(ctx context.Context, prefix, after string) ([]Object, bool, er
 		return nil, false, nil
 	}
 	// S3 may send an empty page that is not the last, as it does over a run of delete markers.
-	run := emptyRunOf(ctx)
 	in.ContinuationToken = run.token.Load()
 	for {
-		limited, cancel := context.WithTimeout(ctx, callTimeout)
-		out, err := s.client.ListObjectsV2(limited, in, s.patiently)
-		if cancel(); err != nil {
+		out, err := s.client.ListObjectsV2(ctx, in, s.patiently)
+		if err != nil {
 			return nil, false, fmt.Errorf("list %s: %w", prefix, classify(err))
 		}
 		if page, err := s.relative(out); err != nil || len(page) > 0 || !aws.ToBool(out.IsTruncated) {
@@ -218,6 +222,7 @@ var (
 		"SlowDown":                   ErrThrottled,
 	}
 	outcomeByStatus = map[int]error{
+		http.StatusForbidden:                    ErrDenied,
 		http.StatusPreconditionFailed:           ErrPrecondition,
 		http.StatusRequestedRangeNotSatisfiable: ErrRange,
 		http.StatusTooManyRequests:              ErrThrottled,

@@ -14,6 +14,7 @@ var (
 	ErrNotFound     = errors.New("no such object")
 	ErrPrecondition = errors.New("precondition failed") // 412
 	ErrConflict     = errors.New("concurrent write")    // 409: says nothing about who won
+	ErrDenied       = errors.New("denied")              // 403
 	// ErrRange means that a range starts at or past the end of its object.
 	ErrRange = errors.New("range is outside the object")
 )
