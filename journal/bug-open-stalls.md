@@ -1,15 +1,18 @@
-# Three stalls of maintenance that are still open
+# A key that nobody can seal stops all maintenance
 
-The journal had admitted each. A developer (a model) reproduced them in fake time, and each has a test that is expected to fail. None loses data, and `status` names the job.
+**Found** by a developer (a model), in the journal and then in fake time. It loses no data, and `status` names the job.
 
-**A key that no writer may seal stops all maintenance from the next takeover on** (`TestAKeyThatNobodyCanSealHoldsUpOnlyItsOwnWindow`). Every gate puts the new term into the head, and
-the promise is that the bucket then refuses an older term's uploads. A denial is no proof of that: it may be lifted, and the old leader may have other rights. So the work can go on only with a weaker
-promise, or with a head for each table.
+**How it showed.** The bucket denied one table's folder to every writer. That table's job could be neither uploaded nor sealed, and stayed open. After the next change of leader no maintenance was done at all.
 
-**Four large jobs whose executor hangs hold up their kind for ten minutes** (`TestFourLargeJobsThatHangHoldUpNoOtherTable`). They hold all of the pool's memory. To lend it out again would turn a
-slow executor into a crash. To end them sooner would keep an executor that computes for a minute in silence from ever landing one under a backlog, and a patience that grows ends where it is now.
-Neither was built. A call that hangs on one writer only, or only once, is already ended by a trial.
+**Cause.** A new leader seals every open job's keys before its term goes into the head.
 
-**A leader leads on if only its own uploads fail, and only once they are stored** (`TestALeaderWhoseUploadsAloneAreNotStoredGivesWay`). A trial offers up to 1 MiB under a condition that cannot hold. A fault
-on all of a writer's writes shows in its witness, and a denial shows in the trial. What is left is a fault of the data's folder alone that comes after the condition, or one of bodies over 1 MiB. To
-find it, a trial must store objects. To hand over without one would send the lead round whenever all writers share the fault.
+**Fixed in part.** An upload that got 403 at every attempt cannot land later, so its job is now closed with no seal (`TestUploadsThatWereDeniedHoldUpNoLaterLeader`, guarded by
+`TestAnUploadThatWasLostAndThenDeniedIsStillSealed`). So a denial alone leaves a job open only for the moment of an attempt, or if it is a checkpoint or has over 8 MiB of outputs.
+
+**Still open** (`TestAKeyThatNobodyCanSealHoldsUpOnlyItsOwnWindow`): a job whose upload is in doubt, or that a change of leader interrupts, while its key is denied to all.
+
+| Tried | Why it fails |
+|---|---|
+| Take the denial for a seal | It may be lifted, and the old leader may have other rights. Its upload would then land under the new term, which P3 rules out. |
+| Work on, and leave the old term in the head | The head would keep the letter of P3, and no old upload would be refused. |
+| A head for each table | It keeps the promise for each table, but is a new format, and a restore must then read them all. It was not built. |
