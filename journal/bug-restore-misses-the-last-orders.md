@@ -10,8 +10,9 @@
 
 **Weighed.** To wait for a checkpoint would cost each backup and delete 3 s. To note the order before it is saved would leave a restore unable to tell it from one that was refused.
 
-**What is left.** If the bucket does not take the copy, the order stands and only the next checkpoint has it. A backup says so. The report therefore still vouches only up to that checkpoint.
+**A second fix.** At first a delete was confirmed even if the bucket took no copy, and a restore could then undo it. Now a delete or a drop gets an unknown outcome until its copy or a checkpoint
+is there. A backup says that it has no copy. An earlier release leaves none, so the report still vouches only up to the checkpoint.
 
-**Cost.** Each such order waits for one request to the bucket, for 2 s at most, and leaves some 200 bytes there for good.
+**Cost.** Each such order waits for one request to the bucket, for 2 s at most, and leaves some 200 bytes there for good. While the bucket is down, a delete is applied but not confirmed.
 
-**Test.** `TestARestoreLearnsFromReceiptsWhatNoCheckpointHas`. The model of points no longer excuses a delete that a restore forgets.
+**Test.** `TestARestoreLearnsFromReceiptsWhatNoCheckpointHas`, `TestADeleteIsConfirmedOnlyOnceARestoreWouldKnowOfIt`. The model of points no longer excuses a delete that a restore forgets.

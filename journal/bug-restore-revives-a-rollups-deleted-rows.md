@@ -11,6 +11,9 @@ Another rollup of the same rows freezes first, and keeps them.
 
 **Weighed.** Letting the delete wait in the rollup's record would spare that rollup. It needs a stored field, so it would help no backup of a released level, and no rollup that the backup lacks.
 
-**Cost.** Where that other rollup has itself yet to make the window, it loses the series too. The restore and taking back name it.
+**A second fix.** Where that other rollup had yet to make any one window, it lost the series in all. Now each current window freezes, and from level 4 [taking back](bug-take-back-leaves-a-rollups-windows.md) restores the others.
 
-**Test.** `TestARestoreRepeatsADeleteFromARollupWhoseRawRowsAreBack`, whose last case had demanded that the delete be only named; `restore-repeats-a-delete-in-a-window-yet-to-be-made.txt`; `TestManyRestores`.
+**Cost.** Until then those lack the series. The restore names the rollup.
+
+**Test.** `TestARestoreRepeatsADeleteFromARollupWhoseRawRowsAreBack`, whose last case had demanded that the delete be only named; `restore-repeats-a-delete-in-a-window-yet-to-be-made.txt`; `TestManyRestores`;
+`TestARepeatedDeleteSparesAnotherRollupThatIsYetToBeMade`, `TestRollupsOutliveTheirRawRowsThroughARestore`.

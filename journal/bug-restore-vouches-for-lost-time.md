@@ -12,7 +12,7 @@ object that is not taken back, which covers late points. The raise to level 4 vo
 **What failed.** Doubting a rollup's object only where the restored retention is past would spare most windows. But the lost history may have shortened that
 retention.
 
-**Cost.** Level 4. After every restore, `wholeUntil` stops at the lost time until `keelson policy vouch`. A late point of which no object is left stays unknown.
+**Cost.** Level 4. After every restore, `wholeUntil` stops at the lost time until `keelson policy vouch`. Late points have [their own entry](bug-restore-vouches-for-a-late-point.md).
 
 **Test.** `TestARestoreStopsVouchingForTheTimeThatItLost`, `TestAnObjectThatIsLeftBehindKeepsItsWindowsFromBeingWhole` and
 `testdata/level3/restore-loses-the-present.txt`.

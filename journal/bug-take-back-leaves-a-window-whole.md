@@ -8,7 +8,7 @@
 
 **Fix.** From level 4, taking back puts the span of all that it leaves into the log, and no rollup calls that whole. A rollup's object is left, and named, only if its raw rows may be gone.
 
-**What is left.** The rollup's object is not itself taken back, so the hour stays at 30.
+**What is left.** See [the windows that are taken back](bug-take-back-leaves-a-rollups-windows.md).
 
 **Cost.** None.
 

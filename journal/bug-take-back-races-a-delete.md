@@ -8,7 +8,7 @@
 
 **Fix.** From level 4 the commit names the index as of which the copy was made, and the log holds it to that. Below, the deletes are read again before and after the commit, and a copy that missed one is replaced.
 
-**What is left.** Below level 4, a node that dies between such a commit and its replacement leaves the rows. The command then fails, and the delete must be repeated.
+**What is left.** Below level 4, a node that dies between such a commit and its replacement leaves the rows. The command then fails, and the delete must be repeated. [What was tried](no-fix.md#taking-back-below-level-4).
 
 **Cost.** One more read of the log for each object, or two below level 4.
 

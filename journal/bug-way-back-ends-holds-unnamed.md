@@ -6,10 +6,10 @@
 
 **Cause.** A state below level 3 can have no hold, and the report had no list of those that end.
 
-**Fix.** The restore names each such backup before it asks. The restored one's hold waits in a note for the next finish.
+**Fix.** The restore names each such backup before it asks. Each hold waits in a note for the next finish, and says if objects may have gone meanwhile.
 
-**What is left.** The later backups are not held again: the released programs that run at those levels would sweep their objects whatever the state said.
+**What is left.** Until that finish nothing is held, which has [no fix](no-fix.md#a-state-below-level-3-holds-no-backup).
 
 **Cost.** None.
 
-**Test.** `TestTheWayBackKeepsWhatLaterLevelsErased`.
+**Test.** `TestTheWayBackKeepsWhatLaterLevelsErased`, `TestTheFinishAfterTheWayBackHoldsALaterBackupAgain`.

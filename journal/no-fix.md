@@ -33,7 +33,29 @@ at the cost of the whole bucket. So the fence is turned around: a DELETE only ev
 
 ## An ended cluster with no bucket
 
-See [its bug](bug-ended-cluster-returns.md). A restore reaches the old writers only through the bucket. Writers that run on where neither the bucket nor the operator reaches them are the same case.
+All writers stop, and start again on their own disks while the bucket is down. In one history that was a power cut, and P4 makes them save. In the other a restore came between, and what they save is lost.
+A restore writes only to the bucket, so their disks and all that they hear are the same in both. They refuse orders and uploads, which need the bucket anyway; [its bug](bug-ended-cluster-returns.md) has what else was tried.
+Writers that run on where neither the bucket nor the operator reaches them are the same case.
+
+## A refused write whose mark the bucket does not take
+
+A writer uploads an object, the bucket stores it, and then takes nothing more. Every node is lost. In one history the upload was answered, and the write was saved and confirmed. In the other the answer
+was lost, and the write was refused. The bucket holds the same bytes in both, and `take-back` must add the object in the first. Marking saved writes in place of refused ones would tell them apart only if no write
+were confirmed before its mark: a second round trip to the bucket in every write, and the objects of the released programs have none.
+
+## A state below level 3 holds no backup
+
+The way back from an upgrade is for running a released program. At levels 1 and 2 that deletes a file's object after the grace, which is its own flag, and its state has no field that could say otherwise.
+It acts alike whether or not a later backup lists the file. Copying each such backup's objects under other keys would double the bucket, and the backup's file would still name the old ones. So the holds wait for the next finish.
+
+## Taking back below level 4
+
+These levels are frozen, and their objects and entries lack the index that decides both cases.
+
+- A delete is stamped at time T, and an object that no checkpoint lists has an id of T + 0.3 s. In one history the write followed the delete. In the other it came first, on a writer whose clock is
+  0.4 s ahead of the log's. The bytes are the same, and the bucket's own times count whole seconds. Erased rows must not return, so the delete wins and the object is named.
+- A delete lands between the last look at the log and the commit of a copy. No entry of these levels makes an added file depend on the deletes. Only a removal does, and an empty file to swap the copy for cannot be written.
+  So the copy is live until it is replaced. If the node dies just then, a merge may join its rows with later ones, and the delete cannot be repeated without asking, as it would take those too.
 
 ## Several old disks, and programs that are released
 

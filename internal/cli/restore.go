@@ -134,7 +134,7 @@ func printLosses(out io.Writer, r recovery.Report) {
 		printFindings(out, "Later deletes, which are applied again unless --undo-delete names them", uint64(len(r.Deletes)), r.Deletes, describeLaterDelete)
 	}
 	if len(r.Unheld) > 0 {
-		printFindings(out, "Backups that are no longer held, as none can be below level 3, and that may lose objects once the sweep is released", uint64(len(r.Unheld)), r.Unheld,
+		printFindings(out, "Backups that are no longer held, as none can be below level 3, and that may lose objects until the upgrade is finished again", uint64(len(r.Unheld)), r.Unheld,
 			func(b recovery.Backup) string {
 				return fmt.Sprintf("%s  (%s, which was held until %s)", printable(b.Name), b.ID, formatCell(b.Until))
 			})

@@ -25,7 +25,7 @@ const (
 	defaultBackupKeep = 7 * 24 * time.Hour
 	// staleHoldPatience bounds the attempt to hold a stale backup, whose cluster probably has no majority.
 	staleHoldPatience = 2 * time.Second
-	// receiptPatience lets an order be answered while the bucket hangs.
+	// receiptPatience lets an order get its error while the bucket hangs.
 	receiptPatience = 2 * time.Second
 )
 
@@ -136,7 +136,11 @@ func (r recoveryService) leaveReceipt(ctx context.Context, index uint64) error {
 	if err := r.s.node.Replica().WaitApplied(ctx, index); err != nil {
 		return err
 	}
-	return recovery.LeaveReceipt(ctx, r.store, r.s.node.Replica().View(), index)
+	err := recovery.LeaveReceipt(ctx, r.store, r.s.node.Replica().View(), index)
+	if r.s.node.Replica().View().Jobs().Checkpoint().GetIndex() >= index { // That tells it too.
+		return nil
+	}
+	return err
 }
 
 // holdNoted places the holds of the backups that were taken below level 3. The last of those is the way back

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -62,7 +63,9 @@ func (s maintenanceService) order(ctx context.Context, idText string, order *log
 	}
 	at, err := s.node.Propose(ctx, command)
 	if err == nil && recovery.NeedsReceipt(order) {
-		_ = s.recovery.leaveReceipt(ctx, at.Index) // The order stands, and the next checkpoint will have it.
+		if unknown := s.recovery.leaveReceipt(ctx, at.Index); unknown != nil && order.GetReleaseHold() == nil { // A hold that returns loses nothing.
+			return 0, fmt.Errorf("it is saved at index %d, but the bucket does not have it yet, so a restore could undo it; repeat it with the same id: %v", at.Index, unknown) //nolint:errorlint // it must not read as a refusal
+		}
 	}
 	return at.Index, err
 }

@@ -1,11 +1,15 @@
 package server
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -13,6 +17,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -198,5 +203,34 @@ func TestADeleteThatTheFinishOvertakesIsRepeatedForRollupsWithoutTags(t *testing
 	r.maintain("Delete", `{"id":"ID","table":"t",`+allTime+`,"tags":{"a":"b"}}`, http.StatusOK)
 	if orders := slices.Collect(r.solo.replica.View().Jobs().Orders()); !orders[0].GetDelete().GetOpaque() {
 		t.Errorf("the last order is %v", orders[0])
+	}
+}
+
+// downBucket takes no new object while it is down.
+type downBucket struct {
+	bucket.Store
+	down atomic.Bool
+}
+
+func (b *downBucket) Create(ctx context.Context, key string, body []byte) (string, error) {
+	if b.down.Load() {
+		return "", errors.New("the bucket is down")
+	}
+	return b.Store.Create(ctx, key, body)
+}
+
+func TestADeleteIsConfirmedOnlyOnceARestoreWouldKnowOfIt(t *testing.T) {
+	for method, fields := range map[string]string{"Delete": "," + allTime, "DropTable": ""} {
+		store := &downBucket{Store: bucket.NewMemory(time.Now)}
+		r := startWith(t, roster.Found("test", 1, founder, 1), nil, func(cfg *Config) { cfg.Bucket = store })
+		r.add("t", 1)
+		body, index := fmt.Sprintf(`{"id":%q,"table":"t"%s}`, model.NewID(), fields), r.solo.replica.Position().Index+1
+		store.down.Store(true)
+		r.maintain(method, body, http.StatusServiceUnavailable, "repeat it with the same id")
+		store.down.Store(false)
+		r.maintain(method, body, http.StatusOK, fmt.Sprintf(`"index":"%d"`, index))
+		if receipts, _, err := store.List(t.Context(), model.OwnPrefix+"orders/", ""); err != nil || len(receipts) != 1 {
+			t.Errorf("%s has left the receipts %v: %v", method, receipts, err)
+		}
 	}
 }

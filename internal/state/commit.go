@@ -55,7 +55,7 @@ func (s *State) commit(encoded encodedChange) error {
 	}
 	s.catalog.Swap(change.Add, change.Remove)
 	s.jobs.RecordOrigins(change.Origins)
-	s.jobs.Record(change.Add, change.Remove, s.env())
+	s.jobs.Record(change.Add, change.Remove, env)
 	return nil
 }
 

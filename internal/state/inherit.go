@@ -4,6 +4,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // What the first state of an epoch takes over from a later state of the history that has ended. Below level 3 it
@@ -38,3 +39,12 @@ func (s *State) nextEnv() jobs.Env {
 	s.Apply(Entry{Index: s.position.Index + 1, Term: s.position.Term})
 	return s.env()
 }
+
+// AwaitCheck is jobs.State.AwaitCheck.
+func (s *State) AwaitCheck() { s.jobs.AwaitCheck(s.env()) }
+
+// Doubt is jobs.State.Doubt.
+func (s *State) Doubt(table string, span model.Span) { s.jobs.Doubt(table, span) }
+
+// WatchWrites is jobs.State.WatchWrites.
+func (s *State) WatchWrites(table string) { s.jobs.WatchWrites(table) }

@@ -3,7 +3,6 @@ package history
 import (
 	"fmt"
 	"log/slog"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,15 +26,6 @@ func finalSight(t *testing.T, history, table string) (sight meaning.Sight) {
 		time.Sleep(time.Hour) // The bubble must outlast every timer.
 	})
 	return sight
-}
-
-func TestARestoreDisownsTheWindowOfALatePointThatItLost(t *testing.T) {
-	sight := finalSight(t, "rollup raw t1 4s 0s\nwrite raw a@-40s\nsettle\nbackup\nwrite raw b@-39s\nsettle\nrestore old\nsettle", "t1")
-	var wrong error
-	if whole := slices.ContainsFunc(sight.Whole, func(s meaning.Span) bool { return s.From <= -40*time.Second && s.To >= -36*time.Second }); whole && len(sight.Points) < 2 {
-		wrong = fmt.Errorf("the window counts only %v, and is called whole", sight.Points)
-	}
-	known.Bug(t, wrong)
 }
 
 func TestTheFinishCarriesAnOldDeleteIntoAFrozenWindow(t *testing.T) {

@@ -341,15 +341,23 @@ func (s racing) Create(ctx context.Context, key string, body []byte) (string, er
 }
 
 // takeBack may have a delete come while it runs, or else after it.
-func (o *operator) takeBack() (err error) {
+func (o *operator) takeBack() error {
 	var erased error
 	var once sync.Once
 	meanwhile := func() {}
 	if o.rand.IntN(3) == 0 {
 		meanwhile = func() { once.Do(func() { erased = o.erase() }) }
 	}
+	err := o.takeBackWith(racing{o.cluster.store, meanwhile})
+	meanwhile()
+	return errors.Join(err, erased)
+}
+
+func (o *operator) takeAllBack() error { return o.takeBackWith(o.cluster.store) }
+
+func (o *operator) takeBackWith(store bucket.Store) (err error) {
 	for taken, more := (recovery.Taken{}), true; more && err == nil; more = taken.Next != 0 {
-		taken, err = recovery.TakeBack(o.node.ctx, o.node.Service, racing{o.cluster.store, meanwhile}, taken.Next, false)
+		taken, err = recovery.TakeBack(o.node.ctx, o.node.Service, store, taken.Next, false)
 		o.say("take back: %+v, %v", taken, err)
 		for _, found := range slices.Concat(taken.Left, taken.Doubts) {
 			table := wind
@@ -362,8 +370,7 @@ func (o *operator) takeBack() (err error) {
 			}
 		}
 	}
-	meanwhile()
-	return errors.Join(err, erased)
+	return err
 }
 
 func (o *operator) release() error {
@@ -415,20 +422,27 @@ func (o *operator) compare(want map[reading]int) error {
 			tables[windSums] = window
 		}
 		for table, every := range tables {
-			got, err := o.sums(table, turbine, every)
-			if err != nil {
+			if err := o.compareSums(table, turbine, every, want); err != nil {
 				return err
 			}
-			wanted, step := map[int]int{}, int(every/time.Second)
-			for r, value := range want {
-				if r.turbine == turbine {
-					wanted[r.second/step*step] += value
-				}
-			}
-			if fmt.Sprint(got) != fmt.Sprint(wanted) {
-				return fmt.Errorf("%s has %v of turbine %s, and should have %v", table, got, turbine, wanted)
-			}
 		}
+	}
+	return nil
+}
+
+func (o *operator) compareSums(table, turbine string, every time.Duration, want map[reading]int) error {
+	got, err := o.sums(table, turbine, every)
+	if err != nil {
+		return err
+	}
+	wanted, step := map[int]int{}, int(every/time.Second)
+	for r, value := range want {
+		if r.turbine == turbine {
+			wanted[r.second/step*step] += value
+		}
+	}
+	if fmt.Sprint(got) != fmt.Sprint(wanted) {
+		return fmt.Errorf("%s has %v of turbine %s, and should have %v", table, got, turbine, wanted)
 	}
 	return nil
 }

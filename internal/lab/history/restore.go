@@ -66,7 +66,11 @@ func (p *player) restore(w words) error {
 	}
 	p.node.stop()
 	report, err := p.restoreCluster(from, victims)
-	from.model.Forget(p.model, meaning.Span{From: from.taken, To: p.now() - time.Second})
+	lost := meaning.Span{From: from.taken, To: p.now() - time.Second}
+	if err == nil && report.Doubted { // Nothing here takes the objects back, and they may hold late points.
+		lost.From = meaning.Always / 2
+	}
+	from.model.Forget(p.model, lost)
 	p.backup, p.model, p.node = nil, from.model, newNode(p.cluster, p.options.Logger)
 	defer p.node.maintain()
 	if err != nil {

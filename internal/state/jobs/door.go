@@ -34,6 +34,11 @@ func (s *State) Admit(add, remove []model.File, env Env) error {
 func (s *State) admit(add, _ []model.File, env Env) error {
 	for name, files := range byTable(add) {
 		t := s.Table(name)
+		if env.TakenBack && (t.Rollup != nil || files[0].Shard == model.RollupShard) {
+			if err := s.admitWindows(t.Rollup, files); err != nil {
+				return err
+			}
+		}
 		if t == blank {
 			continue
 		}
@@ -42,7 +47,7 @@ func (s *State) admit(add, _ []model.File, env Env) error {
 				return model.Refuse(model.Precondition, "file %s has already expired: it ends at %s, and table %q keeps nothing before %s",
 					files[i].ID, FormatTime(files[i].Span.Max), name, FormatTime(cutoff))
 			}
-			if _, reason := s.closed(name, files[i].Span, env.Catalog); reason != nil && (!env.TakenBack || t.Rollup != nil) {
+			if _, reason := s.closed(name, files[i].Span, env.Catalog); reason != nil && !env.TakenBack {
 				return model.Refuse(model.Precondition, "file %s cannot be added: %v", files[i].ID, reason)
 			}
 		}
@@ -123,7 +128,15 @@ func (s *State) Record(add, remove []model.File, env Env) {
 }
 
 func (s *State) record(add, remove []model.File, env Env) {
+	if !env.TakenBack {
+		s.noteTouched(add)
+		s.noteTouched(remove)
+	}
 	for name, files := range byTable(add) {
+		if r := s.Table(name).Rollup; r != nil && env.TakenBack {
+			s.replaceWindows(r, files, env)
+			continue
+		}
 		for i := 0; i < len(files) && len(s.Table(name).Targets) > 0; i++ {
 			for r := range s.above(name) {
 				s.thaw(r, files[i].Span, env)

@@ -153,7 +153,10 @@ func (s *State) addHold(h *logpb.Hold, by string, env Env) error {
 	case standing >= MaxHolds:
 		return model.Refuse(model.Precondition, "%d backups hold their objects, which is the limit: release some with `keelson backups release`", MaxHolds)
 	}
-	h.By, h.At, h.Lost, h.EndTombstone = by, env.Clock.Wall, false, s.tombstones.end
+	if h.Lost = h.Lost && !s.trusting; !h.Lost { // One of a history that has ended keeps what is older than its backup.
+		h.At = env.Clock.Wall
+	}
+	h.By, h.EndTombstone = by, s.tombstones.end
 	h.Until = plus(max(env.Clock.Wall, env.Clock.Now), h.Keep)
 	// No tombstone is collected, or moved to the back, within its grace.
 	h.Late = h.FirstTombstone < s.tombstones.first || h.FirstTombstone < h.EndTombstone && Tombstone{At: h.Now}.Due(env.Clock)

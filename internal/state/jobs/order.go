@@ -22,7 +22,7 @@ func ValidateOrder(order *logpb.Order) error {
 	switch action := order.GetAction().(type) {
 	case nil:
 		return errUnknownOrder
-	case *logpb.Order_Retry, *logpb.Order_HoldSweep, *logpb.Order_ConfirmClock, *logpb.Order_Priority, *logpb.Order_ReleaseHold:
+	case *logpb.Order_Retry, *logpb.Order_HoldSweep, *logpb.Order_ConfirmClock, *logpb.Order_Priority, *logpb.Order_ReleaseHold, *logpb.Order_TookBack:
 		return nil
 	case *logpb.Order_Hold:
 		return validateHold(action.Hold)
@@ -57,7 +57,11 @@ func (s *State) takeOrder(order *logpb.Order, env Env) error {
 	case *logpb.Order_Retry:
 		err = s.retry(action.Retry)
 	case *logpb.Order_HoldSweep:
-		s.holdSweep(action.HoldSweep)
+		if s.holdSweep(action.HoldSweep); !action.HoldSweep {
+			s.endCheck(false)
+		}
+	case *logpb.Order_TookBack:
+		s.endCheck(true)
 	case *logpb.Order_SweptPrefix:
 		err = s.setSweptPrefix(action.SweptPrefix)
 	case *logpb.Order_Hold:
@@ -76,7 +80,7 @@ func (s *State) takeOrder(order *logpb.Order, env Env) error {
 
 // recordOrder leaves out what take-back reports: there is no bound on that, and it would push out the deletes.
 func (s *State) recordOrder(order *logpb.Order, env Env) {
-	if order.GetLeftBehind() != nil {
+	if order.GetLeftBehind() != nil || order.GetTookBack() {
 		return
 	}
 	order.Index, order.At = env.At.Index, env.Clock.Wall

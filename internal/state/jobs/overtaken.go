@@ -20,6 +20,9 @@ func (v *View) Backdate(add []model.File, asOf uint64) error {
 		overtaker := pendingDelete(erasure.Delete)
 		for i := range add {
 			file := add[i]
+			if v.Table(file.Table).Rollup != nil && v.Root(file.Table) == v.Root(erasure.Table) {
+				return model.Refuse(model.Conflict, "the change is as of index %d, and a delete of table %q has come since", asOf, erasure.Table)
+			}
 			if file.AsOf = asOf; !v.concerns(&overtaker, erasure.Table, &file) {
 				continue
 			}

@@ -108,6 +108,6 @@ func (v *View) planDrop(table string, id []byte) (plan, error) {
 // forgetDrop lets a dropped table begin afresh, once no rollup is left that would have counted its old rows.
 func (t *Table) forgetDrop() {
 	if t.dropped && len(t.Targets) == 0 {
-		t.gone, t.dropped = timeline{}, false
+		t.gone, t.unchecked, t.dropped = timeline{}, timeline{}, false
 	}
 }

@@ -38,7 +38,7 @@ func (t *Table) ExpiredAfter(index uint64) iter.Seq[model.Span] {
 }
 
 // DeleteBelow obeys, on a raw table, a delete that was ordered on a rollup which is made from it through some tables.
-// The other rollups of those tables never lost these rows. So where one is current it freezes, and keeps them.
+// The other rollups of those tables never lost these rows. So their current windows freeze, and keep them.
 func (s *State) DeleteBelow(order *logpb.Order, rollup string, through []string, env Env) error {
 	d := order.GetDelete()
 	reaches, err := s.planDelete(order.Table, d, env.Catalog)
@@ -49,9 +49,15 @@ func (s *State) DeleteBelow(order *logpb.Order, rollup string, through []string,
 	for _, r := range slices.Collect(s.above(order.Table)) {
 		chain := slices.Collect(s.chain(r.Into))
 		reached := slices.Contains(through, r.Into) || slices.ContainsFunc(chain, func(below *Tier) bool { return below.Into == rollup })
-		waits := slices.ContainsFunc(chain, func(below *Tier) bool { return below.dirty.overlaps(r.align(SpanOf(d))) })
-		if spared[r.Into] = spared[r.Source] || !reached && !waits; spared[r.Into] && !spared[r.Source] {
-			s.freeze(r, SpanOf(d), env)
+		if spared[r.Into] = !reached; reached || spared[r.Source] {
+			continue
+		}
+		var waiting timeline
+		for _, below := range chain {
+			waiting.addAll(below.dirty.spans(r.align(SpanOf(d))))
+		}
+		for current := range waiting.gaps(r.align(SpanOf(d)), r.Window) {
+			s.freeze(r, current, env)
 		}
 	}
 	s.erase(d, slices.DeleteFunc(reaches, func(reach Reach) bool { return spared[reach.Table] }), env)

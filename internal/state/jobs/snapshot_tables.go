@@ -38,6 +38,7 @@ func (t *Table) proto() *logpb.TableRecord {
 	stored := &logpb.TableRecord{
 		Name: t.Name, Retention: t.Retention, Deletes: t.records(), Expired: t.expired.proto(),
 		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin, Progress: t.progress[:], Gone: t.gone.proto(), Dropped: t.dropped,
+		Unchecked: t.unchecked.proto(), Untouched: t.untouched.proto(),
 	}
 	if r := t.Rollup; r != nil {
 		stored.Rollup = &logpb.RollupRecord{
@@ -89,6 +90,8 @@ func (t *Table) load(stored *logpb.TableRecord) {
 	t.Retention, t.Targets, t.StripeTag, t.Origin = stored.Retention, stored.Targets, stored.StripeTag, stored.Origin
 	t.hiding.load(stored.Deletes, stored.Expired)
 	t.gone.load(stored.Gone)
+	t.unchecked.load(stored.Unchecked)
+	t.untouched.load(stored.Untouched)
 	t.dropped = stored.Dropped
 	copy(t.progress[:], stored.Progress)
 	if r := stored.Rollup; r != nil {

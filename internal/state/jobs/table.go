@@ -27,9 +27,11 @@ type Table struct {
 	hiding
 	// gone holds the times at which a raw table has lost rows, other than by a delete. If dropped is set it has lost
 	// none since its drop, and they matter only to the rollups that have outlived that.
-	gone     timeline
-	dropped  bool
-	progress progress
+	gone    timeline
+	dropped bool
+	// unchecked and untouched are a raw table's, after a restore. See takeback.go.
+	unchecked, untouched timeline
+	progress             progress
 }
 
 // blank stands for every table that maintenance knows nothing about.
@@ -66,7 +68,7 @@ func (s *State) edit(name string) *Table {
 		if t = new(*t); t.Name == "" {
 			t.Name = name
 		}
-		t.expired.shared, t.gone.shared = true, true
+		t.expired.shared, t.gone.shared, t.unchecked.shared, t.untouched.shared = true, true, true, true
 		if t.Rollup != nil {
 			r := new(*t.Rollup)
 			for _, windows := range [...]*timeline{&r.dirty, &r.frozen, &r.sealed, &r.whole, &r.taken, &r.short, &r.lapsed} {
@@ -102,7 +104,7 @@ func (s *State) tidy(name string, env Env) {
 	if t == blank || len(t.Targets) > 0 || t.Rollup != nil && !t.Rollup.Cleared {
 		return
 	}
-	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && t.gone.len() == 0
+	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && t.unchecked.len() == 0 && t.gone.len() == 0
 	if t.Rollup == nil && !unused {
 		return
 	}

@@ -138,7 +138,7 @@ func (s *State) link(source string, policy *logpb.Policy) *Tier {
 	i, _ := slices.BinarySearch(from.Targets, policy.Into)
 	from.Targets = slices.Insert(slices.Clone(from.Targets), i, policy.Into)
 	into := s.edit(policy.Into)
-	into.gone, into.dropped = timeline{}, false
+	into.gone, into.unchecked, into.dropped = timeline{}, timeline{}, false
 	into.Rollup, into.Grain = &Tier{Policy: policy, Source: source}, time.Duration(policy.Window)
 	return into.Rollup
 }

@@ -70,6 +70,7 @@ func (v *View) planVouch(table string, span model.Span) (plan, error) {
 		for held := range lost.gaps(span, 1) {
 			s.edit(table).gone.cut(held)
 		}
+		s.edit(table).unchecked.cut(span)
 		for _, r := range slices.Collect(s.above(table)) {
 			s.vouch(s.edit(r.Into).Rollup, span, env)
 		}

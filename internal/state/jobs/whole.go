@@ -152,6 +152,7 @@ func (v *View) WholeUntil(table string, span model.Span, wall int64) (int64, boo
 		}
 	}
 	stopAt(v.shortWithin(r, r.align(span)))
+	stopAt(v.Table(v.Root(table)).unchecked.spans(r.align(span)))
 	for below := range v.chain(table) {
 		stopAt(below.dirty.spans(r.align(span)))
 	}

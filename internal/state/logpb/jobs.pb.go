@@ -313,6 +313,7 @@ type Order struct {
 	//	*Order_Priority
 	//	*Order_Vouch
 	//	*Order_LeftBehind
+	//	*Order_TookBack
 	Action isOrder_Action `protobuf_oneof:"action"`
 	// Which of the table's rollups to clear, pause or resume. It may be left out if there is one.
 	Into string `protobuf:"bytes,15,opt,name=into,proto3" json:"into,omitempty"`
@@ -543,6 +544,15 @@ func (x *Order) GetLeftBehind() *Span {
 	return nil
 }
 
+func (x *Order) GetTookBack() bool {
+	if x != nil {
+		if x, ok := x.Action.(*Order_TookBack); ok {
+			return x.TookBack
+		}
+	}
+	return false
+}
+
 func (x *Order) GetInto() string {
 	if x != nil {
 		return x.Into
@@ -650,6 +660,11 @@ type Order_LeftBehind struct {
 	LeftBehind *Span `protobuf:"bytes,51,opt,name=left_behind,json=leftBehind,proto3,oneof"`
 }
 
+type Order_TookBack struct {
+	// Every object that the restore left has been taken back, or reported as left behind.
+	TookBack bool `protobuf:"varint,55,opt,name=took_back,json=tookBack,proto3,oneof"`
+}
+
 func (*Order_Set) isOrder_Action() {}
 
 func (*Order_Clear) isOrder_Action() {}
@@ -685,6 +700,8 @@ func (*Order_Priority) isOrder_Action() {}
 func (*Order_Vouch) isOrder_Action() {}
 
 func (*Order_LeftBehind) isOrder_Action() {}
+
+func (*Order_TookBack) isOrder_Action() {}
 
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2434,7 +2451,11 @@ type TableRecord struct {
 	// Where a raw table has lost rows, other than by a delete.
 	Gone []*Stretch `protobuf:"bytes,50,rep,name=gone,proto3" json:"gone,omitempty"`
 	// It has lost none since it was dropped.
-	Dropped       bool `protobuf:"varint,51,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped bool `protobuf:"varint,51,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// Where the objects that a restore has left may hold points of a raw table.
+	Unchecked []*Stretch `protobuf:"bytes,55,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// The time before any that a client has changed since the restore, if windows of its rollups can be taken back.
+	Untouched     []*Stretch `protobuf:"bytes,56,rep,name=untouched,proto3" json:"untouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2544,6 +2565,20 @@ func (x *TableRecord) GetDropped() bool {
 		return x.Dropped
 	}
 	return false
+}
+
+func (x *TableRecord) GetUnchecked() []*Stretch {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
+}
+
+func (x *TableRecord) GetUntouched() []*Stretch {
+	if x != nil {
+		return x.Untouched
+	}
+	return nil
 }
 
 // RollupRecord is kept by the rollup's target.
@@ -3498,7 +3533,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xc4\a\n" +
+	"\x06change\"\xe3\a\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -3524,7 +3559,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bpriority\x18\x1a \x01(\v2\x18.keelson.log.v1.PriorityH\x00R\bpriority\x12,\n" +
 	"\x05vouch\x182 \x01(\v2\x14.keelson.log.v1.SpanH\x00R\x05vouch\x127\n" +
 	"\vleft_behind\x183 \x01(\v2\x14.keelson.log.v1.SpanH\x00R\n" +
-	"leftBehind\x12\x12\n" +
+	"leftBehind\x12\x1d\n" +
+	"\ttook_back\x187 \x01(\bH\x00R\btookBack\x12\x12\n" +
 	"\x04into\x18\x0f \x01(\tR\x04into\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02atB\b\n" +
@@ -3744,7 +3780,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xa9\x03\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\x97\x04\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -3757,7 +3793,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06origin\x18\b \x01(\tR\x06origin\x12\x1a\n" +
 	"\bprogress\x18\x1e \x03(\x03R\bprogress\x12+\n" +
 	"\x04gone\x182 \x03(\v2\x17.keelson.log.v1.StretchR\x04gone\x12\x18\n" +
-	"\adropped\x183 \x01(\bR\adropped\"\xdb\x03\n" +
+	"\adropped\x183 \x01(\bR\adropped\x125\n" +
+	"\tunchecked\x187 \x03(\v2\x17.keelson.log.v1.StretchR\tunchecked\x125\n" +
+	"\tuntouched\x188 \x03(\v2\x17.keelson.log.v1.StretchR\tuntouched\"\xdb\x03\n" +
 	"\fRollupRecord\x12.\n" +
 	"\x06policy\x18\x01 \x01(\v2\x16.keelson.log.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
@@ -3912,28 +3950,30 @@ var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	22, // 53: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
 	21, // 54: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
 	22, // 55: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	6,  // 56: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	22, // 57: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	22, // 58: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	22, // 59: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	22, // 60: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	22, // 61: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	22, // 62: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	22, // 63: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	5,  // 64: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	6,  // 65: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	6,  // 66: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	7,  // 67: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	22, // 68: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	22, // 69: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	22, // 70: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	11, // 71: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,  // 72: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	22, // 56: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	22, // 57: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	6,  // 58: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	22, // 59: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	22, // 60: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	22, // 61: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	22, // 62: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	22, // 63: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	22, // 64: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	22, // 65: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	5,  // 66: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	6,  // 67: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	6,  // 68: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	7,  // 69: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	22, // 70: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	22, // 71: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	22, // 72: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	11, // 73: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,  // 74: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -3970,6 +4010,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*Order_Priority)(nil),
 		(*Order_Vouch)(nil),
 		(*Order_LeftBehind)(nil),
+		(*Order_TookBack)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[5].OneofWrappers = []any{}

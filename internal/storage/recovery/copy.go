@@ -34,24 +34,40 @@ type outcome struct {
 
 // take returns an error only if it is worth trying again.
 func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error) {
+	if o.Windows != nil {
+		return t.takeWindows(ctx, now, o)
+	}
 	file, err := t.describer.Describe(ctx, t.reader, o.Key, o.Bytes)
-	if isRefusal(err) && (o.Fate == Replaced || o.Fate != Listed && t.rollups[path.Dir(o.Key)] && !t.mayOutlive(now, o, file)) {
+	ofRollup := slices.ContainsFunc(t.tables[path.Dir(o.Key)], func(table string) bool { return now.view.Jobs().Table(table).Rollup != nil })
+	if isRefusal(err) && (o.Fate == Replaced || o.Fate != Listed && ofRollup && !t.mayOutlive(now, o, file)) {
 		return outcome{}, nil
 	}
 	var result outcome
 	if err == nil && t.wanted(o, file) {
 		result, err = t.add(ctx, now, o, file)
 	}
-	if isRefusal(err) || errors.Is(err, model.ErrNoObject) {
-		if result = (outcome{left: err.Error()}); o.Holds != nil {
-			result.lacking = []Range{*o.Holds}
-		} else if file.Table != "" {
-			result.lacking = []Range{rangeOf(file.Table, file.Span)}
-		}
-		return result, nil
+	if isLasting(err) {
+		return outcome{left: err.Error(), lacking: t.mayHold(o, file)}, nil
 	}
 	return result, err
 }
+
+// mayHold returns where an object's rows may lie, given what it has said of itself.
+func (t *taker) mayHold(o Object, described model.File) (ranges []Range) {
+	switch {
+	case o.Holds != nil:
+		return []Range{*o.Holds}
+	case described.Table != "":
+		return []Range{rangeOf(described.Table, described.Span)}
+	}
+	for _, table := range t.tables[path.Dir(o.Key)] {
+		ranges = append(ranges, rangeOf(table, jobs.Through(t.report.Start.Time.UnixNano())))
+	}
+	return ranges
+}
+
+// isLasting reports whether an error is a reason to leave an object.
+func isLasting(err error) bool { return isRefusal(err) || errors.Is(err, model.ErrNoObject) }
 
 // mayOutlive reports whether the raw rows of a rollup's object may have been deleted before the restore. The
 // operator may have repeated a retention that no state knew of.
@@ -105,7 +121,11 @@ func (t *taker) add(ctx context.Context, now present, o Object, described model.
 			return result, missed(stale, err)
 		}
 	}
-	return outcome{}, missed(stale, model.Refuse(model.Conflict, "deletes keep coming while %s is being copied", o.Key))
+	return outcome{}, missed(stale, errOvertaken(o))
+}
+
+func errOvertaken(o Object) error {
+	return model.Refuse(model.Conflict, "deletes keep coming while %s is being copied", o.Key)
 }
 
 // copy uploads a file for each span in which another shows rows.

@@ -23,6 +23,8 @@ const (
 	Replaced Fate = "replaced"
 	// Remade is a rollup's, and its raw rows were still there.
 	Remade Fate = "remade"
+	// Joined is a rollup's, and is taken back with another object that has some of the same windows.
+	Joined Fate = "joined"
 	// Late was made after the latest state. It ranks last, and none of that state's deletes follows it.
 	Late Fate = "late"
 	// Unsure was made just before the latest state, which does not know it. It was on its way, or was never saved.
@@ -65,6 +67,7 @@ func (j judge) decide() {
 	}
 	j.findExpired()
 	j.findListed()
+	j.findWindows()
 	j.findReplaced()
 	j.carryOver()
 	for _, files := range j.recent {
@@ -92,6 +95,8 @@ func (j judge) findExpired() {
 			for span := range table.ExpiredAfter(j.Source.Index) {
 				j.Returning = append(j.Returning, rangeOf(table.Name, span))
 			}
+		} else if j.past.dropsLater(latest.Root(table.Name)) {
+			j.Outliving = append(j.Outliving, rangeOf(table.Name, model.AllTime()))
 		} else if retention := latest.Table(latest.Root(table.Name)).Retention; j.thinned && retention != nil {
 			j.Outliving = append(j.Outliving, rangeOf(table.Name, jobs.Through(jobs.Cutoff(retention, j.past.ended.UnixNano()))))
 		}
@@ -181,6 +186,7 @@ func (j judge) carryOver() {
 			case o == nil || o.Fate != "":
 			case held:
 				*o = earlier
+				o.Windows = nil // Nothing tells any more which points have come since.
 			default:
 				o.Fate, o.Index = Released, unranked
 			}

@@ -3,11 +3,13 @@ package recovery_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -16,36 +18,6 @@ func wrongIf(shows bool, what string) error {
 		return errors.New(what)
 	}
 	return nil
-}
-
-func TestARollupWhoseRawRowsAreGoneIsTakenBack(t *testing.T) {
-	r := newRuin(t)
-	backup := r.backUp(t)
-	raw := r.save(t, firstHour)
-	r.rollUp(t, "hours", firstHour)
-	r.expire(t, raw)
-	check(t, r.store.Delete(t.Context(), []string{raw.Key}))
-	r.checkpoint(t)
-	h := r.restore(t, backup)
-	h.setRollup(t, "hours")
-	h.takeBack(t)
-	_, held := h.State.View().Catalog().Extent("hours")
-	known.Bug(t, wrongIf(!held, "the only record of the hour is left"))
-}
-
-func TestARepeatedDeleteSparesAnotherRollupThatIsYetToBeMade(t *testing.T) {
-	r := newRuin(t)
-	raw := r.save(t, firstHour)
-	r.setRollup(t, "beside")
-	backup := r.backUp(t)
-	r.rollUp(t, "beside", firstHour)
-	r.rollUp(t, "hours", firstHour)
-	r.expire(t, raw)
-	r.erase(t, "hours", firstHour)
-	r.checkpoint(t)
-	h := r.restore(t, backup)
-	_, made := h.State.View().Catalog().Extent("beside")
-	known.Bug(t, wrongIf(!made && len(h.shown()) == 0, "the other rollup has no rows left to be made from"))
 }
 
 func TestBelowLevel4AWriteJustAfterTheLastDeleteIsTakenBack(t *testing.T) {
@@ -58,15 +30,6 @@ func TestBelowLevel4AWriteJustAfterTheLastDeleteIsTakenBack(t *testing.T) {
 	known.Bug(t, wrongIf(len(h.shown()) == 0, "the delete has taken the later write"))
 }
 
-// The bucket took neither the receipt nor a checkpoint.
-func TestADeleteThatNeverReachedTheBucketOutlivesARestore(t *testing.T) {
-	r := newRuin(t)
-	r.save(t, firstHour)
-	backup := r.backUp(t)
-	r.erase(t, "wind", firstHour)
-	known.Bug(t, wrongIf(len(r.restore(t, backup).shown()) > 0, "its rows are back"))
-}
-
 // The bucket stored the upload and answered with an error, or did not take the mark.
 func TestARefusedWriteWithNoMarkIsNotTakenBack(t *testing.T) {
 	r := newRuin(t)
@@ -77,6 +40,7 @@ func TestARefusedWriteWithNoMarkIsNotTakenBack(t *testing.T) {
 	known.Bug(t, wrongIf(slices.Contains(h.shown(), 1), "its rows are added"))
 }
 
+// No state below level 3 can have a hold: see journal/no-fix.md.
 func TestTheWayBackKeepsALaterBackupsHold(t *testing.T) {
 	r := newRuinAt(t, level.Two)
 	backup := r.backUp(t)
@@ -84,4 +48,31 @@ func TestTheWayBackKeepsALaterBackupsHold(t *testing.T) {
 	id, _ := r.hold(t, "after-finish")
 	r.checkpoint(t)
 	known.Bug(t, wrongIf(!isHeld(r.restore(t, backup).State, id), "it is only named"))
+}
+
+// Below level 4 the log cannot refuse a copy that a delete has overtaken: see journal/no-fix.md.
+func TestBelowLevel4ADeleteThatRacesTakeBackOutlivesItsNode(t *testing.T) {
+	r := newRuinAt(t, level.Three)
+	backup := r.backUp(t)
+	r.upload(t, "wind", model.Span{Min: 1, Max: 2})
+	h := r.restore(t, backup)
+	h.beforeCommit = func() {
+		h.erase(t, "wind", model.Span{Min: 1, Max: 1})
+		h.unreadable = errors.New("the node has died")
+	}
+	if _, err := recovery.TakeBack(t.Context(), h, h.store, 0, false); err == nil || !strings.Contains(err.Error(), "repeat the latest deletes") {
+		t.Fatalf("got %v", err)
+	}
+	h.unreadable = nil
+	h.takeBack(t)
+	known.Bug(t, wrongIf(slices.Contains(h.shown(), 1), "the deleted row is back"))
+}
+
+func TestARollupsWindowIsTakenBackAfterASecondRestore(t *testing.T) {
+	h := outlived(t)
+	h = h.restore(t, h.backUp(t))
+	if taken := h.takeBack(t); h.counted("hours") == 0 && len(taken.Left) == 0 {
+		t.Fatal("the window is left, and not named")
+	}
+	known.Bug(t, wrongIf(h.counted("hours") == 0, "the only record of the hour is left"))
 }

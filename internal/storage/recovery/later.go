@@ -93,6 +93,13 @@ func (p *past) newerHolds() (holds []*logpb.Hold) {
 	return holds
 }
 
+// dropsLater reports whether a table was dropped after the latest state.
+func (p *past) dropsLater(table string) bool {
+	return slices.ContainsFunc(p.receipts, func(order *logpb.Order) bool {
+		return order.GetDrop() != nil && order.Table == table && order.Index > p.whole.Index
+	})
+}
+
 // standingHolds returns those that had not ended by the latest state.
 func (p *past) standingHolds() []*logpb.Hold {
 	holds, clock := p.newerHolds(), jobs.Clock(p.latest.Clock())

@@ -22,11 +22,20 @@ func notePrefix(view *state.View) string {
 	return fmt.Sprintf("%sbackups/%d/", model.OwnPrefix, view.Roster().Epoch)
 }
 
+// noteKey keeps the hold of a history that has ended from the third release, which would take it for one of its own.
+func noteKey(view *state.View, hold *logpb.Hold) string {
+	key := notePrefix(view) + model.ID(hold.Id).String()
+	if hold.Lost {
+		key += ".lost"
+	}
+	return key
+}
+
 // NoteHold leaves a valid hold for TakeNotedHolds. It is safe to repeat.
 func NoteHold(ctx context.Context, store bucket.Store, view *state.View, hold *logpb.Hold) error {
 	body, err := proto.Marshal(hold)
 	if err == nil {
-		_, err = store.Create(ctx, notePrefix(view)+model.ID(hold.Id).String(), body)
+		_, err = store.Create(ctx, noteKey(view, hold), body)
 	}
 	if errors.Is(err, bucket.ErrPrecondition) {
 		return nil
@@ -59,7 +68,7 @@ func takeNote(ctx context.Context, store bucket.Store, view *state.View, key str
 		return err
 	}
 	var hold logpb.Hold
-	if proto.Unmarshal(body, &hold) != nil || len(hold.Id) != len(model.ID{}) || key != notePrefix(view)+model.ID(hold.Id).String() {
+	if proto.Unmarshal(body, &hold) != nil || len(hold.Id) != len(model.ID{}) || key != noteKey(view, &hold) {
 		return nil //nolint:nilerr // it is not Keelson's
 	}
 	hold.Keep -= max(0, view.Clock().Wall-model.ID(hold.Id).Timestamp().UnixNano())

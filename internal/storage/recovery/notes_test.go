@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -51,5 +52,22 @@ func TestOldNotesCrowdOutNeitherTheNewestNorANewBackup(t *testing.T) {
 	for left, err := range bucket.Objects(t.Context(), store, "") {
 		check(t, err)
 		t.Fatalf("%s is left", left.Key)
+	}
+}
+
+func TestTheFinishAfterTheWayBackHoldsALaterBackupAgain(t *testing.T) {
+	r := newRuinAt(t, level.Two)
+	backup := r.backUp(t)
+	check(t, r.Apply(state.EncodeRaise(level.Newest)).Err())
+	id, _ := r.hold(t, "after-finish")
+	r.checkpoint(t)
+	h := r.restore(t, backup)
+	check(t, h.Apply(state.EncodeRaise(level.Newest)).Err())
+	check(t, recovery.TakeNotedHolds(t.Context(), h.store, h.State.View, func(hold *logpb.Hold) error {
+		h.order(t, &logpb.Order{Action: &logpb.Order_Hold{Hold: hold}})
+		return nil
+	}))
+	if hold := h.State.View().Jobs().Hold(id); !isHeld(h.State, id) || !hold.Lost || hold.Late {
+		t.Errorf("the hold is %v", hold)
 	}
 }

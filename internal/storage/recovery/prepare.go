@@ -20,6 +20,9 @@ func (p present) prepare(o Object, described model.File) (file model.File, open 
 	}
 	doubts, left := slices.Concat(doubtsOf(o, described), p.hideDeleted(&file, o, described)), []string{}
 
+	if len(p.view.Jobs().Table(file.Table).Targets) > 0 && p.drops(file) { // Its rollups stay, and can never count these rows.
+		result.lacking = append(result.lacking, rangeOf(file.Table, file.Span))
+	}
 	policy, kept := p.view.Jobs().Policy(file.Table, p.view, jobs.Clock(p.view.Clock())), file.Span
 	if policy.Cutoff > kept.Min {
 		kept.Min, left = policy.Cutoff, append(left, "its rows before "+jobs.FormatTime(policy.Cutoff)+" have expired")
@@ -38,6 +41,13 @@ func (p present) prepare(o Object, described model.File) (file model.File, open 
 	}
 	result.left, result.doubt = strings.Join(left, "; "), strings.Join(doubts, "; ")
 	return file, open, result
+}
+
+// drops reports whether a drop is among the deletes that are pending on a file.
+func (p present) drops(file model.File) bool {
+	return slices.ContainsFunc(p.deletes, func(d Delete) bool {
+		return d.Drop && slices.ContainsFunc(file.PendingDeletes, func(pending model.Delete) bool { return pending.ID == d.id() })
+	})
 }
 
 // doubtsOf says what the facts do not decide about an object.

@@ -1,58 +1,99 @@
 package recovery
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
-// progress is how far the latest run of TakeBack has come. It is kept beside the report.
-type progress struct {
-	Next uint64 `json:"next"`
-	// Untaken counts the objects before Next that have rows left.
-	Untaken uint64 `json:"untaken"`
+// progress holds a mark for each object of the agenda, and is kept beside the report. By a later run, the rows that were
+// taken back may have expired and their objects gone, which must not count as rows that were left.
+type progress []byte
+
+// The marks. A higher one replaces a lower.
+const (
+	unvisited byte = '0' + iota
+	// These three are tried and named again, but the log has been told of their rows.
+	leftSafely
+	leftRows
+	tookSome
+	hadNothing
+	tookAll
+)
+
+func (o outcome) mark() byte {
+	switch {
+	case o.left != "" && o.safe:
+		return leftSafely
+	case o.left != "" && o.taken:
+		return tookSome
+	case o.left != "":
+		return leftRows
+	case o.taken:
+		return tookAll
+	}
+	return hadNothing
+}
+
+// agenda returns the objects that TakeBack visits. Windows come last, as they depend on which raw rows are back.
+func (r *Report) agenda() []Object {
+	objects := r.unlistedBut(r.needless)
+	slices.SortStableFunc(objects, func(a, b Object) int { return cmp.Compare(a.stage(), b.stage()) })
+	return objects
+}
+
+func (o Object) stage() int {
+	if o.Windows != nil {
+		return 1
+	}
+	return 0
 }
 
 func progressKey(report *Report) string { return ReportKey(report.Start.Epoch) + ".taken" }
 
 // readProgress takes an object that is absent, or is none of Keelson's, for no progress.
-func readProgress(ctx context.Context, store bucket.Store, report *Report) (p progress, etag string, err error) {
-	body, etag, err := store.Get(ctx, progressKey(report))
+func readProgress(ctx context.Context, store bucket.Store, report *Report, objects int) (p progress, etag string, err error) {
+	p, etag, err = store.Get(ctx, progressKey(report))
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-		return p, "", fmt.Errorf("read %s: %w", progressKey(report), err)
+		return nil, "", fmt.Errorf("read %s: %w", progressKey(report), err)
 	}
-	if json.Unmarshal(body, &p) != nil {
-		p = progress{}
+	if len(p) != objects || slices.ContainsFunc(p, func(mark byte) bool { return mark < unvisited || mark > tookAll }) {
+		return bytes.Repeat([]byte{unvisited}, objects), etag, nil
 	}
-	return p, etag, nil
+	return slices.Clone(p), etag, nil
 }
 
-// noteProgress records a call that began a run, or went on with it.
-func noteProgress(ctx context.Context, store bucket.Store, report *Report, from, next, untaken uint64) error {
-	p, etag, err := readProgress(ctx, store, report)
-	if err != nil || from != 0 && from != p.Next {
-		return err
+// save joins the marks with those of any other run.
+func (p progress) save(ctx context.Context, store bucket.Store, report *Report) (err error) {
+	for range copyAttempts {
+		stored, etag, unread := readProgress(ctx, store, report, len(p))
+		if unread != nil {
+			return unread
+		}
+		for i := range p {
+			p[i] = max(p[i], stored[i])
+		}
+		if bytes.Equal(p, stored) {
+			return nil
+		}
+		if _, err = bucket.Replace(ctx, store, progressKey(report), slices.Clone(p), etag); err == nil {
+			return nil
+		} else if !errors.Is(err, bucket.ErrPrecondition) {
+			break
+		}
 	}
-	if from != 0 {
-		untaken += p.Untaken
-	}
-	body, err := json.Marshal(progress{next, untaken})
-	if err == nil {
-		_, err = bucket.Replace(ctx, store, progressKey(report), body, etag)
-	}
-	if err != nil && !errors.Is(err, bucket.ErrPrecondition) { // Another run is going on.
-		return fmt.Errorf("write %s: %w", progressKey(report), err)
-	}
-	return nil
+	return fmt.Errorf("write %s: %w", progressKey(report), err)
 }
 
 // Untaken counts the objects that only the sweep's hold keeps, and that may have rows which were saved and have
 // not been taken back.
-func Untaken(ctx context.Context, store bucket.Store, view *state.View) (uint64, error) {
+func Untaken(ctx context.Context, store bucket.Store, view *state.View) (untaken uint64, _ error) {
 	if view.Roster().Epoch <= 1 || !view.Jobs().Sweep().Held {
 		return 0, nil
 	}
@@ -63,11 +104,12 @@ func Untaken(ctx context.Context, store bucket.Store, view *state.View) (uint64,
 	if err != nil {
 		return 0, err
 	}
-	p, _, err := readProgress(ctx, store, report)
-	for i, o := range report.unlistedBut(report.needless) {
-		if uint64(i) >= p.Next && o.Fate != NeverSaved {
-			p.Untaken++
+	objects := report.agenda()
+	p, _, err := readProgress(ctx, store, report, len(objects))
+	for i, mark := range p {
+		if mark == leftRows || mark == tookSome || mark == unvisited && objects[i].Fate != NeverSaved {
+			untaken++
 		}
 	}
-	return p.Untaken, err
+	return untaken, err
 }

@@ -54,6 +54,8 @@ type Report struct {
 	Returning []Range `json:"returning,omitempty"`
 	// Outliving says where a rollup's object that no state lists may count raw rows whose objects are gone.
 	Outliving []Range `json:"outliving,omitempty"`
+	// Doubted is set if points of any time may have been lost, so that windows before the source are not called whole either.
+	Doubted bool `json:"doubted,omitempty"`
 	// Start is where the new epoch begins.
 	Start Point `json:"start"`
 	// Orders counts those that the first state of the epoch has ever obeyed.
@@ -123,6 +125,8 @@ type Object struct {
 	Expired []Range `json:"expired,omitempty"`
 	// Sole is set if it may be a merge whose inputs have been deleted.
 	Sole bool `json:"sole,omitempty"`
+	// Windows is set if it stands for some files of a rollup that can be taken back.
+	Windows *Windows `json:"windows,omitempty"`
 }
 
 func (o Object) id() model.ID {
@@ -177,7 +181,7 @@ func (r *Report) Recent() []Object {
 
 // needless reports whether an object is known to hold nothing that is to be taken back.
 func (r *Report) needless(o Object) bool {
-	return o.Fate == Remade || o.Fate == Released || o.Fate == Replaced && len(r.Returning) == 0
+	return o.Fate == Remade || o.Fate == Joined || o.Fate == Released || o.Fate == Replaced && len(r.Returning) == 0
 }
 
 func (r *Report) unlistedBut(skip func(Object) bool) []Object {

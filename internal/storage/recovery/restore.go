@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -51,9 +52,15 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	r.source.BeginEpoch(epoch, r.lost)
 	r.source.EndJobs()
 	r.source.FreezeWaiting(r.lost)
+	r.doubtPast()
 	repeater{r.source}.inheritHolds(r.Source.Index, &r.past)
 	repeater{r.source}.repeatAll(r.Deletes)
 	r.source.InheritOrigins(r.past.latest, r.droppedSinceLatest())
+	for _, o := range r.Unlisted {
+		if o.Windows != nil {
+			r.source.WatchWrites(o.Windows.root())
+		}
+	}
 	r.Orders, _ = r.source.View().Jobs().OrderCount()
 
 	claim := discovery.Claim{
@@ -65,9 +72,9 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	if err := r.upload(ctx, claim.Seed); err != nil {
 		return err
 	}
-	if r.ownHold != nil {
-		if err := NoteHold(ctx, r.store, r.source.View(), r.ownHold); err != nil {
-			return fmt.Errorf("note the backup's hold: %w", err)
+	for _, hold := range r.notes {
+		if err := NoteHold(ctx, r.store, r.source.View(), hold); err != nil {
+			return fmt.Errorf("note a backup's hold: %w", err)
 		}
 	}
 	if err := discovery.Replace(ctx, r.store, claim, r.found.claimETag); err != nil {
@@ -75,6 +82,20 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	}
 	r.tidy(ctx)
 	return nil
+}
+
+// doubtPast keeps the window of a late point that is lost from being called whole.
+func (r *Restore) doubtPast() {
+	if r.source.Level() < level.Four {
+		return
+	}
+	if r.Doubted = len(r.Recent()) > 0; r.Doubted {
+		r.source.AwaitCheck()
+	}
+	for table, span := range r.source.View().Jobs().Disowned(r.past.latest.Jobs()) {
+		r.source.Doubt(table, span)
+		r.Doubted = true
+	}
 }
 
 // droppedSinceLatest returns the tables whose repeated drops the latest state does not know.

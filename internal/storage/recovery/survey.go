@@ -7,10 +7,9 @@ import (
 	"path"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -34,8 +33,8 @@ type Restore struct {
 	source *state.State
 	past   past
 	lost   []model.File
-	// ownHold is the restored backup's, if that must wait in a note.
-	ownHold *logpb.Hold
+	// notes are the holds that must wait for the finish of an upgrade.
+	notes []*logpb.Hold
 
 	watch     Watch
 	addresses []string
@@ -75,19 +74,18 @@ func Survey(ctx context.Context, store bucket.Store, source *state.State, watch 
 	return r, r.compare(ctx)
 }
 
-// checkHolds names the backups that lose their holds, since a state below level 3 can have none. The one that is
-// restored is held again by the next finish of the upgrade.
+// checkHolds names the backups that lose their holds, since a state below level 3 can have none. The next finish
+// of the upgrade holds them again.
 func (r *Restore) checkHolds() {
+	source := r.past.source
+	if source.Level() >= level.Three {
+		return
+	}
 	for _, hold := range r.past.standingHolds() {
-		switch id := model.ID(hold.Id); {
-		case r.past.source.Level() >= level.Three:
-		case hold.Index == r.Source.Index:
-			r.ownHold = proto.CloneOf(hold)
-			r.ownHold.Keep = hold.Until - id.Timestamp().UnixNano()
-			fallthrough
-		default:
-			r.Unheld = append(r.Unheld, Backup{id.String(), hold.Name, instant(hold.Until)})
-		}
+		id := model.ID(hold.Id)
+		note := source.Jobs().HoldOf(id, hold.Name, instant(hold.Until).Sub(id.Timestamp()), hold.Index, jobs.Clock(source.Clock()))
+		note.At, note.Lost = hold.At, hold.Index != r.Source.Index
+		r.notes, r.Unheld = append(r.notes, note), append(r.Unheld, Backup{id.String(), hold.Name, instant(hold.Until)})
 	}
 }
 

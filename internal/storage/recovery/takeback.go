@@ -63,13 +63,17 @@ type Finding struct{ Key, Reason string }
 //
 // No old key is registered, since the lost history may have condemned it. Each object is rewritten at the rank that
 // the report gives it. So its rows override the restored ones, yield to all that was written since, and heed every
-// later delete. A second copy changes no answer.
+// later delete. A second copy changes no answer, and an object that is marked as taken gets none.
 func TakeBack(ctx context.Context, host Host, store bucket.Store, from uint64, dryRun bool) (taken Taken, err error) {
 	t, err := newTaker(ctx, host, store, dryRun)
 	if err != nil {
 		return taken, err
 	}
-	objects, at := t.report.unlistedBut(t.report.needless), from
+	objects, at := t.report.agenda(), from
+	marks, _, err := readProgress(ctx, store, t.report, len(objects))
+	if err != nil {
+		return taken, err
+	}
 	// A dropped file freezes its rollups, so the objects, which may hold its rows, come first.
 	for began, end := time.Now(), uint64(len(objects)+len(t.report.Condemned)); at < end && err == nil; {
 		if time.Since(began) > takeTime || len(taken.Left)+len(taken.Doubts) >= maxFindings {
@@ -78,15 +82,21 @@ func TakeBack(ctx context.Context, host Host, store bucket.Store, from uint64, d
 		}
 		if rest := objects[min(at, uint64(len(objects))):]; len(rest) > 0 {
 			lot := rest[:min(len(rest), takeWidth)]
-			at, err = at+uint64(len(lot)), t.takeAll(ctx, lot, &taken)
+			if next := slices.IndexFunc(lot, func(o Object) bool { return o.stage() != lot[0].stage() }); next > 0 {
+				lot = lot[:next]
+			}
+			at, err = at+uint64(len(lot)), t.takeAll(ctx, lot, marks[at:], &taken)
 		} else {
 			rest := t.report.Condemned[at-uint64(len(objects)):]
 			lot := rest[:min(len(rest), askWidth)]
 			at, err = at+uint64(len(lot)), t.dropVanished(ctx, lot, &taken)
 		}
 	}
-	if err == nil && !dryRun {
-		err = noteProgress(ctx, store, t.report, from, at, taken.Untaken)
+	if dryRun {
+		return taken, err
+	}
+	if err = cmp.Or(err, marks.save(ctx, store, t.report)); err == nil && taken.Next == 0 && t.report.Doubted && !slices.Contains(marks, unvisited) {
+		err = t.order(ctx, &logpb.Order{Action: &logpb.Order_TookBack{TookBack: true}})
 	}
 	return taken, err
 }
@@ -100,12 +110,14 @@ type taker struct {
 	dryRun    bool
 
 	report *Report
-	// reported holds the ids of the report's deletes, and rollups the folders of the rollups' files.
-	reported, rollups map[string]bool
+	// reported holds the ids of the report's deletes.
+	reported map[string]bool
+	// tables holds those that maintenance knows, by the folder of their files.
+	tables map[string][]string
 }
 
 func newTaker(ctx context.Context, host Host, store bucket.Store, dryRun bool) (*taker, error) {
-	t := &taker{host: host, store: store, dryRun: dryRun, reported: map[string]bool{}, rollups: map[string]bool{}}
+	t := &taker{host: host, store: store, dryRun: dryRun, reported: map[string]bool{}, tables: map[string][]string{}}
 	t.executor, t.reader = host.Format()
 	if t.describer, _ = guard.As[model.Describer](t.executor); t.describer == nil {
 		return nil, model.Refuse(model.Precondition, "this node's database cannot tell what an unlisted object holds")
@@ -125,15 +137,18 @@ func newTaker(ctx context.Context, host Host, store bucket.Store, dryRun bool) (
 		t.reported[d.ID] = true
 	}
 	for table := range view.Jobs().Tables() {
+		shard := ""
 		if table.Rollup != nil {
-			t.rollups[path.Dir(t.executor.Key(table.Name, model.RollupShard, model.ID{}))] = true
+			shard = model.RollupShard
 		}
+		folder := path.Dir(t.executor.Key(table.Name, shard, model.ID{}))
+		t.tables[folder] = append(t.tables[folder], table.Name)
 	}
 	return t, nil
 }
 
-// takeAll takes objects at once.
-func (t *taker) takeAll(ctx context.Context, lot []Object, taken *Taken) error {
+// takeAll takes objects at once, and marks them.
+func (t *taker) takeAll(ctx context.Context, lot []Object, marks progress, taken *Taken) error {
 	now, err := t.look(ctx)
 	if err != nil {
 		return err
@@ -143,21 +158,28 @@ func (t *taker) takeAll(ctx context.Context, lot []Object, taken *Taken) error {
 		switch owned, err := claims.Owns(ctx, o.Key); {
 		case err != nil:
 			return err
+		case marks[i] >= hadNothing:
 		case !owned: // Another cluster's prefix may lie within this one's. The sweep leaves it too.
 			outcomes[i] = outcome{left: "it is outside the cluster's folder and its declared prefixes, so it may be another's", safe: true}
+			if o.Holds != nil {
+				outcomes[i].lacking = []Range{*o.Holds}
+			}
 		case o.Fate == NeverSaved:
 			outcomes[i] = outcome{left: "its write was never saved", safe: true}
 		}
 	}
 	err = machine.Each(machine.System(), lot, func(i int, o Object) (err error) {
-		if outcomes[i].left == "" {
+		if outcomes[i].left == "" && marks[i] < hadNothing {
 			outcomes[i], err = t.take(ctx, now, o)
 		}
 		return err
 	})
 	var lacking []Range
 	for i, o := range outcomes {
-		if lacking = append(lacking, o.lacking...); o.taken {
+		if marks[i] < min(leftRows, o.mark()) {
+			lacking = append(lacking, o.lacking...)
+		}
+		if o.taken || marks[i] == tookSome || marks[i] == tookAll {
 			taken.Objects, taken.Rows = taken.Objects+1, taken.Rows+o.rows
 		}
 		if o.doubt != "" {
@@ -169,10 +191,13 @@ func (t *taker) takeAll(ctx context.Context, lot []Object, taken *Taken) error {
 			}
 		}
 	}
-	if err != nil || t.dryRun || now.view.Level() < level.Four {
-		return err
+	if err == nil && !t.dryRun && now.view.Level() >= level.Four {
+		err = t.reportLeft(ctx, lacking)
 	}
-	return t.reportLeft(ctx, lacking)
+	for i := 0; i < len(lot) && err == nil; i++ {
+		marks[i] = max(marks[i], outcomes[i].mark())
+	}
+	return err
 }
 
 // reportLeft keeps any rollup from calling a window whole whose rows have been left.

@@ -1,0 +1,133 @@
+package jobs
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// The objects that a restore leaves may hold late points of any time. So the past of each raw table is unchecked, and
+// no rollup is whole there, until take-back has added those points or has said where they lie.
+//
+// A rollup's rows add up, so its windows are taken back only in place of the present ones. That would lose any
+// point that has come since the restore, so it is allowed only where the raw table is untouched.
+
+// AwaitCheck follows a restore that leaves objects. It does nothing below level 4.
+func (s *State) AwaitCheck(env Env) {
+	for _, t := range s.SortedTables() {
+		if t.Rollup == nil && !s.trusting {
+			s.edit(t.Name).unchecked.add(Through(env.Clock.latest()))
+		}
+	}
+}
+
+// endCheck doubts for good what is still unchecked, unless take-back has accounted for it.
+func (s *State) endCheck(accounted bool) {
+	for _, t := range s.SortedTables() {
+		for _, unchecked := range slices.Collect(t.unchecked.spans(model.AllTime())) {
+			if s.edit(t.Name).unchecked.cut(unchecked); !accounted {
+				s.doubt(t.Name, unchecked)
+			}
+		}
+	}
+}
+
+// Disowned yields each raw table with the spans in which a rollup of it is whole here, and not in a later state. That one
+// may know of points which no object shows.
+func (v *View) Disowned(later *View) iter.Seq2[string, model.Span] {
+	return func(yield func(string, model.Span) bool) {
+		for _, t := range v.SortedTables() {
+			if r := later.Table(t.Name).Rollup; t.Rollup != nil && r != nil && later.Root(t.Name) == v.Root(t.Name) {
+				for short := range later.shortWithin(r, model.AllTime()) {
+					for span := range t.Rollup.whole.spans(short) {
+						if !yield(v.Root(t.Name), span) {
+							return
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+// Doubt is for what Disowned has yielded.
+func (s *State) Doubt(table string, span model.Span) { s.doubt(table, span) }
+
+// Settled returns the windows of a span in which a rollup counts every point, and has done with its raw rows: those have
+// gone, or with dropped are about to. It has none whose rows a delete could not tell by their tags.
+func (v *View) Settled(r *Tier, span model.Span, dropped bool) []model.Span {
+	if r.untagged {
+		return nil
+	}
+	done := timelineOf(r.frozen.spans(span))
+	if done.addAll(v.Table(v.Root(r.Into)).expired.spans(span)); dropped {
+		done.add(span)
+	}
+	unfit := timelineOf(done.gaps(span, 1))
+	unfit.addAll(r.whole.gaps(span, 1))
+	unfit.addAll(v.Table(r.Into).expired.spans(span))
+	for below := range v.chain(r.Into) {
+		unfit.addAll(below.dirty.spans(span))
+	}
+	return slices.Collect(unfit.gaps(span, r.Window))
+}
+
+// WatchWrites begins to note which times of a raw table stay untouched. It does nothing below level 4.
+func (s *State) WatchWrites(table string) {
+	if !s.trusting && s.checkRoom(table) == nil {
+		s.edit(table).untouched.add(model.AllTime())
+	}
+}
+
+// Untouched returns the part of a span before the earliest time that a client has changed since the restore.
+func (t *Table) Untouched(span model.Span) []model.Span {
+	return slices.Collect(t.untouched.spans(span))
+}
+
+func (s *State) noteTouched(changed []model.File) {
+	for name, files := range byTable(changed) {
+		if s.Table(name).untouched.len() == 0 {
+			continue
+		}
+		if since := (model.Span{Min: HullOf(files).Min, Max: math.MaxInt64}); s.Table(name).untouched.overlaps(since) {
+			s.edit(name).untouched.cut(since)
+		}
+	}
+}
+
+func (s *State) admitWindows(r *Tier, files []model.File) error {
+	if r == nil || files[0].Shard != model.RollupShard {
+		return model.Refuse(model.Precondition, "table %q holds another kind of rows than it did", files[0].Table)
+	}
+	span := r.align(HullOf(files))
+	switch counted, _ := r.counted(span); {
+	case counted != span:
+		return model.Refuse(model.Precondition, "rollup %q starts after the windows %s", r.Into, formatSpan(span))
+	case !s.Table(s.Root(r.Into)).untouched.covers(span):
+		return model.Refuse(model.Precondition, "the windows %s of rollup %q may count points that were written since the restore", formatSpan(span), r.Into)
+	case len(s.Table(r.Into).Deletes) >= maxPending:
+		return model.Refuse(model.Overloaded, "table %q has %d pending deletes and revisions, which is the limit", r.Into, maxPending)
+	}
+	for below := range s.chain(r.Into) {
+		if below.owes(span) {
+			return model.Refuse(model.Precondition, "rollup %q has yet to make windows again after a delete or a loss; repeat this once it has", below.Into)
+		}
+	}
+	return nil
+}
+
+// replaceWindows follows the adding of files to a rollup. They are then the only record of their windows.
+func (s *State) replaceWindows(r *Tier, files []model.File, env Env) {
+	span := r.align(HullOf(files))
+	if hasFiles(earlier{env.Catalog, env.At.Index}, r.Into, span) {
+		s.hide(r.Into, &logpb.RowDelete{Id: files[0].ID.Bytes(), MinTime: span.Min, MaxTime: span.Max, Shard: new(model.RollupShard), Revision: true}, env)
+	}
+	s.freeze(r, span, env)
+	s.gotRows(r, span, false)
+	for above := range s.RollupsOf(r.Into) {
+		s.mark(above, changeAt(span, env))
+	}
+}

@@ -1,0 +1,213 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Windows are some of a rollup's whose raw rows may be gone, as the latest state had them. A rollup's rows add up, so all
+// files of a window are taken back in one change, in place of whatever it holds.
+type Windows struct {
+	// Below holds the tables that the rollup is made from, down to the raw one.
+	Below []string      `json:"below"`
+	Size  time.Duration `json:"size"`
+	// Settled are those of the files' windows that were whole and final.
+	Settled []model.Span `json:"settled"`
+	// Files are as that state listed them.
+	Files []model.File `json:"files"`
+}
+
+func (w *Windows) root() string { return w.Below[len(w.Below)-1] }
+
+func (w *Windows) table() string { return w.Files[0].Table }
+
+// touched widens a span to whole windows.
+func (w *Windows) touched(span model.Span) model.Span { return jobs.WholeWindows(span, w.Size, true) }
+
+// findWindows divides each rollup's files into sets that share no window.
+func (j judge) findWindows() {
+	if j.past.source.Level() < level.Four {
+		return
+	}
+	tiers := chainsOf(j.past.latest)
+	for table, link := range tiers {
+		files := slices.SortedFunc(j.past.latest.Files(model.Selection{Table: table, Span: model.AllTime()}),
+			func(a, b model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
+		for len(files) > 0 {
+			w := &Windows{Below: tiers.below(table), Size: link.window}
+			hull, count := w.touched(files[0].Span), 1
+			for ; count < len(files) && files[count].Span.Min <= hull.Max; count++ {
+				hull = jobs.Hull(hull, w.touched(files[count].Span))
+			}
+			w.Files, files = files[:count], files[count:]
+			j.join(w, hull)
+		}
+	}
+}
+
+// join lets the first object of a set that may have outlived its raw rows stand for all.
+func (j judge) join(w *Windows, hull model.Span) {
+	latest := j.past.latest.Jobs()
+	w.Settled = latest.Settled(latest.Table(w.table()).Rollup, hull, j.past.dropsLater(w.root()))
+	if len(w.Settled) == 0 || slices.ContainsFunc(w.Files, func(f model.File) bool { return f.Shard != model.RollupShard }) {
+		return
+	}
+	first := true
+	for _, file := range w.Files {
+		switch o := j.byKey[file.Key]; {
+		case o == nil || o.Fate != Listed:
+		case first:
+			o.Windows, o.Holds, o.Seen, first = w, new(rangeOf(file.Table, hull)), j.past.latest.Position().Index, false
+		default:
+			o.Fate = Joined
+		}
+	}
+}
+
+// takeWindows returns an error only if it is worth trying again. The last seconds of the lost history may have
+// changed any window, so none is called whole until an operator vouches for it.
+func (t *taker) takeWindows(ctx context.Context, now present, o Object) (result outcome, err error) {
+	for range copyAttempts {
+		files, spans := now.prepareWindows(o, t.report)
+		result = outcome{lacking: []Range{*o.Holds}}
+		if !slices.Equal(spans, []model.Span{o.Holds.span()}) {
+			result.left = "it is a rollup's, and of its windows only those are taken back that were whole and final, that cannot be made again, and that no later write or delete has changed"
+		}
+		for i := 0; i < len(spans) && err == nil; i++ {
+			var rows uint64
+			if rows, err = t.replace(ctx, now, files, spans[i]); err == nil {
+				result.taken, result.rows = true, result.rows+rows
+			}
+		}
+		if isLasting(err) {
+			result.left, err = err.Error(), nil
+		}
+		if reasonOf(err) != model.Conflict {
+			return result, err
+		}
+		if now, err = t.look(ctx); err != nil {
+			return outcome{}, err
+		}
+	}
+	return outcome{}, errOvertaken(o)
+}
+
+// replace commits what some files show in a span of windows.
+func (t *taker) replace(ctx context.Context, now present, files []model.File, span model.Span) (rows uint64, _ error) {
+	change := model.Change{AsOf: now.view.Position().Index}
+	for _, file := range files {
+		if file.Span.Overlaps(span) {
+			copies, copied, err := t.copy(ctx, file, []model.Span{span})
+			if err != nil {
+				return 0, err
+			}
+			change.Add, rows = append(change.Add, copies...), rows+copied
+		}
+	}
+	if len(change.Add) == 0 {
+		return rows, nil
+	}
+	change.ID = model.NewIDAt(t.host.Now())
+	command, err := state.EncodeTakeBack(change)
+	if err == nil {
+		_, err = t.host.Propose(ctx, command)
+	}
+	return rows, err
+}
+
+// prepareWindows hides what has been deleted of a set's files, and returns the windows that are to be taken back.
+func (p present) prepareWindows(o Object, report *Report) (files []model.File, spans []model.Span) {
+	w, now := o.Windows, p.view.Jobs()
+	if now.Table(w.table()).Grain != w.Size || !slices.Equal(chainsOf(p.view).below(w.table()), w.Below) {
+		return nil, nil
+	}
+	for _, settled := range w.Settled {
+		for _, untouched := range now.Table(w.root()).Untouched(settled) {
+			if whole := jobs.WholeWindows(untouched, w.Size, false); whole.Min <= whole.Max {
+				spans = append(spans, whole)
+			}
+		}
+	}
+	spans = withoutAll(spans, p.remade(o, report)...)
+	if cutoff := now.Policy(w.table(), p.view, jobs.Clock(p.view.Clock())).Cutoff; cutoff > o.Holds.span().Min {
+		spans = withoutAll(spans, w.touched(jobs.Through(cutoff-1)))
+	}
+	for _, d := range report.Deletes { // The files lack the rows that are wanted back.
+		if span, reaches := w.spanOf(&d); reaches && d.NotApplied == undone {
+			spans = withoutAll(spans, w.touched(span))
+		}
+	}
+	files = slices.Clone(w.Files)
+	for _, d := range p.deletes {
+		span, reaches := w.spanOf(&d)
+		if !reaches || d.Index <= o.Seen {
+			continue
+		}
+		whole := jobs.WholeWindows(span, w.Size, false)
+		if whole.Min > whole.Max || d.Shard != nil || d.Opaque && len(d.Tags) > 0 {
+			spans = withoutAll(spans, w.touched(span))
+			continue
+		}
+		spans = withoutAll(spans, without(w.touched(span), whole)...)
+		for i := range files {
+			files[i].PendingDeletes = append(slices.Clip(files[i].PendingDeletes), model.Delete{ID: d.id(), Index: d.Index, Span: whole, Tags: d.Tags})
+		}
+	}
+	return files, spans
+}
+
+// remade returns the windows that are better made from their raw rows: those are back, are to stay, and have lost
+// nothing to a delete on another rollup.
+func (p present) remade(o Object, report *Report) (spans []model.Span) {
+	w := o.Windows
+	root := p.view.Jobs().Table(w.root())
+	for file := range p.view.Files(model.Selection{Table: w.root(), Span: o.Holds.span()}) {
+		if !root.HidesAll(&file) {
+			spans = append(spans, w.touched(file.Span))
+		}
+	}
+	if root.Retention != nil {
+		spans = withoutAll(spans, w.touched(p.view.Jobs().Past(root, root.Retention, report.Start.Time.UnixNano())))
+	}
+	for _, d := range p.deletes {
+		if windows := d.windows(d.Window); slices.Contains(d.Beside, w.table()) && windows.Min <= windows.Max {
+			spans = withoutAll(spans, w.touched(windows))
+		}
+	}
+	return spans
+}
+
+// spanOf returns where a delete takes rows of the rollup, or rows that they would bring back into one above.
+func (w *Windows) spanOf(d *Delete) (span model.Span, reaches bool) {
+	switch {
+	case d.Table == w.table() || slices.Contains(w.Below, d.Table) && !d.Drop:
+		return d.span(), true
+	case slices.Contains(d.Below, w.table()):
+		span = d.windows(d.Window)
+		return span, span.Min <= span.Max
+	}
+	return span, false
+}
+
+// withoutAll returns what is left of some spans.
+func withoutAll(spans []model.Span, parts ...model.Span) []model.Span {
+	for _, part := range parts {
+		var rest []model.Span
+		for _, span := range spans {
+			if span.Overlaps(part) {
+				rest = append(rest, without(span, part)...)
+			} else {
+				rest = append(rest, span)
+			}
+		}
+		spans = rest
+	}
+	return spans
+}

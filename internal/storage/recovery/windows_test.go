@@ -1,0 +1,152 @@
+package recovery_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// counted returns how often a rollup shows the row of the first hour.
+func (h *host) counted(table string) (times int) {
+	for file := range h.State.View().Files(model.Selection{Table: table, Span: firstHour}) {
+		if !file.Hides(firstHour.Min, nil) {
+			times++
+		}
+	}
+	return times
+}
+
+func (h *host) isWhole(span model.Span) bool {
+	until, _ := h.State.View().Jobs().WholeUntil("hours", span, h.Log.Now.UnixNano())
+	return until > span.Max
+}
+
+// outlived restores a backup from before an hour of which only the rollup is left.
+func outlived(t *testing.T) *host {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	raw := r.save(t, firstHour)
+	r.rollUp(t, "hours", firstHour)
+	r.expire(t, raw)
+	check(t, r.store.Delete(t.Context(), []string{raw.Key}))
+	r.checkpoint(t)
+	h := r.restore(t, backup)
+	h.setRollup(t, "hours")
+	return h
+}
+
+func TestARollupWhoseRawRowsAreGoneIsTakenBack(t *testing.T) {
+	h := outlived(t)
+	for range 2 {
+		if taken := h.takeBack(t); h.counted("hours") != 1 || len(taken.Left) > 0 {
+			t.Fatalf("got %+v, and the hour is counted %d times", taken, h.counted("hours"))
+		}
+		check(t, h.store.Delete(t.Context(), []string{"_keelson/restores/2.json.taken"}))
+	}
+	if !h.State.View().Jobs().Table("hours").Rollup.IsFrozen(firstHour) {
+		t.Error("the window could be made again from nothing")
+	}
+}
+
+func TestAWindowThatIsTakenBackUndoesNothingThatOvertakesIt(t *testing.T) {
+	for name, overtake := range map[string]func(*host){
+		"a write":            func(h *host) { h.save(t, firstHour) },
+		"a delete":           func(h *host) { h.erase(t, "hours", firstHour) },
+		"a delete below":     func(h *host) { h.erase(t, "wind", firstHour) },
+		"a delete of a part": func(h *host) { h.erase(t, "wind", model.Span{Min: 1, Max: 1}) },
+	} {
+		h := outlived(t)
+		h.beforeCommit = func() { overtake(h) }
+		if h.takeBack(t); h.counted("hours") != 0 {
+			t.Errorf("after %s the old window is back", name)
+		}
+	}
+}
+
+func TestARepeatedDeleteSparesAnotherRollupThatIsYetToBeMade(t *testing.T) {
+	r := newRuin(t)
+	raw := r.save(t, firstHour)
+	r.setRollup(t, "beside")
+	backup := r.backUp(t)
+	r.rollUp(t, "beside", firstHour)
+	r.rollUp(t, "hours", firstHour)
+	r.expire(t, raw)
+	r.erase(t, "hours", firstHour)
+	r.checkpoint(t)
+	h := r.restore(t, backup)
+	h.setRollup(t, "hours")
+	if h.takeBack(t); h.counted("beside") != 1 || h.counted("hours") != 0 {
+		t.Errorf("the other rollup counts the hour %d times, and the delete's %d", h.counted("beside"), h.counted("hours"))
+	}
+}
+
+func TestARollupOutlivesADropThatOnlyAReceiptShows(t *testing.T) {
+	second := model.Span{Min: hour, Max: 2*hour - 1}
+	for _, made := range []bool{true, false} {
+		r := newRuin(t)
+		r.save(t, second)
+		r.rollUp(t, "hours", second)
+		backup := r.backUp(t)
+		if r.save(t, firstHour); made {
+			r.rollUp(t, "hours", firstHour)
+		}
+		r.checkpoint(t)
+		r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
+		r.leaveReceipt(t, r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}}))
+		h := r.restore(t, backup)
+		if h.takeBack(t); h.isWhole(firstHour) || !h.isWhole(second) || made != (h.counted("hours") == 1) {
+			t.Errorf("made: %v; the hour is counted %d times; whole: %v and %v", made, h.counted("hours"), h.isWhole(firstHour), h.isWhole(second))
+		}
+	}
+}
+
+// lateLoss restores a backup that has two hours, and lacks a late point of the first.
+func lateLoss(t *testing.T) (h *host, late model.File, second model.Span) {
+	r, second := newRuin(t), model.Span{Min: hour, Max: 2*hour - 1}
+	for _, window := range []model.Span{firstHour, second} {
+		r.save(t, window)
+		r.rollUp(t, "hours", window)
+	}
+	backup := r.backUp(t)
+	late = r.save(t, model.Span{Min: 1, Max: 1})
+	return r.restore(t, backup), late, second
+}
+
+func TestThePastIsWholeAgainOnlyOnceTakeBackHasSeenEveryObject(t *testing.T) {
+	h, _, second := lateLoss(t)
+	if h.isWhole(firstHour) {
+		t.Error("the first hour is whole without its late point")
+	}
+	h.takeBack(t)
+	if h.rollUp(t, "hours", firstHour); !h.isWhole(firstHour) || !h.isWhole(second) {
+		t.Error("the past is not whole after taking back")
+	}
+}
+
+func TestAPointThatWasGivenUpStaysLackingThroughAnotherRestore(t *testing.T) {
+	h, late, _ := lateLoss(t)
+	backup := h.backUp(t)
+	h.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}})
+	check(t, h.store.Delete(t.Context(), []string{late.Key}))
+	h.checkpoint(t)
+	h = h.restore(t, backup)
+	if h.takeBack(t); h.isWhole(firstHour) {
+		t.Error("the first hour is whole without its late point")
+	}
+}
+
+func TestTakingBackAgainOnceTheRowsHaveExpiredChangesNothing(t *testing.T) {
+	h, late, _ := lateLoss(t)
+	h.takeBack(t)
+	h.rollUp(t, "hours", firstHour)
+	h.expire(t, slices.Collect(h.State.View().Files(model.Selection{Table: "wind", Span: firstHour}))[0])
+	for range 2 {
+		if taken := h.takeBack(t); taken.Objects != 1 || len(taken.Left) > 0 || !h.isWhole(firstHour) || h.untaken(t) > 0 {
+			t.Fatalf("got %+v; the hour is whole: %v", taken, h.isWhole(firstHour))
+		}
+		check(t, h.store.Delete(t.Context(), []string{late.Key}))
+	}
+}

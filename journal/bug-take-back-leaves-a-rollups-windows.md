@@ -1,0 +1,23 @@
+# Taking back left the windows whose raw rows were gone
+
+**Found** by a tester (a model): `take-back-leaves-rows-and-calls-the-hour-whole`. Another found its twin: a table was dropped, and every node lost before the next checkpoint.
+
+**How it showed.** A backup was older than the raw retention. The rollup's objects were the only record of the hours since, and were named and left.
+After the drop they were not even named, and a late point's window was called whole.
+
+**Cause.** Taking back relied on making rollups again from raw rows. A rollup's rows add up, so one object cannot simply be added: a second copy, or a window that is partly there, would count twice.
+The restore also took a rollup's object for one that would be made again, though a receipt had dropped its raw table.
+
+**Fix.** The restore divides the newest checkpoint's rollup files into sets that share no window, and notes which windows were whole and final. Taking back commits a copy of a set in place
+of what those windows hold, and freezes them. It leaves a window that its raw rows can make again. The log refuses the change if a client has written at or before that time since the restore, or if a delete has overtaken it.
+A raw object that a drop hides is reported as left behind.
+
+**Weighed.** Filling only empty windows needs no record of writes, but loses the rest of the window that the backup cuts. Grafting the checkpoint's record at the restore would register keys
+that may be condemned, and would undo what an older backup is restored for.
+
+**What is left.** These are named, and not called whole: windows that only a later object than the checkpoint has, those that a later delete cuts, those from a late point on that was written before `take-back`, and all after a second restore.
+No rule can add a window's sums to later points, since either may hold a correction of the other.
+
+**Cost.** Level 4. The windows are not called whole until `policy vouch`.
+
+**Test.** `TestARollupWhoseRawRowsAreGoneIsTakenBack`, `TestAWindowThatIsTakenBackUndoesNothingThatOvertakesIt`, `TestARollupOutlivesADropThatOnlyAReceiptShows`, `TestRollupsOutliveTheirRawRowsThroughARestore`.
