@@ -76,7 +76,8 @@ func TestALeaderWhoseUploadsAloneAreNotStoredGivesWay(t *testing.T) {
 				c.until("the window lands", time.Minute, func() bool { return aRollup.done(c) })
 				time.Sleep(5 * settings.Horizon)
 				c.equal("moves", w.moved(), 1)
-				for o := range bucket.Objects(c.ctx, c.store, "data") {
+				for o, err := range bucket.Objects(c.ctx, c.store, "data") {
+					c.check(err)
 					c.equal(o.Key+" is left of a trial", strings.HasSuffix(o.Key, bucket.TrialSuffix), false)
 				}
 			})
