@@ -23,3 +23,16 @@ func TestARollupFromBelowLevel3DoesNotPassOffARoundedInteger(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
+
+func TestARollupFromBelowLevel3DoesNotPassOffStringsAsZeros(t *testing.T) {
+	n := newFakeNode()
+	n.level = 2
+	n.mustWrite(t, "wind state=\"on\",kw=0 7\nwind state=\"off\",kw=0 8")
+	n.mustRollUp(t, model.RollupTask{Table: "wind", Into: "hourly", Window: time.Hour, Span: model.AllTime(), Inputs: n.filesOf("wind", model.AllTime())})
+	n.level = exactLevel
+	for field, strings := range map[string]uint64{"state": 2, "kw": 0} {
+		if rows, err := n.query(&api.QueryRequest{Table: "hourly", Field: field}); err != nil || rows[0].Count != 2 || rows[0].Strings != strings {
+			t.Errorf("%s: got %v and %v, want %d strings", field, rows, err, strings)
+		}
+	}
+}

@@ -7,11 +7,13 @@
 **Cause.** The raise knew only of the deletes that were still pending.
 
 **Fix.** The raise to level 4 goes through the remembered orders, and stops vouching for the windows that may have been frozen when such a delete came, unless
-it has been repeated.
+it has been repeated. If orders have been forgotten, any of them may have been one, so it does the same for all that had frozen by the oldest that it knows.
 
-**What failed.** The raise cannot repeat the delete itself. It promises to remove no row, and operators have used such deletes to free raw rows and keep their
-rollups.
+**What failed.** The raise cannot repeat the delete itself. Those releases told their users that a frozen window goes on counting the rows, and named it in the
+reply, so such deletes were used to free raw rows and keep their rollups. The state cannot tell these from the others, and removing the rows would lose data.
 
-**Cost.** Level 4. Only the latest 10,000 orders are known. The rows stay until the delete is repeated.
+**Cost.** Level 4. The rows stay until the delete is repeated. A cluster that began below level 3, and has had over 10,000 orders, needs `policy vouch` for its oldest windows.
 
-**Test.** `TestTheFinishDoesNotVouchForWindowsThatAnOldDeleteMissed`.
+**Tests.** `TestTheFinishDoesNotVouchForWindowsThatAnOldDeleteMissed`, `TestTheFinishDoesNotVouchForWindowsThatAForgottenDeleteMayHaveMissed` and
+`TestAFrozenWindowThatAnOldDeleteMissedIsNotWholeAndYieldsToTheNext`, which replaces an expected failure that wanted the rows gone. The model no longer excuses a whole
+window that counts such a point.

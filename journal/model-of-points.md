@@ -55,6 +55,24 @@ plant, and the first 124 histories with the hole closed found the last two fault
 No history lost a raw point or shrank a rollup. All but the last two were claims that were too strong, and four came from the one check that reads the bucket
 itself. The first 1,600 histories, without that check, found only the first row: a clean search says little about what the model does not ask.
 
+## Excuses that came with level 4
+
+A second reader found that the fixes had loosened the model. Each excuse now allows what the guides do, and no more.
+
+| It allowed | It now allows |
+|---|---|
+| Anything of level 3's rollups | What the third release's model did. That release's own draws and histories run at level 3 again, and are then raised. |
+| At a raise from level 3, any missing point or refusal near an expiry or a drop | A window that is not whole, if it is older than its chain's last setting and a retention came before that. |
+| After a raise from level 2, a deleted or overwritten point in a whole window | That point only where the window is not whole. |
+| Any window between expired rows not to be whole | Only one that its own retention has reached too. |
+| A minute of doubt before a restored backup | The rollups' delay, and what the clocks had been slow by. |
+| Any doubt of the past after an old level's restore | The same: the guide says so, and that level does not record when it was. |
+| After a repeated drop, the loss of any series ever deleted near a window | Only that of a delete which cut the window, until it is next whole. |
+| After a delete below a rollup, anything in any table | The points must go from the tables below, and may go only from the other rollups that the report names. |
+| No check of a tier above an empty cleared one | No check only if that one may have been forgotten before the tier was set. The check of reborn rows is back. |
+
+That found [one loss](bug-repeated-drop-widens-too-much.md).
+
 ## Wrong guesses
 
 - One `wholeUntil` a table was not enough. It stops at the first window that lacks points for good, and then nothing later is judged. The player asks again beyond each.

@@ -61,3 +61,13 @@ These levels are frozen, and their objects and entries lack the index that decid
 
 If every holder of a change is rolled back, and no witness or ledger names it, then all that exists is a state from before it. Whatever does show the loss halts the cluster.
 A leader of the first release writes no ledger, and nothing that a later build does can make it.
+
+## What an old level did not record
+
+These two were argued by one model only.
+
+At level 2, `9007199254740993i` and the float `9007199254740992` give the same rollup file. So do the points `-1`, `1` and `"on"`, and the
+points `-1`, `1` and `0`. Once the raw rows have gone, one answer must be refused and the other given.
+
+Level 3 forgets a table with no file and no policy. When its runs and orders are forgotten too, the state is that of a cluster which never had it. To doubt a backfill
+of that table is to doubt every backfill of every new one.

@@ -153,6 +153,14 @@ func nearest(bits uint64, signed bool) (float64, int16) {
 	return near, int16(rest)
 }
 
+// Strings counts the Texts. A summary from below level 3 does not, but one with no bounds can have had nothing else.
+func (s *Summary) Strings() uint64 {
+	if !s.hasMin {
+		return s.Count
+	}
+	return s.Texts
+}
+
 // Exact returns each of Sum, Min and Max in full where it is an integer of ExactBelow or more, and otherwise
 // nil. A double may happen to hold such a one, but its shortest decimal form, as in JSON, is then another integer.
 // A sum that includes a Float is a double by nature.

@@ -40,6 +40,36 @@ func DrawRaised(seed uint64) History {
 	return d.history
 }
 
+// DrawThird returns the history of a seed as a cluster of the third release would live it, and then raises that.
+func DrawThird(seed uint64) History {
+	return append(Draw(seed).atLevel3(), "raise", "settle")
+}
+
+// DrawVouched returns a history in which an operator vouches for what restores and a raise have left in doubt, and
+// then sets rollups that go by the result.
+func DrawVouched(seed uint64) History {
+	d := newDrawer(seed)
+	vouch := func() { d.say("vouch %s %s", raw, pick(d, "-1h 1h", d.span())) }
+	d.moves = append(d.moves, vouch, vouch, d.backfill, d.restore)
+	old := d.chance(2)
+	if old {
+		d.say("level 3")
+	}
+	d.setUp()
+	d.addTier()
+	if d.draw(10 + d.IntN(30)); old {
+		d.say("raise")
+	}
+	d.draw(d.IntN(20))
+	vouch()
+	for i, t := range d.tiers {
+		d.set(tier{source: pick(d, t.source, t.into), into: fmt.Sprint("late", i), window: block})
+	}
+	d.draw(d.IntN(10))
+	d.windUp()
+	return d.history
+}
+
 // DrawOld returns a history that stays at an old level, and uses only what that level has.
 func DrawOld(seed uint64, level int) History {
 	d := newDrawer(seed)

@@ -28,6 +28,7 @@ func (p *player) heal(words) error {
 func (p *player) clock(w words) error {
 	p.skew = w.time(0)
 	p.cluster.setSkew(p.skew)
+	p.model.Skew(p.skew)
 	p.cluster.tick(0)
 	return nil
 }
@@ -39,9 +40,13 @@ func (p *player) crash(words) error {
 	return nil
 }
 
-func (p *player) raise(words) error {
-	_, err := p.cluster.Propose(p.node.ctx, state.EncodeRaise(level.Newest))
-	p.model.Raise(p.now() + max(0, p.skew))
+func (p *player) raise(w words) error {
+	to := level.Newest
+	if len(w) > 0 {
+		to = level.Level(must(strconv.Atoi(w[0])))
+	}
+	_, err := p.cluster.Propose(p.node.ctx, state.EncodeRaise(to))
+	p.model.Raise(p.rulesAt(to), p.now())
 	return err
 }
 

@@ -30,6 +30,18 @@ func Parse(text string) (h History) {
 
 func (h History) String() string { return strings.Join(h, "\n") }
 
+// atLevel3 returns the history with level 3 as the newest.
+func (h History) atLevel3() History {
+	h = slices.Clone(h)
+	if i := slices.Index(h, "raise"); i >= 0 {
+		h[i] = "raise 3"
+	}
+	if !strings.HasPrefix(h[0], "level ") {
+		h = slices.Insert(h, 0, "level 3")
+	}
+	return h
+}
+
 // Shrink returns a history that still fails, from which no step and no point can be taken.
 func Shrink(h History, fails func(History) bool) History {
 	for before := ""; h.String() != before; {

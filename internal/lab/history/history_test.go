@@ -60,6 +60,16 @@ func TestHistoriesThatAreRaisedFromLevel3(t *testing.T) {
 	search(t, DrawRaised, *first, *seeds/2)
 }
 
+func TestHistoriesOfTheThirdRelease(t *testing.T) {
+	need.Long(t)
+	search(t, DrawThird, *first, *seeds)
+}
+
+func TestHistoriesInWhichAnOperatorVouches(t *testing.T) {
+	need.Long(t)
+	search(t, DrawVouched, *first, *seeds/2)
+}
+
 // search plays a range of seeds on every core, and counts those that reached each thing.
 func search(t *testing.T, draw func(seed uint64) History, from, count uint64) map[string]int {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))

@@ -28,6 +28,18 @@ func TestKnownHistories(t *testing.T) {
 	}
 }
 
+// Level 3 gets those in its own folder wrong, and one that reaches it from level 2.
+func TestKnownHistoriesAtLevel3(t *testing.T) {
+	for _, pattern := range []string{"testdata/*.txt", "testdata/level2/*.txt"} {
+		eachKnown(t, pattern, func(t *testing.T, h History) {
+			wrong := filepath.Base(t.Name()) == "raise-of-an-empty-cleared-rollup-of-a-half-expired-window"
+			if result := Play(t, append(h.atLevel3(), "raise", "settle"), Options{}); (result.Fault != nil) != wrong {
+				t.Errorf("%v\n%s", result.Fault, strings.Join(result.Trace, "\n"))
+			}
+		})
+	}
+}
+
 // The rules of a released level are fixed for ever, bugs and all, so the model must go on finding those.
 func TestTheFaultsOfOldLevelsAreFound(t *testing.T) {
 	for _, level := range []string{"2", "3"} {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -34,6 +35,14 @@ func (e erasure) picks(series string) bool {
 	return map[string]string{"turbine": series, "site": sites[series]}[e.tag] == e.value
 }
 
+// windows returns those of a width from which a delete on a rollup takes its series.
+func (e erasure) windows(width time.Duration) meaning.Span {
+	if e.choice == "widen" {
+		return meaning.Span{From: meaning.WindowOf(e.span.From, width).From, To: meaning.WindowOf(e.span.To-1, width).To}
+	}
+	return meaning.Span{From: meaning.WindowOf(e.span.From-1, width).To, To: meaning.WindowOf(e.span.To, width).From}
+}
+
 func (e erasure) tell(m *meaning.Model) error {
 	if e.drops {
 		return m.Drop(e.table)
@@ -60,7 +69,7 @@ func (p *player) erase(e erasure, method string, request fields) (err error) {
 }
 
 func (p *player) delete(w words) error {
-	e := erasure{table: w[0], span: w.span(1)}
+	e := erasure{table: w[0], span: w.span()}
 	request := p.over(e.table, e.span)
 	for _, option := range w[3:] {
 		if tag, value, ok := strings.Cut(option, "="); ok {
@@ -123,10 +132,17 @@ func (p *player) switchPolicy(method string, to meaning.Status) func(words) erro
 }
 
 func (p *player) reopen(w words) error {
-	if err := p.order("Reopen", p.over(w[0], w.span(1))); err != nil {
+	if err := p.order("Reopen", p.over(w[0], w.span())); err != nil {
 		return err
 	}
-	return p.model.Reopen(w[0], w.span(1))
+	return p.model.Reopen(w[0], w.span())
+}
+
+func (p *player) vouch(w words) error {
+	if !p.model.MayVouch(w[0], w.span()) {
+		return refusal("that would be untrue")
+	}
+	return p.order("Vouch", p.over(w[0], w.span()))
 }
 
 func (p *player) stripe(w words) error {

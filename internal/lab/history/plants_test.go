@@ -147,6 +147,21 @@ var plants = []plant{
 	{"the raise vouches for all that was not short", uncounted, []edit{
 		{jobs + "raise4.go", "Min: m.watchedFrom(r)", "Min: math.MinInt64"},
 	}},
+	{"a landing is judged by its source's coarse record", "never says that it is whole", []edit{
+		{jobs + "rollup.go", "s.deliver(r, made, striping, env)", "for lack := range s.Table(r.Source).lacks(made.Span) {\n\t\t\t\ts.edit(r.Into).Rollup.whole.cut(r.align(lack))\n\t\t\t}\n\t\t\ts.deliver(r, made, striping, env)"},
+	}},
+	{"a loss leaves whole the windows that wait", uncounted, []edit{
+		{jobs + "whole.go", "s.forfeit(r, r.align(rows))", ""},
+	}},
+	{"the raise vouches for what an old delete missed", undeleted, []edit{
+		{jobs + "raise4.go", "m.eachTier(m.doubtOldDeletes)", ""},
+	}},
+	{"a vouch covers what a retention has taken", uncounted, []edit{
+		{jobs + "vouch.go", "r.taken.addAll(slices.Values(s.bare(env.Catalog, r.Into, expired, r.Window)))", "_ = expired"},
+	}},
+	{"a repeated drop widens a delete that cut nothing", shrunk, []edit{
+		{jobs + "repeat.go", "if blind || d.Shard != nil {", "if true {"},
+	}},
 	{"a tier above a kept window is called erased", "said to be erased", []edit{
 		{"internal/server/erasures.go", "r != nil && slices.Contains(kept, r.Source)", "r != nil && false"},
 	}},

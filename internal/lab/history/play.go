@@ -66,7 +66,7 @@ type player struct {
 
 func newPlayer(h History, options Options) *player {
 	p := &player{
-		Result: Result{Reached: map[string]bool{}}, options: options, start: time.Now(), model: meaning.New(),
+		Result: Result{Reached: map[string]bool{}}, options: options, start: time.Now(),
 		values: values{blocks: map[meaning.Time][]meaning.Point{}}, sights: map[string]meaning.Sight{},
 		unerased: map[uint64][]meaning.Point{},
 	}
@@ -74,12 +74,20 @@ func newPlayer(h History, options Options) *player {
 	if len(h) > 0 && strings.HasPrefix(h[0], "level ") {
 		at = level.Level(must(strconv.Atoi(strings.Fields(h[0])[1])))
 	}
-	if at < level.Newest && !options.Strict {
-		p.model.Tolerate()
-	}
+	p.model = meaning.New(p.rulesAt(at))
 	p.cluster = newCluster(at)
 	p.node = startNode(p.cluster, options.Logger)
 	return p
+}
+
+func (p *player) rulesAt(at level.Level) meaning.Rules {
+	switch {
+	case at > level.Three || p.options.Strict:
+		return meaning.Full
+	case at == level.Three:
+		return meaning.Trusting
+	}
+	return meaning.Lenient
 }
 
 // verbs holds what a step can do. A point is written SERIES@TIME, and a span does not include its end.
@@ -97,6 +105,7 @@ func (p *player) verbs() map[string]func(words) error {
 		"resume":    p.switchPolicy("ResumePolicy", meaning.Active), // the same
 		"clear":     p.switchPolicy("ClearPolicy", meaning.Cleared), // the same
 		"reopen":    p.reopen,                                       // TABLE FROM TO
+		"vouch":     p.vouch,                                        // the same, if it is true
 		"drop":      p.drop,                                         // TABLE
 		"stripe":    p.stripe,                                       // TABLE TAG
 
@@ -113,7 +122,7 @@ func (p *player) verbs() map[string]func(words) error {
 		"backup":  p.takeBackup,
 		"restore": p.restore,                        // old|new [TABLE N]...: from the last backup or a new one, with each table's Nth file lost
 		"level":   func(words) error { return nil }, // LEVEL: of the new cluster; only as the first step
-		"raise":   p.raise,                          // finishes the upgrade
+		"raise":   p.raise,                          // [LEVEL]: finishes the upgrade
 	}
 }
 
@@ -150,4 +159,6 @@ func (p *player) instant(t meaning.Time) time.Time { return p.start.Add(t).UTC()
 type words []string
 
 func (w words) time(i int) meaning.Time { return must(time.ParseDuration(w[i])) }
-func (w words) span(i int) meaning.Span { return meaning.Span{From: w.time(i), To: w.time(i + 1)} }
+
+// span is the two times after a table.
+func (w words) span() meaning.Span { return meaning.Span{From: w.time(1), To: w.time(2)} }

@@ -143,7 +143,8 @@ func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
 				p.model.Forgo(rollup)
 			}
 		case d.TookBelow: // Those rows had gone when it was first saved.
-			p.model.Doubt(d.Below[len(d.Below)-1], e.span, e.picks)
+			p.model.DeleteBelow(e.table, d.Below, d.Beside, e.windows(d.Window), e.picks)
+			p.Reached["a restore deletes below a rollup"] = true
 		default:
 			p.model.Seal(e.table, e.span)
 		}

@@ -12,8 +12,9 @@ import (
 type past struct {
 	view         *View
 	reachedThree uint64
-	// given holds the latest orders of each table, newest first. If forgotten is set, there have been others.
+	// given holds the latest orders of each table, newest first. If forgotten is set, there have been others before the oldest.
 	given     map[string][]*logpb.Order
+	oldest    *logpb.Order
 	forgotten bool
 	// expiries holds the latest runs of each table's retention, newest first.
 	expiries map[string][]*logpb.Run
@@ -22,7 +23,7 @@ type past struct {
 func (v *View) recall(reachedThree uint64) past {
 	p := past{view: v, reachedThree: reachedThree, given: map[string][]*logpb.Order{}, forgotten: v.orders.first > 0, expiries: map[string][]*logpb.Run{}}
 	for order := range v.Orders() {
-		p.given[order.Table] = append(p.given[order.Table], order)
+		p.given[order.Table], p.oldest = append(p.given[order.Table], order), order
 	}
 	for run := range v.Runs() {
 		if run.Kind == Retention {

@@ -133,27 +133,61 @@ func (m *mending) doubtOldDeletes(r *Tier) {
 			if d == nil || order.Index > m.reachedThree || slices.ContainsFunc(orders[:i], repeats) {
 				continue
 			}
-			if expired := m.expiredBy(r.Source, order.Index, order.At); expired != nowhere && expired.Overlaps(SpanOf(d)) {
-				for _, frozen := range slices.Collect(r.frozenWithin(Clip(expired, SpanOf(d)))) {
-					m.markShort(r, frozen)
-				}
-			}
+			m.doubtFrozenBy(r, order, SpanOf(d))
+		}
+	}
+	if m.forgotten && m.reachedThree > 0 { // Any order before the oldest may have been such a delete.
+		m.doubtFrozenBy(r, m.oldest, model.AllTime())
+	}
+}
+
+// doubtFrozenBy stops vouching for the windows of a span that may have been frozen when an order came.
+func (m *mending) doubtFrozenBy(r *Tier, order *logpb.Order, span model.Span) {
+	if expired := m.expiredBy(r.Source, order.Index, order.At); expired != nowhere && expired.Overlaps(span) {
+		for _, frozen := range slices.Collect(r.frozenWithin(Clip(expired, span))) {
+			m.markShort(r, frozen)
 		}
 	}
 }
 
 // recallExpiries is for the raw tables that were forgotten once all of their rows had expired, and were not dropped since.
+// Where the runs do not reach back, the order that cleared the retention tells how far that may have gone.
 func (m *mending) recallExpiries() {
+	oldest := uint64(math.MaxUint64)
 	for run := range m.Runs() {
-		t := m.Table(run.Table)
-		if run.Kind != Retention || t.Rollup != nil || t.expired.covers(SpanOf(run)) || t.gone.covers(SpanOf(run)) {
-			continue
-		}
-		dropped := slices.ContainsFunc(m.given[run.Table], func(order *logpb.Order) bool { return order.GetDrop() != nil && order.Index > run.Index })
-		if !dropped && m.checkRoom(run.Table) == nil {
-			m.markGone(run.Table, Through(run.MaxTime))
+		if oldest = run.Index; run.Kind == Retention && len(slices.Collect(m.Table(run.Table).expired.gaps(SpanOf(run), 1))) > 0 {
+			m.recallExpiry(run.Table, run.Index, Through(run.MaxTime))
 		}
 	}
+	if m.ForgottenRuns() == 0 {
+		return
+	}
+	for order := range m.Orders() {
+		if order.GetClear() == Retention && !m.keptSince(order.Table, order.Index) {
+			m.recallExpiry(order.Table, order.Index, m.expiredBy(order.Table, min(order.Index, oldest), order.At))
+		}
+	}
+}
+
+// recallExpiry records an expiry as older than any file, so that it hides nothing.
+func (m *mending) recallExpiry(table string, index uint64, expired model.Span) {
+	dropped := slices.ContainsFunc(m.given[table], func(order *logpb.Order) bool { return order.GetDrop() != nil && order.Index > index })
+	if expired == nowhere || dropped || m.Table(table).Rollup != nil || m.checkRoom(table) != nil {
+		return
+	}
+	for _, unknown := range slices.Collect(m.Table(table).expired.gaps(expired, 1)) {
+		m.edit(table).expired.put(Stretch{Span: unknown, Index: 1})
+	}
+}
+
+// keptSince reports whether a table still has an expiry or a file from before an index, and so has not been forgotten since.
+func (m *mending) keptSince(table string, index uint64) bool {
+	for expired := range m.Table(table).expired.within(model.AllTime()) {
+		if expired.Index < index {
+			return true
+		}
+	}
+	return hasFiles(earlier{m.env.Catalog, index}, table, model.AllTime())
 }
 
 // guessGone gives a raw table every past time at which there is a trace of its having lost rows.
@@ -163,7 +197,6 @@ func (m *mending) guessGone(t *Table) {
 	}
 	past := Through(m.env.Clock.latest())
 	gone := timelineOf(t.expired.spans(model.AllTime()))
-	gone.addAll(t.gone.spans(model.AllTime()))
 	for r := range m.RollupsOf(t.Name) {
 		if m.forgotten { // A file may have been lost there.
 			gone.addAll(r.frozen.spans(past))

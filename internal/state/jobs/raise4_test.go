@@ -162,24 +162,75 @@ func TestTheFinishDoesNotVouchForWindowsThatAnOldDeleteMissed(t *testing.T) {
 	}
 }
 
-// Level 3 forgets a table that has no file and no policy, and then only the runs tell of its expiry.
-func TestTheFinishKnowsOfAnExpiryWhoseRunIsForgotten(t *testing.T) {
+// forgetRuns and forgetOrders push out all that have been.
+func (p *planner) forgetRuns() {
+	p.must(p.retain("other", day))
+	for last := p.jobs().ForgottenRuns() + 10; p.jobs().ForgottenRuns() < last; {
+		p.must(p.end(p.open(p.job(jobs.Retention, "other", p.minuteAgo(3*day))), dropping()))
+	}
+}
+
+func (p *planner) forgetOrders() {
+	all, _ := p.jobs().OrderCount()
+	for forgotten := uint64(0); forgotten < all; _, forgotten = p.jobs().OrderCount() {
+		p.must(p.order(&logpb.Order{Action: &logpb.Order_HoldSweep{}}))
+	}
+}
+
+func TestTheFinishDoesNotVouchForWindowsThatAForgottenDeleteMayHaveMissed(t *testing.T) {
+	byEitherWay(t, func(t *testing.T, finish func(*planner)) {
+		p := plannerAt(t, level.Two)
+		p.must(p.rollUp("raw", "minutes", time.Minute))
+		old := p.add("raw", p.minuteAgo(-time.Hour)).Span
+		p.Pass(3 * day)
+		p.land("minutes")
+		p.expire("raw", day)
+		p.must(p.erase("raw", old, 0))
+		p.forgetOrders()
+		next := p.add("raw", p.minuteAgo(-time.Hour)).Span
+		p.Pass(3 * day)
+		p.land("minutes")
+		p.expire("raw", day)
+		finish(p)
+		p.equal("whole", []bool{p.isWhole("minutes", old), p.isWhole("minutes", next)}, []bool{false, true})
+	})
+}
+
+// backfillAfterAnExpiry returns whether an hour is called whole that lost its first minute at level 3. That level
+// forgets a table with no file and no policy.
+func backfillAfterAnExpiry(t *testing.T, forget func(*planner)) bool {
 	need.Long(t)
 	p := plannerAt(t, level.Three)
 	hour := jobs.Window(p.Now.Add(-3*day).UnixNano(), int64(time.Hour))
 	p.add("raw", minute(hour, 0))
 	p.equal("expired", p.expire("raw", day), 1)
-	p.must(p.order(&logpb.Order{Table: "raw", Action: &logpb.Order_Clear{Clear: jobs.Retention}}))
-	p.must(p.retain("other", day))
-	for p.jobs().ForgottenRuns() == 0 {
-		p.must(p.end(p.open(p.job(jobs.Retention, "other", hour)), dropping()))
+	p.must(p.retain("kept", day/2))
+	p.add("kept", p.minuteAgo(0))
+	for _, table := range []string{"raw", "kept"} {
+		p.must(p.order(&logpb.Order{Table: table, Action: &logpb.Order_Clear{Clear: jobs.Retention}}))
 	}
+	forget(p)
 	p.raiseToFour()
-	p.add("raw", minute(hour, 1))
-	p.must(p.rollUp("raw", "hours", time.Hour))
-	p.land("hours")
+	for _, table := range []string{"raw", "kept"} {
+		p.add(table, minute(hour, 1))
+		_ = p.vouch(table, hour) // That covers no expiry, and is refused for a table with no record.
+		p.must(p.rollUp(table, table+"_hours", time.Hour))
+		p.land(table + "_hours")
+	}
+	p.equal("whole, where nothing expired", p.isWhole("kept_hours", hour), true)
+	return p.isWhole("raw_hours", hour)
+}
+
+func TestTheFinishKnowsOfAnExpiryWhoseRunIsForgotten(t *testing.T) {
+	if backfillAfterAnExpiry(t, (*planner).forgetRuns) {
+		t.Error("the hour lacks its first minute, and is called whole")
+	}
+}
+
+// The state is then that of a cluster which never had the table.
+func TestTheFinishKnowsOfATableThatLeftNoTrace(t *testing.T) {
 	var wrong error
-	if p.isWhole("hours", hour) {
+	if backfillAfterAnExpiry(t, func(p *planner) { p.forgetRuns(); p.forgetOrders() }) {
 		wrong = errors.New("the hour lacks its first minute, and is called whole")
 	}
 	known.Bug(t, wrong)

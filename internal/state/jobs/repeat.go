@@ -74,13 +74,8 @@ func (s *State) Forgo(rollup string, env Env) {
 			continue
 		}
 		for _, erasure := range s.erasures {
-			if d := erasure.Delete; partOf(erasure, rollup) >= 0 && r.align(SpanOf(d)).Overlaps(owed.Span) {
-				span := Clip(r.align(SpanOf(d)), owed.Span)
-				wide := &logpb.RowDelete{Id: d.Id, MinTime: span.Min, MaxTime: span.Max, Revision: true, Erases: true}
-				if !d.Opaque {
-					wide.Tags = d.Tags
-				}
-				s.hide(rollup, wide, env)
+			if partOf(erasure, rollup) >= 0 {
+				s.widen(r, erasure.Delete, owed.Span, env)
 			}
 		}
 		s.markShort(r, owed.Span)
@@ -89,4 +84,23 @@ func (s *State) Forgo(rollup string, env Env) {
 		s.edit(rollup).Rollup.dirty.put(owed)
 	}
 	s.finishErasures(rollup, env)
+}
+
+// widen takes a delete's series from the windows of a span that it cut. Those that it covered lost them at once, and
+// may count later points.
+func (s *State) widen(r *Tier, d *logpb.RowDelete, span model.Span, env Env) {
+	tags, blind := d.Tags, len(d.Tags) > 0 && (d.Opaque || r.untagged)
+	_, cuts := split(SpanOf(d), r.Window)
+	if blind || d.Shard != nil {
+		cuts = []model.Span{r.align(SpanOf(d))}
+	}
+	if blind {
+		tags = nil
+	}
+	for _, cut := range cuts {
+		if cut.Overlaps(span) {
+			cut = Clip(cut, span)
+			s.hide(r.Into, &logpb.RowDelete{Id: d.Id, MinTime: cut.Min, MaxTime: cut.Max, Tags: tags, Revision: true, Erases: true}, env)
+		}
+	}
 }

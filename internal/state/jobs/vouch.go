@@ -86,6 +86,9 @@ func (s *State) vouch(r *Tier, span model.Span, env Env) {
 		}
 	}
 	if covered.Min <= covered.Max {
+		for expired := range s.Table(r.Into).expired.spans(covered) { // A doubt has cut these from taken.
+			r.taken.addAll(slices.Values(s.bare(env.Catalog, r.Into, expired, r.Window)))
+		}
 		r.whole.addAll(r.taken.gaps(covered, r.Window))
 	}
 	for _, cut := range cuts {

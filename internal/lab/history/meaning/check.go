@@ -35,18 +35,30 @@ func (m *Model) Observe(name string, sight Sight, now Time) error {
 			return fmt.Errorf("%s shows %v, which was never saved for it", name, p)
 		}
 	}
-	before := maps.Clone(t.points)
+	m.now, t.cuts = now, slices.DeleteFunc(t.cuts, func(c cut) bool { return sight.whole(c.row) })
+	before, root := maps.Clone(t.points), m.root(t)
 	for _, p := range t.sorted() {
 		after, fault := t.judge(p, before, sight, now)
-		if fault != "" && (t.raw() || !m.lenient) {
+		if after.duty == excused && after.cause == expired && !after.shown && root.points[p].shown && t.reborn(p, sight, now) {
+			fault = fmt.Sprintf("does not count %v in a row that it has made again, and claims to be whole there", p)
+		}
+		if fault != "" && (t.raw() || m.rules != Lenient) {
 			return fmt.Errorf("%s %s", name, fault)
 		}
-		t.points[p] = after
+		if t.points[p] = after; before[p].shown && !after.shown && after.cause == expired {
+			t.took = append(t.took, p)
+		}
 	}
-	if t.raw() || m.lenient {
+	if t.raw() || m.rules != Full {
 		return nil
 	}
 	return m.checkWhole(t, sight)
+}
+
+// reborn reports whether the row of a point that has expired is back, and is passed off as whole.
+func (t *table) reborn(p Point, sight Sight, now Time) bool {
+	row := t.row(p.Time)
+	return sight.whole(row) && row.To > t.cutoff(now) && slices.ContainsFunc(sight.Points, func(q Point) bool { return q.Series == p.Series && row.holds(q.Time) })
 }
 
 func (t *table) sorted() []Point {
@@ -63,7 +75,7 @@ func (t *table) judge(p Point, before map[Point]standing, sight Sight, now Time)
 	switch {
 	case after.shown && !t.raw() && row.To <= t.From:
 		return after, fmt.Sprintf("counts %v, which is before its start", p)
-	case was.duty == free:
+	case was.duty == free, was.duty == stale:
 	case was.duty == barred && after.shown:
 		return standing{duty: free, shown: true}, fmt.Sprintf("shows %v, which was %s", p, was.cause)
 	case was.duty == outdated && after.shown && whole:
@@ -93,7 +105,7 @@ func (t *table) judge(p Point, before map[Point]standing, sight Sight, now Time)
 // that an operator can see holds it back: a pause, a clear or a foreign file.
 func (m *Model) Settled(name string, sight Sight, by Time) error {
 	t := m.table(name)
-	if m.lenient || m.blocked(t) {
+	if m.rules == Lenient || m.blocked(t) {
 		return nil
 	}
 	counted, dropped := m.countedBy(t, by), m.droppedBy(t, by)

@@ -1,9 +1,6 @@
 package meaning
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // This file holds every way in which a saved point may go uncounted. Each begins with an operator:
 // a cleared rollup, a restore that names a lost file, or a cluster that is kept at an old level.
@@ -33,7 +30,7 @@ func (m *Model) excuseCleared(t *table) {
 		above.excuse(excused, func(Point) bool { return forgettable })
 		above.excuse(forgone, func(p Point) bool {
 			here := t.points[p]
-			return (!here.shown || here.duty == outdated || here.duty == free) && m.worn(t, p.instant())
+			return (!here.shown || here.duty == outdated || here.loose()) && m.worn(t, p.instant())
 		})
 	}
 }
@@ -81,24 +78,42 @@ func (m *Model) Keep(name string) {
 	})
 }
 
-// Forgo is for a rollup that a restore says it has cleared while that still counted deleted points. Their series
-// leave those rows at once.
+// Forgo is for a rollup that a restore says it has cleared while windows had yet to be made again after deletes. Their
+// series leave those rows at once.
 func (m *Model) Forgo(name string) {
 	t := m.table(name)
-	for q, s := range maps.Clone(t.points) {
-		if s.duty != outdated || s.cause != deleted {
-			continue
-		}
-		row := t.row(q.Time)
+	for _, c := range t.cuts {
 		for _, above := range m.upward(t) {
 			above.change(func(p Point, s *standing) {
-				picked := func(d deletion) bool { return d.span.overlaps(row) && d.picks(p.Series) }
-				if row.holds(p.Time) && s.cause != deleted && s.duty != barred && slices.ContainsFunc(m.deletes, picked) {
+				switch {
+				case !c.row.holds(p.Time) || !c.picks(p.Series) || s.duty == barred:
+				case s.cause != deleted:
 					s.duty = free
+				case above == t && s.duty == outdated:
+					*s = standing{cause: deleted}
 				}
 			})
 		}
-		t.points[q] = standing{cause: deleted}
+	}
+}
+
+// DeleteBelow comes before a delete on a rollup that a restore repeats by taking its windows' points from the tables
+// below, the raw one last. Only the other rollups that the restore names may lose them too.
+func (m *Model) DeleteBelow(name string, below, named []string, windows Span, picks func(series string) bool) {
+	for _, t := range m.upward(m.table(below[len(below)-1])) {
+		reached := slices.Contains(below, t.name) || slices.Contains(m.downward(t), m.table(name))
+		if !reached {
+			t.sealed = append(t.sealed, windows)
+		}
+		t.change(func(p Point, s *standing) {
+			switch row := t.row(p.Time); {
+			case !picks(p.Series) || !windows.overlaps(row):
+			case reached && windows.covers(row):
+				s.duty, s.cause = barred, deleted
+			case s.duty != barred && (reached || slices.Contains(named, t.name)):
+				s.duty = free
+			}
+		})
 	}
 }
 
@@ -131,30 +146,40 @@ func (m *Model) Doubt(name string, span Span, picks func(series string) bool) {
 	}
 }
 
-// Tolerate makes the model take whatever the rollups show as the truth, until Raise. The rules of
-// levels 1 to 3 are known to be wrong, and are fixed for ever.
-func (m *Model) Tolerate() { m.lenient = true }
-
-// Raise ends Tolerate. What the old rules may have put out of reach stays so. All else is owed in full. They
-// kept no record of when a restore was, so after one, any time until now may be in doubt.
-func (m *Model) Raise(now Time) {
-	if !m.lenient {
+// Raise follows the finish of an upgrade.
+func (m *Model) Raise(to Rules, now Time) {
+	if m.rules <= to {
 		return
 	}
-	if m.lenient = false; len(m.doubted) > 0 {
-		m.doubted = append(m.doubted, Span{Always, now + 1})
+	if m.rules == Lenient {
+		m.excuseLenient()
+	}
+	if m.rules = to; to != Full {
+		return
+	}
+	if len(m.doubted) > 0 { // The old rules kept no record of when a restore was.
+		m.doubted = append(m.doubted, Span{Always, now + max(0, m.skew) + 1})
 	}
 	for _, t := range m.tables {
+		t.missed, t.dropped = max(t.missed, min(t.unsure, m.reached(t))), false
+	}
+}
+
+// excuseLenient leaves out of reach what the rules of levels 1 and 2 may have put there. All else is owed in full.
+func (m *Model) excuseLenient() {
+	for _, t := range m.tables {
 		worn := func(p Point) bool { return !t.raw() && m.worn(t, p.instant()) }
-		t.excuse(excused, worn)
-		t.interrupted = true
+		t.interrupted, t.adrift = true, t.adrift || !t.raw() && m.forgettable(m.source(t))
 		t.change(func(p Point, s *standing) {
 			if s.duty == outdated && worn(p) {
-				s.duty = free
+				s.duty = stale
 			}
 			if s.duty == outdated && s.cause == deleted && m.halted(t, Cleared) {
 				s.cause = deletedEarly
 			}
+		})
+		t.excuse(excused, worn)
+		t.change(func(_ Point, s *standing) {
 			if s.duty == excused {
 				s.cause = "" // The old rules may have made its row from a part.
 			}

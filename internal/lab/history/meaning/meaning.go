@@ -66,6 +66,9 @@ const (
 	excused
 	// outdated points have been overwritten or deleted below. They must not show where the table claims to be whole.
 	outdated
+	// stale points were outdated under Lenient rules, in a window that may have been frozen. They may stay for good, but
+	// under Full rules not where the table claims to be whole.
+	stale
 	// free points may come and go, since an operator has given them up.
 	free
 )
@@ -77,6 +80,9 @@ type standing struct {
 	// cause says why the point is barred or outdated.
 	cause string
 }
+
+// loose reports whether the point may come and go.
+func (s standing) loose() bool { return s.duty == free || s.duty == stale }
 
 // Status is what an operator has last said of a policy.
 type Status int
@@ -99,14 +105,23 @@ type Rollup struct {
 type table struct {
 	name   string
 	points map[Point]standing
+	// took holds the points that it showed until its own retention took them.
+	took []Point
 
 	// The zero Rollup is a raw table's.
 	Rollup
 	filling Status
-	// interrupted is set once the rollup has been cleared, or has run under an old level's rules.
+	// interrupted is set once the rollup has been cleared, or has run under Lenient rules.
 	interrupted bool
 	// missed is the time before which rows of its family may have expired when the rollup began.
 	missed Time
+	// unsure is when its chain was last set, if that was at level 3 and after a retention below. The raise
+	// cannot tell what had expired by then.
+	unsure Time
+	// adrift is set if its source may have been forgotten, and so be a raw table, when it was set or at a raise.
+	adrift bool
+	// cuts holds its windows that deletes have cut, until each is next called whole.
+	cuts []cut
 
 	keep     time.Duration
 	expiring Status
@@ -114,6 +129,8 @@ type table struct {
 	reached Time
 	// lost holds the spans of the files that restores have lost.
 	lost []Span
+	// dropped is set from a drop at level 3, which freezes all of time, until the raise.
+	dropped bool
 	// sealed holds the spans in which a restore has frozen the rollup, to repeat a delete.
 	sealed []Span
 }
@@ -132,13 +149,15 @@ func (t *table) cutoff(now Time) Time {
 }
 
 // empty reports whether the table shows no point.
-func (t *table) empty() bool {
-	for _, s := range t.points {
-		if s.shown {
-			return false
+func (t *table) empty() bool { return !t.shows(Span{Always, Never}) }
+
+func (t *table) shows(span Span) bool {
+	for p, s := range t.points {
+		if s.shown && span.holds(p.Time) {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // change gives a new standing to each point that the table has been told of.
@@ -152,28 +171,48 @@ func (t *table) change(to func(Point, *standing)) {
 // Model is what every table must hold.
 type Model struct {
 	tables map[string]*table
-	// lenient is set while the rules of an old level apply. See Tolerate.
-	lenient bool
+	rules  Rules
 	// doubted holds the times that restores have gone back over.
 	doubted []Span
-	// deletes holds the span and the choice of series of every delete so far.
-	deletes []deletion
+	// now is the time of the last sight, and skew how far the writers' clocks are from it.
+	now  Time
+	skew time.Duration
+	// behind is the most that they have been slow by. Destructive time may lag by as much.
+	behind time.Duration
 }
 
-type deletion struct {
-	span  Span
+// Rules says what a cluster is held to. Those of a released level are fixed for ever, with their faults.
+type Rules int
+
+const (
+	// Full holds it to all of the model.
+	Full Rules = iota
+	// Trusting is for level 3, whose whole windows may lack the points that their source no longer had.
+	Trusting
+	// Lenient is for levels 1 and 2, and takes whatever the rollups show as the truth.
+	Lenient
+)
+
+// A cut is a window that has to be made again, because a delete of some series took a part of it.
+type cut struct {
+	row   Span
 	picks func(series string) bool
 }
 
 // New returns the model of an empty cluster.
-func New() *Model { return &Model{tables: map[string]*table{}} }
+func New(rules Rules) *Model { return &Model{tables: map[string]*table{}, rules: rules} }
+
+// Skew sets how far ahead the writers' clocks are.
+func (m *Model) Skew(skew time.Duration) { m.skew, m.behind = skew, max(m.behind, -skew) }
 
 // Clone returns a copy, as a backup holds one.
 func (m *Model) Clone() *Model {
-	clone := &Model{tables: map[string]*table{}, lenient: m.lenient, doubted: slices.Clone(m.doubted), deletes: slices.Clone(m.deletes)}
+	clone := new(*m)
+	clone.tables, clone.doubted = map[string]*table{}, slices.Clone(m.doubted)
 	for name, t := range m.tables {
 		copied := *t
-		copied.points, copied.lost, copied.sealed = maps.Clone(t.points), slices.Clone(t.lost), slices.Clone(t.sealed)
+		copied.points, copied.lost, copied.sealed, copied.cuts = maps.Clone(t.points), slices.Clone(t.lost), slices.Clone(t.sealed), slices.Clone(t.cuts)
+		copied.took = slices.Clone(t.took)
 		clone.tables[name] = &copied
 	}
 	return clone
@@ -200,10 +239,10 @@ func (m *Model) Window(name string) time.Duration {
 }
 
 // Saved returns the points of some series in a span that a table has been told of, whatever has become of
-// them. Under an old level's rules it returns none, since those promise no erasure.
+// them. Under Lenient rules it returns none, since those promise no erasure.
 func (m *Model) Saved(name string, span Span, picks func(series string) bool) (points []Point) {
 	for p := range m.table(name).points {
-		if span.holds(p.Time) && picks(p.Series) && !m.lenient {
+		if span.holds(p.Time) && picks(p.Series) && m.rules != Lenient {
 			points = append(points, p)
 		}
 	}
@@ -222,7 +261,7 @@ func (m *Model) Rows(name string) (rows []Span) {
 
 func (m *Model) table(name string) *table {
 	if m.tables[name] == nil {
-		m.tables[name] = &table{name: name, points: map[Point]standing{}, reached: Always, missed: Always}
+		m.tables[name] = &table{name: name, points: map[Point]standing{}, reached: Always, missed: Always, unsure: Always}
 	}
 	return m.tables[name]
 }
@@ -281,7 +320,7 @@ func (m *Model) worn(t *table, span Span) bool {
 	for _, member := range family {
 		near := Span{member.row(span.From).From, member.row(span.To - 1).To}
 		if slices.ContainsFunc(family, func(other *table) bool {
-			return near.From < other.reached || slices.ContainsFunc(other.lost, near.overlaps) || slices.ContainsFunc(other.sealed, near.overlaps)
+			return near.From < other.reached || other.dropped || slices.ContainsFunc(other.lost, near.overlaps) || slices.ContainsFunc(other.sealed, near.overlaps)
 		}) {
 			return true
 		}

@@ -41,7 +41,7 @@ func (m *Model) Write(name string, p Point) error {
 func (t *table) inherit(p Point, below standing) {
 	switch early := t.row(p.Time).To <= t.From; {
 	case below.duty == barred, early && below.duty != owed && !below.shown, early && below.duty == outdated:
-	case below.duty != owed && (!below.shown || below.duty == outdated || below.duty == free):
+	case below.duty != owed && (!below.shown || below.duty == outdated || below.loose()):
 		t.points[p] = standing{duty: below.duty, cause: below.cause}
 	case early:
 		t.points[p] = standing{duty: forgone}
@@ -55,6 +55,7 @@ func (m *Model) redefine(t *table, r Rollup) {
 	t.Rollup, t.filling = r, Cleared
 	for _, member := range m.upward(t) {
 		clear(member.points)
+		member.took = nil
 		member.missed = m.reached(member)
 		if source := m.source(member); source != nil {
 			for p, below := range source.points {
@@ -75,7 +76,7 @@ func (m *Model) restart(t *table) {
 	for _, member := range m.upward(t) {
 		member.excuse(excused, func(Point) bool { return true })
 		for p, below := range m.source(member).points {
-			if !m.worn(t, p.instant()) || below.duty == free {
+			if !m.worn(t, p.instant()) || below.loose() {
 				member.inherit(p, below)
 			} else if s := member.points[p]; s.duty == excused && member.row(p.Time).To > member.reached && (below.duty == forgone || below.duty == owed && below.shown) {
 				member.points[p] = standing{duty: forgone, shown: s.shown}
@@ -91,9 +92,15 @@ func (m *Model) Delete(name string, span Span, picks func(series string) bool) {
 	if slices.ContainsFunc(m.downward(t), m.forgettable) {
 		return // It has nothing to delete.
 	}
-	m.deletes = append(m.deletes, deletion{span, picks})
+	for _, above := range m.upward(t)[1:] {
+		for _, row := range []Span{above.row(span.From), above.row(span.To - 1)} {
+			if !span.covers(row) {
+				above.cuts = append(above.cuts, cut{row, picks})
+			}
+		}
+	}
 	atOnce := span
-	if m.lenient {
+	if m.rules == Lenient {
 		atOnce = Span{}
 		for _, above := range m.upward(t)[1:] {
 			if m.halted(above, Cleared) { // The raise freezes it there, lest it shrink when it is set again.
@@ -113,7 +120,7 @@ func (m *Model) Choose(name string, span Span, picks func(series string) bool, w
 			row := t.row(p.Time)
 			below := m.source(t)
 			cut := row.overlaps(span) && !span.covers(row) && (t == from || m.halted(t, Cleared) || m.worn(t, row))
-			if picks(p.Series) && (cut && widen != span.holds(p.Time) && (s.duty != barred || s.shown) || t != from && s.duty != barred && below.points[p].duty == free) {
+			if picks(p.Series) && (cut && widen != span.holds(p.Time) && (s.duty != barred || s.shown) || t != from && s.duty != barred && below.points[p].loose()) {
 				s.duty = free
 			}
 		})
@@ -151,7 +158,7 @@ func (m *Model) SetRollup(into string, r Rollup) error {
 			m.redefine(above, Rollup{})
 		}
 	}
-	status := max(Active, t.filling)
+	status, adrift := max(Active, t.filling), m.forgettable(source)
 	same := t.Source == r.Source && t.Window == r.Window && (r.From == Always || r.From == t.From)
 	if same && m.forgettable(t) {
 		m.restart(t)
@@ -161,7 +168,15 @@ func (m *Model) SetRollup(into string, r Rollup) error {
 		}
 		m.redefine(t, r)
 	}
+	if t.filling == Cleared && m.vacant(t) {
+		t.adrift = adrift
+	}
 	t.Delay, t.filling = r.Delay, status
+	for _, above := range m.upward(t) {
+		if m.rules == Trusting && slices.ContainsFunc(m.downward(above)[1:], func(below *table) bool { return below.keep > 0 }) {
+			above.unsure = max(above.unsure, m.now+max(0, m.skew)+1)
+		}
+	}
 	return nil
 }
 
@@ -207,9 +222,7 @@ func (m *Model) Drop(name string) error {
 	}
 	t.change(func(_ Point, s *standing) { *s = standing{cause: dropped} })
 	t.Rollup, t.filling, t.expiring, t.lost = Rollup{}, Cleared, Cleared, append(t.lost, t.hull())
-	if m.lenient { // Level 3 freezes all of time.
-		t.lost = []Span{{Always, Never}}
-	}
+	t.dropped = m.rules == Trusting
 	return nil
 }
 
@@ -234,14 +247,14 @@ func (m *Model) Reopen(name string, span Span) error {
 	})
 	for _, t := range m.upward(m.table(name))[1:] {
 		t.change(func(p Point, s *standing) {
-			if m.halted(t, Cleared) && s.shown { // The order takes no row from it.
+			if m.rules == Full && m.halted(t, Cleared) && s.shown { // The order takes no row from it.
 				return
 			}
 			// Only a restore leaves a point deleted from a rollup and not from its source.
 			if s.cause == deleted && t.row(p.Time).overlaps(span) && m.source(t).points[p].duty != barred && m.isSealed(t, p) {
 				s.duty = free
 			}
-			if below := m.source(t).points[p]; s.duty != barred && t.row(p.Time).overlaps(span) && (below.duty == free || below.duty == barred || !below.shown && below.duty != owed) {
+			if below := m.source(t).points[p]; s.duty != barred && t.row(p.Time).overlaps(span) && (below.loose() || below.duty == barred || !below.shown && below.duty != owed) {
 				s.duty = free
 			}
 		})
@@ -257,7 +270,8 @@ func (m *Model) MustTakeWrite(name string, p Point, now Time) bool {
 	protects := func(above *table) bool {
 		return above.hull().overlaps(above.row(p.Time)) || slices.ContainsFunc(above.sealed, above.row(p.Time).overlaps)
 	}
-	return t.raw() && !m.lenient && p.Time >= now-m.keptFor(t) && (!m.worn(t, p.instant()) || !slices.ContainsFunc(m.upward(t)[1:], protects))
+	open := !m.worn(t, p.instant()) || m.rules == Full && !slices.ContainsFunc(m.upward(t)[1:], protects)
+	return t.raw() && m.rules != Lenient && p.Time >= now-m.keptFor(t) && open
 }
 
 // keptFor counts a paused retention too, which may refuse what it would take on resuming.
@@ -274,7 +288,7 @@ func (m *Model) keptFor(t *table) time.Duration {
 // MustTakeDelete reports whether every window that a delete cuts can be counted again.
 func (m *Model) MustTakeDelete(name string, span Span) bool {
 	t := m.table(name)
-	return t.raw() && !m.lenient && !slices.ContainsFunc(m.upward(t)[1:], func(above *table) bool {
+	return t.raw() && m.rules != Lenient && !slices.ContainsFunc(m.upward(t)[1:], func(above *table) bool {
 		return slices.ContainsFunc([]Time{span.From, span.To}, func(end Time) bool {
 			return above.row(end).From != end && (m.halted(above, Cleared) || m.worn(above, above.row(end)))
 		})

@@ -10,14 +10,17 @@ import (
 // however long ago its source lost that, and whenever the rollup began. Only a user's order takes a point out
 // of that count. A window that the rollup's own retention has taken, and that has no row, claims nothing.
 func (m *Model) checkWhole(t *table, sight Sight) error {
-	if slices.ContainsFunc(m.downward(t), m.forgettable) { // That table may be a raw one by now.
-		return nil
+	if m.forgettable(t) || m.vacant(t) && slices.ContainsFunc(m.downward(t), func(below *table) bool { return below.adrift }) {
+		return nil // It, or a table below it, may be a raw one by now.
 	}
 	for _, p := range m.root(t).sorted() {
 		row := t.row(p.Time)
 		taken := row.To <= t.reached && !slices.ContainsFunc(sight.Points, func(q Point) bool { return row.holds(q.Time) })
 		if !t.points[p].shown && m.belongs(t, p) && sight.whole(row) && !taken {
 			return fmt.Errorf("%s does not count %v, and claims to be whole there", t.name, p)
+		}
+		if s := t.points[p]; s.duty == stale && s.shown && sight.whole(row) {
+			return fmt.Errorf("%s still counts %v, which was %s, and claims to be whole there", t.name, p, s.cause)
 		}
 	}
 	return nil
@@ -27,16 +30,33 @@ func (m *Model) checkWhole(t *table, sight Sight) error {
 func (m *Model) belongs(t *table, p Point) bool {
 	return !slices.ContainsFunc(m.downward(t), func(below *table) bool {
 		s := below.points[p]
-		return s.duty == free || s.duty == outdated || s.duty == barred && !slices.Contains([]string{"", expired, lost}, s.cause)
+		return s.loose() || s.duty == outdated || s.duty == barred && !slices.Contains([]string{"", expired, lost}, s.cause)
 	})
+}
+
+// MayVouch reports whether an operator could truly say that the rollups of a table lack no point in a span. That is
+// no claim about a window which a rollup's own retention has taken.
+func (m *Model) MayVouch(name string, span Span) bool {
+	root := m.table(name)
+	for _, t := range m.upward(root) {
+		for p, saved := range root.points {
+			s, row := t.points[p], t.row(p.Time)
+			taken := slices.Contains(t.took, p) && !t.shows(row)
+			lacks := t != root && m.belongs(t, p) && !s.shown && s.duty != owed && !taken
+			if row.overlaps(span) && (saved.cause == lost || lacks || s.duty == stale && s.shown) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // mayLack reports whether a window may rightly never be called whole.
 func (m *Model) mayLack(t *table, row Span) bool {
 	return t.raw() || slices.ContainsFunc(m.downward(t), func(below *table) bool {
+		remade := below != t && row.From < min(t.reached, below.reached) && below.hull().From < row.To // between expired rows
 		return !below.raw() && row.From < max(below.From, below.missed) || (len(below.lost) > 0 || below.interrupted) && m.worn(t, row) ||
-			below != t && row.From < min(t.reached, below.reached) && below.hull().From < row.To || // made again between expired rows
-			slices.ContainsFunc(m.doubted, row.overlaps)
+			m.rules == Full && (remade || slices.ContainsFunc(m.doubted, row.overlaps))
 	})
 }
 
@@ -54,7 +74,14 @@ func (t *table) hull() Span {
 // that were saved in that span are lost, and so no window of theirs is whole. A later point for an earlier
 // time may leave no trace.
 func (m *Model) Forget(later *Model, span Span) {
-	m.doubted = append(m.doubted, Span{span.From - time.Minute, span.To + 1}) // The clocks may have been behind.
+	var delay time.Duration // Points may have been on their way for so long.
+	for _, t := range m.tables {
+		if !t.raw() && m.source(t).raw() {
+			delay = max(delay, t.Delay)
+		}
+	}
+	m.doubted = append(m.doubted, Span{span.From - m.behind - delay, span.To + 1})
+	m.Skew(later.skew)
 	for name, t := range m.tables {
 		if !t.raw() || t.empty() && len(m.upward(t)) == 1 {
 			continue
