@@ -35,7 +35,7 @@ func (r *route) unlessBehind(ctx context.Context, n *node, index uint64, attempt
 	defer cancel()
 	var found atomic.Pointer[int]
 	search := time.AfterFunc(indexPatience, func() {
-		if applied, err := n.await(ctx, 0); err != nil || applied >= index {
+		if applied, _ := n.await(ctx, 0); applied >= index { // A node that has no catalog refuses, and lacks it too.
 			return
 		}
 		for i, other := range r.nodes {

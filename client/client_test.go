@@ -297,13 +297,15 @@ func TestAWatchThatANodeEndsResumesOnTheNext(t *testing.T) {
 }
 
 func TestAReadLeavesANodeThatLacksItsIndex(t *testing.T) {
-	behind, current := node(t, saves), node(t, saves)
-	behind.applied, current.applied = 5, 9
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	listing, err := connectTo(t, behind, dead(t), current).List(ctx, model.Selection{}, model.Freshness{MinIndex: 9})
-	if err != nil || listing.Read.Index != 9 {
-		t.Errorf("got %+v, %v", listing, err)
+	for name, plainRead := range map[string]reply{"it is behind": saves, "it has no catalog": refuses(model.Stale)} {
+		behind, current := node(t, plainRead), node(t, saves)
+		behind.applied, current.applied = 5, 9
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		listing, err := connectTo(t, behind, dead(t), current).List(ctx, model.Selection{}, model.Freshness{MinIndex: 9})
+		if err != nil || listing.Read.Index != 9 {
+			t.Errorf("%s: got %+v, %v", name, listing, err)
+		}
 	}
 }
 
