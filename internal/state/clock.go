@@ -66,6 +66,7 @@ func (s *State) tick(t *logpb.Tick) {
 	}
 	// A tick that was proposed before the level rose has its settings in the older fields.
 	s.settings = roster.SettingsFromProto(cmp.Or(t.GetSettings(), &logpb.Settings{Horizon: t.GetHorizon(), Grace: t.GetGrace()})).WithDefaults()
+	lastWall := s.clock.Wall
 	s.clock.Wall, s.clock.CountsDown = max(0, t.GetWall()), true
 	switch elapsed := time.Duration(max(0, t.GetElapsed())); {
 	case !s.roster.Formed: // The founder's clock is no majority.
@@ -76,7 +77,13 @@ func (s *State) tick(t *logpb.Tick) {
 		s.clock.Now, s.clock.Horizon, s.clock.Grace, s.graces = s.clock.Wall, 0, math.MaxInt64, graces{}
 	default:
 		s.graces, s.clock = s.graces.tick(s.clock, s.position.Term, elapsed, s.settings.Grace)
-		s.clock = s.clock.advance(s.clock.step(elapsed, t.GetBucket()))
+		step := s.clock.step(elapsed, t.GetBucket())
+		if s.Level() >= level.Four && s.clock.Wall < s.clock.Now {
+			// The clocks have been set back. They still agree with elapsed time on how much has passed, and half
+			// of that lets leases and graces end while the clocks catch up.
+			step = min(elapsed, time.Duration(max(0, s.clock.Wall-lastWall))) / 2
+		}
+		s.clock = s.clock.advance(step)
 	}
 	s.clock.Horizon = max(s.clock.Horizon, s.clock.Now-int64(s.settings.Horizon))
 }

@@ -55,6 +55,21 @@ func TestDestructiveTimeNeedsTwoSources(t *testing.T) {
 	})
 }
 
+func TestDestructiveTimeGoesOnOnceEveryClockHasBeenSetBack(t *testing.T) {
+	for at, perMinute := range map[level.Level]time.Duration{level.Three: 0, level.Four: 30 * time.Second} {
+		l := statetest.NewAt(t, at)
+		start, m := l.Now, time.Minute
+		tick := func(wall, elapsed time.Duration) []byte { return statetest.Tick(at, start.Add(wall), elapsed) }
+		checkDestructiveTime(t, l, start, []clockStep{
+			{"the jump counts nothing", tick(-10*m, m), 0},
+			{"goes on at half speed", tick(-9*m, m), perMinute},
+			{"elapsed time alone gains nothing", tick(-9*m, year), perMinute},
+			{"the voters alone gain nothing", tick(-5*m, 0), perMinute},
+			{"follows the wall once that is ahead", tick(5*m, 10*m), 5 * m},
+		})
+	}
+}
+
 func TestDestructiveTimeAtLevel2(t *testing.T) {
 	l := statetest.NewAt(t, level.Two)
 	start := l.Now
