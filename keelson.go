@@ -18,6 +18,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewell-grid/keelson/internal/relay"
 	"github.com/tidewell-grid/keelson/internal/retry"
 	"github.com/tidewell-grid/keelson/internal/server"
 	"github.com/tidewell-grid/keelson/model"
@@ -85,6 +86,11 @@ func (n *Node) DeletesAfter(ctx context.Context, index uint64) (deletes map[stri
 // which may have been paused, or have passed it on by [Node.ToWriter]. Call it once the body has been read to its
 // end, and look at the request's context only then: a hang-up may have waited behind the request.
 func (n *Node) Arrived(r *http.Request) time.Time { return n.arrivals.Arrived(r) }
+
+// Recheck returns nil unless a request was passed on by [Node.ToWriter], at level 4. The hang-up of such a request's
+// client may still be on its way, so the result asks the first node, and returns nil if that sees the client. Call
+// it from the handler, after [Node.Reserve] and before answering.
+func (n *Node) Recheck(r *http.Request) func(context.Context) error { return relay.Recheck(r) }
 
 // List returns the live files of a selection from the node's own copy of the catalog, by their
 // first instant. Without demands in fresh it answers even when there is no leader. A selection with no

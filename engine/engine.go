@@ -32,6 +32,7 @@ type catalog interface {
 	Reserve(context.Context) (uint64, error)
 	DeletesAfter(ctx context.Context, index uint64) (map[string][]model.Delete, uint64, error)
 	Arrived(*http.Request) time.Time
+	Recheck(*http.Request) func(context.Context) error
 	Scan(context.Context, model.Selection, model.Freshness) (iter.Seq[model.File], model.Read, error)
 	Policy(table string) model.Policy
 	Overloaded() bool

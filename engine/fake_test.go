@@ -83,6 +83,8 @@ func (n *fakeNode) Wall() time.Time {
 
 func (n *fakeNode) Arrived(*http.Request) time.Time { return n.Now() }
 
+func (*fakeNode) Recheck(*http.Request) func(context.Context) error { return nil }
+
 func (n *fakeNode) Reserve(context.Context) (uint64, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

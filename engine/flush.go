@@ -58,7 +58,15 @@ func (f *flusher) flush(writes []write) {
 // saveApart answers the writes. If a client leaves or has waited too long, it starts again without that one's
 // points. If the writes are refused for what they hold, it halves them until the ones at fault stand alone.
 func (f *flusher) saveApart(ctx context.Context, writes []write) {
+	var others sync.WaitGroup
+	defer others.Wait()
 	at, err := reserve(ctx, f.catalog)
+	if err == nil {
+		var left []write
+		if writes, left = recheck(ctx, writes); len(left) > 0 {
+			others.Go(func() { f.saveApart(ctx, left) })
+		}
+	}
 	for again := err == nil; again; again = errors.Is(err, errUnwanted) {
 		if writes = dropUnwanted(writes, f.catalog.Now()); len(writes) == 0 {
 			return
@@ -66,10 +74,8 @@ func (f *flusher) saveApart(ctx context.Context, writes []write) {
 		err = f.save(ctx, at, writes)
 	}
 	if reason := reasonOf(err); len(writes) > 1 && (reason == model.Invalid || reason == model.Precondition || errors.Is(err, errNotTogether)) {
-		var first sync.WaitGroup
-		first.Go(func() { f.saveApart(ctx, writes[:len(writes)/2]) })
+		others.Go(func() { f.saveApart(ctx, writes[:len(writes)/2]) })
 		f.saveApart(ctx, writes[len(writes)/2:])
-		first.Wait()
 		return
 	}
 	for _, w := range writes {

@@ -70,7 +70,7 @@ func (in *ingest) write(r *http.Request, o options) error {
 	if err := readBody(r, text, &held); err != nil {
 		return err
 	}
-	w := write{client: r.Context(), origin: o.origin, bytes: int(held.bytes), arrived: in.catalog.Arrived(r)}
+	w := write{client: r.Context(), origin: o.origin, bytes: int(held.bytes), arrived: in.catalog.Arrived(r), recheck: in.catalog.Recheck(r)}
 	return in.saveLines(w, text.Bytes(), o)
 }
 

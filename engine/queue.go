@@ -19,6 +19,8 @@ type write struct {
 	// arrived is by the cluster's clock.
 	arrived time.Time
 	client  context.Context
+	// recheck is set if another node has passed the request on. It asks that whether the client is there.
+	recheck func(context.Context) error
 	done    chan error
 }
 
@@ -47,6 +49,11 @@ func newFlushQueue(flush func([]write)) *flushQueue {
 // client has left, because the points take memory until then.
 func (q *flushQueue) save(w write) error {
 	w.done = make(chan error, 1)
+	var errands chan func()
+	if w.recheck != nil {
+		errands = make(chan func())
+		w.recheck = onHandler(errands, w.recheck)
+	}
 	q.mu.Lock()
 	q.writes, q.bytes = append(q.writes, w), q.bytes+w.bytes
 	q.pace.arrive(time.Now(), w.bytes)
@@ -59,7 +66,14 @@ func (q *flushQueue) save(w write) error {
 		q.start()
 	}
 	q.mu.Unlock()
-	return <-w.done
+	for {
+		select {
+		case errand := <-errands:
+			errand()
+		case err := <-w.done:
+			return err
+		}
+	}
 }
 
 // startAndPause needs the lock.

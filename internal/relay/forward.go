@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/cluster/identity"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/model"
@@ -51,12 +53,21 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 	case f.scheme == "https" && r.Header.Get("Authorization") == "":
 		return nil, errors.New("a certificate proves nothing beyond its own connection: use a token, or call a writer")
 	}
-	began, failure := time.Now(), errors.New("it knows of no writer yet")
+	over, end := context.WithCancel(r.Context())
+	defer end()
+	began, questions, failure := time.Now(), questionsTo(r), errors.New("it knows of no writer yet")
 	for _, writer := range writersOf(f.node) {
 		attempt := r.Clone(r.Context())
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = f.scheme, writer.Address, ""
 		attempt.Header.Set(rpc.FromHeader, f.node.Status().Self.Name)
-		if r.Body != nil {
+		attempt.Header.Del(framedHeader)
+		switch {
+		case r.Body == nil:
+		case f.node.Replica().Roster().Level >= level.Four:
+			body := &answeringBody{body: vouchedBody{f, r, http.Header{}}, questions: questions, over: over, end: end}
+			attempt.ContentLength, attempt.Trailer, attempt.Body = -1, nil, body
+			attempt.Header.Set(framedHeader, "1")
+		default:
 			attempt.ContentLength, attempt.Trailer = -1, http.Header{arrivedTrailer: nil}
 			attempt.Body = io.NopCloser(vouchedBody{f, r, attempt.Trailer})
 		}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -20,14 +21,16 @@ type idle struct{ service.Consensus }
 func (idle) Status() roster.Status { return roster.Status{Self: roster.Member{Name: "reader-1"}} }
 
 // readerOf returns a reader whose one writer is a handler, and whose state was last confirmed at some time.
-func readerOf(t *testing.T, handler http.HandlerFunc, confirmed time.Time) *service.Service {
-	writer := httptest.NewUnstartedServer(handler)
+func readerOf(t *testing.T, handler http.HandlerFunc, confirmed time.Time, at level.Level) *service.Service {
+	writer := httptest.NewUnstartedServer(Receive(handler))
 	writer.Config.Protocols = new(http.Protocols)
 	writer.Config.Protocols.SetUnencryptedHTTP2(true)
 	writer.Start()
 	t.Cleanup(writer.Close)
 	own := replica.New()
-	own.Restore(state.New(roster.Found("test", 1, roster.Member{ID: 1, Name: "writer-1", Role: model.Writer, Address: writer.Listener.Addr().String(), Seat: roster.Voter}, 1)))
+	members := roster.Found("test", 1, roster.Member{ID: 1, Name: "writer-1", Role: model.Writer, Address: writer.Listener.Addr().String(), Seat: roster.Voter}, 1)
+	members.Level = at
+	own.Restore(state.New(members))
 	own.Confirm(1, confirmed)
 	return service.New(service.Config{Replica: own, Consensus: idle{}})
 }
@@ -45,18 +48,20 @@ func TestAReaderVouchesForTheAgeOfWhatItPassesOn(t *testing.T) {
 		paused, stale time.Duration
 		want          string
 	}{{0, 0, "0s"}, {3 * time.Second, 0, "3s"}, {time.Minute, 0, "out of touch"}, {0, time.Minute, "out of touch"}} {
-		arrivals, reply := &Arrivals{Now: clock}, httptest.NewRecorder()
-		arrivals.note(time.Now().Add(-c.paused), now.Add(-c.paused))
-		forward := Forward(readerOf(t, age, time.Now().Add(-c.stale)), arrivals, nil)
-		forward.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/write", strings.NewReader("m f=1 1")))
-		if !strings.Contains(reply.Body.String(), c.want) {
-			t.Errorf("%+v: %d %s", c, reply.Code, reply.Body)
+		for _, at := range []level.Level{level.Three, level.Four} {
+			arrivals, reply := &Arrivals{Now: clock}, httptest.NewRecorder()
+			arrivals.note(time.Now().Add(-c.paused), now.Add(-c.paused))
+			forward := Forward(readerOf(t, age, time.Now().Add(-c.stale), at), arrivals, nil)
+			forward.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/write", strings.NewReader("m f=1 1")))
+			if !strings.Contains(reply.Body.String(), c.want) {
+				t.Errorf("%+v at level %d: %d %s", c, at, reply.Code, reply.Body)
+			}
 		}
 	}
 }
 
 func TestAnOfferOfAnotherProtocolIsDeclined(t *testing.T) {
-	reader := readerOf(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }, time.Now())
+	reader := readerOf(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }, time.Now(), level.Newest)
 	request, reply := httptest.NewRequest(http.MethodPost, "/write", nil), httptest.NewRecorder()
 	request.Header = http.Header{"Connection": {"Upgrade, HTTP2-Settings"}, "Upgrade": {"h2c"}, "Http2-Settings": {""}}
 	if Forward(reader, &Arrivals{Now: time.Now}, nil).ServeHTTP(reply, request); reply.Code != http.StatusNoContent {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/relay"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -36,7 +37,7 @@ const (
 // returns once the requests that it has accepted are answered.
 func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) error {
 	httpServer := &http.Server{
-		Handler:           s.guardBrowsers(s.mux),
+		Handler:           s.guardBrowsers(relay.Receive(s.mux)),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,

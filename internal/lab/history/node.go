@@ -93,6 +93,8 @@ func (n *node) Level() int     { return int(n.cluster.replica.Roster().Level) }
 
 func (*node) ToWriter() http.Handler { return nil } // It is one.
 
+func (*node) Recheck(*http.Request) func(context.Context) error { return nil }
+
 func (n *node) Arrived(*http.Request) time.Time { return n.Now() } // It is never paused.
 
 func (n *node) Handle(pattern string, right model.Right, handler http.Handler) {

@@ -1,0 +1,70 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+)
+
+func TestAWriterAsksTheFirstNodeWhetherTheClientIsThere(t *testing.T) {
+	text := strings.Repeat("m f=1 1\n", 1<<18)
+	for _, hangsUp := range []bool{false, true} {
+		client, hangUp := context.WithCancel(t.Context())
+		defer hangUp()
+		last := make(chan error, 1)
+		reader := readerOf(t, func(w http.ResponseWriter, r *http.Request) {
+			body, err := io.ReadAll(r.Body)
+			if err = errors.Join(err, Recheck(r)(t.Context())); err != nil || string(body) != text {
+				t.Errorf("it got %d bytes: %v", len(body), err)
+			}
+			if hangsUp {
+				hangUp()
+			}
+			last <- Recheck(r)(t.Context())
+			w.WriteHeader(http.StatusNoContent)
+		}, time.Now().Add(time.Hour), level.Four)
+		reply := httptest.NewRecorder()
+		Forward(reader, &Arrivals{Now: time.Now}, nil).ServeHTTP(reply, httptest.NewRequestWithContext(client, http.MethodPost, "/write", strings.NewReader(text)))
+		if err := <-last; (err != nil) != hangsUp || !hangsUp && reply.Code != http.StatusNoContent {
+			t.Errorf("hangs up %v: the writer learns %v, and the client %d", hangsUp, err, reply.Code)
+		}
+	}
+}
+
+func askingBodyOf(stream io.Reader) *askingBody {
+	return &askingBody{ReadCloser: io.NopCloser(stream), reply: httptest.NewRecorder(), trailer: http.Header{}, over: context.Background()}
+}
+
+var framed = appendFrame(appendFrame(appendFrame(appendFrame(nil, []byte("m f=")), []byte("12")), nil), []byte("7"))
+
+func TestAFramedBodyThatIsCutIsNotTakenForWhole(t *testing.T) {
+	for length := range len(framed) + 1 {
+		text, err := io.ReadAll(askingBodyOf(iotest.OneByteReader(bytes.NewReader(framed[:length]))))
+		if (err == nil) != (length == len(framed)) || err == nil && string(text) != "m f=12" {
+			t.Errorf("%d bytes give %q, %v", length, text, err)
+		}
+	}
+}
+
+func TestALateAnswerDoesNotServeTheNextQuestion(t *testing.T) {
+	answers, answer := io.Pipe()
+	body := askingBodyOf(io.MultiReader(bytes.NewReader(framed), answers))
+	givenUp, giveUp := context.WithCancel(t.Context())
+	giveUp()
+	if _, err := io.ReadAll(body); err != nil || body.ask(givenUp) == nil {
+		t.Fatalf("reading ended with %v, or a question needed no answer", err)
+	}
+	go func() { _, err := answer.Write([]byte{1}); answer.CloseWithError(err) }()
+	if body.ask(t.Context()) == nil {
+		t.Error("one answer served two questions")
+	}
+}
