@@ -161,6 +161,9 @@ func (m *Model) Raise(to Rules, now Time) {
 		m.doubted = append(m.doubted, Span{Always, now + max(0, m.skew) + 1})
 	}
 	for _, t := range m.tables {
+		if t.dropped && len(m.upward(t)) > 1 { // It cannot tell the rollups' later gaps from those that the drop left.
+			t.lost = append(t.lost, t.hull())
+		}
 		t.missed, t.dropped = max(t.missed, min(t.unsure, m.reached(t))), false
 	}
 }

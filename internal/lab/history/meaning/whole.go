@@ -42,7 +42,7 @@ func (m *Model) MayVouch(name string, span Span) bool {
 		for p, saved := range root.points {
 			s, row := t.points[p], t.row(p.Time)
 			taken := slices.Contains(t.took, p) && !t.shows(row)
-			lacks := t != root && m.belongs(t, p) && !s.shown && s.duty != owed && !taken
+			lacks := t != root && (m.belongs(t, p) || s.duty == forgone) && !s.shown && s.duty != owed && !taken
 			if row.overlaps(span) && (saved.cause == lost || lacks || s.duty == stale && s.shown) {
 				return false
 			}
