@@ -13,3 +13,9 @@
 **Cost.** None.
 
 **Test.** `TestARollupThatHasOutlivedItsRowsIsReportedAsLeft`.
+
+## A rollup that the restored state does not have
+
+Found by a reader (a model), who asked of `TestARollupThatHasOutlivedItsRowsIsReportedAsLeft` what the report achieves. It named the rollup's table, which the
+cluster took for a raw one. When the rollup was set again, its empty window was called whole. A restore's report now keeps each rollup's raw table, and
+`take-back` doubts that too. The test sets the rollup again, and failed without this.

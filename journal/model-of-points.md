@@ -65,7 +65,7 @@ A second reader found that the fixes had loosened the model. Each excuse now all
 | At a raise from level 3, any missing point or refusal near an expiry or a drop | A window that is not whole, if it is older than its chain's last setting and a retention came before that. |
 | After a raise from level 2, a deleted or overwritten point in a whole window | That point only where the window is not whole. |
 | Any window between expired rows not to be whole | Only one that its own retention has reached too. |
-| A minute of doubt before a restored backup | The rollups' delay, and what the clocks had been slow by. |
+| A minute of doubt before a restored backup | The rollups' delay, and the lag of the backup's destructive time. |
 | Any doubt of the past after an old level's restore | The same: the guide says so, and that level does not record when it was. |
 | After a repeated drop, the loss of any series ever deleted near a window | Only that of a delete which cut the window, until it is next whole. |
 | After a delete below a rollup, anything in any table | The points must go from the tables below, and may go only from the other rollups that the report names. |

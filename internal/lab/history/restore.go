@@ -27,6 +27,8 @@ type backup struct {
 	stored bytes.Buffer
 	model  *meaning.Model
 	taken  meaning.Time
+	// lag is how far its destructive time, or its wall clock, was behind.
+	lag time.Duration
 	// later holds the deletes since.
 	later []erasure
 }
@@ -48,6 +50,8 @@ func (p *player) backUp(keep time.Duration) error {
 	}
 	err = p.observe()
 	p.backup.model, p.backup.taken = p.model.Clone(), p.now()
+	clock := p.cluster.replica.View().Clock()
+	p.backup.lag = max(0, time.Since(time.Unix(0, min(clock.Wall, clock.Now))))
 	return err
 }
 
@@ -70,7 +74,7 @@ func (p *player) restore(w words) error {
 	if err == nil && report.Doubted { // Nothing here takes the objects back, and they may hold late points.
 		lost.From = meaning.Always / 2
 	}
-	from.model.Forget(p.model, lost)
+	from.model.Forget(p.model, lost, from.lag)
 	p.backup, p.model, p.node = nil, from.model, newNode(p.cluster, p.options.Logger)
 	defer p.node.maintain()
 	if err != nil {

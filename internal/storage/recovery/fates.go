@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"math"
 	"path"
 	"slices"
@@ -193,6 +194,9 @@ func (j judge) carryOver() {
 		}
 		if held {
 			j.Returning, j.Outliving = append(j.Returning, report.Returning...), append(j.Outliving, report.Outliving...)
+			for table, basis := range report.Rollups {
+				j.Rollups[table] = cmp.Or(j.Rollups[table], basis)
+			}
 		}
 	}
 }

@@ -54,12 +54,20 @@ type Report struct {
 	Returning []Range `json:"returning,omitempty"`
 	// Outliving says where a rollup's object that no state lists may count raw rows whose objects are gone.
 	Outliving []Range `json:"outliving,omitempty"`
+	// Rollups holds, by table, what the lost history's rollups were made from.
+	Rollups map[string]Basis `json:"rollups,omitempty"`
 	// Doubted is set if points of any time may have been lost, so that windows before the source are not called whole either.
 	Doubted bool `json:"doubted,omitempty"`
 	// Start is where the new epoch begins.
 	Start Point `json:"start"`
 	// Orders counts those that the first state of the epoch has ever obeyed.
 	Orders uint64 `json:"orders,omitempty"`
+}
+
+// Basis is the raw table at the foot of a rollup's chain, and the rollup's window.
+type Basis struct {
+	Root   string        `json:"root"`
+	Window time.Duration `json:"window"`
 }
 
 // Point is a place in a cluster's history.

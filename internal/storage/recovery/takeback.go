@@ -202,6 +202,11 @@ func (t *taker) takeAll(ctx context.Context, lot []Object, marks progress, taken
 
 // reportLeft keeps any rollup from calling a window whole whose rows have been left.
 func (t *taker) reportLeft(ctx context.Context, lacking []Range) error {
+	for _, left := range lacking { // The cluster may not have that rollup yet, and the next one is made from the raw table.
+		if basis, found := t.report.Rollups[left.Table]; found {
+			lacking = append(lacking, rangeOf(basis.Root, jobs.WholeWindows(left.span(), basis.Window, true)))
+		}
+	}
 	for _, left := range joined(lacking) {
 		span := &logpb.Span{MinTime: left.From.UnixNano(), MaxTime: left.To.UnixNano()}
 		if err := t.order(ctx, &logpb.Order{Table: left.Table, Action: &logpb.Order_LeftBehind{LeftBehind: span}}); err != nil {

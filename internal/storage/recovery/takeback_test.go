@@ -259,6 +259,9 @@ func TestARollupThatHasOutlivedItsRowsIsReportedAsLeft(t *testing.T) {
 	if len(taken.Left) != 1 || taken.Left[0].Key != sums.Key || !reported {
 		t.Errorf("got %+v; the log knows of it: %v", taken, reported)
 	}
+	if h.setRollup(t, "hours"); h.isWhole(window) {
+		t.Error("the rollup is set again, lacks the window's rows, and calls it whole")
+	}
 }
 
 func TestWhatIsLeftBehindPushesOutNoOrder(t *testing.T) {

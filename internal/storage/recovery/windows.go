@@ -33,11 +33,13 @@ func (w *Windows) touched(span model.Span) model.Span { return jobs.WholeWindows
 
 // findWindows divides each rollup's files into sets that share no window.
 func (j judge) findWindows() {
+	j.Rollups = map[string]Basis{}
 	if j.past.source.Level() < level.Four {
 		return
 	}
 	tiers := chainsOf(j.past.latest)
 	for table, link := range tiers {
+		j.Rollups[table] = Basis{j.past.latest.Jobs().Root(table), link.window}
 		files := slices.SortedFunc(j.past.latest.Files(model.Selection{Table: table, Span: model.AllTime()}),
 			func(a, b model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
 		for len(files) > 0 {

@@ -177,8 +177,6 @@ type Model struct {
 	// now is the time of the last sight, and skew how far the writers' clocks are from it.
 	now  Time
 	skew time.Duration
-	// behind is the most that they have been slow by. Destructive time may lag by as much.
-	behind time.Duration
 }
 
 // Rules says what a cluster is held to. Those of a released level are fixed for ever, with their faults.
@@ -203,7 +201,7 @@ type cut struct {
 func New(rules Rules) *Model { return &Model{tables: map[string]*table{}, rules: rules} }
 
 // Skew sets how far ahead the writers' clocks are.
-func (m *Model) Skew(skew time.Duration) { m.skew, m.behind = skew, max(m.behind, -skew) }
+func (m *Model) Skew(skew time.Duration) { m.skew = skew }
 
 // Clone returns a copy, as a backup holds one.
 func (m *Model) Clone() *Model {

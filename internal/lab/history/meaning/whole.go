@@ -72,15 +72,15 @@ func (t *table) hull() Span {
 
 // Forget follows a restore that went back to this model from a later one, and lost a span of time. The points
 // that were saved in that span are lost, and so no window of theirs is whole. A later point for an earlier
-// time may leave no trace.
-func (m *Model) Forget(later *Model, span Span) {
+// time may leave no trace. The doubt begins earlier by the lag of the backup's clocks.
+func (m *Model) Forget(later *Model, span Span, lag time.Duration) {
 	var delay time.Duration // Points may have been on their way for so long.
 	for _, t := range m.tables {
 		if !t.raw() && m.source(t).raw() {
 			delay = max(delay, t.Delay)
 		}
 	}
-	m.doubted = append(m.doubted, Span{span.From - m.behind - delay, span.To + 1})
+	m.doubted = append(m.doubted, Span{span.From - lag - delay, span.To + 1})
 	m.Skew(later.skew)
 	for name, t := range m.tables {
 		if !t.raw() || t.empty() && len(m.upward(t)) == 1 {
