@@ -14,11 +14,12 @@ import (
 )
 
 // A frozen node keeps its connections open and its kernel even accepts new ones, so only silence
-// gives it away. A node that is merely working on a slow request still answers pings.
+// gives it away. A node that is merely working on a slow request still answers pings. Their limit allows
+// the longest round trip, and they are sent so soon that a frozen node is still left within 2 s.
 const (
 	connectTimeout = 2 * time.Second
-	pingAfter      = 500 * time.Millisecond
-	pingTimeout    = time.Second
+	pingAfter      = 250 * time.Millisecond
+	pingTimeout    = timers.MaxRoundTrip + pingAfter/2
 	// Silence is how long a call waits for a node that says nothing.
 	Silence = pingAfter + pingTimeout
 )
@@ -26,21 +27,20 @@ const (
 // NewTransport returns an HTTP/2 transport that soon gives up on a frozen node, and whose failure to
 // connect is a refusal.
 func NewTransport(config *tls.Config) *http.Transport {
-	return newTransport(config, func() time.Duration { return connectTimeout }, http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout})
+	return newTransport(config, func() time.Duration { return connectTimeout })
 }
 
-// NewPatientTransport is NewTransport between nodes, whose links may have the longest round trip. It pings sooner, so
-// it still leaves a frozen node within 2 s. It gives a handshake its two round trips only while the node is hopeful.
+// NewPatientTransport is NewTransport between nodes. It gives a handshake its two round trips only while the node is hopeful.
 func NewPatientTransport(config *tls.Config, hopeful func() bool) *http.Transport {
 	return newTransport(config, func() time.Duration {
 		if hopeful() {
 			return connectTimeout + timers.MaxRoundTrip
 		}
-		return Silence
-	}, http.HTTP2Config{SendPingTimeout: pingAfter / 2, PingTimeout: timers.MaxRoundTrip + pingAfter/4})
+		return timers.NoLeader
+	})
 }
 
-func newTransport(config *tls.Config, connectLimit func() time.Duration, pings http.HTTP2Config) *http.Transport {
+func newTransport(config *tls.Config, connectLimit func() time.Duration) *http.Transport {
 	secure := cmp.Or(config, &tls.Config{}).Clone()
 	secure.NextProtos = []string{"h2"}
 	t := &http.Transport{
@@ -53,7 +53,7 @@ func newTransport(config *tls.Config, connectLimit func() time.Duration, pings h
 		DisableCompression: true,
 		IdleConnTimeout:    time.Minute,
 		Protocols:          new(http.Protocols),
-		HTTP2:              &pings,
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 	}
 	t.Protocols.SetHTTP2(true)
 	t.Protocols.SetUnencryptedHTTP2(true)
