@@ -6,16 +6,31 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 )
 
-// Free ports are drawn from below every common range of ephemeral ports, so that an outgoing
-// connection cannot take the port of a node that is down.
+// Free ports are drawn from outside the range of ephemeral ports, so that an outgoing connection cannot
+// take the port of a node that is down. These are below every common range.
 const (
 	firstFreePort = 10000
 	lastFreePort  = 32000
 	portAttempts  = 1000
 )
+
+// freePorts returns the span to draw from, given the text of Linux's range of ephemeral ports.
+func freePorts(ephemeral string) (first, last int) {
+	const lowest, highest, fewest = 1024, 65535, 500
+	var low, high int
+	switch _, err := fmt.Sscan(ephemeral, &low, &high); {
+	case err != nil, low >= lastFreePort, high < firstFreePort:
+	case low-lowest >= max(fewest, highest-high):
+		return lowest, low
+	case highest-high >= fewest:
+		return high + 1, highest
+	}
+	return firstFreePort, lastFreePort
+}
 
 // ports hands out loopback TCP ports. A port stays reserved while nothing listens on it, by a UDP
 // socket of the same number: a lock that other clusters see and that ends with this process.
@@ -32,8 +47,10 @@ func (p *ports) reserve() (address string, err error) {
 		p.next++
 		return p.lock(p.next - 1)
 	}
+	ephemeral, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Other systems keep to the common ranges.
+	first, last := freePorts(string(ephemeral))
 	for range portAttempts {
-		if address, err = p.lock(firstFreePort + rand.IntN(lastFreePort-firstFreePort)); err == nil {
+		if address, err = p.lock(first + rand.IntN(last-first)); err == nil {
 			break
 		}
 	}
