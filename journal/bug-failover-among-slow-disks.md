@@ -12,8 +12,11 @@
 | A candidate gave its voters' disks 1.2 s, and then stood again | It gives them three of its own syncs and a round trip |
 | On long links the term's empty entry went alone, and changes a round trip and a sync later | Up to 8 KiB go with it |
 | The leader synced that entry apart from the rest, and a bare majority took it alone to the ledger | They are one write, and the ledger waits 15 ms for more than the empty entry |
+| Two writers ranked each other by old pulses, both stood, and a bare majority split its votes, up to four times in a row (37 s) | Whoever grants a pre-vote waits for that candidate. Of two that have stood, the higher id gives way |
+| A voter whose log lagged refused the first append, which cost a round trip and often a sync | The append begins where that voter's pulse says that its log ends |
 
-**Left.** The silence, the pre-vote, the vote and the first append take 4.5 round trips and two syncs, and no less. That is 8.8 s here, so there is little room for bad luck, and **the bug is not closed**: four runs of the case took 9.0, 10.0, 10.7 and 12.4 s.
-A voter whose log lags refuses the first append, which costs a round trip and may cost a sync.
+**Left.** The silence, the pre-vote, the vote and the first append take 4.5 round trips and two syncs, and no less. That is 8.8 s here. Before the last two rows the case took 9.0 to 12.4 s, and with them 9.1 to 9.4 s in four runs.
+With syncs of up to 2.25 s, `TestAFailoverAmongStillSlowerDisksKeepsThePromise` still takes up to 12 s, so **that stays open**. Its floor is 9.9 s, and a full segment adds a sync, which in the simulator is one write in eight.
+A vote that is cast on the pulses' word that a majority has no leader would save a round trip. It is a second way to elect, and was not built.
 
-**Test.** `TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise`.
+**Tests.** `TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise`, `TestWritersThatDisagreeOnLongLinksSplitNoVote`, `TestAVoterWhoseLogLagsRefusesNoFirstAppend`.

@@ -20,12 +20,23 @@ without its speed work. A change shifts all later draws, so a failing seed canno
 | A voter backed a second candidate while its first waited for a disk, or took a waking leader's entries | It ignores pre-votes until its ballot ends, and entries for 30 ms | The seeds |
 | A writer that kept crashing had the longest log | For 10 s it stands last | The seeds |
 | One lost request held up an upload's check or the probe for 10 s | Each is sent again | The seeds |
+| A leader with no bucket handed over to a writer whose disk had stalled | That rule now asks, as the others do, whether the successor is worse off | `TestALeaderWithNoBucketHandsNothingToAStalledDisk` |
+| A leader that woke refused its vote, and the candidate then gave up a ballot that it was winning | Only a rival ends a ballot early | `TestARefusalEndsNoBallotThatCanStillWin` |
+| The ranking went by each writer's worst strain. On slow disks that was the disk for all, and hid who had no bucket or CPU | It leaves out what all share | `TestSlowDisksHideNoOtherStrainFromTheRanking` |
+
+## What did not reproduce
+
+- **The ledger at eight writes a second.** No seed was kept, and none of the later ones shows it. One process makes five a second and 20 more in each term, and only a write on the last ETag lands, so copies add nothing.
+  Eight takes seven terms in 45 s. `TestOnlyNewTermsAddToTheLedgersPace` holds that bound.
+- **A writer that is starved and paused ends its successor's term.** 2,880 pauses of up to 600 ms in the simulator, with the lead given back 72 times, ended none. By reading, a candidate that is paused
+  after a majority has granted its pre-vote does so when it wakes. That majority had given up on the successor, so it too must have been held up.
 
 ## Checks
 
 - `checkAnswered` allows 15 s for every request again, where a long change had 31. **The cost:** a node gives up on a long change after 14 s, not 30, and its outcome is then unknown until it is sent again.
 - The throttling test has its limit of 2.5 times again, beside the budget.
 - `checkRestartTerm` is unchanged. Its alarm came from a pulse that was made between a writer's clearance and its new term, which it now notes at once.
-- A restart's leap over millions of terms counts as one new term.
+- A restart's leap over millions of terms counts as one new term. No more leaps are forgiven than there were restarts.
+- The phase is always timed. It waits for a transfer that an earlier fault has yet to ask for, whose term it had held against the product. Its time now includes the seconds in which links grow long.
 
 A second reader (a model) found that an exception in `noteRecovery`, for a directory whose namesake has been admitted, suspended other checks too. It is gone, and the default seeds pass without it.

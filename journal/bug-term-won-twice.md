@@ -11,7 +11,7 @@
 
 **Cost.** An election that meets a restart may take one more term.
 
-**What is left.** With two old disks, a candidate may count a vote whose voter has forgotten it, if its ballot outlasts that voter's whole restart.
+A ballot that outlasts a voter's restart was [a third cause](bug-ballot-outlasts-a-restart.md).
 
 **Tests.** `TestAWriterThatRunsTwiceWinsNoTermTwice`, `TestATermThatOnlyTheLedgerRemembersIsNotWonAgain`; in Spin, `TestTheLeap`.
 `TestALostVoteElectsNoSecondLeader` now hides the term from the restarted writer, to get past the new rule to the one that it tests.

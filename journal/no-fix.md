@@ -57,6 +57,16 @@ These levels are frozen, and their objects and entries lack the index that decid
 - A delete lands between the last look at the log and the commit of a copy. No entry of these levels makes an added file depend on the deletes. Only a removal does, and an empty file to swap the copy for cannot be written.
   So the copy is live until it is replaced. If the node dies just then, a merge may join its rows with later ones, and the delete cannot be repeated without asking, as it would take those too.
 
+## A leader's first short pause costs a term
+
+For 60 ms a pause and a freeze are the same silence, and up to a heartbeat more of it. A freeze is to be over in 70 ms, which several tests hold. A wait of 100 ms would keep the term, and fail those.
+So `TestPatienceFitsTheJitterSeen` keeps its two shorter pauses, `TestPatienceFitsTheJitterSeenWithNoWarning` has the ladder without them at the cost of one term, and `TestAFirstShortPauseCostsNoTerm` is expected to fail.
+
+## After a leader of three stops, a change can take over 30 ms
+
+The two that are left are a bare majority. Each write of the ledger needs the ETag of the last, so a change waits for the one under way, and then for its own. The test's bucket takes up to 15 ms for each, and the
+sync and the hops take 3 more. Of 60 seeds, 16 exceed 30 ms, all with a change that was sent 8 ms or more after the stop. The test had passed on one seed by luck.
+
 ## Several old disks, and programs that are released
 
 If every holder of a change is rolled back, and no witness or ledger names it, then all that exists is a state from before it. Whatever does show the loss halts the cluster.

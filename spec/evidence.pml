@@ -46,8 +46,8 @@
  *   TWINS     several processes run on copies of one disk, so the writer forgets without any restart
  *   TOGETHER  several bad disks are rolled back before any is cleared. Commits may then be lost, and
  *             only oneLeaderPerTerm is checked. A writer for which too few peers vouch leaps past
- *             every term so far: that is what its large random number stands for. SHORT_BALLOTS
- *             assumes that no ballot outlasts the restart of another writer.
+ *             every term so far: that is what its large random number stands for. With DOUBT it is
+ *             in doubt until each writer has told it its term, and a tally holds one vote in doubt at most.
  * Every other name under #ifdef weakens the rule.
  */
 
@@ -109,6 +109,9 @@ typedef Writer {
 	unsigned reserved : 3; /* the term that this process owns in the ledger */
 	unsigned offer : 4;    /* the newest log that this process had, which a late swap may name */
 	unsigned answer : 4;   /* 1 + the log with which it answered the restarted writer */
+	unsigned told : 2;     /* the bad disks that have heard its term since they restarted */
+	unsigned settled : 2;  /* those that have heard it once it had heard everybody itself */
+	bit doubtful;          /* its tally holds a vote that was cast in doubt */
 	bit confirmed          /* it answered the heartbeat of the stale read */
 }
 
@@ -139,6 +142,7 @@ byte positionRead;   /* 1 + the position that it read in the ledger */
 byte readTerm;       /* the term of a leader that began a read after a later one committed */
 bit readInLedger;    /* the ledger had no later term when that read began */
 byte vouching;       /* how many of the answers came from trusted writers */
+byte vouchingAlone;  /* and how many of those were in no doubt, and so stand in for the ledger too */
 byte highest;        /* history: the highest term in which anybody has stood */
 byte campaigns, restarts;
 #ifdef COUNT_OLD_VOTES
@@ -159,7 +163,7 @@ hidden Writer spare;
 #define holds(x, e) has(entry[w[x].last].log, e)
 
 inline become(r) {
-	me.role = r; me.tally = 0; me.tallied = 0
+	me.role = r; me.tally = 0; me.tallied = 0; me.doubtful = 0
 }
 
 #define enterTerm(t) when(t > me.term, me.term = t; me.vote = NOBODY; me.counted = 0; become(FOLLOWER))
@@ -184,6 +188,24 @@ inline reserve(t) {
 #define mayStand(t) (t > me.term && me.last >= myFloor && isVoter)
 #endif
 
+#ifdef DOUBT
+#define untold(x, y) (x < WRITERS && x != y && y < BAD && !has(w[x].told, y))
+#define unsettled(x, y) (x < WRITERS && x != y && y < BAD && !has(w[x].settled, y))
+#else
+#define untold(x, y) false
+#define unsettled(x, y) false
+#endif
+#define anyOf(is, y) (is(0, y) || is(1, y) || is(2, y) || is(3, y) || is(4, y))
+#define doubts(y) anyOf(unsettled, y)
+#define informed(x) ((x >= BAD || !bad[x % BAD].doubted) && !anyOf(untold, x))
+#define trusted(x) (x >= BAD || !bad[x % BAD].doubted && w[x].last >= bad[x % BAD].floor)
+
+inline canvass(x) {
+	when(w[x].term >= me.term, enterTerm(w[x].term); when(me.vote == NOBODY, me.vote = ANOTHER));
+	w[x].told = w[x].told | myBit;
+	when(informed(x), w[x].settled = w[x].settled | myBit)
+}
+
 /* As in Raft, a voter repeats its vote for a candidate that asks again. */
 #ifdef VOTE_ONCE
 #define isFreeFor(x) (me.vote == NOBODY)
@@ -191,7 +213,7 @@ inline reserve(t) {
 #define isFreeFor(x) (me.vote == NOBODY || x == 0 && me.vote == WRITER0 && !me.counted)
 #endif
 #define mayVoteFor(x, named) (w[x].role == CANDIDATE && (w[x].term > me.term || w[x].term == me.term && isFreeFor(x)) \
-	&& named >= max(me.last, myFloor))
+	&& named >= max(me.last, myFloor) && !untold(x, self))
 
 /* A vote counts only for the process that asked: an earlier one may have named a log that is lost. */
 inline voteFor(x) {
@@ -201,7 +223,8 @@ inline voteFor(x) {
 #endif
 	enterTerm(w[x].term);
 	me.vote = (x == 0 -> WRITER0 : ANOTHER); me.counted = x == 0;
-	when(!(w[x].tallied & myBit), w[x].tally = w[x].tally + weight(self); w[x].tallied = w[x].tallied | myBit)
+	when(!(w[x].tallied & myBit) && !(doubts(self) && w[x].doubtful),
+		w[x].tally = w[x].tally + weight(self); w[x].tallied = w[x].tallied | myBit; w[x].doubtful = w[x].doubtful || doubts(self))
 }
 
 inline stand(t) {
@@ -331,16 +354,10 @@ inline confirm() {
 
 /* Restarts. The worst copy that ends in a given entry has that entry's term, and no vote. */
 
-#ifdef SHORT_BALLOTS
-#define stands(x) (x < WRITERS && x != self && w[x].role == CANDIDATE)
-#define inBallot (stands(0) || stands(1) || stands(2) || stands(3) || stands(4))
-#else
-#define inBallot false
-#endif
 #ifdef RESTARTS
-#define mayRestart (isBad && !restarted && !inBallot && restarts < RESTARTS)
+#define mayRestart (isBad && !restarted && restarts < RESTARTS)
 #else
-#define mayRestart (isBad && !restarted && !inBallot)
+#define mayRestart (isBad && !restarted)
 #endif
 
 inline rollBack(e) {
@@ -351,6 +368,9 @@ inline rollBack(e) {
 	when(me.role == CANDIDATE, oldTerm = me.term; oldLast = me.last);
 #endif
 	when(self == 0, each(i, WRITERS) { w[i].counted = 0 });
+#ifdef DOUBT
+	each(i, WRITERS) { w[i].told = w[i].told & ~myBit; w[i].settled = w[i].settled & ~myBit }
+#endif
 	become(FOLLOWER);
 	me.last = e; me.offer = e; me.term = termOf(e); me.vote = NOBODY; me.counted = 0; me.reserved = 0;
 	mine.floor = 0; mine.owed = mine.held & committed;
@@ -363,7 +383,7 @@ inline rollBack(e) {
 
 inline hear(x) {
 #ifdef TOGETHER
-	when(x >= BAD || !bad[x % BAD].doubted && w[x].last >= bad[x % BAD].floor, vouching++);
+	when(trusted(x), vouching++; when(!doubts(x), vouchingAlone++));
 #endif
 	w[x].answer = w[x].last + 1; learned = max(learned, w[x].term)
 }
@@ -404,12 +424,12 @@ inline rejoin() {
 		enterTerm(learned);
 #endif
 #if defined(TOGETHER) && !defined(NO_LEAP)
-		when(VOTERS - vouching >= (positionRead -> STRONG : MAJORITY), enterTerm(highest));
+		when((positionRead -> VOTERS - vouching >= STRONG : VOTERS - vouchingAlone >= MAJORITY), enterTerm(highest));
 #endif
 #ifdef ABSTAIN
 		me.vote = ANOTHER;
 #endif
-		mine.doubted = 0; vouching = 0;
+		mine.doubted = 0; vouching = 0; vouchingAlone = 0;
 		restarted = 0; learned = 0; positionRead = 0;
 		each(i, WRITERS) { w[i].answer = 0 }
 	:: else
@@ -426,7 +446,7 @@ inline rejoinAtOnce() {
 	fi;
 	d_step {
 		rejoin();
-		when(waiting, printf("hear the rest by %d\n", self); each(j, WRITERS) { when(j != self, hear(j)) }; rejoin());
+		when(waiting, printf("hear the rest by %d\n", self); each(j, WRITERS) { when(j != self && !w[j].answer, hear(j)) }; rejoin());
 		skip
 	}
 }
@@ -439,7 +459,8 @@ inline rejoinAtOnce() {
 inline copy(to, from) {
 	to.old = from.old; to.new = from.new; to.term = from.term; to.last = from.last; to.vote = from.vote;
 	to.role = from.role; to.tally = from.tally; to.tallied = from.tallied; to.counted = from.counted;
-	to.reserved = from.reserved; to.offer = from.offer; to.answer = from.answer; to.confirmed = from.confirmed
+	to.reserved = from.reserved; to.offer = from.offer; to.answer = from.answer; to.confirmed = from.confirmed;
+	to.told = from.told; to.settled = from.settled; to.doubtful = from.doubtful
 }
 
 inline normalize() {
@@ -463,6 +484,7 @@ inline normalize() {
 #define step(guard, action) :: d_step { guard -> printf(#action); printf(" by %d\n", self); action; skip }
 #define withPeer(x) \
 	step(x < WRITERS && running && mayVoteFor(x, w[x].last), voteFor(x)) \
+	step(running && (untold(x, self) || unsettled(x, self) && informed(x)), canvass(x)) \
 	step(x < WRITERS && waiting && x != self && !w[x].answer, hear(x))
 #define withTerm(t) \
 	step(t <= TERMS && reservesEarly && running && mayReserve(t), reserve(t)) \
@@ -512,6 +534,9 @@ init {
 	atomic {
 		each(n, WRITERS) {
 			w[n].old = n < VOTERS; w[n].new = REPLACED && (n < VOTERS - REPLACED || n >= VOTERS);
+#ifdef DOUBT
+			w[n].told = 3; w[n].settled = 3;
+#endif
 			run writer(n)
 		}
 	}

@@ -18,10 +18,11 @@ var wide = flag.Bool("wide", false, "also check the widest bounds, which takes m
 const (
 	oneRestart = "RESTARTS=1 AT_ONCE RESERVE_LAST "
 
-	three    = "TERMS=2 "
-	four     = "WRITERS=4 TERMS=2 CAMPAIGNS=2 " + oneRestart
-	five     = "WRITERS=5 TERMS=2 CAMPAIGNS=2 " + oneRestart
-	changing = "WRITERS=4 REPLACED=1 TERMS=2 ENTRIES=2 PROMPT_CHANGE " + oneRestart
+	three       = "TERMS=2 "
+	four        = "WRITERS=4 TERMS=2 CAMPAIGNS=2 " + oneRestart
+	five        = "WRITERS=5 TERMS=2 CAMPAIGNS=2 " + oneRestart
+	twoOldDisks = "TERMS=2 BAD=2 TOGETHER VOTE_ONCE AT_ONCE RESERVE_LAST "
+	changing    = "WRITERS=4 REPLACED=1 TERMS=2 ENTRIES=2 PROMPT_CHANGE " + oneRestart
 )
 
 // holds stands for no violation anywhere in the state space.
@@ -84,14 +85,14 @@ func TestTwoProcessesOnCopiesOfOneDisk(t *testing.T) {
 	check(t, "evidence.pml", "-O1", map[string]string{"WRITERS=5 TERMS=2 CAMPAIGNS=2 RESTARTS=1 RESERVE_LAST " + twins: holds})
 }
 
-// Two old disks may lose a commit, but the leap keeps them from winning a term again.
+// Two old disks may lose a commit, but the leap and the doubt keep them from winning a term again.
 func TestTheLeap(t *testing.T) {
-	const together = "TERMS=2 BAD=2 TOGETHER VOTE_ONCE RESTARTS=3 RESERVE_LAST "
+	const together = twoOldDisks + "RESTARTS=2 "
 	check(t, "evidence.pml", "-O1", map[string]string{
-		together + "SHORT_BALLOTS ABSTAIN":         holds,
-		together + "SHORT_BALLOTS ABSTAIN NO_LEAP": "oneLeaderPerTerm",
-		together + "SHORT_BALLOTS":                 "oneLeaderPerTerm",
-		together + "ABSTAIN":                       "oneLeaderPerTerm", // a stated limit
+		together + "ABSTAIN DOUBT":         holds,
+		together + "ABSTAIN DOUBT NO_LEAP": "oneLeaderPerTerm",
+		together + "DOUBT":                 "oneLeaderPerTerm",
+		together + "ABSTAIN":               "oneLeaderPerTerm",
 	})
 }
 
@@ -132,7 +133,8 @@ func TestWidestBounds(t *testing.T) {
 		"TERMS=3 NO_FLOOR IGNORE_OWED":         holds,
 		"WRITERS=5 TERMS=3 CAMPAIGNS=3 IGNORE_READS " + oneRestart:                       holds,
 		"WRITERS=5 REPLACED=2 TERMS=2 ENTRIES=2 CAMPAIGNS=2 PROMPT_CHANGE " + oneRestart: holds,
-		changing + "CAMPAIGNS=3": holds,
+		changing + "CAMPAIGNS=3":                                          holds,
+		twoOldDisks + "RESTARTS=3 ABSTAIN DOUBT":                          holds,
 		changing + "CAMPAIGNS=3 ANSWERED_VOTERS IGNORE_OWED IGNORE_READS": "oneLeaderPerTerm",
 	})
 }

@@ -31,6 +31,8 @@ type vacancy struct {
 	opens, ballot, travel time.Duration
 	// voted is when that vote was cast.
 	voted time.Duration
+	// yielded is when a rival that this writer has given way to should have asked for its vote, or zero.
+	yielded time.Duration
 	// again is when this writer asks again, and allies is what stand was told when it last asked.
 	again  time.Duration
 	allies int
@@ -58,12 +60,21 @@ func (e *Election) gone(now, trip, asked time.Duration, allStarved func() bool) 
 // ranks could split every vote in step, so from the second vote on each also waits a random time.
 func (e *Election) Voted(now, trip time.Duration, random uint64) {
 	e.ballot = min(max(timers.MinBallot, 2*e.ballot), timers.MaxBallot)
-	e.voted, e.travel = now, 2*trip
+	e.voted, e.travel, e.yielded = now, 2*trip, 0
 	e.opens = now + e.ballot + e.travel
 	if e.ballot > timers.MinBallot {
 		e.opens += time.Duration(random % uint64(e.ballot/2))
 	}
 }
+
+// Yield gives a rival the time to turn its pre-vote into a vote. It does so once for each vote, so a rival
+// that cannot win holds up nobody for long.
+func (e *Election) Yield(now, trip time.Duration) {
+	e.yielded = cmp.Or(e.yielded, now+timers.Turn+3*trip/2)
+}
+
+// Yielding reports whether that time is still running.
+func (e *Election) Yielding(now time.Duration) bool { return now < e.yielded }
 
 // Synced reports that the vote has reached the disk. Only now is it sent, so a slow disk has not used up its ballot.
 // The other votes may be on disks as slow that began later, so the ballot lasts at least as long as this sync took.
@@ -87,7 +98,7 @@ func (e *Election) stand(now, trip time.Duration, rest func(time.Duration) time.
 		e.opens = max(e.opens, now)
 	}
 	turn := e.opens + time.Duration(rank)*max(timers.Turn, trip, e.ballot/2) + rest(e.opens)
-	if now < turn || now < e.again && allies <= e.allies {
+	if now < turn || e.Yielding(now) || now < e.again && allies <= e.allies {
 		return false
 	}
 	e.again, e.allies = now+2*timers.Turn+trip, allies

@@ -102,7 +102,7 @@ var failings = [...]failing{
 		name: "bucket", harm: noMaintenance, leaderOnly: true, confirm: timers.ConfirmBucket,
 		fails: func(r results) bool { return r.peakBucket >= failedCall/2 },
 		better: func(r results, c candidate) bool {
-			return r.noBucket && !c.GetBucketInDoubt() && c.health.Bucket < failedCall/4
+			return r.noBucket && !c.GetBucketInDoubt() && c.health.Bucket < failedCall/4 && !c.worse(r, r.Bucket)
 		},
 	},
 	{

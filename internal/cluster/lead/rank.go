@@ -14,8 +14,9 @@ import (
 // candidate is a voter that is there, willing to lead, and hears enough others to save a change.
 type candidate struct {
 	Writer
-	health roster.Health
-	barred harm
+	// shared is the part of each strain that no writer is without, and that so tells none from another.
+	health, shared roster.Health
+	barred         harm
 	// lagging is set if it would keep changes waiting after a handover, or be refused votes in an election.
 	lagging bool
 	// further is set if it reaches further than the leader does.
@@ -46,8 +47,13 @@ func (p *Policy) rank(o *Observation) (ranked []candidate) {
 	}
 	// Each change waits for the middle disk, so a quicker one gains nothing.
 	usualDisk := disk.median(o)
+	shared := o.Self.GetHealth().Model()
+	for _, c := range ranked {
+		shared = combine(shared, c.health, math.Min)
+	}
+	shared.Disk = usualDisk
 	for i, c := range ranked {
-		ranked[i].health.Disk = max(c.health.Disk, usualDisk)
+		ranked[i].health.Disk, ranked[i].shared = max(c.health.Disk, usualDisk), shared
 		if !leading && c.young(o) {
 			ranked[i].barred = max(c.barred, noMaintenance)
 		}
@@ -94,8 +100,7 @@ func favourite(o *Observation, r results, ranked []candidate, held time.Duration
 		if c.Priority <= best.Priority || held < timers.FirstBar<<min(c.GetFailures(), 6) {
 			continue
 		}
-		own := candidate{Writer: o.Self, health: o.Self.GetHealth().Model()}
-		own.health.Disk = max(own.health.Disk, disk.median(o))
+		own := candidate{Writer: o.Self, health: o.Self.GetHealth().Model(), shared: c.shared}
 		able := !c.lagging && c.barred == slowService && !c.GetDiskInDoubt() && (!c.GetBucketInDoubt() || r.Bucket >= 1)
 		if able && c.cost() <= max(1, own.cost()) && !c.worse(r, 1) {
 			best, found = c, true
@@ -105,7 +110,8 @@ func favourite(o *Observation, r results, ranked []candidate, held time.Duration
 }
 
 func (c candidate) cost() float64 {
-	strain := min(max(c.health.Strain(), ratio(c.trip(), timers.MaxRoundTrip)), maxPeak)
+	own := combine(c.health, c.shared, func(strain, shared float64) float64 { return strain - shared })
+	strain := min(max(own.Strain(), ratio(c.trip(), timers.MaxRoundTrip)), maxPeak)
 	if c.lagging {
 		strain++
 	}

@@ -349,8 +349,13 @@ type Pulse struct {
 	// The sender may know of newer voters, which it has yet to apply.
 	VotersPending bool `protobuf:"varint,34,opt,name=voters_pending,json=votersPending,proto3" json:"voters_pending,omitempty"`
 	// The sender holds all that was saved before it restarted.
-	Trusted bool    `protobuf:"varint,14,opt,name=trusted,proto3" json:"trusted,omitempty"`
-	Health  *Health `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
+	Trusted bool `protobuf:"varint,14,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	// The highest term that the sender knows of, if that is not yet durable.
+	KnownTerm uint64 `protobuf:"varint,82,opt,name=known_term,json=knownTerm,proto3" json:"known_term,omitempty"`
+	// It may have voted in a ballot that it has forgotten: 3 until it is cleared, 2 until it has heard every voter,
+	// and 1 until they all have. Builds of levels 1 to 3 send neither.
+	Doubt  uint32  `protobuf:"varint,83,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Health *Health `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
 	// The sender would take the lead at once if it were handed over.
 	Eligible bool `protobuf:"varint,9,opt,name=eligible,proto3" json:"eligible,omitempty"`
 	Leaving  bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
@@ -389,6 +394,8 @@ type Pulse struct {
 	Stray uint64 `protobuf:"fixed64,56,opt,name=stray,proto3" json:"stray,omitempty"`
 	// The receiver's process, as the sender knows it.
 	YourBoot uint64 `protobuf:"fixed64,16,opt,name=your_boot,json=yourBoot,proto3" json:"your_boot,omitempty"`
+	// The term to which the sender has leapt since it met that process.
+	Leapt uint64 `protobuf:"varint,84,opt,name=leapt,proto3" json:"leapt,omitempty"`
 	// From a leader: the last entry that the receiver has acknowledged.
 	YourMatch *Position `protobuf:"bytes,17,opt,name=your_match,json=yourMatch,proto3" json:"your_match,omitempty"`
 	// From a leader: it can save without the receiver, and no change of voters is under way.
@@ -563,6 +570,20 @@ func (x *Pulse) GetTrusted() bool {
 	return false
 }
 
+func (x *Pulse) GetKnownTerm() uint64 {
+	if x != nil {
+		return x.KnownTerm
+	}
+	return 0
+}
+
+func (x *Pulse) GetDoubt() uint32 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
+}
+
 func (x *Pulse) GetHealth() *Health {
 	if x != nil {
 		return x.Health
@@ -713,6 +734,13 @@ func (x *Pulse) GetStray() uint64 {
 func (x *Pulse) GetYourBoot() uint64 {
 	if x != nil {
 		return x.YourBoot
+	}
+	return 0
+}
+
+func (x *Pulse) GetLeapt() uint64 {
+	if x != nil {
+		return x.Leapt
 	}
 	return 0
 }
@@ -1270,7 +1298,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x06holdup\x18\x03 \x01(\tR\x06holdup\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\x97\r\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\xe2\r\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
@@ -1289,7 +1317,10 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"old_voters\x18\f \x03(\x06R\toldVoters\x12\"\n" +
 	"\freconfigured\x18\r \x01(\x04R\freconfigured\x12%\n" +
 	"\x0evoters_pending\x18\" \x01(\bR\rvotersPending\x12\x18\n" +
-	"\atrusted\x18\x0e \x01(\bR\atrusted\x12/\n" +
+	"\atrusted\x18\x0e \x01(\bR\atrusted\x12\x1d\n" +
+	"\n" +
+	"known_term\x18R \x01(\x04R\tknownTerm\x12\x14\n" +
+	"\x05doubt\x18S \x01(\rR\x05doubt\x12/\n" +
 	"\x06health\x18\a \x01(\v2\x17.keelson.peer.v1.HealthR\x06health\x12\x1a\n" +
 	"\beligible\x18\t \x01(\bR\beligible\x12\x18\n" +
 	"\aleaving\x18\n" +
@@ -1313,7 +1344,8 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\bfailures\x18- \x01(\rR\bfailures\x12\x16\n" +
 	"\x06barred\x18. \x01(\rR\x06barred\x12\x14\n" +
 	"\x05stray\x188 \x01(\x06R\x05stray\x12\x1b\n" +
-	"\tyour_boot\x18\x10 \x01(\x06R\byourBoot\x128\n" +
+	"\tyour_boot\x18\x10 \x01(\x06R\byourBoot\x12\x14\n" +
+	"\x05leapt\x18T \x01(\x04R\x05leapt\x128\n" +
 	"\n" +
 	"your_match\x18\x11 \x01(\v2\x19.keelson.peer.v1.PositionR\tyourMatch\x12 \n" +
 	"\vreplaceable\x18$ \x01(\bR\vreplaceable\x12\x1f\n" +

@@ -22,6 +22,7 @@ type Answer struct {
 	Writing bool
 	// Trusted is the peer's own Restart.Trusted.
 	Trusted bool
+	Doubt   Doubt
 }
 
 // Records is what the bucket held at some time after this process started.
@@ -68,7 +69,7 @@ func (r *Records) HighestTerm() uint64 {
 //   - A floor: no entry that was saved before the restart is newer. It votes for no log behind that.
 //
 // It casts no vote in the term that it enters, since it may have cast one. In a term that nobody has named
-// it may cast a forgotten vote a second time. That elects no second leader, by Evidence.
+// it may cast a forgotten vote a second time. That elects no second leader, by Evidence and by Doubt.
 //
 // One old disk is what is promised. More are survived where any witness shows them: peers that have
 // restarted too are doubted, and at first the floor is the newest log of all.
@@ -79,8 +80,14 @@ func (r *Records) HighestTerm() uint64 {
 type Restart struct {
 	// leap is that number, and leapt is the term that it led to, or zero.
 	leap, leapt uint64
-	// entered is the term in which it was cleared.
+	leaptAt     time.Duration
+	// entered is the highest term in which it may have voted.
 	entered uint64
+	// canvassed has each peer whose term counts toward that, and is true once that peer had heard every voter.
+	canvassed map[uint64]bool
+	doubt     Doubt
+	// voters are the newest that anybody has named.
+	voters Configuration
 
 	cleared, trusted bool
 	// heard is when a majority had answered, or zero, and clearedAt is when the writer was cleared.
@@ -102,10 +109,14 @@ const (
 )
 
 // Restarted returns the Restart of a process whose boot is random.
-func Restarted(boot uint64) Restart { return Restart{leap: minLeap + boot%leapRange} }
+func Restarted(boot uint64) Restart {
+	return Restart{leap: minLeap + boot%leapRange, doubt: Unheard, canvassed: map[uint64]bool{}}
+}
 
 // Fresh returns the Restart of a writer whose id is new, and so has forgotten nothing.
-func Fresh() Restart { return Restart{cleared: true, trusted: true} }
+func Fresh(boot uint64) Restart {
+	return Restart{leap: Restarted(boot).leap, cleared: true, trusted: true}
+}
 
 // Cleared reports whether the writer may take part in Raft.
 func (r *Restart) Cleared() bool { return r.cleared }
@@ -173,6 +184,7 @@ func (r *Restart) Review(s Situation, self uint64) (by string, term uint64) {
 	if r.records != nil {
 		consider(r.records.Ledger.Voters)
 	}
+	r.voters = voters
 	s.Quorums = Quorums{Configuration: voters} // Never Alone: a sole writer has no peer to vouch for it.
 
 	if !r.cleared {
@@ -184,10 +196,10 @@ func (r *Restart) Review(s Situation, self uint64) (by string, term uint64) {
 		for _, a := range r.answers {
 			term = max(term, a.Term)
 		}
-		if !r.vouched(voters, r.evidenceSize) {
-			term = max(term, s.Term) + r.leap
-			r.leapt = term
+		if !r.vouched(voters, r.records != nil) {
+			term = r.Leap(s.Now, max(term, s.Term, r.entered))
 		}
+		term = max(term, r.entered)
 		r.entered = max(term, s.Term)
 	}
 	r.floor = r.floorOf(s, self)
@@ -197,27 +209,25 @@ func (r *Restart) Review(s Situation, self uint64) (by string, term uint64) {
 	return by, term
 }
 
-// vouched reports whether the trusted peers meet every quorum of a size, so that one of them remembers
-// what it did even if all the others have forgotten.
-func (r *Restart) vouched(voters Configuration, size func(n int) int) bool {
-	vouches := func(id uint64) bool { return r.answers[id].Trusted }
-	return voters.Each(func(half []uint64) bool { return len(half)-count(half, vouches) < size(len(half)) })
-}
-
-// evidenceSize is the fewest of n voters that can have elected or saved without this writer's seeing it
-// in the bucket. What a mere majority did is in the ledger.
-func (r *Restart) evidenceSize(n int) int {
-	if r.records == nil {
-		return roster.Majority(n)
-	}
-	return min(n, strongSize(n))
+// vouched reports whether the trusted peers meet every quorum, so that one of them remembers what it did even
+// if all the others have forgotten. With the ledger only strong quorums count, since the rest is written there.
+// Without it a peer in doubt does not: it may have read the ledger before its forgotten vote won a term there.
+func (r *Restart) vouched(voters Configuration, withLedger bool) bool {
+	vouches := func(id uint64) bool { return r.answers[id].Trusted && (withLedger || r.answers[id].Doubt == NoDoubt) }
+	return voters.Each(func(half []uint64) bool {
+		n, size := len(half), roster.Majority(len(half))
+		if withLedger {
+			size = min(n, strongSize(n))
+		}
+		return n-count(half, vouches) < size
+	})
 }
 
 // evidence names what clears the writer, or nothing.
 func (r *Restart) evidence(s Situation, self uint64) string {
 	voters := s.Quorums
 	answered := func(id uint64) bool { _, ok := r.answers[id]; return ok || id == self }
-	if r.vouched(voters.Configuration, roster.Majority) {
+	if r.vouched(voters.Configuration, false) {
 		return "peers"
 	}
 	if !voters.Quorum(answered) {

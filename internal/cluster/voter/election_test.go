@@ -245,6 +245,22 @@ func TestAFirstShortPauseCostsNoTerm(t *testing.T) {
 	known.Bug(t, wrong)
 }
 
+// With no shorter pause to announce them, only the first costs a term.
+func TestPatienceFitsTheJitterSeenWithNoWarning(t *testing.T) {
+	s, _, _ := start(t, writers(3))
+	for i, stall := range []time.Duration{60 * ms, 60 * ms, 100 * ms, 180 * ms, 300 * ms} {
+		leader := s.Leader()
+		if leader.Pause(); i == 0 {
+			s.Run(stall)
+		} else {
+			s.HoldTerm(stall)
+		}
+		leader.Resume()
+		s.Run(promptly)
+		s.HoldTerm(time.Second)
+	}
+}
+
 func TestOnlyALeadersOwnPausesLengthenTheWaitForIt(t *testing.T) {
 	s, _, _ := start(t, writers(5))
 	pause := func(n *sim.Node, d time.Duration) {

@@ -176,7 +176,7 @@ func TestALostVoteElectsNoSecondLeader(t *testing.T) {
 			votes := s.Intercept
 			s.Intercept = func(from, to *sim.Node, m proto.Message) bool {
 				if pulse, ok := m.(*peerpb.Pulse); ok { // It would cast no vote in a term that it has been told of.
-					pulse.Term = min(pulse.GetTerm(), term-1)
+					pulse.Term, pulse.KnownTerm = min(pulse.GetTerm(), term-1), 0
 				}
 				return votes(from, to, m)
 			}

@@ -6,6 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
@@ -134,4 +138,82 @@ func TestAFavouriteLeadsAgainSoonAfterAMildFailure(t *testing.T) {
 	leader.Load = 0
 	s.HoldTerm(15 * time.Second)
 	s.Await("it leads again", 10*time.Second, func() bool { return s.Leader() == leader })
+}
+
+// Each writer hears that the others are strained, and ranks itself first. A bare majority needs every vote.
+func TestWritersThatDisagreeOnLongLinksSplitNoVote(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, leader, f := start(t, sim.Config{Writers: 5, Seed: seed})
+			for ; s.Delay < 300*ms; s.Delay += 10 * ms {
+				s.Run(50 * ms)
+			}
+			term := leader.Status().Term
+			s.Intercept = func(_, _ *sim.Node, m proto.Message) bool {
+				if pulse, ok := m.(*peerpb.Pulse); ok {
+					pulse.Health = &peerpb.Health{Load: 0.9}
+				}
+				return false
+			}
+			s.Run(time.Second)
+			leader.Pause()
+			f[0].Pause()
+			equal(t, "the next leader's term", s.AwaitSuccessor(leader, promised).Term, term+1)
+		})
+	}
+}
+
+func TestAVoterWhoseLogLagsRefusesNoFirstAppend(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	s.Drop(raftpb.MsgApp, leader, f[1])
+	offerChanges(s, leader, 200*ms)
+	s.Drop(raftpb.MsgApp, leader, f[0])
+	s.Run(pulseAndAnswer)
+	refusals := 0
+	s.Watch(func(_, to *sim.Node, m *raftpb.Message) bool {
+		if to == f[0] && m.GetType() == raftpb.MsgAppResp && m.GetReject() {
+			refusals++
+		}
+		return false
+	})
+	leader.Crash()
+	s.Commit(f[0]).Succeeds(time.Second)
+	equal(t, "refusals", refusals, 0)
+}
+
+// The leader wakes with a longer log, and refuses its vote. The third writer's is still on its way to its disk.
+func TestARefusalEndsNoBallotThatCanStillWin(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	candidate, term := f[0], leader.Status().Term
+	s.Drop(raftpb.MsgApp, leader, nil)
+	s.Commit(leader)
+	f[1].Sync = 400 * ms
+	s.Run(promptly)
+	call(candidate, leader)
+	s.Await("somebody leads the next term", time.Second, func() bool { return s.Leader() != nil && s.Leader().Status().Term > term })
+	equal(t, "the new leader", s.Leader().Name, candidate.Name)
+	equal(t, "its term", candidate.Status().Term, term+1)
+}
+
+func TestSlowDisksHideNoOtherStrainFromTheRanking(t *testing.T) {
+	for sick := range 2 {
+		t.Run(fmt.Sprint(sick), func(t *testing.T) {
+			s, leader, f := start(t, writers(3))
+			all(s, func(n *sim.Node) { n.Sync = 400 * ms })
+			f[sick].Load = 2
+			offerChanges(s, leader, 5*time.Second)
+			s.Ask(leader, sim.Transfer(""))
+			equal(t, "the new leader", s.AwaitSuccessor(leader, promised).Leader, f[1-sick].Name)
+		})
+	}
+}
+
+func TestALeaderWithNoBucketHandsNothingToAStalledDisk(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	f[0].BucketLatency = 400 * ms
+	s.Run(2 * time.Second)
+	f[1].StallDisk(true)
+	leader.BucketThrottle = 1
+	equal(t, "the new leader", s.AwaitSuccessor(leader, 5*time.Second).Leader, f[0].Name)
+	equal(t, "its reason", s.LastTerm().Reason, "sick: bucket")
 }

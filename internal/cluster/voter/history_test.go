@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
@@ -222,6 +223,53 @@ func TestATermThatOnlyTheLedgerRemembersIsNotWonAgain(t *testing.T) {
 	equal(t, "the third led that term too", led[third], false)
 	s.Intercept = nil
 	s.AwaitReady(s.Nodes...)
+}
+
+// A candidate is frozen in its ballot. Each voter in turn votes for it, and forgets that on the word of the other.
+func TestABallotThatOutlastsItsVotersWinsNoTermTwice(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	frozen, voters, term := f[0], []*sim.Node{leader, f[1]}, leader.Status().Term+1
+	s.Drop(raftpb.MsgAppResp, nil, leader)
+	s.Run(timers.Clock + promptly) // The three logs are alike, and grow no more behind a reading of the clock.
+	backups, led, held := backUpAll(voters), map[*sim.Node]bool{}, true
+	asked, votes := map[*sim.Node]*raftpb.Message{}, map[voter.Sender]*raftpb.Message{}
+	s.Watch(func(from, to *sim.Node, m *raftpb.Message) bool {
+		switch kind := m.GetType(); {
+		case kind == raftpb.MsgApp && m.GetTerm() == term:
+			led[from] = true
+		case kind == raftpb.MsgVote && from == frozen:
+			asked[to] = m
+		case kind == raftpb.MsgVoteResp && to == frozen && !m.GetReject():
+			votes[from.Sender()] = m
+		default:
+			return held && kind == raftpb.MsgPreVote
+		}
+		return true
+	})
+	s.Isolate(frozen)
+	call(frozen, leader)
+	s.Await("it stands", promptly, func() bool { return len(asked) == 2 })
+	s.Run(promptly / 3)
+	frozen.Pause()
+
+	s.ExceedPromises()
+	for i, n := range voters {
+		n.Deliver(frozen.Sender(), asked[n])
+		s.Await("it votes", promptly, func() bool { return len(votes) > i })
+		n.RollBack(backups[i])
+		n.Start()
+		s.Await("it is cleared", time.Second, func() bool { return s.Reached["cleared to take part: the bucket"] > i })
+		s.Run(pulseAndAnswer)
+	}
+	held = false
+	s.Await("the two elect a leader", time.Second, func() bool { return leader.Status().Leading || f[1].Status().Leading })
+	frozen.Resume()
+	for from, vote := range votes {
+		frozen.Deliver(from, vote)
+	}
+	s.Run(promptly)
+	equal(t, "the frozen one has won", led[frozen], true)
+	equal(t, "the winners of that term", len(led), 1)
 }
 
 // Only the ledger names the lost change. The leader of the old disks needs the ledger itself, and so may

@@ -71,8 +71,7 @@ func (c *Core) act(actions []lead.Action) bool {
 			}
 			c.forgetLeader(lead.ReasonSilence)
 		case lead.Stand:
-			c.evidence.Reset()
-			_ = c.raft.Campaign() // It cannot fail.
+			c.stand()
 		case lead.Pad:
 			for _, p := range c.peers.all {
 				if p.ID != a.To && p.present() {
@@ -150,6 +149,17 @@ func (c *Core) counting() bool {
 func (c *Core) backsAnother(than uint64) bool {
 	p := c.peers.byID[c.hard.GetVote()]
 	return c.lead == raft.None && p.live() && p.ID != than && c.Lead.Balloting(c.awake)
+}
+
+// back follows a pre-vote that this node has granted. On long links the writers rank each other by old news, so
+// two may stand at once, and a bare majority would split its votes. Of two that have, the higher id gives way.
+func (c *Core) back(candidate *peer) {
+	switch {
+	case c.near():
+		c.backingUntil = c.awake + timers.MinBallot/2
+	case c.raft.BasicStatus().RaftState != raft.StatePreCandidate || candidate.ID < c.Self.ID:
+		c.Lead.Yield(c.awake, c.Lead.RoundTrip())
+	}
 }
 
 // receiveCandidacy takes a request for a vote or a pre-vote.

@@ -74,9 +74,9 @@ func (c *Core) openTerm(won raft.Ready) {
 	}
 	next := c.raft.Ready()
 	c.observe(next)
-	if payload(next.Entries) <= most {
-		for _, m := range won.Messages {
-			if m.GetType() == raftpb.MsgApp && m.GetTerm() == c.term() && m.GetIndex()+uint64(len(m.GetEntries())) == empty {
+	for _, m := range won.Messages {
+		if m.GetType() == raftpb.MsgApp && m.GetTerm() == c.term() && m.GetIndex()+uint64(len(m.GetEntries())) == empty {
+			if c.reachBack(m, most); payload(next.Entries) <= most {
 				m.Entries = slices.Concat(m.GetEntries(), next.Entries)
 			}
 		}
@@ -84,6 +84,24 @@ func (c *Core) openTerm(won raft.Ready) {
 	joinWrites(&won, &next)
 	c.carryOut(won)
 	c.carryOut(next)
+}
+
+// reachBack makes an append begin where its peer says that its log ends, if that adds few bytes. Raft would learn
+// of that from a refusal, which costs a round trip and may wait for the peer's disk.
+func (c *Core) reachBack(m *raftpb.Message, most uint64) {
+	p := c.peers.byID[m.GetTo()]
+	if !p.present() {
+		return
+	}
+	holds := func(index, term uint64) bool { held, err := c.log.Term(index); return err == nil && held == term }
+	end := p.pulse.GetLast().Model()
+	if end.Index >= m.GetIndex() || !holds(end.Index, end.Term) || !holds(m.GetIndex(), m.GetLogTerm()) {
+		return
+	}
+	lacked, err := c.log.Entries(end.Index+1, m.GetIndex()+1, most)
+	if err == nil && end.Index+uint64(len(lacked)) == m.GetIndex() && payload(lacked) <= most {
+		m.Index, m.LogTerm, m.Entries = &end.Index, &end.Term, slices.Concat(lacked, m.GetEntries())
+	}
 }
 
 // joinWrites moves the write of one Ready into that of the next. The leader would otherwise acknowledge the first

@@ -71,13 +71,10 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		c.receiveCandidacy(m)
 	case raftpb.MsgPreVoteResp:
-		if !c.counting() {
+		if !c.counting() && !c.Lead.Yielding(c.awake) {
 			c.step(m)
 		}
 	case raftpb.MsgVoteResp:
-		if m.GetReject() {
-			c.opposed = max(c.opposed, m.GetTerm())
-		}
 		// This process may be a restored copy of the one that asked, with a shorter log. The vote was
 		// for the longer one. The first release does not say whom it answers.
 		if len(m.GetContext()) == 0 || bytes.Equal(m.GetContext(), bootBytes(c.Boot)) {
@@ -107,7 +104,7 @@ func (c *Core) step(m *raftpb.Message) {
 		_ = c.raft.Step(m) // It refuses only a response from a node that has left.
 	case m.GetTerm() != c.raft.BasicStatus().GetTerm():
 		_ = c.raft.Step(m) // A later term ends this one, and an earlier one counts for nothing.
-	case kind == raftpb.MsgAppResp && c.leading != nil, kind == raftpb.MsgVoteResp && c.standing():
+	case kind == raftpb.MsgAppResp && c.leading != nil, kind == raftpb.MsgVoteResp && c.standing() && c.counts(m.GetFrom()):
 		c.evidence.Hold(m)
 	}
 }
@@ -147,8 +144,8 @@ func (c *Core) sendRaft(m *raftpb.Message) {
 			c.acknowledged = trust.Newest(c.acknowledged, model.Position{Index: m.GetIndex(), Term: m.GetTerm()})
 		}
 	case raftpb.MsgPreVoteResp:
-		if !m.GetReject() && c.near() {
-			c.backingUntil = c.awake + timers.MinBallot/2
+		if !m.GetReject() {
+			c.back(to)
 		}
 	case raftpb.MsgHeartbeat:
 		// Followers that wait longer need only every other one. One with a context confirms a read.

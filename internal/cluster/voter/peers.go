@@ -35,6 +35,8 @@ type peer struct {
 	pulse *peerpb.Pulse
 	// abandoned is the last term that it has stopped leading.
 	abandoned uint64
+	// sure is set if it had no trust.Doubt when this node last stood.
+	sure bool
 
 	// pulsed is when that pulse arrived, and away is the round trip that it showed.
 	pulsed, away time.Duration

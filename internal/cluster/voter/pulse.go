@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -59,6 +60,7 @@ func (c *Core) pulse() *peerpb.Pulse {
 		Reconfigured:  c.roster.Reconfigured,
 		VotersPending: c.applied.Index < min(c.changes.last, c.hard.GetCommit()),
 		Trusted:       c.restart.Vouches(c.disk.term),
+		Doubt:         uint32(c.restart.Doubt()),
 
 		Eligible:    c.eligible(),
 		Leaving:     c.leaving,
@@ -71,6 +73,9 @@ func (c *Core) pulse() *peerpb.Pulse {
 	if saved := c.saved(); saved != c.applied {
 		pulse.Saved = peerpb.NewPosition(saved)
 	}
+	if known := max(c.term(), c.restart.Entered()); known > c.disk.term {
+		pulse.KnownTerm = known
+	}
 	if c.disk.term == c.term() { // Otherwise the leader would be named beside an earlier term.
 		pulse.Leader = c.lead
 	}
@@ -82,6 +87,9 @@ func (c *Core) pulseFor(to *peer) *peerpb.Pulse {
 	pulse := c.pulse()
 	pulse.YourBoot, pulse.YourPadding, pulse.Receiving, pulse.Objection = to.boot, to.padding, to.arriving(), c.objectionTo(to)
 	pulse.Sent, pulse.Echo, pulse.Held = int64(c.awake), to.pulse.GetSent(), int64(c.awake-to.pulsed)
+	if trust.Doubt(to.pulse.GetDoubt()) != trust.NoDoubt {
+		pulse.Leapt = c.restart.LeaptSince(to.met)
+	}
 	pulse.LongWaiting, pulse.LongSent = uint64(c.demand.Waiting), uint64(c.demand.Sent)
 	if c.leading != nil {
 		// Beyond the applied index, the durable log may still hold an entry that is being overwritten.
@@ -128,7 +136,7 @@ func (c *Core) receivePulse(from *peer, pulse *peerpb.Pulse) {
 	}
 	c.compareHistory(from)
 	c.hear(from)
-	c.reviewRestart()
+	c.canvass(from)
 	c.checkAcknowledged(from)
 }
 

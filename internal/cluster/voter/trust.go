@@ -69,6 +69,7 @@ func (c *Core) hear(p *peer) {
 	if pulse := p.answer(c.Boot); pulse != nil && !pulse.GetVotersPending() && !c.restart.Trusted() {
 		c.restart.Hear(p.ID, trust.Answer{
 			Term: pulse.GetTerm(), Last: pulse.GetLast().Model(), Applied: appliedBy(p), Writing: pulse.GetWriting(), Trusted: pulse.GetTrusted(),
+			Doubt:  trust.Doubt(pulse.GetDoubt()),
 			Voters: trust.Configuration{Voters: roster.Voters{New: pulse.GetVoters(), Old: pulse.GetOldVoters()}, Index: pulse.GetReconfigured()},
 		})
 	}

@@ -27,11 +27,6 @@ const (
 	mostLedgerWrites, ledgerCredit, cappedLedgerWrites = 6, 40, 10
 )
 
-// timesEndurance holds the phase to its limits of time and terms. It is off because the rule for the lead
-// still misses them in one or two of a thousand such seeds, and is to be on once it does not. Every other check
-// always runs. See journal/bug-faults-of-the-lasting-seeds.md.
-var timesEndurance bool
-
 // endures reports whether a seed has the lasting phase, which costs five times the rest of it.
 func endures(seed uint64) bool { return seed%8 == 0 }
 
@@ -52,19 +47,21 @@ func (s *scenario) demandEndurance() {
 	if s.Err() != nil || len(s.writers()) < 3 {
 		return
 	}
+	for s.offers > 0 && s.Err() == nil { // The term of such a transfer is no doing of the ordeal's.
+		s.Run(2 * time.Second)
+	}
 	for range pick(s.Cluster, 0, 0, 2, 3) {
 		s.failBriefly()
 	}
-	term, ledgerWrites := s.View().Position().Term, s.LedgerWrites()
-	began, o := s.now, s.beginOrdeal()
+	term, ledgerWrites, starts := s.View().Position().Term, s.LedgerWrites(), len(s.elections.processes)
+	began := s.now // A hardship may take seconds to begin.
+	o := s.beginOrdeal()
 	s.tracef("scenario", "%v", o)
 	seen := s.keepBusy(o.exiles, enduranceTime)
 
-	terms, ledgerRate := s.termsSince(term), float64(s.LedgerWrites()-ledgerWrites)/(s.now-began).Seconds()
+	terms, ledgerRate := s.termsSince(term, len(s.elections.processes)-starts), float64(s.LedgerWrites()-ledgerWrites)/(s.now-began).Seconds()
 	var broken string
 	switch {
-	case !timesEndurance:
-		return
 	case seen.saveGap > leadWithin+o.listing:
 		broken = "no client was told of a saved change"
 	case seen.rollupGap > leadWithin+o.slack:
@@ -83,8 +80,8 @@ func (s *scenario) demandEndurance() {
 }
 
 // termsSince counts the terms after one, up to the present. A restart may leap over many, which nobody has
-// entered, so a leap counts as one.
-func (s *scenario) termsSince(term uint64) (count uint64) {
+// entered, so for each restart one leap counts as one term.
+func (s *scenario) termsSince(term uint64, restarts int) (count uint64) {
 	const leap = 1000
 	stood := []uint64{s.View().Position().Term}
 	for b := range s.votes.candidacies {
@@ -93,10 +90,10 @@ func (s *scenario) termsSince(term uint64) (count uint64) {
 		}
 	}
 	for _, next := range slices.Sorted(slices.Values(stood)) {
-		if next-term < leap {
+		if next-term < leap || restarts == 0 {
 			count += next - term
 		} else {
-			count++
+			count, restarts = count+1, restarts-1
 		}
 		term = next
 	}

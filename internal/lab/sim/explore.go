@@ -47,6 +47,8 @@ type scenario struct {
 	ruled, calm bool
 	// era counts the times that all has been restored, which ends the faults that come and go.
 	era int
+	// offers counts the transfers that faults have yet to ask for.
+	offers int
 	// served is when a client of the lasting phase was last told of a saved change, and starved is the writer that lacks CPU.
 	served  time.Duration
 	starved *Node

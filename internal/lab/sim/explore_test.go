@@ -46,8 +46,7 @@ var (
 	failures = flag.Int("failures", 20, "stop after this many seeds have failed")
 	promise  = flag.String("promise", "", "count only the failures of this check")
 	replay   = flag.Uint64("seed", 0, "the seed whose trace TestReplay prints")
-	enduring = flag.Bool("enduring", false, "run only the seeds that have the lasting phase, and hold it to its time limits")
-	timed    = flag.Bool("timed", false, "hold the lasting phase to its time limits")
+	enduring = flag.Bool("enduring", false, "run only the seeds that have the lasting phase")
 	messages = flag.Bool("messages", false, "trace every message too")
 )
 
@@ -78,7 +77,6 @@ func (s *sweep) add(r Result) (failed int) {
 func TestSeeds(t *testing.T) {
 	need.Long(t)
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
-	timesEndurance = *enduring || *timed
 	s := &sweep{reached: map[string]int{}}
 	var taken atomic.Uint64
 	var workers sync.WaitGroup
@@ -114,7 +112,6 @@ func TestReplay(t *testing.T) {
 	if *replay == 0 {
 		t.Skip("name a seed with -seed")
 	}
-	timesEndurance = *enduring || *timed
 	if err := Explore(*replay, os.Stdout, *messages).Err; err != nil {
 		t.Fatal(err)
 	}

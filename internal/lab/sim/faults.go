@@ -258,7 +258,11 @@ func denyWrites(s *scenario, n *Node) {
 }
 
 func (s *scenario) offerLead(n *Node) {
-	s.After(s.around(700*time.Millisecond), func() { s.anyNode().Submit(Transfer(n.Name), func(model.Position, error) {}) })
+	s.offers++
+	s.After(s.around(700*time.Millisecond), func() {
+		s.offers--
+		s.anyNode().Submit(Transfer(n.Name), func(model.Position, error) {})
+	})
 }
 
 func throttleBucket(s *scenario, n *Node) {

@@ -189,6 +189,7 @@ var missingRules = []plant{
 	}},
 	{"a restart enters no term", Disks, nil, []edit{
 		{"cluster/voter/trust.go", "		c.enterTerm(term)\n", ""},
+		{"cluster/voter/ballots.go", "c.enterTerm(c.restart.Entered())", ""}, // This covers for it.
 	}},
 	{"a restart does not wait for the bucket", Disks, []string{"ABareMajorityThatRestartsWaitsForTheWitnessesAndSaysSo"}, []edit{
 		{"cluster/trust/restart.go", "r.records != nil && (everyone", "(everyone"},
@@ -216,6 +217,9 @@ var missingRules = []plant{
 	}},
 	{"a restarted writer votes in the term that it enters", "", []string{"ATermThatOnlyTheLedgerRemembersIsNotWonAgain"}, []edit{
 		{"cluster/trust/restart.go", "return term <= r.entered", "return false"},
+	}},
+	{"a forgotten vote leaves no doubt", "", []string{"ABallotThatOutlastsItsVotersWinsNoTermTwice"}, []edit{
+		{"cluster/trust/restart.go", "doubt: Unheard", "doubt: NoDoubt"},
 	}},
 	{"the newest witness speaks for all", Disks, []string{"OneNewWitnessDoesNotHideWhatTheOthersShow"}, []edit{
 		{"cluster/trust/restart.go", "r.Each...)", "r.Each[:0]...)"},

@@ -65,6 +65,25 @@ func TestABareMajorityUnderLoadWritesTheLedgerFiveTimesASecond(t *testing.T) {
 	}
 }
 
+// Each term has a credit of its own, so that a failover waits for no gap. Nothing else adds to the pace.
+func TestOnlyNewTermsAddToTheLedgersPace(t *testing.T) {
+	const seconds, terms, credit = 18, 6, 20
+	s, leader, other := bareMajority(t, Manners{})
+	leader.BucketTrouble, other.BucketTrouble = 0.03, 0.03
+	before, term := s.LedgerWrites(), leader.Status().Term
+	for range terms {
+		s.Ask(leader, Transfer(other.Name))
+		for range seconds / terms * 50 {
+			s.Commit(leader)
+			s.Run(20 * time.Millisecond)
+		}
+		leader, other = other, leader
+	}
+	if writes, took := s.LedgerWrites()-before, int(leader.Status().Term-term); took < terms || writes > 5*seconds+(credit+1)*took {
+		t.Errorf("%d writes in %d s and %d terms", writes, seconds, took)
+	}
+}
+
 // A change or its answer is lost with a connection, and the term goes on. It must not wait for a timeout.
 func TestAChangeIsPassedOnAgainWhenItsConnectionIsReplaced(t *testing.T) {
 	for name, disturb := range map[string]func(s *Script, leader, follower *Node){
