@@ -142,7 +142,7 @@ func (n *Node) Policy(table string) model.Policy { return n.service.Policy(table
 func (n *Node) Now() time.Time { return n.service.Now() }
 
 // Wall is the clock by which to stamp rows. It is Now, unless the writers' clocks have been set back: Now then
-// waits for them, and Wall goes back with them.
+// waits for them, and Wall goes back with them. It stands still during an outage, and until the first tick after it.
 func (n *Node) Wall() time.Time { return n.service.Wall() }
 
 // NewID is model.NewID by the cluster's clock, so it works on a machine whose own is wrong.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -30,13 +29,15 @@ type ingest struct {
 	buffer  *semaphore.Weighted
 	cores   cores
 	queue   *flushQueue
-	// correction is what stamp adds to the machine's clock.
-	correction atomic.Int64
+	stamper stamper
 }
 
 func newIngest(c catalog, objects uploader) *ingest {
 	cores := quarterOfCores()
-	return &ingest{catalog: c, buffer: semaphore.NewWeighted(bufferBytes), cores: cores, queue: newFlushQueue((&flusher{catalog: c, objects: objects, cores: cores}).flush)}
+	return &ingest{
+		catalog: c, buffer: semaphore.NewWeighted(bufferBytes), cores: cores, stamper: stamper{wall: c.Wall},
+		queue: newFlushQueue((&flusher{catalog: c, objects: objects, cores: cores}).flush),
+	}
 }
 
 func (in *ingest) handler(d *dialect) http.HandlerFunc {
@@ -77,11 +78,11 @@ func (in *ingest) write(r *http.Request, o options) error {
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since
 // they passed the door, and that must cost only the lines which it turns away.
 func (in *ingest) saveLines(w write, text []byte, o options) error {
-	parser := points.Parser{Precision: o.precision, Now: in.stamp()}
+	parser, own := points.Parser{Precision: o.precision}, time.Now()
 	parser.Door = func(table string) func(int64) error { return doorOf(table, in.catalog.Policy(table), o) }
 	var refusal error
 	for tried := -1; ; {
-		batch, err := in.parse(w.client, &parser, text)
+		batch, err := in.parseStamped(w.client, &parser, text, own)
 		switch {
 		case err != nil:
 			return err
@@ -103,16 +104,18 @@ func (in *ingest) saveLines(w write, text []byte, o options) error {
 	}
 }
 
-// stamp returns the time of lines that name none. The cluster's clock moves in steps, within which writes would
-// overwrite each other, so it only corrects a writer's own clock that is far off. A correction stays until it is
-// far off itself, since stamps that went back and forth would overwrite each other too.
-func (in *ingest) stamp() time.Time {
-	const farOff, step = 15 * time.Second, 10 * time.Second
-	own := time.Now()
-	if off := in.catalog.Wall().Sub(own); (off - time.Duration(in.correction.Load())).Abs() > farOff {
-		in.correction.Store(int64(off.Round(step)))
+// parseStamped reads the text again if it has a line with no timestamp, and the writer's clock proves wrong.
+func (in *ingest) parseStamped(client context.Context, parser *points.Parser, text []byte, own time.Time) (points.Batch, error) {
+	for {
+		parser.Now = own.Add(in.stamper.correction())
+		batch, err := in.parse(client, parser, text)
+		if err == nil && batch.Untimed {
+			err = in.stamper.settle(client)
+		}
+		if err != nil || !batch.Untimed || parser.Now.Equal(own.Add(in.stamper.correction())) {
+			return batch, err
+		}
 	}
-	return own.Add(time.Duration(in.correction.Load()))
 }
 
 func (in *ingest) parse(client context.Context, parser *points.Parser, text []byte) (points.Batch, error) {

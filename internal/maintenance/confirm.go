@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,8 +20,8 @@ import (
 // Merged is what a compactor says that it wrote.
 type Merged struct {
 	Outputs []model.File
-	// foreign is set if this node's executor owns none of the files that the outputs replace.
-	foreign bool
+	// Foreign is set if this node's executor owns none of the files that the outputs replace.
+	Foreign bool
 }
 
 // Unconfirmed returns what a compactor's command would put in the place of its inputs. A writer
@@ -39,13 +40,14 @@ func (w *Runner) Unconfirmed(command []byte) (m Merged) {
 	if job := view.Jobs().Job(end.GetId()); job != nil && len(m.Outputs) > 0 {
 		// The inputs decide, since the outputs' meta is the compactor's word. One that this node lacks may be its own.
 		inputs, err := jobs.Replaced(view.Catalog(), job, end.Result)
-		m.foreign = err == nil && !slices.ContainsFunc(inputs, w.deps.owns)
+		m.Foreign = err == nil && !slices.ContainsFunc(inputs, w.deps.owns)
 	}
 	return m
 }
 
 // Confirm returns a refusal unless the bucket holds what the outputs say, as far as this node can tell without
-// reading their rows. Of a format that it does not know, it can tell only the size.
+// reading their rows. Of a format that it does not know, it can tell only the size. If it could not read the
+// bucket the reason is model.Unreachable, and another node may do better.
 func (w *Runner) Confirm(ctx context.Context, m Merged) error {
 	files := m.Outputs
 	if len(files) > model.StripeCount {
@@ -54,17 +56,36 @@ func (w *Runner) Confirm(ctx context.Context, m Merged) error {
 	d := w.deps
 	ctx, cancel := d.Runtime.WithTimeout(ctx, maxPatience)
 	defer cancel()
+	var unread atomic.Bool
 	err := machine.Each(d.Runtime, files, func(_ int, file model.File) error {
-		err := CheckSize(ctx, d.Bucket, file)
-		if confirmer, ok := guard.As[model.Confirmer](d.Executor); ok && err == nil && (!m.foreign || d.owns(file)) {
-			err = confirmer.Confirm(ctx, d.Objects, file)
+		err := CheckSize(ctx, noting{d.Bucket, &unread}, file)
+		if confirmer, ok := guard.As[model.Confirmer](d.Executor); ok && err == nil && (!m.Foreign || d.owns(file)) {
+			err = confirmer.Confirm(ctx, noting{d.Objects, &unread}, file)
 		}
 		return err
 	})
-	if err != nil {
-		return model.Refuse(model.Precondition, "%s cannot confirm what the merge wrote: %v", d.Node, err)
+	if err == nil {
+		return nil
 	}
-	return nil
+	reason := model.Precondition
+	if unread.Load() {
+		reason = model.Unreachable
+	}
+	return model.Refuse(reason, "%s cannot confirm what the merge wrote: %v", d.Node, err)
+}
+
+// noting notes a failure that says nothing of the object.
+type noting struct {
+	objects model.Objects
+	unread  *atomic.Bool
+}
+
+func (n noting) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	data, err := n.objects.GetRange(ctx, key, offset, length)
+	if err != nil && !errors.Is(err, bucket.ErrRange) && !errors.Is(err, model.ErrNoObject) {
+		n.unread.Store(true)
+	}
+	return data, err
 }
 
 // CheckSize reads across the place where a file's object should end. A file that states no size need only exist.

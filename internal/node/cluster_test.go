@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,6 +42,22 @@ type cluster struct {
 	sockets map[string]*os.File
 	// disk is that of the nodes that start from now on. Nil is the machine's.
 	disk disk.FS
+	// blind holds the names of the nodes that may read no data.
+	blind sync.Map
+}
+
+// nodesBucket is one node's way to the bucket.
+type nodesBucket struct {
+	bucket.Store
+	c    *cluster
+	name string
+}
+
+func (b nodesBucket) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	if _, blind := b.c.blind.Load(b.name); blind && strings.HasPrefix(key, "data/") {
+		return nil, errors.New("access is denied")
+	}
+	return b.Store.GetRange(ctx, key, offset, length)
 }
 
 // flakyBucket fails every read while it is down.
@@ -100,7 +118,7 @@ func (c *cluster) open(name string, role model.Role, dir string) (*member, error
 	var err error
 	n.Node, err = node.Open(node.Config{
 		Name: name, Role: role, Address: listener.Addr().String(), Dir: dir, ExpectWriters: c.writers,
-		Runtime: machine.System(), Disk: cmp.Or[disk.FS](c.disk, disk.OS{}), Network: peer.TCP{}, Bucket: c.bucket, Place: c.place, Uptime: c.uptime,
+		Runtime: machine.System(), Disk: cmp.Or[disk.FS](c.disk, disk.OS{}), Network: peer.TCP{}, Bucket: nodesBucket{c.bucket, c, name}, Place: c.place, Uptime: c.uptime,
 		Replica: n.replica, Logger: slog.New(slog.NewTextHandler(n.log, nil)).With("node", name),
 	})
 	if err != nil {

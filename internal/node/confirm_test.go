@@ -10,7 +10,21 @@ import (
 )
 
 func TestAMergeEntersTheLogOnlyOnceAWriterHasSeenItsOutput(t *testing.T) {
-	c := newCluster(t, 1)
+	checkMerges(newCluster(t, 1))
+}
+
+func TestAWriterThatCannotReadTheBucketHasAnotherConfirmAMerge(t *testing.T) {
+	c := newCluster(t, 3)
+	leader := c.leader() // which feeds no compactor
+	for name := range c.nodes {
+		if name != leader {
+			c.blind.Store(name, true)
+		}
+	}
+	checkMerges(c)
+}
+
+func checkMerges(c *cluster) {
 	compactor := c.start("compactor", model.Compactor)
 	c.awaitReady()
 	for body, confirmed := range map[string]bool{"": false, "cut": false, "whole": true} {
@@ -24,11 +38,11 @@ func TestAMergeEntersTheLogOnlyOnceAWriterHasSeenItsOutput(t *testing.T) {
 		c.must(err)
 		var at model.Position
 		c.await("a writer or the log judges it", func() bool {
-			at, err = compactor.Propose(t.Context(), command)
-			return at.Index != 0 || err != nil && strings.Contains(err.Error(), "cannot confirm")
+			at, err = compactor.Propose(c.Context(), command)
+			return at.Index != 0 || !confirmed && err != nil && strings.Contains(err.Error(), "cannot confirm")
 		})
 		if (at.Index != 0) != confirmed {
-			t.Errorf("with the object %q it reached index %d: %v", body, at.Index, err)
+			c.Errorf("with the object %q it reached index %d: %v", body, at.Index, err)
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
@@ -31,11 +32,15 @@ type errand struct {
 	Write *trust.Stored `json:"write,omitempty"`
 	// Look asks for only the ledger among the records.
 	Look bool `json:"look,omitempty"`
+	// Confirm asks, in place of either, for a look at what a compactor wrote.
+	Confirm *maintenance.Merged `json:"confirm,omitempty"`
 }
 
 type errandResult struct {
-	Stands  trust.Stored  `json:"stands"`
-	Records trust.Records `json:"records"`
+	// Confirmed is missing from the answer of an earlier release.
+	Confirmed bool          `json:"confirmed,omitempty"`
+	Stands    trust.Stored  `json:"stands"`
+	Records   trust.Records `json:"records"`
 }
 
 // limit is how long a peer may take over the errand. A read of the records includes a listing.
@@ -87,6 +92,9 @@ func (w *writer) runErrand(ctx context.Context, e errand) (errandResult, error) 
 
 func (w *writer) doErrand(ctx context.Context, e errand) (r errandResult, err error) {
 	switch {
+	case e.Confirm != nil:
+		err = w.node.maintainer.runner.Confirm(ctx, *e.Confirm)
+		r.Confirmed = err == nil
 	case e.Write != nil:
 		r.Stands, err = discovery.WriteLedger(ctx, w.cfg.Runtime, w.records, w.cluster, *e.Write)
 	case e.Look:

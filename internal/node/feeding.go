@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,8 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/rights"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -144,8 +147,7 @@ func (w *writer) receiveFeed(from rights.Learner, message proto.Message, out *ou
 // its inputs will be deleted on the strength of it.
 func (w *writer) submitConfirmed(role model.Role, op *peerpb.Op, done requests.Done) {
 	submit := func() { w.tell(func(c *voter.Core) { c.SubmitFor(role, op, done) }) }
-	runner := w.node.maintainer.runner
-	switch merged := runner.Unconfirmed(op.GetCommand()); {
+	switch merged := w.node.maintainer.runner.Unconfirmed(op.GetCommand()); {
 	case len(merged.Outputs) == 0:
 		submit()
 	case w.feeds.confirming.Add(1) > maxConfirming:
@@ -154,13 +156,35 @@ func (w *writer) submitConfirmed(role model.Role, op *peerpb.Op, done requests.D
 	default:
 		w.cfg.Runtime.NewGroup().Go(func() {
 			defer w.feeds.confirming.Add(-1)
-			if err := runner.Confirm(w.ctx, merged); err != nil {
+			if err := w.confirm(merged); err != nil {
 				done(model.Position{}, err)
 				return
 			}
 			submit()
 		})
 	}
+}
+
+// confirm turns to the other writers if this one cannot read the bucket, since a compactor keeps its feed for that.
+func (w *writer) confirm(merged maintenance.Merged) error {
+	byPeer := func() bool {
+		return slices.ContainsFunc(w.helpers.heard(w.node.Status().Near), func(m roster.Member) bool {
+			result, err := w.sendErrand(w.ctx, m, errand{Confirm: &merged})
+			return err == nil && result.Confirmed
+		})
+	}
+	peersFirst := w.bucketFails.Load() // Its own call may hang.
+	if peersFirst && byPeer() {
+		return nil
+	}
+	err := w.node.maintainer.runner.Confirm(w.ctx, merged)
+	if refusal, ok := errors.AsType[*model.Refusal](err); !ok || refusal.Reason != model.Unreachable {
+		return err
+	}
+	if !peersFirst && byPeer() {
+		return nil
+	}
+	return model.Refuse(model.Precondition, "%v", err)
 }
 
 func (w *writer) sendFeed(ctx context.Context, f *feed) {

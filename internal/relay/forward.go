@@ -25,9 +25,9 @@ const maxWait = 10 * time.Second
 // Forward returns a handler that passes any request on to a writer, as it arrives. The writer sees a
 // caller that hangs up. Without credentials, give nil.
 func Forward(node *service.Service, arrivals *Arrivals, credentials *identity.Credentials) http.Handler {
-	f := &forwarder{node: node, arrivals: arrivals, scheme: "http", transport: transportToWriters(node, nil)}
+	f := &forwarder{node: node, arrivals: arrivals, scheme: "http", transport: Within(node, transportToWriters(node, nil))}
 	if credentials != nil {
-		f.scheme, f.transport = "https", transportToWriters(node, credentials.WriterTLS())
+		f.scheme, f.transport = "https", Within(node, transportToWriters(node, credentials.WriterTLS()))
 	}
 	return &httputil.ReverseProxy{Rewrite: declineUpgrade, Transport: f, ErrorHandler: f.fail}
 }

@@ -37,7 +37,7 @@ const (
 // returns once the requests that it has accepted are answered.
 func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) error {
 	httpServer := &http.Server{
-		Handler:           s.guardBrowsers(relay.Receive(s.mux)),
+		Handler:           s.guardBrowsers(s.refuseStrangers(relay.Receive(s.mux))),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
@@ -68,6 +68,16 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) err
 	time.Sleep(linger)
 	s.drain(httpServer)
 	return nil
+}
+
+func (s *Server) refuseStrangers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := relay.CheckCluster(s.node, r); err != nil {
+			writeError(w, r, err)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // httpLog takes what net/http reports. All of it is about a client's connection, except a handler's panic.

@@ -70,6 +70,7 @@ type Server struct {
 // New returns a server with Keelson's own routes.
 func New(cfg Config) *Server {
 	writers := newWriters(cfg.Credentials)
+	writers.client.Transport = relay.Within(cfg.Node, writers.client.Transport)
 	s := &Server{
 		version: cfg.Version, node: cfg.Node, relay: cfg.Relay,
 		credentials: cfg.Credentials, logger: cfg.Logger, writers: writers, news: &writerNews{writers: writers},

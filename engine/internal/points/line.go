@@ -28,6 +28,7 @@ type line struct {
 	seriesBytes int
 	values      []value
 	time        int64
+	untimed     bool
 }
 
 type tag struct{ name, value []byte }
@@ -168,7 +169,8 @@ func (v *value) readText(s *scanner) (err error) {
 }
 
 func (l *line) readTime(s *scanner, unit time.Duration, now time.Time) error {
-	if s.spaces(); s.endLine() {
+	s.spaces()
+	if l.untimed = s.endLine(); l.untimed {
 		l.time = now.Truncate(unit).UnixNano()
 		return nil
 	}

@@ -50,6 +50,8 @@ type Batch struct {
 	Named []RefusedLine
 	// Unread is the line from which on nothing was read, or zero.
 	Unread int
+	// Untimed is set if a sound line has no timestamp.
+	Untimed bool
 }
 
 // RefusedLine is counted from one, with blank lines and comments.
@@ -75,6 +77,7 @@ func (p *Parser) Parse(text []byte) Batch {
 			if p.last == nil { // The first table is taken to have all lines, of about this one's length.
 				p.expected = len(s.text) / (s.at - start) * 9 / 8
 			}
+			p.batch.Untimed = p.batch.Untimed || p.line.untimed
 			if err := p.take(&p.line); err != nil {
 				p.refuse(s.text, start, err)
 			}
