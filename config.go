@@ -99,7 +99,7 @@ func (c Config) member(store *bucket.S3, held *replica.Replica) node.Config {
 		Name: c.Name, Role: c.Role, Dir: c.Dir, ExpectWriters: c.ExpectWriters,
 		Build:    roster.Build{Version: c.Version, Level: uint32(level.Newest)},
 		Settings: roster.Settings{Horizon: c.IDHorizon, Grace: c.DeleteGrace},
-		Replica:  held, Load: c.Load, CPUTime: machine.CPUTime, Uptime: machine.Uptime, Logger: c.Logger,
+		Replica:  held, Load: c.Load, CPUTime: machine.CPUTime, Uptime: machine.Uptime, Locate: machine.Locate, Logger: c.Logger,
 		Runtime: machine.System(), Disk: disk.OS{}, Bucket: store, Place: store.Place(), BucketFaults: store.Faults,
 	}
 }

@@ -20,7 +20,9 @@ A halted cluster labels every read with an unknown staleness, and refuses a line
 
 **Cost.** A sole writer that has moved is ready 3 s later, and a restarted one must be able to write to the bucket.
 
-**What is left.** A copy that starts under the same address within a second of the original, or while that is frozen or has no bucket, takes the lease. The original stops at its next
-write of the witness, and what it saved until then is on its disk alone.
+**A second fix.** The address was a guess at "the same writer", so a copy that started under it within a second took the lease. The witness now names the directory's lock file by the machine's boot, its device and its inode.
+A process that holds that very lock knows the last one to be gone, and any other waits. That costs 3 s after a reboot, an upgrade or a remount, and at each start off Linux.
 
-**Tests.** `TestOnlyOneProcessOfASoleWriterHoldsItsWitness`, `TestOfTwoCopiesOfASoleWriterOneEnds`, `TestAHaltedClusterCallsNoReadFresh`.
+**What is left.** A copy that starts while the original is frozen or has no bucket takes the lease, and what the original saves until its next write of the witness is on its disk alone. See [why](no-fix.md#a-copy-of-a-sole-writer-that-cannot-reach-the-bucket).
+
+**Tests.** `TestOnlyOneProcessOfASoleWriterHoldsItsWitness`, `TestACopyOfASoleWriterThatStartsAtItsAddressJustAfterItDoesNotTakePart`, `TestACopyOfAFileIsLocatedElsewhere`, `TestOfTwoCopiesOfASoleWriterOneEnds`, `TestAHaltedClusterCallsNoReadFresh`.

@@ -1,12 +1,10 @@
 package maintenance
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
@@ -158,23 +156,29 @@ func TestAnObjectThatCannotBeDeletedHoldsUpOnlyTheErasuresOfItsTable(t *testing.
 	})
 }
 
-// stillUnerased returns an error unless a delete is erased in several times what that should take.
-func (c *cluster) stillUnerased(index uint64) error {
-	if time.Sleep(10 * settings.Horizon); !c.erased(index) {
-		return errors.New("the delete is not erased, though no object holds its rows")
-	}
-	return nil
+// finishUnderFastClocks returns the index of a delete that finishes while the writers' clocks are an hour ahead.
+func (c *cluster) finishUnderFastClocks() uint64 {
+	c.write("raw", point(0, "a", 1))
+	at := c.delete("raw", model.AllTime(), "a")
+	c.locked(func() { c.skew = time.Hour })
+	time.Sleep(time.Second)
+	c.elect()
+	c.awaitDeletes()
+	c.locked(func() { c.skew = 0 })
+	return at.Index
 }
 
 func TestADeleteThatFinishedUnderFastClocksIsErasedInTheUsualTime(t *testing.T) {
-	scenario(t, func(c *cluster) {
-		c.write("raw", point(0, "a", 1))
-		at := c.delete("raw", model.AllTime(), "a")
-		c.locked(func() { c.skew = time.Hour })
-		time.Sleep(time.Second)
-		c.elect()
-		c.awaitDeletes()
-		c.locked(func() { c.skew = 0 })
-		known.Bug(c.t, c.stillUnerased(at.Index))
-	})
+	scenario(t, func(c *cluster) { c.awaitErased(c.finishUnderFastClocks(), 10*settings.Horizon) })
+}
+
+func TestADeleteThatFinishedUnderFastClocksWaitsForTheirUploads(t *testing.T) {
+	for _, ahead := range []time.Duration{3 * time.Minute, 5 * time.Minute, time.Hour} {
+		t.Run(ahead.String(), func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				upload := c.put("data/"+idAged(-ahead), "the same rows")
+				c.awaitErased(c.finishUnderFastClocks(), 15*settings.Horizon, upload)
+			})
+		})
+	}
 }

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -31,6 +32,10 @@ type sweeper struct {
 	*worker
 	known *knownFiles
 	read  int
+	// began is the index at which the pass did, or zero if that was under another leader. newest is the latest time
+	// in the ids of the uploads that it has left, and that may yet prove orphans.
+	began  uint64
+	newest int64
 	// rested is when a pass may next begin before its time, by Clock.Now.
 	rested int64
 }
@@ -52,6 +57,9 @@ func erasureAwaitsPass(view *state.View) bool {
 		return false
 	}
 	for erasure := range view.Jobs().Erasures() {
+		if finishedAhead(erasure, view) {
+			return true
+		}
 		// The margin is for the uploads that are under way as the pass begins.
 		needed := jobs.HorizonNeeded(erasure, settings)
 		if erasure.Finished != 0 && needed < horizon-int64(settings.Horizon/leastRestShare) && len(view.Jobs().HoldsBefore(erasure.Finished, clockOf(view))) == 0 {
@@ -93,7 +101,7 @@ func maySpare(view *state.View) bool {
 func (s *sweeper) prepare(ctx context.Context, view *state.View, job *logpb.Job) effects {
 	result := &logpb.JobResult{Cursor: view.Jobs().Sweep().Cursor}
 	if result.Cursor == "" {
-		s.known, s.read = nil, 0
+		s.known, s.read, s.began, s.newest = nil, 0, view.Position().Index, 0
 		if view.Level() >= level.Three {
 			result.Horizon = view.Clock().Horizon
 		}
@@ -123,10 +131,33 @@ func (s *sweeper) prepare(ctx context.Context, view *state.View, job *logpb.Job)
 	}
 	if len(rest) == 0 {
 		clock := view.Clock()
+		if s.mayRedate(job.Id) {
+			result.ReadIndex = s.began
+		}
 		result.Cursor, result.Next = "", clock.Now+max((clock.Now-clock.Horizon)/2, int64(s.read)*int64(sweepPace))
 		s.known, s.read = nil, 0
 	}
 	return effects{result: result}
+}
+
+// mayRedate reports whether a delete has finished by clocks that were ahead, and the pass has found no upload of theirs.
+func (s *sweeper) mayRedate(id []byte) bool {
+	view := s.Replica.View()
+	job := view.Jobs().Job(id)
+	if job == nil || s.newest > jobs.DatedBy(job) {
+		return false
+	}
+	for erasure := range view.Jobs().Erasures() {
+		if erasure.Finished <= s.began && finishedAhead(erasure, view) {
+			return true
+		}
+	}
+	return false
+}
+
+// finishedAhead reports whether a delete finished at a time that is far from having come.
+func finishedAhead(erasure *logpb.Erasure, view *state.View) bool {
+	return view.Level() >= level.Four && erasure.FinishedAt > view.Clock().Present().Add(state.MaxAhead).UnixNano()
 }
 
 // judge goes through a page, and moves the result's cursor.
@@ -149,13 +180,18 @@ func (s *sweeper) judge(ctx context.Context, view *state.View, claims *Claims, p
 		if err != nil {
 			return err
 		}
+		condemned := len(result.Orphans)
 		switch {
 		case !ours:
+			continue
 		case s.known.in(s.known.held, id[:]):
 			// It stays for as long as a backup keeps the file beside it. Every later delete waits for that backup anyway.
 			vouchUpTo(result, s.known.heldSince)
 		default:
 			judgeUpload(s.known.view, o, id, result)
+		}
+		if len(result.Orphans) == condemned {
+			s.newest = max(s.newest, int64(min(id.Time(), math.MaxInt64/uint64(time.Millisecond)))*int64(time.Millisecond))
 		}
 	}
 	return nil

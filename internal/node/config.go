@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -40,6 +41,8 @@ type Config struct {
 	CPUTime func() time.Duration
 	// Uptime, if set, is machine.Uptime.
 	Uptime func() (boot string, up time.Duration)
+	// Locate, if set, is machine.Locate.
+	Locate func(path string) string
 	// BucketFaults, if set, reports whether the bucket fails the uploads of data, and the writes of the ledger.
 	BucketFaults func() (uploads, ledger bool)
 	Logger       *slog.Logger
@@ -123,5 +126,9 @@ func (c Config) member(id uint64) roster.Member {
 }
 
 func (c Config) witness(cluster discovery.Cluster, id, boot uint64) discovery.Witness {
-	return discovery.Witness{Cluster: cluster, Writer: id, Name: c.Name, Address: c.Address, Bucket: c.Place.String(), Boot: boot}
+	witness := discovery.Witness{Cluster: cluster, Writer: id, Name: c.Name, Address: c.Address, Bucket: c.Place.String(), Boot: boot}
+	if c.Locate != nil {
+		witness.Directory = c.Locate(filepath.Join(c.Dir, lockFile))
+	}
+	return witness
 }

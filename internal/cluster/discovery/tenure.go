@@ -19,8 +19,8 @@ var ErrTwin = errors.New("the bucket shows another process running on a copy of 
 // Tenure keeps a sole writer from running twice. It has no peer to hear both processes, so its witness serves
 // as a lease: a process takes part only once it has written that, and stops when another has.
 //
-// A process that starts where the last one ran, with all that the last one witnessed, takes the lease at once.
-// Any other waits to see that the witness is vacant, and stops if it is not.
+// A process that has locked the very directory of the last one knows that to be gone. With that one's address, and all
+// that it witnessed, it takes the lease at once. Any other waits to see that the witness is vacant, and stops if it is not.
 type Tenure struct {
 	*Keeper
 	// Last is the end of this process's log when it started.
@@ -46,7 +46,7 @@ func (t *Tenure) mayReplace(other Witness, now time.Time) (bool, error) {
 		return true, nil
 	case t.written:
 		return false, ErrTwin
-	case t.seenAt.IsZero() && other.Address == t.own.Address && !trust.Newer(other.Commit, t.Last):
+	case t.seenAt.IsZero() && other.Directory == t.own.Directory && other.Address == t.own.Address && !trust.Newer(other.Commit, t.Last):
 		return true, nil
 	case other == t.seen:
 		return now.Sub(t.seenAt) >= vacancy, nil

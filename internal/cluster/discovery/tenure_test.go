@@ -59,14 +59,36 @@ func TestOnlyOneProcessOfASoleWriterHoldsItsWitness(t *testing.T) {
 	}
 }
 
+// soleWriter is a process at the one address, on a directory.
+func soleWriter(store bucket.Store, boot uint64, directory string) *discovery.Tenure {
+	own := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Boot: boot, Address: "here", Directory: directory}
+	return &discovery.Tenure{Keeper: discovery.NewKeeper(store, own)}
+}
+
 func TestACopyOfASoleWriterThatStartsAtItsAddressJustAfterItDoesNotTakePart(t *testing.T) {
-	store, both := bucket.NewMemory(time.Now), errors.New("both take part, until the first writes its witness again")
-	for boot := range uint64(2) {
-		own := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Boot: 1 + boot, Address: "here"}
-		process := discovery.Tenure{Keeper: discovery.NewKeeper(store, own)}
-		if process.Renew(t.Context(), discovery.Progress{}, time.Now()) != nil || !process.Held() {
-			both = nil
+	store, now := bucket.NewMemory(time.Now), time.Unix(1_800_000_000, 0)
+	original, copied := soleWriter(store, 1, "original"), soleWriter(store, 2, "copy")
+	for ended := error(nil); !errors.Is(ended, discovery.ErrTwin); now = now.Add(time.Second) {
+		if err := original.Renew(t.Context(), discovery.Progress{}, now); err != nil {
+			t.Fatal(err)
 		}
+		if ended = copied.Renew(t.Context(), discovery.Progress{}, now); copied.Held() {
+			t.Fatal("both take part")
+		}
+	}
+}
+
+func TestACopyOfASoleWriterThatIsCutOffFromTheBucketDoesNotTakePart(t *testing.T) {
+	store, now := bucket.NewMemory(time.Now), time.Unix(1_800_000_000, 0)
+	original, copied := soleWriter(store, 1, "original"), soleWriter(store, 2, "copy")
+	for i, process := range []*discovery.Tenure{original, copied, copied} {
+		if err := process.Renew(t.Context(), discovery.Progress{}, now.Add(time.Duration(i)*time.Minute)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var both error
+	if original.Held() && copied.Held() {
+		both = errors.New("both take part, until the original reaches the bucket again")
 	}
 	known.Bug(t, both)
 }

@@ -30,6 +30,8 @@ type Witness struct {
 	// Bucket is the bucket.Place that it wrote to, which a copy of the witness still names. The first
 	// release names none.
 	Bucket string `json:"bucket,omitempty"`
+	// Directory is the machine.Locate of its data directory, which no copy shares.
+	Directory string `json:"directory,omitempty"`
 	// Boot and Count make each body differ, since an ETag may be a hash of it.
 	Boot  uint64 `json:"boot,string"`
 	Count uint64 `json:"probe"`

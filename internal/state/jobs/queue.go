@@ -63,6 +63,17 @@ func (q *queue) pushMessage(m proto.Message, limit uint64) {
 	q.forget(q.end - min(q.end, limit))
 }
 
+// amend replaces each record, and keeps its number.
+func (q *queue) amend(change func([]byte) []byte) {
+	old, first := *q, q.first
+	old.first -= first % chunkRecords // Its chunk still holds those.
+	*q = queue{first: old.first, end: old.first}
+	for record := range old.all() {
+		q.push(change(record))
+	}
+	q.first = first
+}
+
 // forget drops the records numbered below n, which is at most end.
 func (q *queue) forget(n uint64) {
 	if n <= q.first {

@@ -139,6 +139,9 @@ func (s *State) landSweep(job *logpb.Job, result *logpb.JobResult, env Env) erro
 	for _, id := range result.Spent {
 		env.Catalog.SpendAhead(model.ID(id))
 	}
+	if env.Level >= level.Four && result.ReadIndex != 0 {
+		s.redate(result.ReadIndex, max(DatedBy(job), env.Clock.Now))
+	}
 	s.sweep = proto.CloneOf(s.sweep)
 	if env.Level >= level.Three {
 		s.notePass(result)
