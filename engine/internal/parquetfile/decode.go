@@ -92,13 +92,20 @@ func (g *Group) into(v *points.Vectors, c column) pageSink {
 		}
 	case cellsRole:
 		u := unpacker{v, g.only, map[string]int{}}
+		if g.piece.To > 0 {
+			return textsOfPiece(g.piece, func(row uint32, cells []byte) { u.unpack(row, slices.Clip(cells)) })
+		}
 		return func(firstRow int, p *page) {
 			for i, cells := range p.appendTexts(nil) {
 				u.unpack(uint32(firstRow+i), slices.Clip([]byte(cells)))
 			}
 		}
 	}
-	return intoColumn(v.AddColumn(c.Name, c.kind()), g.only.NoTexts)
+	column := v.AddColumn(c.Name, c.kind())
+	if g.piece.To > 0 && c.holdsTexts() {
+		return textsOfPiece(g.piece, func(row uint32, text []byte) { column.AddText(row, string(text)) })
+	}
+	return intoColumn(column, g.only.NoTexts)
 }
 
 // intoTag puts the empty value after the dictionary's, so that the pages' indexes stay as they are.

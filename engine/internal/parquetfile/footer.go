@@ -21,6 +21,8 @@ type rowGroup struct {
 
 type chunk struct {
 	bytes byteRange
+	// unpacked is its size once it is not compressed.
+	unpacked int64
 	// values counts the rows that have one. It only guides choices of layout, since nothing vouches for it in a file with no seal.
 	values int
 	// least and most bound a tag's values, unless they are empty.
@@ -95,6 +97,7 @@ func groupOf(stored *format.RowGroup, columns []column) (rowGroup, error) {
 		if meta.DictionaryPageOffset != 0 {
 			offset = meta.DictionaryPageOffset
 		}
+		g.chunks[i].unpacked = meta.TotalUncompressedSize
 		g.chunks[i].values = g.rows - min(max(int(meta.Statistics.NullCount), 0), g.rows)
 		if g.chunks[i].bytes = (byteRange{offset, offset + meta.TotalCompressedSize}); columns[i].Role == tagRole {
 			g.chunks[i].least, g.chunks[i].most = string(meta.Statistics.MinValue), string(meta.Statistics.MaxValue)

@@ -37,6 +37,8 @@ type Group struct {
 	// wanted holds positions among the file's columns, and extents the bytes of each.
 	wanted  []int
 	extents []extent
+	// piece, unless it is zero, has the rows whose texts are wanted.
+	piece points.Run
 }
 
 // Group does no I/O.

@@ -142,6 +142,34 @@ func (p *page) appendTexts(texts []string) []string {
 	return texts
 }
 
+// eachText shows each text with its row in the page. It is valid only during that call.
+func (p *page) eachText(show func(row int, text []byte)) {
+	if p.present == 0 {
+		return
+	}
+	row, count := -1, 0
+	next := func(text []byte) {
+		if row++; p.optional {
+			row += bytes.IndexByte(p.levels[row:], 1)
+		}
+		count++
+		check(count <= p.present, "a page has too many texts")
+		show(row, text)
+	}
+	if p.encoding == format.DeltaLengthByteArray {
+		for _, text := range p.appendTexts(nil) {
+			next([]byte(text))
+		}
+		return
+	}
+	for data := slices.Clip(p.values()); len(data) > 0; {
+		end := 4 + int(binary.LittleEndian.Uint32(data))
+		next(data[4:end])
+		data = data[end:]
+	}
+	check(count == p.present, "a page has too few texts")
+}
+
 // readIndexes fills in positions in a dictionary of a size, and marks each that may differ from the one before it.
 func (p *page) readIndexes(indexes []int32, size int, changes points.Bitmap, firstRow int) {
 	check(p.encoding == format.RLEDictionary, "a page of tags is misdescribed")

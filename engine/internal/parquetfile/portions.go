@@ -7,7 +7,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
 
-// A row group is encoded and decoded whole, so the text in one is bounded. A packed one spells out each row's
+// A row group is encoded whole, and mostly decoded so, so the text in one is bounded. A packed one spells out each row's
 // series and each cell's name, and a cell may decode to a column of its own.
 const (
 	groupTextBytes   = 32 << 20
@@ -25,16 +25,27 @@ func (w *Writer) Portions(v *points.Vectors) iter.Seq[*points.Vectors] {
 			yield(v)
 			return
 		}
+		for portion := range cutByBytes(rowBytes(v, w.packed()), limit) {
+			if !yield(v.Slice(portion)) {
+				return
+			}
+		}
+	}
+}
+
+// cutByBytes yields the longest runs of rows that stay within a limit, or have one row.
+func cutByBytes(rows []int, limit int) iter.Seq[points.Run] {
+	return func(yield func(points.Run) bool) {
 		from, held := 0, 0
-		for row, bytes := range rowBytes(v, w.packed()) {
+		for row, bytes := range rows {
 			if held += bytes; held > limit && row > from {
-				if !yield(v.Slice(points.Run{From: uint32(from), To: uint32(row)})) {
+				if !yield(points.Run{From: uint32(from), To: uint32(row)}) {
 					return
 				}
 				from, held = row, bytes
 			}
 		}
-		yield(v.Slice(points.Run{From: uint32(from), To: uint32(len(v.Times))}))
+		yield(points.Run{From: uint32(from), To: uint32(len(rows))})
 	}
 }
 

@@ -55,14 +55,45 @@ func (g *Group) visit(selection *Selection, file *model.File, visit func(*Group)
 		return Blame(file, err)
 	}
 	if g.findRuns(selection); len(g.Runs) > 0 {
+		if err := g.visitCells(file, visit); err != nil {
+			return err
+		}
+	}
+	return g.AwaitTurn()
+}
+
+// visitCells visits a group that has too much text once for each piece of it.
+func (g *Group) visitCells(file *model.File, visit func(*Group) error) error {
+	pieces, err := g.stored.Pieces()
+	if err != nil {
+		return Blame(file, err)
+	}
+	if pieces == nil {
 		if err := g.stored.DecodeCells(&g.Vectors); err != nil {
+			return Blame(file, err)
+		}
+		return visit(g)
+	}
+	runs := slices.Clone(g.Runs)
+	g.Horizon = min(g.Horizon, g.Span.Min) // A later piece may have any of its times.
+	for _, piece := range pieces {
+		g.Runs = g.Runs[:0]
+		for _, r := range runs {
+			if r = (Run{max(r.From, piece.From), min(r.To, piece.To)}); r.From < r.To {
+				g.Runs = append(g.Runs, r)
+			}
+		}
+		if len(g.Runs) == 0 {
+			continue
+		}
+		if err := g.stored.DecodePiece(&g.Vectors, piece); err != nil {
 			return Blame(file, err)
 		}
 		if err := visit(g); err != nil {
 			return err
 		}
 	}
-	return g.AwaitTurn()
+	return nil
 }
 
 func (g *Group) findRuns(selection *Selection) {
