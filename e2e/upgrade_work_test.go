@@ -28,7 +28,7 @@ const (
 	roundsPerOrder = 10
 )
 
-// work uses all that the first release can do, and checks each answer: ingest, queries, commits that
+// work uses all that the first release can do, and checks each answer: ingest, corrections, queries, commits that
 // are saved, refused and repeated, a chain of rollups, compaction, deletes and retention.
 type work struct {
 	cluster
@@ -44,7 +44,7 @@ type work struct {
 	// These belong to the goroutine until it ends.
 	began  time.Time
 	wind   []point
-	tables map[string][]point // what the tables with a delete and a retention must come to hold
+	tables map[string][]point // what the other tables must come to hold
 	added  []model.ID
 }
 
@@ -120,10 +120,28 @@ func (w *work) round(n int) error {
 	}
 	w.wind = append(w.wind, fresh...)
 	err := errors.Join(w.call(ctx, func() error { return holdsExactly(ctx, cl, "wind", time.Second, w.wind) }), w.commit(ctx, cl))
+	if err == nil && !w.patient { // Below level 4, a write that a fault left in doubt may undo the next.
+		err = w.correct(ctx, cl, n)
+	}
 	if err == nil && n%roundsPerOrder == 0 {
 		err = w.order(ctx, cl, n)
 	}
 	return err
+}
+
+// correct overwrites the same points through each writer in turn. The last write wins, whichever build and level
+// gave the earlier ones their order.
+func (w *work) correct(ctx context.Context, cl *client.Client, n int) error {
+	const table = "corrected"
+	points := readings(w.began, 1)
+	for i := range points {
+		points[i].power = float64(n)
+	}
+	if err := w.ingest(ctx, n, table, points); err != nil {
+		return err
+	}
+	w.tables[table] = points
+	return holdsExactly(ctx, cl, table, time.Second, points)
 }
 
 // call repeats a call that got no answer, if the work is patient.

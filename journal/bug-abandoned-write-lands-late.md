@@ -26,7 +26,7 @@ within its lease of 2 s when a follower's links stalled, and with no bound when 
 **Cost.** One more log entry for each flush, and one more commit's time before each answer: a few milliseconds, or up to 200 ms in a bare majority. Eight bytes a row in memory while it is encoded.
 After a pause of 150 ms, writes wait 100 ms for up to a second. A reader that is over 10 s out of touch passes no write on. The order needs level 4; the age holds at every level.
 
-**What is left.** A writer that cannot see the hang-up, and whose *reservation* is held up, cannot tell the write from one whose client waits. It still lands within 15 s of its arrival.
+**What is left.** A writer that cannot see the hang-up, and whose *reservation* is held up, cannot tell the write from one whose client waits. It still lands within 15 s of its arrival. See [why](no-fix.md#a-hang-up-that-a-proxy-hides).
 
 The reservation also asks whether anything can be saved before the bucket is touched. That cured `no-majority-is-not-refused-at-once` and `points-wait-15-s-with-no-majority-and-no-bucket`.
 A commit that is 300 ms late asks the same, and is answered as unknown once there is no majority, since landing late now does no harm.

@@ -81,3 +81,42 @@ points `-1`, `1` and `0`. Once the raw rows have gone, one answer must be refuse
 
 Level 3 forgets a table with no file and no policy. When its runs and orders are forgotten too, the state is that of a cluster which never had it. To doubt a backfill
 of that table is to doubt every backfill of every new one.
+
+## A hang-up that a proxy hides
+
+No second model has tried to refute this argument or the five after it.
+
+A writer wakes from a pause, and finds a write W in a socket and a write C of the same point in the log. In one history C was answered and then W was sent, so W must win. In the other W was sent and given up,
+the proxy hid that, and C is its correction. The bytes are the same. Only a refusal is right in both, and a client can give up in any gap, however short. So a writer would have to refuse every write beside which another was under way, which under load is all of them.
+
+| Tried on paper | Why it fails |
+|---|---|
+| Refuse when the reservation is slow | The same fault in a shorter time, and a 503 for each stall. |
+| Refuse only if the points overlap | C may have its index and not have landed. Each flush would wait for, and read, all that overlap it in time. |
+| Order by the time of arrival | A paused process cannot tell it. |
+
+## A compactor that lies about values
+
+Take an honest merge, and one that differs from it in one value, or lacks one row and calls it overridden. Sizes, spans and any digest are the compactor's to state. A writer that has not read that value in both the inputs and the outputs
+sees the same in each. The liar chooses the value, so the writer must read them all and work out which rows override which. That is the merge itself, so the only fix is to do on the writers the work that compactors exist to take from them. It has not been built.
+A sample catches a broken compactor, and not one that changes a single row.
+
+## A copy of a sole writer that cannot reach the bucket
+
+The original cannot tell a bucket that is down from one in which a copy has taken its lease. The copy cannot tell a dead original from one that is cut off. So either a sole writer saves nothing while its bucket is down, or one that has moved never starts.
+The first would stop every sole writer in every outage of the store, to guard against a second process that an operator must start by hand. It is possible, and has not been chosen.
+
+## The second release's client and a revision by stripes
+
+Its listing is the third release's request, and both check a pending delete by the same code, except that it drops `striping`. So whatever answer it refuses, a right program of the third release refuses too, and whatever hides one stripe for that hides all for it.
+That leaves never to revise by stripes, which makes each late point cost its whole window. See [its bug](bug-old-client-and-a-striped-revision.md).
+
+## A foreign file in a new table
+
+A program with the ingest right adds its first file to a table of its own. Or it adds the same file, by the same request, to a table that points are yet to come to. It must be taken in the first history. In both, points may follow, and a query
+cannot leave out the file's rows without giving part of an answer. Refusing the points would lose them, where now they are saved and the query fails aloud until the file is removed.
+
+## Ids after a gap that nobody lived through
+
+All clocks are a day ahead of the log. Either the machines were down for a day, or the clocks are wrong and will be put right. A writer that forgets an id must refuse all ids of its time for good. In the second history that time comes again,
+and right clients would then be refused for as long as the clocks were wrong. So the ids stay until an operator says which it was.
