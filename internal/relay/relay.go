@@ -42,7 +42,7 @@ type Relay struct {
 
 // New returns the relay of a node that has credentials.
 func New(node *service.Service, credentials *identity.Credentials) *Relay {
-	return &Relay{node, credentials, &http.Client{Transport: transportToWriters(node, credentials.WriterTLS())}}
+	return &Relay{node, credentials, &http.Client{Transport: Within(node, transportToWriters(node, credentials.WriterTLS()))}}
 }
 
 func transportToWriters(node *service.Service, config *tls.Config) *http.Transport {
