@@ -16,6 +16,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/machine/logs"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/node/service"
 	"github.com/tidewell-grid/keelson/internal/relay"
@@ -127,6 +128,10 @@ func (n *Node) Run(ctx context.Context, executor model.Executor) error {
 	if n.config.Role == model.Writer {
 		group.Go(func() error {
 			discovery.KeepTryingLedger(member, machine.System(), n.store, n.config.Name, n.replica.Roster)
+			return nil
+		})
+		group.Go(func() error {
+			maintenance.KeepTryingUploads(member, machine.System(), n.store, n.replica, executor)
 			return nil
 		})
 	}

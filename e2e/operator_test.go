@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/fault"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/local"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
@@ -66,7 +66,22 @@ func TestHistoryNamesWhoMovedTheLead(t *testing.T) {
 	token := c.issue("token", "night-shift", "--right", "admin")
 	c.eventually("the lead moves", func(context.Context) error { return c.try("transfer", "--token", token).is(0) })
 	c.eventually("that is recorded", func(context.Context) error { return c.try("history").is(0, "transfer the lead") })
-	known.Bug(t, c.try("history").is(0, "night-shift"))
+	named := func(by, action string) {
+		c.eventually(by+" is named", func(context.Context) error {
+			if history := c.keelson("history", "--url", c.leader().URL()); !regexp.MustCompile(by + " .*" + action).MatchString(history) {
+				return errors.New(history)
+			}
+			return nil
+		})
+	}
+	named("night-shift", "transfer the lead")
+
+	gone, stays := c.writersBut(c.leader())[0], c.leader()
+	token = c.issue("token", "day-shift", "--right", "admin")
+	c.eventually("a writer is removed", func(context.Context) error {
+		return c.try("member", "remove", gone.Name, "--token", token, "--url", stays.URL()).is(0)
+	})
+	named("day-shift", gone.Name+" was removed")
 }
 
 func TestStatusNamesDeniedUploadsBeforeAnyPointFails(t *testing.T) {
@@ -76,6 +91,5 @@ func TestStatusNamesDeniedUploadsBeforeAnyPointFails(t *testing.T) {
 	proxy.Inject(fault.BucketFault{Effect: fault.Reject, Status: http.StatusForbidden, Match: func(r fault.Request) bool {
 		return r.Method == http.MethodPut && !strings.Contains(r.Key, model.OwnPrefix)
 	}})
-	time.Sleep(10 * time.Second)
-	known.Bug(t, c.try("status").is(3, "403"))
+	c.eventually("status names it", func(context.Context) error { return c.try("status").is(3, "403") })
 }

@@ -30,7 +30,7 @@ type step struct {
 var steps = []step{
 	{"at the gate", func(r fault.Request) bool { return r.Method == http.MethodPut && r.Key == headKey }},
 	{"between gate and rollup output", func(r fault.Request) bool {
-		return r.Method == http.MethodPut && !strings.HasPrefix(r.Key, "_keelson/")
+		return r.Method == http.MethodPut && !strings.HasPrefix(r.Key, "_keelson/") && !strings.HasSuffix(r.Key, ".trial")
 	}},
 	{"between gate and retention delete", func(r fault.Request) bool {
 		return slices.ContainsFunc(r.Deletes, func(key string) bool { return !strings.HasPrefix(key, "_keelson/") })

@@ -9,9 +9,12 @@
 **Fix.** Each operation on each kind of object has its own run. A writer puts the outcome in its pulse, so every node can raise `bucket_down` or `bucket_fails`.
 `KeelsonUploadsFail` pages for a single writer. When one outage ends the others are forgotten, or a kind that is seldom called would keep an old alarm for 30 s.
 
-**What was not done.** No writer tries the folder by itself, so a cluster that takes no points is green until the first ones fail. `/readyz` does not follow this fault:
+**A second fix.** A cluster that took no points was still green. Each writer now offers a write that cannot land beside a key of its executor's: every 4 s until the cluster has a file, and then
+every 5 minutes. Two fault tests held "the next write outside `_keelson/`" to catch an upload, and now pass over these.
+
+**What was not done.** `/readyz` does not follow this fault:
 a writer that left the load balancer would get no more uploads, forget the fault, and come back.
 
-**Cost.** None.
+**Cost.** Those requests. An idle cluster that has files shows a new denial up to 5 minutes late.
 
-**Tests.** `TestCallsThatWorkHideNoOutageOfAnotherKindOfObject`, `TestStatusVouchesOnlyForWritersThatWouldGoOnSaving`.
+**Tests.** `TestCallsThatWorkHideNoOutageOfAnotherKindOfObject`, `TestStatusVouchesOnlyForWritersThatWouldGoOnSaving`, `TestStatusNamesDeniedUploadsBeforeAnyPointFails`.

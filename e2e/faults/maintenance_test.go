@@ -141,7 +141,7 @@ func TestTheSweepCannotRaceWithALateCommit(t *testing.T) {
 	playWith(t, chaos.Config{Writers: 3, IDHorizon: 5 * time.Second}, func(s *chaos.Stage) {
 		writer := chaos.Except(s.Core(model.Writer), s.AwaitLeader())[0]
 		upload := s.HoldNext(func(r fault.Request) bool {
-			return r.Node == writer.Name && r.Method == http.MethodPut && !strings.HasPrefix(r.Key, "_keelson/")
+			return r.Node == writer.Name && r.Method == http.MethodPut && !strings.HasPrefix(r.Key, "_keelson/") && !strings.HasSuffix(r.Key, ".trial")
 		})
 		key := s.AwaitHit(upload).Key
 		defer s.Inflict(chaos.Freeze, writer)()

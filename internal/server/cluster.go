@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // GetStatus implements api.ClusterServiceHandler.
@@ -26,6 +27,7 @@ func (s *Server) TransferLeadership(ctx context.Context, req *connect.Request[ap
 	if err != nil {
 		return nil, err
 	}
+	s.noteAsker(ctx, &logpb.Order{Action: &logpb.Order_Transferred{Transferred: status.Term}})
 	s.logger.Info("moved the lead", "to", status.Leader, "by", callerName(ctx))
 	return connect.NewResponse(&api.TransferLeadershipResponse{Leader: status.Leader, Term: status.Term}), nil
 }
@@ -38,7 +40,11 @@ func (s *Server) SetPriority(ctx context.Context, req *connect.Request[api.SetPr
 
 // RemoveMember implements api.ClusterServiceHandler.
 func (s *Server) RemoveMember(ctx context.Context, req *connect.Request[api.RemoveMemberRequest]) (*connect.Response[api.RemoveMemberResponse], error) {
-	index, err := s.node.Remove(ctx, strings.TrimSpace(req.Msg.Name))
+	name := strings.TrimSpace(req.Msg.Name)
+	if member, _ := s.node.Replica().Roster().Named(name); member.Role == model.Writer { // Afterwards this node may be out.
+		s.noteAsker(ctx, &logpb.Order{Action: &logpb.Order_Removes{Removes: name}})
+	}
+	index, err := s.node.Remove(ctx, name)
 	if err != nil {
 		return nil, err
 	}

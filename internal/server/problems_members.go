@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -162,18 +161,4 @@ func lostOf(events []roster.Event, now time.Time) (lost []*api.LostMember) {
 		}
 	}
 	return lost
-}
-
-// withMemberEvents adds the transfers and the changes of writers to the history of orders.
-func withMemberEvents(orders []*api.Order, r roster.Roster) []*api.Order {
-	for _, e := range r.Events {
-		orders = append(orders, &api.Order{Index: e.Index, Time: api.TimeOf(e.At.UnixNano()), Action: e.Name + " " + e.What})
-	}
-	for _, t := range r.Terms {
-		if t.Reason == lead.ReasonTransfer && t.First != 0 {
-			orders = append(orders, &api.Order{Index: t.First, Time: api.TimeOf(t.Since.UnixNano()), Action: "transfer the lead to " + t.Leader})
-		}
-	}
-	slices.SortStableFunc(orders, func(a, b *api.Order) int { return cmp.Compare(a.Index, b.Index) })
-	return orders
 }

@@ -34,13 +34,16 @@ func (s maintenanceService) ListRuns(ctx context.Context, req *connect.Request[a
 func (s maintenanceService) ListOrders(ctx context.Context, req *connect.Request[api.ListOrdersRequest]) (*connect.Response[api.ListOrdersResponse], error) {
 	return list(ctx, s.Server, func(view *state.View, read *api.Read) *api.ListOrdersResponse {
 		res := &api.ListOrdersResponse{Read: read}
+		var askers askers
 		for o := range view.Jobs().Orders() {
-			if wanted(req.Msg.Table, o.Table) {
+			if namesAsker(o) {
+				askers = append(askers, o)
+			} else if wanted(req.Msg.Table, o.Table) {
 				res.Orders = append(res.Orders, &api.Order{Index: o.Index, Time: api.TimeOf(o.At), By: o.By, Table: o.Table, Action: describeOrder(o)})
 			}
 		}
 		if slices.Reverse(res.Orders); req.Msg.Table == "" {
-			res.Orders = withMemberEvents(res.Orders, view.Roster())
+			res.Orders = withMemberEvents(res.Orders, view.Roster(), askers)
 		}
 		return res
 	})

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -18,9 +17,8 @@ import (
 
 const (
 	ledgerPrefix = bucket.LedgerPrefix
-	// The ledger is tried every trialInterval, and after a failure every trialRetry.
+	// The ledger is tried every trialInterval.
 	trialInterval = 4 * time.Second
-	trialRetry    = 500 * time.Millisecond
 )
 
 // ledgerKey differs for each epoch, so that no writer from before a restore can touch the new one.
@@ -97,18 +95,13 @@ func WriteLedger(ctx context.Context, runtime machine.Runtime, store bucket.Stor
 
 // KeepTryingLedger asks the store, until ctx ends, for a write beside the ledger whose condition cannot hold.
 // A strong quorum never writes the ledger, so a store that denies it would show only once a writer is gone.
-// The store keeps the outcomes: see bucket.S3.Faults.
 func KeepTryingLedger(ctx context.Context, runtime machine.Runtime, store bucket.Store, writer string, members func() roster.Roster) {
-	for pause := trialRetry; runtime.Sleep(ctx, pause) == nil; {
-		pause = trialRetry
+	bucket.KeepOffering(ctx, runtime, store, func() (string, time.Duration) {
 		if r := members(); len(r.Writers()) > 1 {
-			trial, cancel := runtime.WithTimeout(ctx, timers.SlowestBucket)
-			err := bucket.Offer(trial, store, ledgerPrefix+r.Cluster+"/"+writer+bucket.TrialSuffix, []byte("{}"))
-			if cancel(); err == nil {
-				pause = trialInterval
-			}
+			return ledgerPrefix + r.Cluster + "/" + writer, trialInterval
 		}
-	}
+		return "", 0
+	})
 }
 
 // Try shows whether this writer could raise its witness, and changes nothing. It names another key, since

@@ -22,7 +22,8 @@ func ValidateOrder(order *logpb.Order) error {
 	switch action := order.GetAction().(type) {
 	case nil:
 		return errUnknownOrder
-	case *logpb.Order_Retry, *logpb.Order_HoldSweep, *logpb.Order_ConfirmClock, *logpb.Order_Priority, *logpb.Order_ReleaseHold, *logpb.Order_TookBack:
+	case *logpb.Order_Retry, *logpb.Order_HoldSweep, *logpb.Order_ConfirmClock, *logpb.Order_Priority, *logpb.Order_ReleaseHold, *logpb.Order_TookBack,
+		*logpb.Order_Transferred, *logpb.Order_Removes:
 		return nil
 	case *logpb.Order_Hold:
 		return validateHold(action.Hold)
@@ -68,7 +69,7 @@ func (s *State) takeOrder(order *logpb.Order, env Env) error {
 		err = s.addHold(action.Hold, order.By, env)
 	case *logpb.Order_ReleaseHold:
 		err = s.releaseHold(action.ReleaseHold, env.Clock)
-	case *logpb.Order_ConfirmClock, *logpb.Order_Priority:
+	case *logpb.Order_ConfirmClock, *logpb.Order_Priority, *logpb.Order_Transferred, *logpb.Order_Removes:
 	default:
 		return s.rules().obey(order, env)
 	}

@@ -314,6 +314,8 @@ type Order struct {
 	//	*Order_Vouch
 	//	*Order_LeftBehind
 	//	*Order_TookBack
+	//	*Order_Transferred
+	//	*Order_Removes
 	Action isOrder_Action `protobuf_oneof:"action"`
 	// Which of the table's rollups to clear, pause or resume. It may be left out if there is one.
 	Into string `protobuf:"bytes,15,opt,name=into,proto3" json:"into,omitempty"`
@@ -553,6 +555,24 @@ func (x *Order) GetTookBack() bool {
 	return false
 }
 
+func (x *Order) GetTransferred() uint64 {
+	if x != nil {
+		if x, ok := x.Action.(*Order_Transferred); ok {
+			return x.Transferred
+		}
+	}
+	return 0
+}
+
+func (x *Order) GetRemoves() string {
+	if x != nil {
+		if x, ok := x.Action.(*Order_Removes); ok {
+			return x.Removes
+		}
+	}
+	return ""
+}
+
 func (x *Order) GetInto() string {
 	if x != nil {
 		return x.Into
@@ -665,6 +685,15 @@ type Order_TookBack struct {
 	TookBack bool `protobuf:"varint,55,opt,name=took_back,json=tookBack,proto3,oneof"`
 }
 
+type Order_Transferred struct {
+	// These two only say who asked: for the transfer that began a term, and for the removal of a writer.
+	Transferred uint64 `protobuf:"varint,60,opt,name=transferred,proto3,oneof"`
+}
+
+type Order_Removes struct {
+	Removes string `protobuf:"bytes,61,opt,name=removes,proto3,oneof"`
+}
+
 func (*Order_Set) isOrder_Action() {}
 
 func (*Order_Clear) isOrder_Action() {}
@@ -702,6 +731,10 @@ func (*Order_Vouch) isOrder_Action() {}
 func (*Order_LeftBehind) isOrder_Action() {}
 
 func (*Order_TookBack) isOrder_Action() {}
+
+func (*Order_Transferred) isOrder_Action() {}
+
+func (*Order_Removes) isOrder_Action() {}
 
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3533,7 +3566,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reasonB\b\n" +
-	"\x06change\"\xe3\a\n" +
+	"\x06change\"\xa3\b\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1e\n" +
@@ -3560,7 +3593,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05vouch\x182 \x01(\v2\x14.keelson.log.v1.SpanH\x00R\x05vouch\x127\n" +
 	"\vleft_behind\x183 \x01(\v2\x14.keelson.log.v1.SpanH\x00R\n" +
 	"leftBehind\x12\x1d\n" +
-	"\ttook_back\x187 \x01(\bH\x00R\btookBack\x12\x12\n" +
+	"\ttook_back\x187 \x01(\bH\x00R\btookBack\x12\"\n" +
+	"\vtransferred\x18< \x01(\x04H\x00R\vtransferred\x12\x1a\n" +
+	"\aremoves\x18= \x01(\tH\x00R\aremoves\x12\x12\n" +
 	"\x04into\x18\x0f \x01(\tR\x04into\x12\x14\n" +
 	"\x05index\x18\v \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x03R\x02atB\b\n" +
@@ -4011,6 +4046,8 @@ func file_keelson_log_v1_jobs_proto_init() {
 		(*Order_Vouch)(nil),
 		(*Order_LeftBehind)(nil),
 		(*Order_TookBack)(nil),
+		(*Order_Transferred)(nil),
+		(*Order_Removes)(nil),
 	}
 	file_keelson_log_v1_jobs_proto_msgTypes[4].OneofWrappers = []any{}
 	file_keelson_log_v1_jobs_proto_msgTypes[5].OneofWrappers = []any{}

@@ -56,7 +56,7 @@ func (r Roster) Note(before Roster, cmd *logpb.RosterCommand, index uint64, now 
 		if retired, gone := r.Retirement(m.ID); gone && retired.Replaced {
 			r.Events = appendBounded(r.Events, event(m, "lost its place to a new disk of the same name"), maxEvents)
 		} else if gone {
-			r.Events = appendBounded(r.Events, event(m, "was removed"), maxEvents)
+			r.Events = appendBounded(r.Events, event(m, Removed), maxEvents)
 		}
 	}
 	return r
@@ -75,3 +75,6 @@ func eventsFromProto(stored []*logpb.MemberEvent) (events []Event) {
 	}
 	return events
 }
+
+// Removed is the What of a writer's removal.
+const Removed = "was removed"

@@ -4,7 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
+
+// offerRetry is the pause after a trial that has failed, or had no key.
+const offerRetry = 500 * time.Millisecond
 
 // Offer sends a write whose condition cannot hold, and takes the refusal for success, as it does the word that
 // another write of the key is under way. It fails as a real write would if this node lacks the right or the route.
@@ -14,4 +21,19 @@ func Offer(ctx context.Context, store Store, key string, body []byte) error {
 		return nil
 	}
 	return cmp.Or(err, errors.New("the bucket ignored If-Match on "+key))
+}
+
+// KeepOffering offers a write beside a key until ctx ends, so that a denial shows before that write is needed: see
+// S3.Faults. Next returns the key, or "" for none yet, and the rest that follows a success.
+func KeepOffering(ctx context.Context, runtime machine.Runtime, store Store, next func() (key string, rest time.Duration)) {
+	for pause := offerRetry; runtime.Sleep(ctx, pause) == nil; {
+		pause = offerRetry
+		if key, rest := next(); key != "" {
+			trial, cancel := runtime.WithTimeout(ctx, timers.SlowestBucket)
+			err := Offer(trial, store, key+TrialSuffix, []byte("{}"))
+			if cancel(); err == nil {
+				pause = rest
+			}
+		}
+	}
 }

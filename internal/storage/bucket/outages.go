@@ -34,7 +34,7 @@ type class struct {
 func classOf(operation, key string) class {
 	own, isOwn := strings.CutPrefix(key, ownPrefix)
 	if !isOwn {
-		return class{operation: operation, area: dataArea}
+		return class{operation, dataArea, strings.HasSuffix(key, TrialSuffix)}
 	}
 	area, _, _ := strings.Cut(own, "/")
 	return class{operation, area, strings.HasSuffix(own, TrialSuffix)}
@@ -104,9 +104,10 @@ func (t *outages) faults(now time.Time) (uploads, ledger bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for c, o := range t.byClass {
+		uploads = uploads || c.operation == putObject && c.area == dataArea && o.lasts(now)
 		ledger = ledger || c.area == ledgerArea && (o.lasts(now) || c.trial && o.failures >= doubtful && o.current(now))
 	}
-	return t.byClass[class{operation: putObject, area: dataArea}].lasts(now), ledger
+	return uploads, ledger
 }
 
 // Failure returns the store's last error if every read, or every write, of one kind of object has lately failed.
