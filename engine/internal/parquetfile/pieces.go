@@ -22,7 +22,9 @@ func (g *Group) Pieces() (pieces []points.Run, err error) {
 	}
 	bytes, p := make([]int, g.rows), pages.Get().(*page)
 	defer pages.Put(p)
-	measure := func(firstRow int, p *page) { p.eachText(func(row int, text []byte) { bytes[firstRow+row] += len(text) }) }
+	measure := func(firstRow int, p *page) {
+		p.eachText(func(row int, text []byte) { bytes[firstRow+row] += len(text) })
+	}
 	for i, position := range g.wanted {
 		if c := g.file.columns[position]; c.holdsTexts() {
 			if err := g.decodeChunk(p, position, g.extents[i], measure); err != nil {
