@@ -143,3 +143,25 @@ func TestAFleetOfManySensorsIsRolledUpThroughAChain(t *testing.T) {
 		}
 	}
 }
+
+func TestDescribeTellsAPackedMergeFromAPackedRollup(t *testing.T) {
+	n := newFakeNode()
+	for i := range 20 {
+		line := fmt.Appendf(nil, "m,unit=u%d kw=1", i)
+		for j := range 900 {
+			line = fmt.Appendf(line, ",s%d_%d=1", i, j)
+		}
+		n.mustWrite(t, string(line)+" 1")
+	}
+	merged, err := n.executor.Rewrite(t.Context(), n, n.files)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.mustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: 10, Span: model.AllTime()})
+	n.land("m", merged, nil)
+	for _, file := range n.files[20:] {
+		if _, err := n.executor.Describe(t.Context(), n, file.Key, int64(file.Bytes)); (err == nil) != (file.Table == "m") {
+			t.Errorf("%s: %v", file.Table, err)
+		}
+	}
+}

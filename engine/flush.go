@@ -106,21 +106,22 @@ func (f *flusher) save(ctx context.Context, at *place, writes []write) (err erro
 			return err
 		}
 	}
+	var tried []model.File // An upload that has failed may have been stored all the same.
 	defer func() {
 		if err != nil && !errors.Is(err, errInDoubt) {
-			f.markRefused(ctx, change.Add)
+			f.markRefused(ctx, tried)
 		}
 	}()
 	for uploaded := 0; ; {
 		tables, rows := at.standing(writes)
 		if rows != uploaded {
-			f.markRefused(ctx, change.Add)
+			f.markRefused(ctx, tried)
 		}
 		if rows == 0 {
 			return nil
 		}
 		if rows != uploaded {
-			if change.Add, err = f.store(ctx, tables, at.version, change.Origins); err != nil {
+			if change.Add, tried, err = f.store(ctx, tables, at.version, change.Origins); err != nil {
 				return err
 			}
 		}
@@ -131,18 +132,17 @@ func (f *flusher) save(ctx context.Context, at *place, writes []write) (err erro
 	}
 }
 
-func (f *flusher) store(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string) ([]model.File, error) {
+func (f *flusher) store(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string) (files, tried []model.File, _ error) {
 	objects, err := onCore(ctx, f.cores, func() ([]tableObject, error) {
 		return encode(tables, version, origins, f.rounds.files(), f.catalog.Policy)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("nothing was written: %w", err)
+		return nil, nil, fmt.Errorf("nothing was written: %w", err)
 	}
-	files, err := f.uploadAll(ctx, objects)
-	if err != nil {
-		return files, fmt.Errorf("nothing was written: uploading to the bucket: %w", err)
+	if files, tried, err = f.uploadAll(ctx, objects); err != nil {
+		return nil, tried, fmt.Errorf("nothing was written: uploading to the bucket: %w", err)
 	}
-	return files, nil
+	return files, tried, nil
 }
 
 // origins returns those that the writes name. The log is asked even where this node knows the answer, since
@@ -168,33 +168,41 @@ func (f *flusher) origins(writes []write) (map[string]string, error) {
 	return origins, nil
 }
 
-func (f *flusher) uploadAll(ctx context.Context, objects []tableObject) ([]model.File, error) {
-	files := make([]model.File, len(objects))
+func (f *flusher) uploadAll(ctx context.Context, objects []tableObject) (files, tried []model.File, _ error) {
+	attempts := make([][]model.File, len(objects))
 	uploads, uploading := errgroup.WithContext(ctx)
 	uploads.SetLimit(f.rounds.parallel(len(objects)))
 	for i, object := range objects {
 		uploads.Go(func() (err error) {
-			files[i], err = f.upload(uploading, object)
+			attempts[i], err = f.upload(uploading, object)
 			return err
 		})
 	}
-	return files, uploads.Wait()
+	if err := uploads.Wait(); err != nil {
+		return nil, slices.Concat(attempts...), err
+	}
+	for _, made := range attempts {
+		files = append(files, made[len(made)-1])
+	}
+	return files, slices.Concat(attempts...), nil
 }
 
 // upload takes a fresh key for each attempt, since a failed one may still land and keys are written once.
-func (f *flusher) upload(ctx context.Context, object tableObject) (model.File, error) {
+// It returns the file of each.
+func (f *flusher) upload(ctx context.Context, object tableObject) (attempts []model.File, _ error) {
 	for attempt := 1; ; attempt++ {
 		id := model.NewIDAt(f.catalog.Now())
 		file := object.File(id, objectKey(f.catalog, object.table, id), object.table)
 		file.Striping = model.Striping{Tag: object.stripeTag, Stripes: object.Stripes}
+		attempts = append(attempts, file)
 		began := time.Now()
 		err := f.objects.Upload(ctx, file.Key, object.Body)
 		if err == nil {
 			f.rounds.last.Store(int64(time.Since(began)))
-			return file, nil
+			return attempts, nil
 		}
 		if attempt == uploadAttempts || !pause(ctx, retryPause<<(attempt-1)) {
-			return model.File{}, err
+			return attempts, err
 		}
 	}
 }

@@ -148,6 +148,11 @@ func TestNothingIsCommittedUntilItIsUploaded(t *testing.T) {
 		if count := n.total(t, "m", "f").Count; status != want || (count == 1) != (status == http.StatusNoContent) {
 			t.Errorf("status %d, want %d; count %d", status, want, count)
 		}
+		for key := range n.objects {
+			if _, marked := n.refused.Load(key); marked != (status != http.StatusNoContent) {
+				t.Errorf("after status %d, the mark of %s as refused is %v", status, key, marked)
+			}
+		}
 	}
 }
 

@@ -43,15 +43,31 @@ func (e *executor) Match(ctx context.Context, objects model.Objects, files []mod
 	return model.Match{Rows: rows.Load(), Fields: onlyFields}, err
 }
 
-// Describe goes by the footer alone.
+// Describe goes by the footer, and in a packed file by the first row group too.
 func (*executor) Describe(ctx context.Context, objects model.Objects, key string, size int64) (model.File, error) {
+	file, reader, err := describeFooter(ctx, objects, key, size)
+	if err != nil {
+		return file, err
+	}
+	switch summarises, err := reader.Summarises(ctx); {
+	case err != nil:
+		return file, err
+	case summarises:
+		return file, notPoints(key, errors.New("it is a rollup's"))
+	case reader.Table() == "":
+		return file, notPoints(key, errors.New("it does not name its table"))
+	}
+	return file, nil
+}
+
+func describeFooter(ctx context.Context, objects model.Objects, key string, size int64) (model.File, *parquetfile.Reader, error) {
 	id, err := model.KeyID(key)
 	if err != nil {
-		return model.File{}, err
+		return model.File{}, nil, err
 	}
 	reader, flush, err := openUnlisted(ctx, objects, key, size)
 	if err != nil {
-		return model.File{}, err
+		return model.File{}, nil, err
 	}
 	file := model.File{ID: id, Key: key, Table: reader.Table(), Rows: reader.Rows(), Bytes: uint64(size), Meta: []byte(parquetfile.Meta), AsOf: flush.Index}
 	if reader.Versioned() {
@@ -61,20 +77,14 @@ func (*executor) Describe(ctx context.Context, objects model.Objects, key string
 	for _, span := range reader.Spans() {
 		file.Span = model.Span{Min: min(file.Span.Min, span.Min), Max: max(file.Span.Max, span.Max)}
 	}
-	switch {
-	case reader.MaySummarise():
-		err = notPoints(key, errors.New("it may be a rollup's"))
-	case reader.Table() == "":
-		err = notPoints(key, errors.New("it does not name its table"))
-	}
-	return file, err
+	return file, reader, nil
 }
 
 // Confirm goes by the footer alone.
-func (e *executor) Confirm(ctx context.Context, objects model.Objects, file model.File) error {
-	found, err := e.Describe(ctx, objects, file.Key, int64(file.Bytes))
+func (*executor) Confirm(ctx context.Context, objects model.Objects, file model.File) error {
+	found, _, err := describeFooter(ctx, objects, file.Key, int64(file.Bytes))
 	switch {
-	case found.Rows == 0 && err != nil:
+	case err != nil:
 		return err
 	case found.Rows != file.Rows || found.Span != file.Span || !owns(file):
 		return fmt.Errorf("%s has %d rows from %s to %s, and is not what its file states", file.Key, found.Rows, formatTime(found.Span.Min), formatTime(found.Span.Max))

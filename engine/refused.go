@@ -22,9 +22,7 @@ func (f *flusher) markRefused(ctx context.Context, files []model.File) {
 	var marks errgroup.Group
 	marks.SetLimit(parallelUploads)
 	for _, file := range files {
-		if file.Key != "" {
-			marks.Go(func() error { return f.objects.Upload(ctx, file.Key+model.RefusedSuffix, nil) })
-		}
+		marks.Go(func() error { return f.objects.Upload(ctx, file.Key+model.RefusedSuffix, nil) })
 	}
 	_ = marks.Wait() // One that has no mark counts as a write that got no answer.
 }

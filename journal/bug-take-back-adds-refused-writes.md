@@ -8,10 +8,12 @@
 
 **Fix.** A writer marks such an object with an empty one, `KEY.refused`, before it answers. One that a checkpoint of a minute later does not know was never saved either. Both are left and named.
 
+**A second fix.** An upload that fails may be stored all the same, and at first got no mark. Now every key that was tried gets one.
+
 **Weighed.** To delete the object would be tidier, but one wrong refusal would then cost saved rows.
 
-**What is left.** After the newest checkpoint, a write that got no answer, or whose upload failed and was stored all the same, is still added.
+**What is left.** After the newest checkpoint, a write that got no answer is still added. So is one whose mark the bucket does not take, which has [no fix](no-fix.md#a-refused-write-whose-mark-the-bucket-does-not-take).
 
-**Cost.** The refusal of a write that had been uploaded waits for one more request to the bucket, for 500 ms at most.
+**Cost.** The refusal of a write whose upload was tried waits for one more request to the bucket, for 500 ms at most.
 
-**Test.** `TestFailedCommitIsNeitherRepeatedNorCleanedUp`, `TestOnlyRowsThatWereNotTakenBackStandInTheWayOfTheSweep`, `TestManyRestores`.
+**Test.** `TestFailedCommitIsNeitherRepeatedNorCleanedUp`, `TestOnlyRowsThatWereNotTakenBackStandInTheWayOfTheSweep`, `TestNothingIsCommittedUntilItIsUploaded`, `TestManyRestores`.

@@ -15,7 +15,7 @@ A raw object that a drop hides is reported as left behind.
 **Weighed.** Filling only empty windows needs no record of writes, but loses the rest of the window that the backup cuts. Grafting the checkpoint's record at the restore would register keys
 that may be condemned, and would undo what an older backup is restored for.
 
-**What is left.** These are named, and not called whole: windows that only a later object than the checkpoint has, those that a later delete cuts, those from a late point on that was written before `take-back`, and all after a second restore.
+**What is left.** These are named, and not called whole: windows that were not final in the checkpoint, which takes a grace shorter than its age (the first case has one, and still counts 30 of 60), those that a later delete cuts, those from a late point on that was written before `take-back`, and all after a second restore.
 No rule can add a window's sums to later points, since either may hold a correction of the other.
 
 **Cost.** Level 4. The windows are not called whole until `policy vouch`.

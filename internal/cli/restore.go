@@ -161,7 +161,7 @@ func printNextSteps(out io.Writer, r recovery.Report) {
 	}
 	fmt.Fprintf(out, `Next:
   1. Start the writers as usual. Old data directories are set aside, and readers reload by themselves.
-  2. Repeat the lost changes of policy, and any delete that came after index %d.
+  2. Repeat the lost changes of policy, and any delete that came after index %d, unless keelson history shows it.
   3. Run keelson take-back to add the rows of %s, or write that data again.
   4. Run keelson job confirm-clock now, so that retention catches up.
   5. Run keelson job release-sweep once the unlisted objects may be deleted.

@@ -56,6 +56,16 @@ func (v *View) DeletesAfter(index uint64) map[string][]model.Delete {
 	return deletes
 }
 
+// DeletesAreAmong reports whether every user's delete and drop after an index is known to be among some.
+func (v *View) DeletesAreAmong(index uint64, has func(id model.ID) bool) bool {
+	for erasure := range v.erasuresAfter(index) {
+		if erasure == nil || !has(model.ID(erasure.Delete.Id)) {
+			return false
+		}
+	}
+	return !v.early
+}
+
 // erasuresAfter yields the erasures that were ordered after an index, and last nil if some may have been forgotten.
 func (v *View) erasuresAfter(index uint64) iter.Seq[*logpb.Erasure] {
 	return func(yield func(*logpb.Erasure) bool) {

@@ -163,6 +163,9 @@ func (s *State) startRollup(table string, policy *logpb.Policy, env Env) {
 		above = s.edit(above.Into).Rollup
 		*above = Tier{Policy: above.Policy, Source: above.Source, Cleared: above.Cleared, dirty: above.dirty}
 	}
+	if len(s.Table(table).Targets) == 0 {
+		s.markUnchecked(table)
+	}
 	r := s.link(table, policy)
 	if s.trusting {
 		s.startTrusting(r, env)

@@ -120,6 +120,8 @@ type View struct {
 	old   directory[level2Table]
 	// trusting is set below level 4, where a window is whole unless it has been marked short.
 	trusting bool
+	// uncheckedUntil is zero unless a restore has left objects that take-back has not been through.
+	uncheckedUntil int64
 
 	// restoring is set during Repeat. It is never stored.
 	restoring bool

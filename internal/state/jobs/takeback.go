@@ -17,15 +17,27 @@ import (
 
 // AwaitCheck follows a restore that leaves objects. It does nothing below level 4.
 func (s *State) AwaitCheck(env Env) {
+	if s.trusting {
+		return
+	}
+	s.uncheckedUntil = env.Clock.latest()
 	for _, t := range s.SortedTables() {
-		if t.Rollup == nil && !s.trusting {
-			s.edit(t.Name).unchecked.add(Through(env.Clock.latest()))
-		}
+		s.markUnchecked(t.Name)
+	}
+}
+
+// markUnchecked also precedes a table's first rollup, since the restored state may not have known the table.
+func (s *State) markUnchecked(table string) {
+	if s.uncheckedUntil != 0 && s.Table(table).Rollup == nil {
+		s.edit(table).unchecked.add(Through(s.uncheckedUntil))
 	}
 }
 
 // endCheck doubts for good what is still unchecked, unless take-back has accounted for it.
 func (s *State) endCheck(accounted bool) {
+	if accounted {
+		s.uncheckedUntil = 0
+	}
 	for _, t := range s.SortedTables() {
 		for _, unchecked := range slices.Collect(t.unchecked.spans(model.AllTime())) {
 			if s.edit(t.Name).unchecked.cut(unchecked); !accounted {

@@ -2285,9 +2285,11 @@ type JobsState struct {
 	// The tables that held both raw rows and a rollup's when the cluster reached level 3, and still do.
 	Mixed []string `protobuf:"bytes,30,rep,name=mixed,proto3" json:"mixed,omitempty"`
 	// From level 4, at which a rollup keeps its whole windows, and not its short ones.
-	KeepsWhole    bool `protobuf:"varint,50,opt,name=keeps_whole,json=keepsWhole,proto3" json:"keeps_whole,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepsWhole bool `protobuf:"varint,50,opt,name=keeps_whole,json=keepsWhole,proto3" json:"keeps_whole,omitempty"`
+	// Unless it is zero, a restore has left objects that may hold points of any table up to this time.
+	UncheckedUntil int64 `protobuf:"varint,55,opt,name=unchecked_until,json=uncheckedUntil,proto3" json:"unchecked_until,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JobsState) Reset() {
@@ -2423,6 +2425,13 @@ func (x *JobsState) GetKeepsWhole() bool {
 		return x.KeepsWhole
 	}
 	return false
+}
+
+func (x *JobsState) GetUncheckedUntil() int64 {
+	if x != nil {
+		return x.UncheckedUntil
+	}
+	return 0
 }
 
 type TableChunk struct {
@@ -3791,7 +3800,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06passes\x18+ \x03(\v2\x1a.keelson.log.v1.Sweep.PassR\x06passes\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xd9\x05\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\x82\x06\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -3808,7 +3817,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\berasures\x18\x11 \x03(\v2\x17.keelson.log.v1.ErasureR\berasures\x12\x14\n" +
 	"\x05mixed\x18\x1e \x03(\tR\x05mixed\x12\x1f\n" +
 	"\vkeeps_whole\x182 \x01(\bR\n" +
-	"keepsWhole\x1a/\n" +
+	"keepsWhole\x12'\n" +
+	"\x0funchecked_until\x187 \x01(\x03R\x0euncheckedUntil\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x0f\n" +

@@ -37,7 +37,9 @@ func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error
 	if o.Windows != nil {
 		return t.takeWindows(ctx, now, o)
 	}
-	file, err := t.describer.Describe(ctx, t.reader, o.Key, o.Bytes)
+	reader := &watched{Objects: t.reader}
+	file, err := t.describer.Describe(ctx, reader, o.Key, o.Bytes)
+	err = reader.blame(ctx, err)
 	ofRollup := slices.ContainsFunc(t.tables[path.Dir(o.Key)], func(table string) bool { return now.view.Jobs().Table(table).Rollup != nil })
 	if isRefusal(err) && (o.Fate == Replaced || o.Fate != Listed && ofRollup && !t.mayOutlive(now, o, file)) {
 		return outcome{}, nil
@@ -220,20 +222,24 @@ func (p present) overtakes(earlier present, file model.File, before uint64) bool
 	})
 }
 
-// rewrite returns a refusal if the fault is the object's: every read of it was answered.
 func (t *taker) rewrite(ctx context.Context, file model.File) (model.Output, error) {
 	reader := &watched{Objects: t.reader}
 	output, err := t.executor.Rewrite(ctx, reader, []model.File{file})
-	if err != nil && ctx.Err() == nil && !reader.failed.Load() && reasonOf(err) == "" {
-		err = model.Refuse(model.Invalid, "%v", err)
-	}
-	return output, err
+	return output, reader.blame(ctx, err)
 }
 
 // watched notes whether a read has failed.
 type watched struct {
 	model.Objects
 	failed atomic.Bool
+}
+
+// blame makes an error a refusal if the fault is the object's: every read of it was answered.
+func (w *watched) blame(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() == nil && !w.failed.Load() && reasonOf(err) == "" {
+		return model.Refuse(model.Invalid, "%v", err)
+	}
+	return err
 }
 
 func (w *watched) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {

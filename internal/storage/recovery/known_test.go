@@ -30,7 +30,7 @@ func TestBelowLevel4AWriteJustAfterTheLastDeleteIsTakenBack(t *testing.T) {
 	known.Bug(t, wrongIf(len(h.shown()) == 0, "the delete has taken the later write"))
 }
 
-// The bucket stored the upload and answered with an error, or did not take the mark.
+// The bucket stored the upload, and did not take the mark: see journal/no-fix.md.
 func TestARefusedWriteWithNoMarkIsNotTakenBack(t *testing.T) {
 	r := newRuin(t)
 	backup := r.backUp(t)

@@ -32,7 +32,7 @@ type past struct {
 	fork *state.View
 	// ended is the last time at which a leader may have deleted objects.
 	ended time.Time
-	// receipts are those of the orders after the source that latest does not remember, oldest first.
+	// receipts are those of the orders that matter and that latest does not remember, oldest first.
 	receipts []*logpb.Order
 	// reports are those of the restores that led to latest, newest first, as far as they still matter.
 	reports []*Report
@@ -65,14 +65,18 @@ func (r *Restore) learnPast(ctx context.Context) error {
 		r.past.latest, r.past.whole = newest.View(), pointOf(newest.View().Summary())
 		r.Newer = new(r.past.whole)
 	}
-	if r.past.receipts, err = readReceipts(ctx, r.store, r.past.latest, r.past.sourceWhole()); err != nil {
+	if err := r.readReports(ctx); err != nil {
+		return err
+	}
+	after := r.past.sourceWhole()
+	if len(r.past.reports) > 0 { // The objects that the last restore left must heed every delete since.
+		after = min(after, r.past.reports[0].Start.Index)
+	}
+	if r.past.receipts, err = readReceipts(ctx, r.store, r.past.latest, after); err != nil {
 		return err
 	}
 	slices.SortFunc(r.past.receipts, func(a, b *logpb.Order) int { return cmp.Compare(a.Index, b.Index) })
-	if err := r.learnEnd(ctx); err != nil {
-		return err
-	}
-	return r.readReports(ctx)
+	return r.learnEnd(ctx)
 }
 
 // sourceWhole returns an index up to which the source lacks nothing.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"path"
 	"slices"
 	"time"
@@ -112,6 +113,8 @@ type taker struct {
 	report *Report
 	// reported holds the ids of the report's deletes.
 	reported map[string]bool
+	// receipts are those of the orders since the restore that the state has forgotten.
+	receipts []*logpb.Order
 	// tables holds those that maintenance knows, by the folder of their files.
 	tables map[string][]string
 }
@@ -135,6 +138,11 @@ func newTaker(ctx context.Context, host Host, store bucket.Store, dryRun bool) (
 	}
 	for _, d := range slices.Concat(t.report.EarlierDeletes, t.report.Deletes) {
 		t.reported[d.ID] = true
+	}
+	if _, forgotten := view.Jobs().OrderCount(); forgotten > t.report.Orders {
+		if t.receipts, err = readReceipts(ctx, store, view, t.report.Start.Index); err != nil {
+			return nil, err
+		}
 	}
 	for table := range view.Jobs().Tables() {
 		shard := ""
@@ -253,7 +261,8 @@ func (t *taker) look(ctx context.Context) (present, error) {
 	// An earlier release reports no delete from before the source.
 	since, whole := t.report.Source.Time.Add(-commitWithin-orderSlack), false
 	var tiers chains
-	for order := range view.Jobs().Orders() {
+	found := map[model.ID]bool{}
+	for order := range t.orders(view) {
 		if whole = order.Index <= t.report.Start.Index; whole && (t.report.Format >= reportFormat || instant(order.At).Before(since)) {
 			break
 		}
@@ -270,13 +279,26 @@ func (t *taker) look(ctx context.Context) (present, error) {
 				tiers.lower(&d)
 			}
 		}
-		deletes = append(deletes, d)
+		deletes, found[d.id()] = append(deletes, d), true
 	}
 	// Those that the restore repeated are in the report.
-	if _, forgotten := view.Jobs().OrderCount(); !whole && forgotten > t.report.Orders {
+	if _, forgotten := view.Jobs().OrderCount(); !whole && forgotten > t.report.Orders &&
+		!view.Jobs().DeletesAreAmong(t.report.Start.Index, func(id model.ID) bool { return found[id] || t.reported[id.String()] }) {
 		return present{}, model.Refuse(model.Precondition, "the cluster no longer remembers every delete since the restore, so erased rows could return")
 	}
 	return present{view, deletes}, nil
+}
+
+// orders yields the remembered orders, newest first, and then the receipts of forgotten ones.
+func (t *taker) orders(view *state.View) iter.Seq[*logpb.Order] {
+	return func(yield func(*logpb.Order) bool) {
+		for order := range view.Jobs().Orders() {
+			if !yield(order) {
+				return
+			}
+		}
+		slices.Values(t.receipts)(yield)
+	}
 }
 
 // dropVanished takes out of the catalog the restored files whose objects the old leader has deleted after all.

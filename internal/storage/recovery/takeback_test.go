@@ -289,3 +289,38 @@ func TestAReportOfAnEarlierReleaseIsTakenBack(t *testing.T) {
 		t.Errorf("the table shows %v", h.shown())
 	}
 }
+
+// forgetOrders pushes every order out of the state's memory.
+func (h *host) forgetOrders(t *testing.T) {
+	for i := range int64(10_500) {
+		h.retain(t, "other", 1000*hour+i)
+	}
+}
+
+func TestTakingBackHeedsADeleteThatOnlyAReceiptRemembers(t *testing.T) {
+	for _, restoresAgain := range []bool{false, true} {
+		r := newRuin(t)
+		backup := r.backUp(t)
+		r.upload(t, "wind", model.Span{Min: 1, Max: 2})
+		h := r.restore(t, backup)
+		h.leaveReceipt(t, h.erase(t, "wind", model.Span{Min: 1, Max: 1}))
+		if h.forgetOrders(t); restoresAgain {
+			h = h.restore(t, h.backUp(t))
+		}
+		if h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) {
+			t.Errorf("the table shows %v; after a second restore: %v", h.shown(), restoresAgain)
+		}
+	}
+}
+
+func TestTakingBackRefusesIfAForgottenDeleteHasNoReceipt(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	r.upload(t, "wind", model.Span{Min: 1, Max: 2})
+	h := r.restore(t, backup)
+	h.erase(t, "wind", model.Span{Min: 1, Max: 1})
+	h.forgetOrders(t)
+	if _, err := recovery.TakeBack(t.Context(), h, h.store, 0, false); err == nil || len(h.shown()) > 0 {
+		t.Errorf("got %v, and the table shows %v", err, h.shown())
+	}
+}

@@ -150,3 +150,13 @@ func TestTakingBackAgainOnceTheRowsHaveExpiredChangesNothing(t *testing.T) {
 		check(t, h.store.Delete(t.Context(), []string{late.Key}))
 	}
 }
+
+func TestTheRollupOfATableThatTheBackupLacksIsNotWholeUntilTakeBack(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	r.save(t, firstHour)
+	h := r.restore(t, backup)
+	if h.setRollup(t, "hours"); h.isWhole(firstHour) {
+		t.Error("the hour is whole without its points")
+	}
+}
