@@ -126,7 +126,10 @@ func printLosses(out io.Writer, r recovery.Report) {
 	}
 	fmt.Fprintf(out, "Cluster %s goes back to index %d, at %s, with %s.\n", r.Cluster, r.Source.Index, r.Source.Time.Format(time.RFC3339), count(r.Files, "file"))
 	fmt.Fprintf(out, "The old cluster reached at least index %d. The files and the changes of policy that it saved after index %d are lost.\n", r.Reached, r.Source.Index)
-	fmt.Fprintf(out, "So may any delete after index %d be, and its rows are then visible again.\n", r.DeletesKnown)
+	fmt.Fprintf(out, "So may any delete after index %d be, and its rows are then visible again.\n", lastGap(r).After)
+	for _, gap := range r.Gaps()[:len(r.Gaps())-1] {
+		fmt.Fprintf(out, "An earlier restore may have lost any delete between index %d and %d, unless it has been repeated.\n", gap.After, gap.Before)
+	}
 	if r.Newer != nil {
 		fmt.Fprintf(out, "The bucket holds a newer checkpoint, of index %d at %s. Leave out --from to use it.\n", r.Newer.Index, r.Newer.Time.Format(time.RFC3339))
 	}
@@ -148,6 +151,8 @@ func printLosses(out io.Writer, r recovery.Report) {
 	})
 }
 
+func lastGap(r recovery.Report) recovery.Gap { return r.Gaps()[len(r.Gaps())-1] }
+
 func printNextSteps(out io.Writer, r recovery.Report) {
 	fmt.Fprintf(out, "Restored as epoch %d, from index %d and term %d. The full report is %s in the bucket.\n", r.Start.Epoch, r.Start.Index, r.Start.Term, recovery.ReportKey(r.Start.Epoch))
 	if back := slices.DeleteFunc(slices.Clone(r.Deletes), func(d recovery.Delete) bool { return d.NotApplied == "" }); len(back) > 0 {
@@ -165,5 +170,5 @@ func printNextSteps(out io.Writer, r recovery.Report) {
   3. Run keelson take-back to add the rows of %s, or write that data again.
   4. Run keelson job confirm-clock now, so that retention catches up.
   5. Run keelson job release-sweep once the unlisted objects may be deleted.
-`, r.DeletesKnown, count(len(r.Recent()), "unlisted object"))
+`, lastGap(r).After, count(len(r.Recent()), "unlisted object"))
 }

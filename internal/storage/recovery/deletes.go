@@ -157,7 +157,7 @@ func (c chains) lower(d *Delete) {
 }
 
 // deletes returns, in the order in which they were first saved, all that the past shows. It also returns the index up to
-// which those after the source are complete.
+// which those after the source are complete, but for the gaps of earlier restores.
 func (p *past) deletes() (all []Delete, knownUpTo uint64) {
 	found, knownUpTo := p.deletesOfLatest()
 	obeyedAt := map[string]uint64{}
@@ -180,7 +180,6 @@ func (p *past) deletes() (all []Delete, knownUpTo uint64) {
 		}
 	}
 	for _, report := range slices.Backward(p.reports) {
-		knownUpTo = min(knownUpTo, report.DeletesKnown)
 		for i, first := range slices.Concat(report.EarlierDeletes, report.Deletes) {
 			again, repeated := found[first.ID]
 			if repeated && again.Index == first.Index && i < len(report.EarlierDeletes) { // That restore had nothing to add.
@@ -251,6 +250,16 @@ func (p *past) deletesOfLatest() (found map[string]Delete, knownUpTo uint64) {
 func (r *Restore) sortDeletes() {
 	var all []Delete
 	all, r.DeletesKnown = r.past.deletes()
+	own := Gap{r.DeletesKnown, r.Start.Index}
+	for _, report := range slices.Backward(r.past.reports) {
+		r.DeletesKnown = min(r.DeletesKnown, report.DeletesKnown)
+		for _, gap := range report.Gaps() {
+			if !slices.Contains(r.DeleteGaps, gap) {
+				r.DeleteGaps = append(r.DeleteGaps, gap)
+			}
+		}
+	}
+	r.DeleteGaps = append(r.DeleteGaps, own)
 	seen, since := uint64(math.MaxUint64), instant(math.MaxInt64)
 	for _, o := range r.unlistedBut(func(o Object) bool { return o.Fate == NeverSaved || o.Fate == Released }) {
 		if o.Fate == Listed {

@@ -37,6 +37,8 @@ type Report struct {
 	// Deletes are those that came after the source. They are complete up to the index DeletesKnown.
 	Deletes      []Delete `json:"deletes"`
 	DeletesKnown uint64   `json:"deletesKnownUpTo"`
+	// DeleteGaps say where one may be lacking: last after what this restore knows, and before that where earlier ones left a gap.
+	DeleteGaps []Gap `json:"deleteGaps,omitempty"`
 	// EarlierDeletes are those that the source has obeyed, and that an unlisted object may not have.
 	EarlierDeletes []Delete `json:"earlierDeletes,omitempty"`
 	// Unheld are the backups whose holds end with the restore.
@@ -76,6 +78,20 @@ type Point struct {
 	Index uint64    `json:"index"`
 	Term  uint64    `json:"term"`
 	Time  time.Time `json:"time,omitzero"`
+}
+
+// Gap is the indexes between two, without either.
+type Gap struct {
+	After  uint64 `json:"after"`
+	Before uint64 `json:"before"`
+}
+
+// Gaps is DeleteGaps, and has one at least, also for the report of an earlier release.
+func (r *Report) Gaps() []Gap {
+	if len(r.DeleteGaps) == 0 {
+		return []Gap{{r.DeletesKnown, r.Start.Index}}
+	}
+	return r.DeleteGaps
 }
 
 // Backup is one that was to be whole until some time.

@@ -324,3 +324,13 @@ func TestTakingBackRefusesIfAForgottenDeleteHasNoReceipt(t *testing.T) {
 		t.Errorf("got %v, and the table shows %v", err, h.shown())
 	}
 }
+
+func TestASecondRestoreAsksForNoDeleteThatItsSourceHasObeyed(t *testing.T) {
+	r := newRuin(t)
+	h := r.restore(t, r.backUp(t))
+	obeyed := h.erase(t, "wind", firstHour)
+	gaps := h.restore(t, h.backUp(t)).report.Gaps()
+	if len(gaps) != 2 || gaps[0] != h.report.Gaps()[0] || gaps[0].Before > obeyed || gaps[1].After < obeyed {
+		t.Errorf("the gaps are %v, and it has the delete at %d", gaps, obeyed)
+	}
+}
