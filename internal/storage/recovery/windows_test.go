@@ -131,6 +131,7 @@ func TestAPointThatWasGivenUpStaysLackingThroughAnotherRestore(t *testing.T) {
 	backup := h.backUp(t)
 	h.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}})
 	check(t, h.store.Delete(t.Context(), []string{late.Key}))
+	h.save(t, model.Span{Min: 5 * hour, Max: 5 * hour})
 	h.checkpoint(t)
 	h = h.restore(t, backup)
 	if h.takeBack(t); h.isWhole(firstHour) {
