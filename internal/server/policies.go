@@ -194,7 +194,7 @@ func retentionOf(view *state.View, t *jobs.Table, now time.Time) *api.Policy {
 
 func rollupOf(view *state.View, r *jobs.Tier, now time.Time) *api.Policy {
 	work, counted := view.Jobs(), model.AllTime()
-	counted.Min = work.WholeFrom(r, view)
+	counted.Min = work.WholeFrom(r, view, view.Clock().Wall)
 	late := work.RollupLate(r, now)
 	policy := &api.Policy{
 		Kind: jobs.KindName(jobs.Rollup), Table: r.Source, Into: r.Into, Paused: r.Paused, Index: r.Index,

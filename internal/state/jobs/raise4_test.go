@@ -139,6 +139,8 @@ func TestTheFinishVouchesForNoPastOfARestoredCluster(t *testing.T) {
 	p.land("minutes")
 	p.restore()
 	p.raiseToFour()
+	from := p.jobs().WholeFrom(p.jobs().Table("minutes").Rollup, p.State.View(), p.State.View().Clock().Wall)
+	p.equal("where the policy stops", from, jobs.Window(past.Min, int64(time.Minute)).Min)
 	p.Pass(time.Hour)
 	p.equal("whole", []bool{p.isWhole("minutes", past), p.isWhole("minutes", p.minuteAgo(5*time.Minute))}, []bool{false, true})
 }

@@ -460,7 +460,7 @@ func TestANewRollupIsNotWholeWhereItsSourceHasExpiredInPart(t *testing.T) {
 	p.land("hours")
 	p.wholeUntil("hours", hour, hour.Min)
 	p.wholeUntil("hours", next, next.Max+1)
-	p.equal("whole from", p.jobs().WholeFrom(p.jobs().Table("hours").Rollup, p.State.View()), next.Min)
+	p.equal("whole from", p.jobs().WholeFrom(p.jobs().Table("hours").Rollup, p.State.View(), p.Now.UnixNano()), next.Min)
 
 	p.must(p.retain("raw", 30*day))
 	p.must(p.reopen("raw", minute(hour, 20)))

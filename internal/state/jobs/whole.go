@@ -123,12 +123,16 @@ func (v *View) shortWithin(r *Tier, span model.Span) iter.Seq[model.Span] {
 }
 
 // WholeFrom returns where a rollup's whole windows begin: at its start, and after any that lacked points
-// from the first.
-func (v *View) WholeFrom(r *Tier, files Lister) int64 {
+// from the first. If that would pass the present, none is whole yet, and it returns the first that is not.
+func (v *View) WholeFrom(r *Tier, files Lister, wall int64) int64 {
 	from := startOf(r.Policy)
 	for short := range v.shortWithin(r, model.Span{Min: from, Max: math.MaxInt64}) {
 		if short.Min > from && hasFiles(files, r.Into, model.Span{Min: from, Max: short.Min - 1}) {
 			break
+		}
+		if short.Max >= wall {
+			first := min(wall, filed(files, r.Into, model.AllTime()).Min)
+			return max(startOf(r.Policy), Window(first, r.Window).Min)
 		}
 		from = plus(short.Max, 1)
 	}
