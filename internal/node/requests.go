@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -47,6 +48,9 @@ func (n *Node) Transfer(ctx context.Context, to string) (uint64, error) {
 	return at.Term, err
 }
 
+// stranger is an id that Raft reserves, so no member has it.
+const stranger = math.MaxUint64
+
 // Remove takes every member of a name out of the cluster for good, and returns an index at which it is gone.
 func (n *Node) Remove(ctx context.Context, name string) (uint64, error) {
 	if err := n.confirm(ctx); err != nil {
@@ -55,6 +59,11 @@ func (n *Node) Remove(ctx context.Context, name string) (uint64, error) {
 	members := n.cfg.Replica.Roster()
 	first, ok := members.Named(name)
 	if !ok {
+		// To a repeat, this says that the first attempt is done. So it waits as that would: the leader answers
+		// the removal of a stranger once the last change of voters would outlast a power cut.
+		if _, err := n.Submit(ctx, &peerpb.Op{Remove: stranger}); err != nil {
+			return 0, err
+		}
 		return 0, model.Refuse(model.NotFound, "no member is named %q", name)
 	}
 	// A writer that has lost its disk is a member twice while it catches up. The voter goes first, since only

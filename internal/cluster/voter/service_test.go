@@ -75,7 +75,8 @@ func TestASlowBucketVouchesForARestartedWriter(t *testing.T) {
 // The runbook's replacement: add a writer, and remove the dead one. Power fails soon after the
 // removal has been answered, and two of the three writers come back.
 func TestAnAnsweredRemovalOutlastsAPowerCut(t *testing.T) {
-	for name, after := range map[string]time.Duration{"a moment later": 100 * ms, "at once, with the disks stalled": 0} {
+	const repeated = "at once, after a repeat has found no such member"
+	for name, after := range map[string]time.Duration{"a moment later": 100 * ms, "at once, with the disks stalled": 0, repeated: 0} {
 		t.Run(name, func(t *testing.T) {
 			s, leader, f := start(t, writers(3))
 			f[0].Crash()
@@ -84,7 +85,12 @@ func TestAnAnsweredRemovalOutlastsAPowerCut(t *testing.T) {
 			if after == 0 {
 				stallBehindTheSettlement(s, leader)
 			}
-			s.Ask(leader, &peerpb.Op{Remove: f[0].ID()}).Succeeds(time.Second)
+			if removal := s.Ask(leader, &peerpb.Op{Remove: f[0].ID()}); name != repeated {
+				removal.Succeeds(time.Second)
+			} else {
+				s.Await("the writer is gone", time.Second, func() bool { return len(s.View().Roster().Writers()) == 3 })
+				s.Remove(leader, f[0].Name).IsRefused(model.NotFound)
+			}
 			equal(t, "voters", len(s.View().Roster().Voters().New), 3)
 			s.Run(after)
 			for _, n := range s.Nodes {
