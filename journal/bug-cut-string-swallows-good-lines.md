@@ -9,6 +9,8 @@
 **Fix.** In a malformed entry, a quote that follows `=` on a later line closes nothing. If the next string begins with a line break, the cut entry even parses. It is then refused
 only if what follows it is malformed and its own last line is sound, so a text that is valid as a whole is always read as before. An error names the lines that were inside a refused entry's string.
 
-**Cost.** If a malformed entry has a string of several lines that ends in `=`, its inner lines are judged as lines.
+**A fault of this fix,** found by a tester (a model): `string-of-a-refused-line-is-saved-as-points`. A refused line's string that ended in `=`, as Base64 does, had its inner lines saved as points. The quote now opens a string only if its own line is sound.
 
-**Test.** `TestAStringThatWasCutOffCostsOneLine`.
+**Cost.** A text that reads both ways, as a cut string before a sound line and as one long string, is taken for the first.
+
+**Tests.** `TestAStringThatWasCutOffCostsOneLine`, `TestTheStringOfARefusedLineIsNotTakenForLines`.

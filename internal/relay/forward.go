@@ -66,9 +66,9 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 		case f.node.Replica().Roster().Level >= level.Four:
 			body := &answeringBody{body: vouchedBody{f, r, http.Header{}}, questions: questions, over: over, end: end}
 			attempt.ContentLength, attempt.Trailer, attempt.Body = -1, nil, body
-			attempt.Header.Set(framedHeader, "1")
+			attempt.Header.Set(framedHeader, strconv.FormatInt(r.ContentLength, 10))
 		default:
-			attempt.ContentLength, attempt.Trailer = -1, http.Header{arrivedTrailer: nil}
+			attempt.Trailer = http.Header{arrivedTrailer: nil}
 			attempt.Body = io.NopCloser(vouchedBody{f, r, attempt.Trailer})
 		}
 		response, err := f.transport.RoundTrip(attempt)

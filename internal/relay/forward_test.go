@@ -40,7 +40,7 @@ func TestAReaderVouchesForTheAgeOfWhatItPassesOn(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	clock := func() time.Time { return now }
 	age := func(w http.ResponseWriter, r *http.Request) {
-		if _, err := io.ReadAll(r.Body); err == nil {
+		if body, err := io.ReadAll(r.Body); err == nil && int64(len(body)) == r.ContentLength {
 			_, _ = io.WriteString(w, now.Sub((&Arrivals{Now: clock}).Arrived(r)).String())
 		}
 	}

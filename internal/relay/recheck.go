@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"strconv"
 	"sync/atomic"
 )
 
@@ -16,7 +17,7 @@ import (
 // its client is still there, and the writer asks it, by the status 102. Each answer is one more byte of the request,
 // which needs no new stream from a writer that is stopping.
 //
-// Such a request has framedHeader. Its body comes in frames, each a length and so many bytes. An empty frame
+// Such a request has framedHeader, with its ContentLength. Its body comes in frames, each a length and so many bytes. An empty frame
 // ends it, the next holds the value of arrivedTrailer, and then come the answers.
 const (
 	framedHeader = "Keelson-Framed"
@@ -105,10 +106,10 @@ func (b *answeringBody) Close() error {
 // Receive makes a framed request look like any other, and lets Recheck ask about it.
 func Receive(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ProtoMajor == 2 && r.Header.Get(framedHeader) != "" {
+		if length, err := strconv.ParseInt(r.Header.Get(framedHeader), 10, 64); err == nil && r.ProtoMajor == 2 {
 			body := &askingBody{ReadCloser: r.Body, reply: w, trailer: http.Header{}, over: r.Context()}
 			r = r.WithContext(context.WithValue(r.Context(), askingKey{}, body))
-			r.Body, r.Trailer = body, body.trailer
+			r.Body, r.Trailer, r.ContentLength = body, body.trailer, max(length, -1)
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -83,7 +83,7 @@ func (p *Parser) Parse(text []byte) Batch {
 			}
 			continue
 		}
-		s.skipEntry(start)
+		s.skipEntry(start, func(at int) bool { return p.sound(s.text, at) })
 		p.refuse(s.text, start, explain(s.text[start:s.at], err))
 		if malformed++; malformed == maxMalformed && s.at < len(s.text) {
 			p.batch.Unread = p.numberAt(s.text, s.at)
@@ -108,11 +108,13 @@ func (p *Parser) wasCut(s *scanner, start int) bool {
 	if !ends || !opensLaterString(text) {
 		return false
 	}
-	sound := func(at int) bool {
-		from := &scanner{text: s.text, at: at}
-		return !from.nextEntry() || new(line).read(from, p.Precision, p.Now) == nil
-	}
-	return !sound(s.at) && sound(start+bytes.LastIndexByte(text, '\n'))
+	return !p.sound(s.text, s.at) && p.sound(s.text, start+bytes.LastIndexByte(text, '\n'))
+}
+
+// sound reports whether the next entry from a position, if there is one, is well formed.
+func (p *Parser) sound(text []byte, at int) bool {
+	from := &scanner{text: text, at: at}
+	return !from.nextEntry() || new(line).read(from, p.Precision, p.Now) == nil
 }
 
 // explain adds to the fault of an entry what else its sender should know.
