@@ -11,4 +11,7 @@ To hand over with no such evidence would send the lead round whenever all writer
 
 **Cost.** A trial can now add an object for a moment. It holds no row, no catalog can list it, and the sweep takes one that is left. A leader of an earlier release ignores such a pass.
 
-**Tests.** `TestALeaderWhoseUploadsAloneAreNotStoredGivesWay`. `TestUploadsThatAreStoredForNoWriterMoveNothing` guards the lead.
+**What it broke.** A second reader (a model) found that `chaos` took a follower's zeros for a rollup's output, and so reported a breach of P3 whenever a rollup had failed for long enough.
+It now passes over an upload only if its key ends in `.trial` and it holds nothing but zeros.
+
+**Tests.** `TestALeaderWhoseUploadsAloneAreNotStoredGivesWay`. `TestUploadsThatAreStoredForNoWriterMoveNothing` guards the lead, and `TestOnlyZerosUnderATrialsKeyAreNoOutput` the check.
