@@ -26,4 +26,5 @@ does not cover a winner that takes the ledger after its voters have forgotten. A
 Writers of earlier releases report no doubt, so the rule is whole once all are upgraded. Spin checks it for three writers, two old disks and no change of voters.
 
 **Tests.** `TestABallotThatOutlastsItsVotersWinsNoTermTwice`; in Spin `TestTheLeap`, which no longer assumes short ballots. With three restarts it takes minutes, so that bound is under `-wide`.
+`TestTheLeapAmongShortBallots` keeps the earlier bounds.
 `TestALostVoteElectsNoSecondLeader` hides the new field of the pulse, as it hid the term.

@@ -15,5 +15,5 @@ reply, so such deletes were used to free raw rows and keep their rollups. The st
 **Cost.** Level 4. The rows stay until the delete is repeated. A cluster that began below level 3, and has had over 10,000 orders, needs `policy vouch` for its oldest windows.
 
 **Tests.** `TestTheFinishDoesNotVouchForWindowsThatAnOldDeleteMissed`, `TestTheFinishDoesNotVouchForWindowsThatAForgottenDeleteMayHaveMissed` and
-`TestAFrozenWindowThatAnOldDeleteMissedIsNotWholeAndYieldsToTheNext`, which replaces an expected failure that wanted the rows gone. The model no longer excuses a whole
+`TestAFrozenWindowThatAnOldDeleteMissedIsNotWholeAndYieldsToTheNext`. `TestTheFinishCarriesAnOldDeleteIntoAFrozenWindow` wants the rows gone, and is expected to fail. The model no longer excuses a whole
 window that counts such a point.

@@ -20,3 +20,4 @@ A tester (a model) found the same of a table that the backup lacks, for points t
 **Test.** `TestARestoreDisownsTheWindowOfALatePointThatItLost`, `TestThePastIsWholeAgainOnlyOnceTakeBackHasSeenEveryObject`, `TestAPointThatWasGivenUpStaysLackingThroughAnotherRestore`,
 `TestTheRollupOfATableThatTheBackupLacksIsNotWholeUntilTakeBack`.
 Where a restore leaves objects, the model of points now counts late points as lost too, and no longer demands that the past be whole.
+It takes the report's word for that, so `TestARestoreThatLosesNoPointLeavesThePastWhole` checks the word.

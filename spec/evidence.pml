@@ -48,6 +48,7 @@
  *             only oneLeaderPerTerm is checked. A writer for which too few peers vouch leaps past
  *             every term so far: that is what its large random number stands for. With DOUBT it is
  *             in doubt until each writer has told it its term, and a tally holds one vote in doubt at most.
+ *             SHORT_BALLOTS assumes that no ballot outlasts the restart of another writer.
  * Every other name under #ifdef weakens the rule.
  */
 
@@ -354,10 +355,16 @@ inline confirm() {
 
 /* Restarts. The worst copy that ends in a given entry has that entry's term, and no vote. */
 
-#ifdef RESTARTS
-#define mayRestart (isBad && !restarted && restarts < RESTARTS)
+#ifdef SHORT_BALLOTS
+#define stands(x) (x < WRITERS && x != self && w[x].role == CANDIDATE)
+#define inBallot (stands(0) || stands(1) || stands(2) || stands(3) || stands(4))
 #else
-#define mayRestart (isBad && !restarted)
+#define inBallot false
+#endif
+#ifdef RESTARTS
+#define mayRestart (isBad && !restarted && !inBallot && restarts < RESTARTS)
+#else
+#define mayRestart (isBad && !restarted && !inBallot)
 #endif
 
 inline rollBack(e) {

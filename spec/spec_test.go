@@ -96,6 +96,16 @@ func TestTheLeap(t *testing.T) {
 	})
 }
 
+// Where ballots are short the leap alone is enough, over three restarts that each hear their peers one by one.
+func TestTheLeapAmongShortBallots(t *testing.T) {
+	const together = "TERMS=2 BAD=2 TOGETHER VOTE_ONCE RESTARTS=3 RESERVE_LAST SHORT_BALLOTS "
+	check(t, "evidence.pml", "-O1", map[string]string{
+		together + "ABSTAIN":         holds,
+		together + "ABSTAIN NO_LEAP": "oneLeaderPerTerm",
+		together:                     "oneLeaderPerTerm",
+	})
+}
+
 // Among four, every majority is strong, so only the restart has anything to weaken.
 func TestEvidenceAmongFourAndFive(t *testing.T) {
 	check(t, "evidence.pml", "-O0", map[string]string{

@@ -100,7 +100,7 @@ func (o *operator) outlive() error {
 }
 
 func TestARestoreDisownsTheWindowOfALatePointThatItLost(t *testing.T) {
-	sight := finalSight(t, "rollup raw t1 4s 0s\nwrite raw a@-40s\nsettle\nbackup\nwrite raw b@-39s\nsettle\nrestore old\nsettle", "t1")
+	sight := finalSight(t, "rollup raw t1 4s 0s\nwrite raw a@-40s\nsettle\nbackup\nwrite raw b@-39s\nsettle\nrestore old\nsettle")
 	if whole := slices.ContainsFunc(sight.Whole, func(s meaning.Span) bool { return s.From <= -40*time.Second && s.To >= -36*time.Second }); whole && len(sight.Points) < 2 {
 		t.Errorf("the window counts only %v, and is called whole", sight.Points)
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -8,32 +9,61 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
-// finalSight plays a history that the model accepts, and returns what a table then shows.
-func finalSight(t *testing.T, history, table string) (sight meaning.Sight) {
+// finalSight plays a history that the model accepts, and returns what the table t1 then shows.
+func finalSight(t *testing.T, history string) (sight meaning.Sight) {
 	synctest.Test(t, func(t *testing.T) {
 		h := Parse(history)
 		p := newPlayer(h, Options{Logger: slog.New(slog.DiscardHandler)})
 		if err := p.play(h); err != nil {
 			t.Error(err)
 		}
-		sight = p.sights[table]
+		sight = p.sights["t1"]
 		p.node.stop()
 		time.Sleep(time.Hour) // The bubble must outlast every timer.
 	})
 	return sight
 }
 
-// Level 2 told its users that such a delete leaves the rollup as it is, so the finish may not take those rows.
+// isWhole reports whether a table is called whole in the window from -8 s to -4 s.
+func isWhole(sight meaning.Sight) bool {
+	return slices.ContainsFunc(sight.Whole, func(s meaning.Span) bool { return s.From <= -8*time.Second && s.To >= -4*time.Second })
+}
+
+// The model lets a restore that reports a doubt disown all of the past, so it cannot see one that does so with no cause.
+func TestARestoreThatLosesNoPointLeavesThePastWhole(t *testing.T) {
+	for name, history := range map[string]string{
+		"nothing is left":            "backup",
+		"a revision has left a file": "write raw b@-7s\nsettle\nbackup",
+		"a delete has left a file":   "write raw b@-7s\nsettle\ndelete raw -1h 1h turbine=b\nsettle\nbackup",
+		"the raw rows have expired":  "retain raw 2s\nsettle\nbackup",
+		"they have expired since":    "backup\nretain raw 2s\nsettle",
+	} {
+		if sight := finalSight(t, "rollup raw t1 4s 0s\nwrite raw a@-8s\nsettle\n"+history+"\nrestore old\nsettle"); !isWhole(sight) {
+			t.Errorf("%s: the rollup is whole only in %v", name, sight.Whole)
+		}
+	}
+}
+
+const oldDelete = "level 2\nrollup raw t1 4s 0s\nwrite raw a@-8s\nsettle\nretain raw 2s\nsleep 5s\ndelete raw -1h 1h turbine=a\nraise\nsettle"
+
+// The finish cannot tell this delete from one that was meant to spare the rollup: see journal/no-fix.md.
+func TestTheFinishCarriesAnOldDeleteIntoAFrozenWindow(t *testing.T) {
+	var wrong error
+	if sight := finalSight(t, oldDelete); len(sight.Points) > 0 {
+		wrong = fmt.Errorf("the rollup still counts %v", sight.Points)
+	}
+	known.Bug(t, wrong)
+}
+
 func TestAFrozenWindowThatAnOldDeleteMissedIsNotWholeAndYieldsToTheNext(t *testing.T) {
-	const old = "level 2\nrollup raw t1 4s 0s\nwrite raw a@-8s\nsettle\nretain raw 2s\nsleep 5s\ndelete raw -1h 1h turbine=a\nraise\nsettle"
-	sight := finalSight(t, old, "t1")
-	whole := slices.ContainsFunc(sight.Whole, func(s meaning.Span) bool { return s.From <= -8*time.Second && s.To >= -4*time.Second })
-	if whole || len(sight.Points) != 1 {
+	sight := finalSight(t, oldDelete)
+	if isWhole(sight) || len(sight.Points) != 1 {
 		t.Errorf("the rollup counts %v, and is whole in %v", sight.Points, sight.Whole)
 	}
-	if sight = finalSight(t, old+"\ndelete raw -1h 1h turbine=a", "t1"); len(sight.Points) > 0 {
+	if sight = finalSight(t, oldDelete+"\ndelete raw -1h 1h turbine=a"); len(sight.Points) > 0 {
 		t.Errorf("the rollup still counts %v", sight.Points)
 	}
 }
