@@ -10,7 +10,9 @@ and a new rollup then gave a whole window that lacked the expired points.
 **Fix.** Where the runs do not reach, the order that cleared the retention bounds what it can have taken. A table that still has a file or an expiry from before that
 order was never forgotten, and is left alone. What is recalled is now kept as an expiry, which `policy vouch` does not cover.
 
-**Still open.** Once that order is forgotten too, after 10,000 more, [nothing tells](no-fix.md#what-an-old-level-did-not-record) the table from a new one.
+**Still open.** Once that order is forgotten too, after 10,000 more, nothing tells the table from a new one.
+
+**Possible, and not built.** A finish that finds both runs and orders forgotten could doubt, in every table that it does not know, the time before the oldest order that it remembers. Each backfill of a new table would then need `policy vouch`.
 
 **Cost.** Level 4. A table that was empty at the clear, and never expired a row, is doubted all the same.
 

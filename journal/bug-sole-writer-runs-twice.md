@@ -23,6 +23,9 @@ A halted cluster labels every read with an unknown staleness, and refuses a line
 **A second fix.** The address was a guess at "the same writer", so a copy that started under it within a second took the lease. The witness now names the directory's lock file by the machine's boot, its device and its inode.
 A process that holds that very lock knows the last one to be gone, and any other waits. That costs 3 s after a reboot, an upgrade or a remount, and at each start off Linux.
 
-**What is left.** A copy that starts while the original is frozen or has no bucket takes the lease, and what the original saves until its next write of the witness is on its disk alone. See [why](no-fix.md#a-copy-of-a-sole-writer-that-cannot-reach-the-bucket).
+**What is left.** A copy that starts while the original is frozen or has no bucket takes the lease, and what the original saves until its next write of the witness is on its disk alone.
+
+**Possible, and not chosen.** The original cannot tell a bucket that is down from one in which a copy has taken its lease, and the copy cannot tell a dead original from one that is cut off. So the original would have to save nothing
+once its lease has run out. That stops every sole writer in every outage of the store, to guard against a second process that an operator must start by hand.
 
 **Tests.** `TestOnlyOneProcessOfASoleWriterHoldsItsWitness`, `TestACopyOfASoleWriterThatStartsAtItsAddressJustAfterItDoesNotTakePart`, `TestACopyOfAFileIsLocatedElsewhere`, `TestOfTwoCopiesOfASoleWriterOneEnds`, `TestAHaltedClusterCallsNoReadFresh`.

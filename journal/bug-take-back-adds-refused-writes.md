@@ -12,7 +12,10 @@
 
 **Weighed.** To delete the object would be tidier, but one wrong refusal would then cost saved rows.
 
-**What is left.** After the newest checkpoint, a write that got no answer is still added. So is one whose mark the bucket does not take, which has [no fix](no-fix.md#a-refused-write-whose-mark-the-bucket-does-not-take).
+**What is left.** After the newest checkpoint, a write that got no answer is still added. So is one whose mark the bucket does not take. The bucket then holds the same bytes as for a confirmed write.
+
+**Possible, and not built.** Marking saved writes in place of refused ones would tell them apart, if no write were confirmed before its mark. That is a second round trip to the bucket in every write,
+and the objects of the released programs have no mark.
 
 **Cost.** The refusal of a write whose upload was tried waits for one more request to the bucket, for 500 ms at most.
 

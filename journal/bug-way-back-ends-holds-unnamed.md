@@ -8,7 +8,9 @@
 
 **Fix.** The restore names each such backup before it asks. Each hold waits in a note for the next finish, and says if objects may have gone meanwhile.
 
-**What is left.** Until that finish nothing is held, which has [no fix](no-fix.md#a-state-below-level-3-holds-no-backup).
+**What is left.** Until that finish nothing is held. The way back is for running a released program, which at levels 1 and 2 deletes a file's object after the grace, whatever lists it.
+
+**Possible, and not built.** The restore could copy each later backup's objects under keys that no such program deletes, and a later restore could look for them there. That can double the bucket.
 
 **Cost.** None.
 

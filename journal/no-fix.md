@@ -1,7 +1,7 @@
 # Where no fix is possible
 
 Each limit here was argued by one model, and another tried to refute it. Each argument has one form: two histories that a node cannot tell apart,
-in one of which it must act and in the other must not.
+in one of which it must act and in the other must not. A fix that is possible, and has not been built, is in the file of its bug.
 
 ## A bare majority saves nothing with no bucket
 
@@ -37,35 +37,15 @@ All writers stop, and start again on their own disks while the bucket is down. I
 A restore writes only to the bucket, so their disks and all that they hear are the same in both. They refuse orders and uploads, which need the bucket anyway; [its bug](bug-ended-cluster-returns.md) has what else was tried.
 Writers that run on where neither the bucket nor the operator reaches them are the same case.
 
-## A refused write whose mark the bucket does not take
-
-A writer uploads an object, the bucket stores it, and then takes nothing more. Every node is lost. In one history the upload was answered, and the write was saved and confirmed. In the other the answer
-was lost, and the write was refused. The bucket holds the same bytes in both, and `take-back` must add the object in the first. Marking saved writes in place of refused ones would tell them apart only if no write
-were confirmed before its mark: a second round trip to the bucket in every write, and the objects of the released programs have none.
-
-## A state below level 3 holds no backup
-
-The way back from an upgrade is for running a released program. At levels 1 and 2 that deletes a file's object after the grace, which is its own flag, and its state has no field that could say otherwise.
-It acts alike whether or not a later backup lists the file. Copying each such backup's objects under other keys would double the bucket, and the backup's file would still name the old ones. So the holds wait for the next finish.
-
 ## Taking back below level 4
 
-These levels are frozen, and their objects and entries lack the index that decides both cases.
-
-- A delete is stamped at time T, and an object that no checkpoint lists has an id of T + 0.3 s. In one history the write followed the delete. In the other it came first, on a writer whose clock is
-  0.4 s ahead of the log's. The bytes are the same, and the bucket's own times count whole seconds. Erased rows must not return, so the delete wins and the object is named.
-- A delete lands between the last look at the log and the commit of a copy. No entry of these levels makes an added file depend on the deletes. Only a removal does, and an empty file to swap the copy for cannot be written.
-  So the copy is live until it is replaced. If the node dies just then, a merge may join its rows with later ones, and the delete cannot be repeated without asking, as it would take those too.
+These levels are frozen, and their objects lack the index of their write. A delete is stamped at time T, and an object that no checkpoint lists has an id of T + 0.3 s. In one history the write followed the delete.
+In the other it came first, on a writer whose clock is 0.4 s ahead of the log's. The bytes are the same, and the bucket's own times count whole seconds. Erased rows must not return, so the delete wins and the object is named.
 
 ## A leader's first short pause costs a term
 
 For 60 ms a pause and a freeze are the same silence, and up to a heartbeat more of it. A freeze is to be over in 70 ms, which several tests hold. A wait of 100 ms would keep the term, and fail those.
 So `TestPatienceFitsTheJitterSeen` keeps its two shorter pauses, `TestPatienceFitsTheJitterSeenWithNoWarning` has the ladder without them at the cost of one term, and `TestAFirstShortPauseCostsNoTerm` is expected to fail.
-
-## After a leader of three stops, a change can take over 30 ms
-
-The two that are left are a bare majority. Each write of the ledger needs the ETag of the last, so a change waits for the one under way, and then for its own. The test's bucket takes up to 15 ms for each, and the
-sync and the hops take 3 more. Of 60 seeds, 16 exceed 30 ms, all with a change that was sent 8 ms or more after the stop. The test had passed on one seed by luck.
 
 ## Several old disks, and programs that are released
 
@@ -74,17 +54,13 @@ A leader of the first release writes no ledger, and nothing that a later build d
 
 ## What an old level did not record
 
-These two were argued by one model only.
-
 At level 2, `9007199254740993i` and the float `9007199254740992` give the same rollup file. So do the points `-1`, `1` and `"on"`, and the
 points `-1`, `1` and `0`. Once the raw rows have gone, one answer must be refused and the other given.
 
-Level 3 forgets a table with no file and no policy. When its runs and orders are forgotten too, the state is that of a cluster which never had it. To doubt a backfill
-of that table is to doubt every backfill of every new one.
+Below level 3 a delete left frozen windows as they were, and said so. One user sent it to erase a series, and another to free raw rows and keep their rollup. The order is the same.
+The finish must take the first one's windows, and would lose the other's only record. So it keeps them, and does not call them whole.
 
 ## A hang-up that a proxy hides
-
-No second model has tried to refute this argument or the five after it.
 
 A writer wakes from a pause, and finds a write W in a socket and a write C of the same point in the log. In one history C was answered and then W was sent, so W must win. In the other W was sent and given up,
 the proxy hid that, and C is its correction. The bytes are the same. Only a refusal is right in both, and a client can give up in any gap, however short. So a writer would have to refuse every write beside which another was under way, which under load is all of them.
@@ -95,26 +71,10 @@ the proxy hid that, and C is its correction. The bytes are the same. Only a refu
 | Refuse only if the points overlap | C may have its index and not have landed. Each flush would wait for, and read, all that overlap it in time. |
 | Order by the time of arrival | A paused process cannot tell it. |
 
-## A compactor that lies about values
-
-Take an honest merge, and one that differs from it in one value, or lacks one row and calls it overridden. Sizes, spans and any digest are the compactor's to state. A writer that has not read that value in both the inputs and the outputs
-sees the same in each. The liar chooses the value, so the writer must read them all and work out which rows override which. That is the merge itself, so the only fix is to do on the writers the work that compactors exist to take from them. It has not been built.
-A sample catches a broken compactor, and not one that changes a single row.
-
-## A copy of a sole writer that cannot reach the bucket
-
-The original cannot tell a bucket that is down from one in which a copy has taken its lease. The copy cannot tell a dead original from one that is cut off. So either a sole writer saves nothing while its bucket is down, or one that has moved never starts.
-The first would stop every sole writer in every outage of the store, to guard against a second process that an operator must start by hand. It is possible, and has not been chosen.
-
-## The second release's client and a revision by stripes
-
-Its listing is the third release's request, and both check a pending delete by the same code, except that it drops `striping`. So whatever answer it refuses, a right program of the third release refuses too, and whatever hides one stripe for that hides all for it.
-That leaves never to revise by stripes, which makes each late point cost its whole window. See [its bug](bug-old-client-and-a-striped-revision.md).
-
 ## A foreign file in a new table
 
 A program with the ingest right adds its first file to a table of its own. Or it adds the same file, by the same request, to a table that points are yet to come to. It must be taken in the first history. In both, points may follow, and a query
-cannot leave out the file's rows without giving part of an answer. Refusing the points would lose them, where now they are saved and the query fails aloud until the file is removed.
+cannot leave out the file's rows without giving part of an answer. Refusing the points would shut out their clients just the same. Now they are saved, and the query fails aloud until the file is removed.
 
 ## Ids after a gap that nobody lived through
 

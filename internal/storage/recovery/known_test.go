@@ -30,7 +30,7 @@ func TestBelowLevel4AWriteJustAfterTheLastDeleteIsTakenBack(t *testing.T) {
 	known.Bug(t, wrongIf(len(h.shown()) == 0, "the delete has taken the later write"))
 }
 
-// The bucket stored the upload, and did not take the mark: see journal/no-fix.md.
+// The bucket stored the upload, and did not take the mark: see journal/bug-take-back-adds-refused-writes.md.
 func TestARefusedWriteWithNoMarkIsNotTakenBack(t *testing.T) {
 	r := newRuin(t)
 	backup := r.backUp(t)
@@ -40,7 +40,7 @@ func TestARefusedWriteWithNoMarkIsNotTakenBack(t *testing.T) {
 	known.Bug(t, wrongIf(slices.Contains(h.shown(), 1), "its rows are added"))
 }
 
-// No state below level 3 can have a hold: see journal/no-fix.md.
+// No state below level 3 can have a hold: see journal/bug-way-back-ends-holds-unnamed.md.
 func TestTheWayBackKeepsALaterBackupsHold(t *testing.T) {
 	r := newRuinAt(t, level.Two)
 	backup := r.backUp(t)
@@ -50,7 +50,7 @@ func TestTheWayBackKeepsALaterBackupsHold(t *testing.T) {
 	known.Bug(t, wrongIf(!isHeld(r.restore(t, backup).State, id), "it is only named"))
 }
 
-// Below level 4 the log cannot refuse a copy that a delete has overtaken: see journal/no-fix.md.
+// Below level 4 the log cannot refuse a copy that a delete has overtaken: see journal/bug-take-back-races-a-delete.md.
 func TestBelowLevel4ADeleteThatRacesTakeBackOutlivesItsNode(t *testing.T) {
 	r := newRuinAt(t, level.Three)
 	backup := r.backUp(t)
