@@ -165,6 +165,7 @@ func (s *State) startRollup(table string, policy *logpb.Policy, env Env) {
 	}
 	if len(s.Table(table).Targets) == 0 {
 		s.markUnchecked(table)
+		s.markUntraced(table)
 	}
 	r := s.link(table, policy)
 	if s.trusting {

@@ -27,8 +27,11 @@ func (s *State) RaiseToFour(reachedThree uint64, withFiles iter.Seq[string], env
 	m.eachTier(m.keepUnreached)
 	m.eachTier(m.doubtOldDeletes)
 	m.recallExpiries()
+	s.untracedUntil = m.untraced()
 	for _, t := range s.SortedTables() {
-		m.guessGone(t)
+		if m.guessGone(t); len(t.Targets) > 0 {
+			s.markUntraced(t.Name)
+		}
 	}
 	s.trusting = false
 	for _, step := range []func(*Tier){m.guessWhole, m.thawEmpty, m.remakeTaken} {
@@ -188,6 +191,17 @@ func (m *mending) keptSince(table string, index uint64) bool {
 		}
 	}
 	return hasFiles(earlier{m.env.Catalog, index}, table, model.AllTime())
+}
+
+// untraced returns the time up to which a table may have lost rows and been forgotten, or zero.
+func (m *mending) untraced() int64 {
+	switch {
+	case m.env.Restored:
+		return m.env.Clock.latest()
+	case m.forgotten && m.ForgottenRuns() > 0:
+		return m.oldest.At
+	}
+	return 0
 }
 
 // guessGone gives a raw table every past time at which there is a trace of its having lost rows.

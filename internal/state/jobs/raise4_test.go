@@ -1,11 +1,9 @@
 package jobs_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -198,9 +196,9 @@ func TestTheFinishDoesNotVouchForWindowsThatAForgottenDeleteMayHaveMissed(t *tes
 	})
 }
 
-// backfillAfterAnExpiry returns whether an hour is called whole that lost its first minute at level 3. That level
-// forgets a table with no file and no policy.
-func backfillAfterAnExpiry(t *testing.T, forget func(*planner)) bool {
+// backfillAfterAnExpiry has level 3 expire the first minute of an hour in "raw", and forget that table, but not "kept".
+// After the finish each gets a point in that hour, and a rollup.
+func backfillAfterAnExpiry(t *testing.T, forget func(*planner)) (*planner, model.Span) {
 	need.Long(t)
 	p := plannerAt(t, level.Three)
 	hour := jobs.Window(p.Now.Add(-3*day).UnixNano(), int64(time.Hour))
@@ -219,21 +217,18 @@ func backfillAfterAnExpiry(t *testing.T, forget func(*planner)) bool {
 		p.must(p.rollUp(table, table+"_hours", time.Hour))
 		p.land(table + "_hours")
 	}
-	p.equal("whole, where nothing expired", p.isWhole("kept_hours", hour), true)
-	return p.isWhole("raw_hours", hour)
+	return p, hour
 }
 
 func TestTheFinishKnowsOfAnExpiryWhoseRunIsForgotten(t *testing.T) {
-	if backfillAfterAnExpiry(t, (*planner).forgetRuns) {
-		t.Error("the hour lacks its first minute, and is called whole")
-	}
+	p, hour := backfillAfterAnExpiry(t, (*planner).forgetRuns)
+	p.equal("whole", []bool{p.isWhole("raw_hours", hour), p.isWhole("kept_hours", hour)}, []bool{false, true})
 }
 
-// The state is then that of a cluster which never had the table.
+// The state is then that of a cluster which never had the table, so every table needs a vouch for that time.
 func TestTheFinishKnowsOfATableThatLeftNoTrace(t *testing.T) {
-	var wrong error
-	if backfillAfterAnExpiry(t, func(p *planner) { p.forgetRuns(); p.forgetOrders() }) {
-		wrong = errors.New("the hour lacks its first minute, and is called whole")
-	}
-	known.Bug(t, wrong)
+	p, hour := backfillAfterAnExpiry(t, func(p *planner) { p.forgetRuns(); p.forgetOrders() })
+	p.must(p.vouch("kept", hour))
+	p.Pass(3 * time.Hour)
+	p.equal("whole", []bool{p.isWhole("raw_hours", hour), p.isWhole("kept_hours", hour), p.isWhole("raw_hours", p.minuteAgo(time.Hour))}, []bool{false, true, true})
 }

@@ -122,6 +122,8 @@ type View struct {
 	trusting bool
 	// uncheckedUntil is zero unless a restore has left objects that take-back has not been through.
 	uncheckedUntil int64
+	// untracedUntil is zero unless the raise to level 4 found that a table may have lost rows without a trace.
+	untracedUntil int64
 
 	// restoring is set during Repeat. It is never stored.
 	restoring bool

@@ -33,6 +33,13 @@ func (s *State) ForgetSince(since int64, withFiles iter.Seq[string], env Env) {
 	}
 }
 
+// markUntraced precedes a table's first rollup, since the raise may not have known the table.
+func (s *State) markUntraced(table string) {
+	if s.untracedUntil != 0 && s.Table(table).Rollup == nil {
+		s.markGone(table, Through(s.untracedUntil))
+	}
+}
+
 // latest is a time that has passed even if the writers' clocks have been put back since.
 func (c Clock) latest() int64 { return max(c.Wall, c.Now, c.Horizon) }
 

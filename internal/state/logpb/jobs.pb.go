@@ -2288,8 +2288,10 @@ type JobsState struct {
 	KeepsWhole bool `protobuf:"varint,50,opt,name=keeps_whole,json=keepsWhole,proto3" json:"keeps_whole,omitempty"`
 	// Unless it is zero, a restore has left objects that may hold points of any table up to this time.
 	UncheckedUntil int64 `protobuf:"varint,55,opt,name=unchecked_until,json=uncheckedUntil,proto3" json:"unchecked_until,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless it is zero, any table may have lost rows up to this time, below level 4, of which no trace is left.
+	UntracedUntil int64 `protobuf:"varint,56,opt,name=untraced_until,json=untracedUntil,proto3" json:"untraced_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobsState) Reset() {
@@ -2430,6 +2432,13 @@ func (x *JobsState) GetKeepsWhole() bool {
 func (x *JobsState) GetUncheckedUntil() int64 {
 	if x != nil {
 		return x.UncheckedUntil
+	}
+	return 0
+}
+
+func (x *JobsState) GetUntracedUntil() int64 {
+	if x != nil {
+		return x.UntracedUntil
 	}
 	return 0
 }
@@ -3800,7 +3809,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06passes\x18+ \x03(\v2\x1a.keelson.log.v1.Sweep.PassR\x06passes\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\x82\x06\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xa9\x06\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -3818,7 +3827,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05mixed\x18\x1e \x03(\tR\x05mixed\x12\x1f\n" +
 	"\vkeeps_whole\x182 \x01(\bR\n" +
 	"keepsWhole\x12'\n" +
-	"\x0funchecked_until\x187 \x01(\x03R\x0euncheckedUntil\x1a/\n" +
+	"\x0funchecked_until\x187 \x01(\x03R\x0euncheckedUntil\x12%\n" +
+	"\x0euntraced_until\x188 \x01(\x03R\runtracedUntil\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x0f\n" +
