@@ -10,10 +10,14 @@ and a new rollup then gave a whole window that lacked the expired points.
 **Fix.** Where the runs do not reach, the order that cleared the retention bounds what it can have taken. A table that still has a file or an expiry from before that
 order was never forgotten, and is left alone. What is recalled is now kept as an expiry, which `policy vouch` does not cover.
 
-**Still open.** Once that order is forgotten too, after 10,000 more, nothing tells the table from a new one.
+Once that order is forgotten too, after 10,000 more, nothing tells the table from a new one. The raise then records the time of the oldest order that it knows,
+and every table is doubted up to it, also one that gets its first rollup later.
 
-**Possible, and not built.** A finish that finds both runs and orders forgotten could doubt, in every table that it does not know, the time before the oldest order that it remembers. Each backfill of a new table would then need `policy vouch`.
+**A twin.** The model found that a restore at level 3 can take a table's last file, so that the raise does not know the table either. In a restored cluster that time is the finish's.
 
-**Cost.** Level 4. A table that was empty at the clear, and never expired a row, is doubted all the same.
+**Wrong guess.** That the second case had no fix, since the two states are the same. They may share the cautious answer.
 
-**Tests.** `TestTheFinishKnowsOfAnExpiryWhoseRunIsForgotten`. `TestTheFinishKnowsOfATableThatLeftNoTrace` is expected to fail.
+**Cost.** Level 4. A table that was empty at the clear, and never expired a row, is doubted all the same. In a cluster that had forgotten runs and orders, or had been restored,
+the rollups of new tables too need `policy vouch` for the time before, or queries with a lower bound.
+
+**Tests.** `TestTheFinishKnowsOfAnExpiryWhoseRunIsForgotten`, `TestTheFinishKnowsOfATableThatLeftNoTrace` and the history `raise-after-a-restore-lost-a-whole-table`.
