@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
@@ -48,6 +49,16 @@ func aged(read model.Read, readAt time.Time) model.Read {
 	return read
 }
 
+// fitLevel leaves out what the third release's API lacks, while a member may be of it. Files are removed as they
+// were listed, through any node, and that release refuses unknown JSON.
+func (s *Server) fitLevel(files []*api.File) {
+	if s.node.Replica().Roster().Level < level.Four {
+		for _, file := range files {
+			file.Striping, file.AsOf = nil, 0
+		}
+	}
+}
+
 func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.ListFilesRequest]) (*connect.Response[api.ListFilesResponse], error) {
 	l, after, err := c.s.findListing(ctx, req.Msg)
 	if err != nil {
@@ -62,6 +73,7 @@ func (c catalogService) ListFiles(ctx context.Context, req *connect.Request[api.
 		return nil, errNoRoomToReply
 	}
 	page := &api.ListFilesResponse{Files: api.FilesOf(files), Read: api.ReadOf(l.read), WholeUntil: api.OptionalTimeOf(l.read.WholeUntil)}
+	c.s.fitLevel(page.Files)
 	if req.Msg.PageToken != "" {
 		page.Read = api.ReadOf(aged(l.read, l.readAt))
 		page.Read.Linearizable = false // It lacks what was saved between the first page and this request.

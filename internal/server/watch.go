@@ -24,7 +24,10 @@ func (c catalogService) Watch(ctx context.Context, req *connect.Request[api.Watc
 			}
 		}
 		for _, event := range events {
-			if err := stream.Send(api.WatchResponseOf(event)); err != nil {
+			message := api.WatchResponseOf(event)
+			c.s.fitLevel(message.Add)
+			c.s.fitLevel(message.Remove)
+			if err := stream.Send(message); err != nil {
 				return err
 			}
 		}

@@ -1,0 +1,27 @@
+package server
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+func TestAListedFileHasNoFieldThatAMemberMayRefuse(t *testing.T) {
+	for _, at := range []level.Level{level.Three, level.Four} {
+		members, change := roster.Found("test", 1, founder, 1), adding("wind", 1)
+		members.Level, change.Add[0].Striping = at, model.Striping{Tag: "turbine", Stripes: 1}
+		r := startWith(t, members, nil)
+		_, err := r.node.Commit(t.Context(), change)
+		r.check(err)
+		page, err := r.catalog().ListFiles(t.Context(), connect.NewRequest(&api.ListFilesRequest{Table: "wind"}))
+		r.check(err)
+		if file := page.Msg.Files[0]; (file.Striping != nil) != (at == level.Four) {
+			t.Errorf("at level %d: %v", at, file)
+		}
+	}
+}
