@@ -43,7 +43,7 @@ func (e *executor) Match(ctx context.Context, objects model.Objects, files []mod
 	return model.Match{Rows: rows.Load(), Fields: onlyFields}, err
 }
 
-// Describe goes by the footer, and in a packed file by the first row group too.
+// Describe goes by the footer, a packed file's first row group, and a merge's versions.
 func (*executor) Describe(ctx context.Context, objects model.Objects, key string, size int64) (model.File, error) {
 	file, reader, err := describeFooter(ctx, objects, key, size)
 	if err != nil {
@@ -56,8 +56,12 @@ func (*executor) Describe(ctx context.Context, objects model.Objects, key string
 		return file, notPoints(key, errors.New("it is a rollup's"))
 	case reader.Table() == "":
 		return file, notPoints(key, errors.New("it does not name its table"))
+	case file.Index == 0 || file.AsOf != 0:
+		return file, nil
 	}
-	return file, nil
+	last, err := reader.LastVersion(ctx)
+	file.Index = max(file.Index, last)
+	return file, err
 }
 
 func describeFooter(ctx context.Context, objects model.Objects, key string, size int64) (model.File, *parquetfile.Reader, error) {

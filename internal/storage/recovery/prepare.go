@@ -70,8 +70,8 @@ func (p present) hideDeleted(file *model.File, o Object, described model.File) (
 	case o.Fate == Listed:
 	case described.AsOf != 0: // It says what a listing would have.
 		o.Fate, o.Seen = Listed, described.AsOf
-	case isMerge(described): // It may have been made of an older state than its id shows.
-		o.Seen = 0
+	case isMerge(described): // It may have been made of an older state than its id shows, but of none before its last row.
+		o.Seen = described.Index
 	}
 	for i := range p.deletes {
 		d := &p.deletes[i]

@@ -334,3 +334,19 @@ func TestASecondRestoreAsksForNoDeleteThatItsSourceHasObeyed(t *testing.T) {
 		t.Errorf("the gaps are %v, and it has the delete at %d", gaps, obeyed)
 	}
 }
+
+func TestAMergeHasHeededTheDeletesBeforeItsLastRow(t *testing.T) {
+	for lead, want := range map[uint64]int{0: 0, 2: 1} {
+		r := newRuin(t)
+		backup := r.backUp(t)
+		deleted := r.erase(t, "wind", firstHour)
+		r.leaveReceipt(t, deleted)
+		merge := r.upload(t, "wind", model.Span{Min: 1, Max: 1})
+		merge.Index = deleted - 1 + lead
+		r.uploaded[merge.Key] = merge
+		h := r.restore(t, backup)
+		if h.takeBack(t); len(h.shown()) != want {
+			t.Errorf("with a last row at %d and a delete at %d, the table shows %v", merge.Index, deleted, h.shown())
+		}
+	}
+}
