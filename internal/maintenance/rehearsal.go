@@ -28,20 +28,33 @@ type rehearsal struct {
 	// gated is set once the gate has been passed, and gateWrites once the head has been read.
 	gated      bool
 	gateWrites atomic.Pointer[[]object]
+	throttled  *throttling
 }
 
 func (w *Runner) newRehearsal(stores bool) *rehearsal {
 	deps := w.deps
-	deps.Bucket, deps.Fenced = harmless{deps.Bucket, stores}, nil
-	r := &rehearsal{worker: newWorker(deps, nil, w.calls), runner: w}
-	r.callLimit, r.Objects = trialLimit, countedReads{r.Objects, r.repeats}
+	throttled := new(throttling)
+	deps.Bucket, deps.Fenced = harmless{deps.Bucket, stores, throttled}, nil
+	r := &rehearsal{worker: newWorker(deps, nil, w.calls), runner: w, throttled: throttled}
+	r.callLimit, r.Objects = trialLimit, countedReads{r.Objects, r.repeats, throttled}
 	return r
+}
+
+// throttling is set once the store has turned a call away.
+type throttling struct{ atomic.Bool }
+
+func (t *throttling) note(err error) error {
+	if errors.Is(err, bucket.ErrThrottled) {
+		t.Store(true)
+	}
+	return err
 }
 
 // countedReads counts the reads that fail. They are sent again, so a throttled run would otherwise look spotless.
 type countedReads struct {
 	model.Objects
-	failed *atomic.Int64
+	failed    *atomic.Int64
+	throttled *throttling
 }
 
 func (c countedReads) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
@@ -49,7 +62,7 @@ func (c countedReads) GetRange(ctx context.Context, key string, offset, length i
 	if err != nil && ctx.Err() == nil {
 		c.failed.Add(1)
 	}
-	return data, err
+	return data, c.throttled.note(err)
 }
 
 // width is how many runs a round has. They run side by side, so that a slow bucket costs its time once.
@@ -184,11 +197,13 @@ const maxOffered = 1 << 20
 type harmless struct {
 	store bucket.Store
 	// stores has a stand-in stored for each output, since some faults come only after a write's condition.
-	stores bool
+	stores    bool
+	throttled *throttling
 }
 
 func (h harmless) Get(ctx context.Context, key string) ([]byte, string, error) {
-	return h.store.Get(ctx, key)
+	body, etag, err := h.store.Get(ctx, key)
+	return body, etag, h.throttled.note(err)
 }
 
 func (h harmless) Time() time.Time { return h.store.Time() }
@@ -198,7 +213,8 @@ func (h harmless) GetRange(ctx context.Context, key string, offset, length int64
 }
 
 func (h harmless) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
-	return h.store.List(ctx, prefix, after)
+	page, more, err := h.store.List(ctx, prefix, after)
+	return page, more, h.throttled.note(err)
 }
 
 func (h harmless) Swap(ctx context.Context, key string, body []byte, _ string) (string, error) {
@@ -207,9 +223,9 @@ func (h harmless) Swap(ctx context.Context, key string, body []byte, _ string) (
 
 func (h harmless) Create(ctx context.Context, key string, body []byte) (string, error) {
 	if h.stores && len(body) > 0 { // The keys that a real job has reserved are tried with no body.
-		return bucket.NoETag, h.storeStandIn(ctx, key, len(body))
+		return bucket.NoETag, h.throttled.note(h.storeStandIn(ctx, key, len(body)))
 	}
-	return bucket.NoETag, bucket.Offer(ctx, h.store, key, body[:min(len(body), maxOffered)])
+	return bucket.NoETag, h.throttled.note(bucket.Offer(ctx, h.store, key, body[:min(len(body), maxOffered)]))
 }
 
 // storeStandIn writes zeros beside a key, and deletes them. If that fails, they are an orphan like any other.
@@ -228,5 +244,5 @@ func (h harmless) Delete(ctx context.Context, keys []string) error {
 	for i := range keys {
 		keys[i] += bucket.TrialSuffix
 	}
-	return h.store.Delete(ctx, keys)
+	return h.throttled.note(h.store.Delete(ctx, keys))
 }

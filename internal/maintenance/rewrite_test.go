@@ -123,6 +123,24 @@ func TestAMergeOfOneFileVoidsNoCopyOfAnother(t *testing.T) {
 	})
 }
 
+func TestACopyThatAMergeHasMadeNeedlessIsDeletedWithNoSweep(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.declare("data/", false)
+		c.write("raw", fleet(0, 2)...)
+		c.write("raw", fleet(1, 2)...)
+		c.write("raw", fleet(5*time.Hour, 2)...)
+		c.delete("raw", model.AllTime(), "t0")
+		c.elect(on("create data", slowly(time.Second)))
+		time.Sleep(100 * time.Millisecond)
+		c.compactor("compactor")
+		c.awaitDeletes()
+		time.Sleep(3 * settings.Grace)
+		objects, _, err := c.store.List(c.ctx, "data/", "")
+		c.check(err)
+		c.equal("objects", len(objects), len(c.files("raw")))
+	})
+}
+
 func TestRowsOfAWideFileDoNotOutstayTheirRetention(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		var rows []row

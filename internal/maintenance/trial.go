@@ -182,15 +182,18 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 	r := w.newRehearsal(stored)
 	r.gated = pass.Work != "" // The gate has a trial of its own.
 	own, theirs := tally{}, tally{succeeded: max(passingRuns, pass.Succeeded), failed: pass.Failed}
+	byChance := false
 	for end := r.Runtime.Now().Add(matchTime + 4*pass.Took); r.Runtime.Now().Before(end); {
-		began := r.Runtime.Now()
-		timely, cancel := r.Runtime.WithTimeout(ctx, max(slowRound, 2*pass.Took))
-		got := r.round(timely, work[i].job)
-		if cancel(); !r.gated {
-			got = tally{failed: width, err: got.err}
+		var got tally
+		if byChance {
+			got = r.gatedRound(ctx, work[i].job)
+			got.failed = min(got.failed, width)
+		} else {
+			got = r.weightedRound(ctx, work[i].job, pass)
 		}
-		if pass.Failed == 0 || errors.Is(got.err, errStalled) { // There is no time for many slow failures.
-			got.failed = max(got.failed, int(time.Duration(got.failed)*min(r.Runtime.Now().Sub(began), stallAfter)/slowFailure))
+		// A store that throttles fails and delays runs by chance, so from here on each has its time and counts once.
+		if !byChance && r.throttled.Load() {
+			byChance, own, got, end = true, tally{}, tally{err: got.err}, end.Add(2*matchTime)
 		}
 		switch own = own.plus(got); {
 		case errors.Is(got.err, bucket.ErrUnfit):
@@ -207,6 +210,27 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 		}
 	}
 	return true, nil
+}
+
+// gatedRound is a round whose runs all fail if it does not pass the gate.
+func (r *rehearsal) gatedRound(ctx context.Context, job *logpb.Job) tally {
+	got := r.round(ctx, job)
+	if !r.gated {
+		return tally{failed: width, err: got.err}
+	}
+	return got
+}
+
+// weightedRound is a round in about the follower's time, in which a slow failure counts as several: there is no time for many.
+func (r *rehearsal) weightedRound(ctx context.Context, job *logpb.Job, pass lead.Pass) tally {
+	began := r.Runtime.Now()
+	timely, cancel := r.Runtime.WithTimeout(ctx, max(slowRound, 2*pass.Took))
+	defer cancel()
+	got := r.gatedRound(timely, job)
+	if pass.Failed == 0 || errors.Is(got.err, errStalled) {
+		got.failed = max(got.failed, int(time.Duration(got.failed)*min(r.Runtime.Now().Sub(began), stallAfter)/slowFailure))
+	}
+	return got
 }
 
 // tally is how some runs went. One that needed second attempts counts as a failure too.

@@ -195,6 +195,15 @@ func TestDeletesThatAreThrottledForTheLeaderAloneMoveTheLead(t *testing.T) {
 	})
 }
 
+func TestReadsThatAreThrottledForTheLeaderAloneMoveTheLead(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		w, _ := c.newWriters(on("range data", failWith(bucket.ErrThrottled)), spared)
+		t.Log("done after", c.until("the rollup", 10*time.Second, func() bool { return aRollup.done(c) }))
+		c.equal("moves", w.moved(), 1)
+	})
+}
+
 func TestAFaultOfAllWritersMovesNothing(t *testing.T) {
 	need.Long(t)
 	deleted := work{func(c *cluster) {
@@ -273,6 +282,39 @@ func TestLuckPassesNoTrialOnABucketThatThrottlesEveryone(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// A follower's pass may be the luckiest of many, or from just before the throttling began.
+func TestASpotlessPassWinsNoLeadFromAThrottledLeaderThatGetsThrough(t *testing.T) {
+	for name, pass := range map[string]lead.Pass{"lucky": {Succeeded: width, Took: 600 * time.Millisecond}, "early": {Succeeded: passingRuns, Took: 200 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				c.dueWindow()
+				leader := c.elect(on("range data", denied))
+				time.Sleep(time.Second)
+				leader.stop()
+				var mu sync.Mutex
+				dice := rand.New(rand.NewPCG(3, 4))
+				leader.set(always(healthy, onBucket(sometimes(0.5, bucket.ErrThrottled)), onBucket(func(ctx context.Context, call func() error) error {
+					mu.Lock()
+					wait := time.Duration(dice.Int64N(int64(time.Second / 2)))
+					mu.Unlock()
+					if err := machine.System().Sleep(ctx, wait); err != nil {
+						return err
+					}
+					return call()
+				}))(c))
+				pass.Work = undoneWork(c.view())[0].exactly()
+				lost := 0
+				for range 40 {
+					if matched, _ := leader.runner.Match(c.ctx, pass); !matched {
+						lost++
+					}
+				}
+				c.equal("matches lost", lost, 0)
+			})
+		})
 	}
 }
 

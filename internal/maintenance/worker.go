@@ -74,6 +74,17 @@ type effects struct {
 	failure error
 }
 
+// needless returns the keys of the uploads that the result does not name.
+func (e effects) needless() (keys []string) {
+	named := keysOf(e.result)
+	for _, o := range e.uploads {
+		if !slices.Contains(named, o.key) {
+			keys = append(keys, o.key)
+		}
+	}
+	return keys
+}
+
 type object struct {
 	key  string
 	body []byte
@@ -105,7 +116,7 @@ func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 			w.close(ctx, job, nil) // pacing, and no fault of these keys
 		case denied && !e.streamed && e.write == nil:
 			// Its seals would be denied too, and a job that stays open holds up the next leader's takeover.
-			w.close(ctx, job, err, w.withContent(ctx, keysOf(e.result))...)
+			w.close(ctx, job, err, w.withContent(ctx, append(keysOf(e.result), e.needless()...))...)
 		default:
 			w.abandon(ctx, job, err)
 		}
@@ -114,7 +125,12 @@ func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 	if e.conclude != nil {
 		e.conclude(w.Replica.View())
 	}
-	err := w.end(ctx, job, &logpb.JobEnd{Result: e.result}, e.failure)
+	end, needless := &logpb.JobEnd{Result: e.result}, e.needless()
+	if w.Replica.View().Level() >= level.Four {
+		end.Written = needless
+	}
+	err := w.end(ctx, job, end, e.failure)
+	written := append(keysOf(e.result), needless...)
 	refusal, refused := errors.AsType[*model.Refusal](err)
 	switch {
 	case !refused:
@@ -122,9 +138,9 @@ func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 	case refusal.Reason == model.Fenced:
 		w.countFenced()
 	case refusal.Reason == model.Conflict || refusal.Reason == model.NoMajority:
-		w.close(ctx, job, nil, keysOf(e.result)...)
+		w.close(ctx, job, nil, written...)
 	default:
-		w.close(ctx, job, fmt.Errorf("%w: %w", errResultRefused, err), keysOf(e.result)...)
+		w.close(ctx, job, fmt.Errorf("%w: %w", errResultRefused, err), written...)
 	}
 	return err
 }

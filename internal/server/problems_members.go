@@ -94,7 +94,7 @@ func bucketFaultOf(r *api.Report) string {
 	case r.UploadsFail:
 		return "cannot upload data to the bucket, so the points that are sent to it fail"
 	case r.LedgerFails:
-		return "cannot write the ledger in the bucket, which a bare majority needs for each save"
+		return "cannot read or write the ledger in the bucket, which a bare majority needs for each save"
 	}
 	return ""
 }

@@ -24,6 +24,11 @@ func (s *State) end(end *logpb.JobEnd, env Env) error {
 		if err := s.land(job, end.Result, env); err != nil {
 			return err
 		}
+		if env.Level >= level.Four && job.Kind == Delete { // A merge may have made some of its copies needless.
+			s.buryWritten(job, slices.DeleteFunc(slices.Clone(end.Written), func(key string) bool {
+				return slices.ContainsFunc(end.Result.Outputs, func(o *logpb.JobResult_Output) bool { return o.Key == key })
+			}), env)
+		}
 		s.noteProgress(job, env)
 		s.gated = s.gated || job.Kind != Compaction
 	} else {

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -92,12 +93,17 @@ func (t *outages) failure(now time.Time) error {
 	writesFirst := func(a, b class) int {
 		return cmp.Or(cmp.Compare(b.operation, a.operation), cmp.Compare(a.area, b.area))
 	}
+	var first error
+	var failing []string
 	for _, c := range slices.SortedFunc(maps.Keys(t.byClass), writesFirst) {
 		if o := t.byClass[c]; o.lasts(now) {
-			return o.err
+			first, failing = cmp.Or(first, o.err), append(failing, c.operation+" of "+c.area)
 		}
 	}
-	return nil
+	if first == nil {
+		return nil
+	}
+	return fmt.Errorf("%w (at each %s)", first, strings.Join(slices.Compact(failing), ", "))
 }
 
 func (t *outages) faults(now time.Time) (uploads, ledger bool) {

@@ -60,6 +60,18 @@ func TestCallsThatWorkHideNoOutageOfAnotherKindOfObject(t *testing.T) {
 	}
 }
 
+func TestAFailureNamesEveryKindOfCallThatFails(t *testing.T) {
+	calls, now := newTraffic(slog.New(slog.DiscardHandler), ""), time.Now()
+	for range 5 {
+		now = now.Add(time.Second)
+		calls.count(getObject, "cluster/data/file", now, now, ErrDenied)
+		calls.count(getObject, LedgerPrefix+"cluster/1", now, now, ErrDenied)
+	}
+	if err := calls.failure(now); err == nil || !strings.Contains(err.Error(), "GetObject of data, GetObject of ledger") {
+		t.Errorf("the failure is %v", err)
+	}
+}
+
 func TestAFewWritesOfTheLedgerThatAreTurnedAwayAreNoFault(t *testing.T) {
 	calls, now := newTraffic(slog.New(slog.DiscardHandler), ""), time.Now()
 	for range 2 * doubtful {
