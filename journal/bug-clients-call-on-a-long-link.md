@@ -6,8 +6,10 @@
 
 **Cause.** A ping had 1 s for its answer.
 
-**Fix.** The client and the relay now ping alike: after 250 ms, with the longest round trip for the answer.
+**Fix.** A ping has 1 s, or one and a half times what its connection's dial or first reply took, up to the longest round trip. HTTP/2 has one limit for all nodes, so the connection keeps this one itself.
 
-**Cost.** A call leaves a frozen node after 1.9 s, in place of 1.5 s. An idle connection has four pings a second, in place of two.
+**What failed.** Pinging as the relay does. A call then left every frozen node after 1.9 s, where 1.5 s is documented. A second reader (a model) found that.
 
-**Tests.** `TestAClientsLongCallSurvivesALongLink`, `TestACallLeavesASilentNodeWithinTwoSeconds`. The first slept in each write, so its link got longer with each frame. It now has a true delay, and runs in fake time.
+**Cost.** A call leaves a far node that freezes up to 0.6 s later. If a link grows long, the calls on its open connection still fail, once.
+
+**Tests.** `TestAClientsLongCallSurvivesALongLink`, `TestACallSoonLeavesANearNodeThatFreezes`. The first slept in each write, so its link got longer with each frame. It now has a true delay, and runs in fake time.

@@ -14,46 +14,58 @@ import (
 )
 
 // A frozen node keeps its connections open and its kernel even accepts new ones, so only silence
-// gives it away. A node that is merely working on a slow request still answers pings. Their limit allows
-// the longest round trip, and they are sent so soon that a frozen node is still left within 2 s.
+// gives it away. A node that is merely working on a slow request still answers pings.
 const (
 	connectTimeout = 2 * time.Second
-	pingAfter      = 250 * time.Millisecond
-	pingTimeout    = timers.MaxRoundTrip + pingAfter/2
-	// Silence is how long a call waits for a node that says nothing.
+	pingAfter      = 500 * time.Millisecond
+	pingTimeout    = time.Second
+	// farPingTimeout allows the longest round trip.
+	farPingTimeout = timers.MaxRoundTrip + pingAfter/4
+	// Silence is how long a call waits for a near node that says nothing.
 	Silence = pingAfter + pingTimeout
 )
 
 // NewTransport returns an HTTP/2 transport that soon gives up on a frozen node, and whose failure to
 // connect is a refusal.
 func NewTransport(config *tls.Config) *http.Transport {
-	return newTransport(config, func() time.Duration { return connectTimeout })
+	limit := func() time.Duration { return connectTimeout }
+	return newTransport(config, watching(dialWithin(limit)), limit, pingAfter)
 }
 
-// NewPatientTransport is NewTransport between nodes. It gives a handshake its two round trips only while the node is hopeful.
+// NewPatientTransport is NewTransport between nodes, whose links may have the longest round trip. It pings sooner, so
+// it still leaves a frozen node within 2 s. It gives a handshake its two round trips only while the node is hopeful.
 func NewPatientTransport(config *tls.Config, hopeful func() bool) *http.Transport {
-	return newTransport(config, func() time.Duration {
+	limit := func() time.Duration {
 		if hopeful() {
 			return connectTimeout + timers.MaxRoundTrip
 		}
-		return timers.NoLeader
-	})
+		return Silence
+	}
+	return newTransport(config, dialWithin(limit), limit, pingAfter/2)
 }
 
-func newTransport(config *tls.Config, connectLimit func() time.Duration) *http.Transport {
+func dialWithin(limit func() time.Duration) dialFunc {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		return names.Dial(ctx, address, limit())
+	}
+}
+
+func newTransport(config *tls.Config, dial dialFunc, handshake func() time.Duration, idle time.Duration) *http.Transport {
 	secure := cmp.Or(config, &tls.Config{}).Clone()
 	secure.NextProtos = []string{"h2"}
 	t := &http.Transport{
-		DialContext: unreachableOnError(func(ctx context.Context, _, address string) (net.Conn, error) {
-			return names.Dial(ctx, address, connectLimit())
-		}),
-		DialTLSContext: unreachableOnError(func(ctx context.Context, _, address string) (net.Conn, error) {
-			return names.DialTLS(ctx, address, connectLimit(), secure)
+		DialContext: unreachableOnError(dial),
+		DialTLSContext: unreachableOnError(func(ctx context.Context, network, address string) (net.Conn, error) {
+			raw, err := dial(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return names.Secure(ctx, raw, address, handshake(), secure)
 		}),
 		DisableCompression: true,
 		IdleConnTimeout:    time.Minute,
 		Protocols:          new(http.Protocols),
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: idle, PingTimeout: farPingTimeout},
 	}
 	t.Protocols.SetHTTP2(true)
 	t.Protocols.SetUnencryptedHTTP2(true)

@@ -47,6 +47,11 @@ func DialTLS(ctx context.Context, address string, limit time.Duration, config *t
 	if err != nil {
 		return nil, err
 	}
+	return Secure(ctx, raw, address, limit, config)
+}
+
+// Secure makes the handshake on a connection to an address, and closes it if that fails.
+func Secure(ctx context.Context, raw net.Conn, address string, limit time.Duration, config *tls.Config) (*tls.Conn, error) {
 	if config.ServerName == "" {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address) // It has just been dialed.
