@@ -24,6 +24,11 @@ without its speed work. A change shifts all later draws, so a failing seed canno
 | A leader that woke refused its vote, and the candidate then gave up a ballot that it was winning | Only a rival ends a ballot early | `TestARefusalEndsNoBallotThatCanStillWin` |
 | The ranking went by each writer's worst strain. On slow disks that was the disk for all, and hid who had no bucket or CPU | It leaves out what all share | `TestSlowDisksHideNoOtherStrainFromTheRanking` |
 
+## What is left
+
+Before the last three rows, 4 of 1,500 fresh seeds failed. Two are the first two of those rows, and one was a stray transfer of the search's own. In the fourth, a leader's disk stalled, and its successor's bucket
+had just turned slow and its executor knew no file. Each gave way in its time, and the times added up to 11.8 s. A successor's executor cannot be judged before it has work, so that stays open: `TestARollupIsNotLateBehindTwoFaultyLeaders`.
+
 ## What did not reproduce
 
 - **The ledger at eight writes a second.** No seed was kept, and none of the later ones shows it. One process makes five a second and 20 more in each term, and only a write on the last ETag lands, so copies add nothing.

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
+)
+
+// Each leader gives way in its time. The second fault begins too late for the ranking to see, and the times add up.
+func TestARollupIsNotLateBehindTwoFaultyLeaders(t *testing.T) {
+	need.Long(t)
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { known.Race(t, failTwoLeaders(t, seed)) })
+	}
+}
+
+func failTwoLeaders(t *testing.T, seed uint64) (late error) {
+	s := Start(t, Config{Writers: 5, Seed: seed})
+	chores := &scenario{Cluster: s.Cluster}
+	chores.setPolicies()
+	s.Await("the policies are set", leadWithin, func() bool { return chores.ruled })
+	chores.onAll(func(n *Node) { n.Sync = 400 * time.Millisecond })
+	chores.keepBusy(nil, 5*time.Second)
+
+	first := s.Leader()
+	first.StallDisk(true)
+	var strike func()
+	strike = func() {
+		if second := s.Leader(); second != nil && second != first {
+			second.OwnsNothing, second.BucketLatency = true, 600*time.Millisecond
+		} else {
+			s.After(clientPause, strike)
+		}
+	}
+	strike()
+	if seen := chores.keepBusy([]*Node{first}, 20*time.Second); seen.rollupGap > leadWithin {
+		late = fmt.Errorf("a rollup was due for %v", seen.rollupGap)
+	}
+	return late
+}
