@@ -9,7 +9,7 @@ the first attempt is done. Only success waited for a later command, which carrie
 
 A wrong guess: that a new leader had appended commands behind the settlement before it applied it. The logs showed none.
 
-**Fix.** `not_found` waits as success does. The node asks the leader to remove an id that no member has, which leaders of every release answer only then. So no rule was added.
+**Fix.** `not_found` waits as success does. The node asks the leader to remove an id that no member has, which a leader, from the second release on, answers only then. So no rule was added.
 
 **Left.** `status` drops the name a moment before that. Power that fails then needs every remaining writer back, as it does in the middle of any removal.
 
