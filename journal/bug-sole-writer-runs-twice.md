@@ -28,4 +28,7 @@ A process that holds that very lock knows the last one to be gone, and any other
 **Possible, and not chosen.** The original cannot tell a bucket that is down from one in which a copy has taken its lease, and the copy cannot tell a dead original from one that is cut off. So the original would have to save nothing
 once its lease has run out. That stops every sole writer in every outage of the store, to guard against a second process that an operator must start by hand.
 
+A lease that lapses would still strand the last second, which no witness names. A write of the ledger for every change was tried, by dropping the sole writer's exception from `trust.Quorums`. The tests of the embedded API and of the voter passed, and
+`TestAnEarlyCopyOfTheFounderMakesNoSecondFirstState` timed out. Every save would wait up to 200 ms. It was not run on processes, nor against a copy, and is not in this build.
+
 **Tests.** `TestOnlyOneProcessOfASoleWriterHoldsItsWitness`, `TestACopyOfASoleWriterThatStartsAtItsAddressJustAfterItDoesNotTakePart`, `TestACopyOfAFileIsLocatedElsewhere`, `TestOfTwoCopiesOfASoleWriterOneEnds`, `TestAHaltedClusterCallsNoReadFresh`.
