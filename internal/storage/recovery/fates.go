@@ -5,6 +5,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -180,6 +181,7 @@ func (j judge) findReplaced() {
 
 // carryOver keeps what earlier restores decided about the objects that the latest state has never had.
 func (j judge) carryOver() {
+	lastSaved := sync.OnceValue(j.lastOfSource)
 	for i, report := range j.past.reports {
 		held := i == 0 && !j.past.released
 		for _, earlier := range report.Unlisted {
@@ -188,6 +190,10 @@ func (j judge) carryOver() {
 			case held:
 				*o = earlier
 				o.Windows = nil // Nothing tells any more which points have come since.
+				// The source may be newer than all that the earlier restore knew, and hold a correction.
+				if o.Fate == Late && o.Index > j.Source.Index && lastSaved()[path.Dir(o.Key)].Compare(o.id()) > 0 {
+					o.Fate, o.Index = Unsure, max(o.Seen, unranked)
+				}
 			default:
 				o.Fate, o.Index = Released, unranked
 			}
@@ -199,6 +205,17 @@ func (j judge) carryOver() {
 			}
 		}
 	}
+}
+
+// lastOfSource returns, by folder, the latest id among the source's files.
+func (j judge) lastOfSource() map[string]model.ID {
+	last := map[string]model.ID{}
+	for file := range filesOf(j.past.source) {
+		if folder := path.Dir(file.Key); file.ID.Compare(last[folder]) > 0 {
+			last[folder] = file.ID
+		}
+	}
+	return last
 }
 
 func (j judge) judgeUnknown(o *Object, last uint64, reserved bool) {
