@@ -220,7 +220,7 @@ func (j judge) lastOfSource() map[string]model.ID {
 
 func (j judge) judgeUnknown(o *Object, last uint64, reserved bool) {
 	switch made := o.id().Timestamp(); {
-	case j.refused[o.Key], !reserved && made.Before(j.ended().Add(-commitWithin)):
+	case j.refused[o.Key], !reserved && (made.Before(j.ended().Add(-commitWithin)) || j.pastHorizon(made)):
 		o.Fate, o.Index = NeverSaved, unranked
 	case reserved || !made.Before(j.ended()) && !j.overtaken(*o):
 		o.Fate, o.Index, o.Sole = Late, last, j.thinned
@@ -230,6 +230,11 @@ func (j judge) judgeUnknown(o *Object, last uint64, reserved bool) {
 	default:
 		o.Fate, o.Index, o.Sole = Unsure, j.rankUnsure(*o), j.thinned
 	}
+}
+
+// pastHorizon reports whether the latest state would refuse an id of some time, as it does all from before its epoch.
+func (j judge) pastHorizon(made time.Time) bool {
+	return j.past.fork == nil && made.Before(j.ended()) && made.Before(instant(j.past.latest.Clock().Horizon).Truncate(time.Millisecond))
 }
 
 // overtaken reports whether the latest state has a file of the same folder that was made after an object. That
