@@ -7,7 +7,8 @@
 **Cause.** A new leader seals every open job's keys before its term goes into the head.
 
 **Fixed in part.** An upload that got 403 at every attempt cannot land later, so its job is now closed with no seal (`TestUploadsThatWereDeniedHoldUpNoLaterLeader`, guarded by
-`TestAnUploadThatWasLostAndThenDeniedIsStillSealed`). So a denial alone leaves a job open only for the moment of an attempt, or if it is a checkpoint or has over 8 MiB of outputs.
+`TestAnUploadThatWasLostAndThenDeniedIsStillSealed`). At first that left out checkpoints and jobs of over 8 MiB, as a tester (a model) showed (`TestDeniedCheckpointsHoldUpNoLaterLeader`).
+A denial alone now leaves a job open only during an attempt, or if it makes the executor cut another upload short.
 
 **Still open** (`TestAKeyThatNobodyCanSealHoldsUpOnlyItsOwnWindow`): a job whose upload is in doubt, or that a change of leader interrupts, while its key is denied to all.
 

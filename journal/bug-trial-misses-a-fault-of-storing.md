@@ -15,3 +15,6 @@ To hand over with no such evidence would send the lead round whenever all writer
 It now passes over an upload only if its key ends in `.trial` and it holds nothing but zeros.
 
 **Tests.** `TestALeaderWhoseUploadsAloneAreNotStoredGivesWay`. `TestUploadsThatAreStoredForNoWriterMoveNothing` guards the lead, and `TestOnlyZerosUnderATrialsKeyAreNoOutput` the check.
+
+**Three faults of this fix,** each found by a tester or a reader (models). A stand-in that was left passed for lost rows in `take-back`, and a restore now passes over it (`TestATrialsStandInIsNoUnlistedFile`).
+Denied stand-ins in one table's folder made `status` say that all points fail, and a real upload now outweighs them (`TestUploadsThatWorkOutweighTrialsThatFail`). The check of the fence took one for an old term's output.

@@ -19,25 +19,17 @@ const createAttempts = 4
 
 var errSealed = errors.New("the key has been sealed")
 
-// deniedError is that of uploads of which none can land later: the bucket has stored each, or denied all its attempts.
-type deniedError struct{ error }
-
-func (e deniedError) Unwrap() error { return e.error }
-
 func (w *worker) uploadAll(ctx context.Context, job *logpb.Job, objects []object) error {
 	defer w.progress.begin(job, "an upload", timeFor(sizeOf(objects))).end()
-	var unsettled atomic.Bool
-	err := machine.Each(w.Runtime, objects, func(_ int, o object) error {
+	return machine.Each(w.Runtime, objects, func(_ int, o object) error {
+		w.amend(job.Id, func(own *ownedJob) { own.unsettled++ })
 		doubt, err := w.upload(ctx, o)
-		if err != nil && (doubt || ctx.Err() != nil || !errors.Is(err, bucket.ErrDenied)) {
-			unsettled.Store(true)
+		// Once ctx has ended, a request may be on its way that the count of open ones has missed.
+		if denied := !doubt && ctx.Err() == nil && errors.Is(err, bucket.ErrDenied); denied || err == nil {
+			w.amend(job.Id, func(own *ownedJob) { own.unsettled, own.denied = own.unsettled-1, own.denied || denied })
 		}
 		return err
 	})
-	if err != nil && !unsettled.Load() {
-		return deniedError{err}
-	}
-	return err
 }
 
 func sizeOf(objects []object) (size int64) {

@@ -2,43 +2,57 @@ package maintenance
 
 import (
 	"sync"
-
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // owners knows the jobs that a task of this node is responsible for.
 type owners struct {
-	mu sync.Mutex // never held across a call that blocks
-	// owned holds their ids, and whether each has stalled.
-	owned map[model.ID]bool
+	mu    sync.Mutex // never held across a call that blocks
+	owned map[string]*ownedJob
+}
+
+type ownedJob struct {
+	stalled bool
+	// unsettled counts its uploads that may yet land, and denied is set once the bucket has denied one.
+	unsettled int
+	denied    bool
 }
 
 func (o *owners) own(id []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.owned[model.ID(id)] = false
+	o.owned[string(id)] = new(ownedJob)
 }
 
 func (o *owners) disown(id []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	delete(o.owned, model.ID(id))
+	delete(o.owned, string(id))
 }
 
 func (o *owners) isOwned(id []byte) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	_, owned := o.owned[model.ID(id)]
+	_, owned := o.owned[string(id)]
 	return owned
 }
 
-// markStalled reports whether an owned job had not stalled before.
-func (o *owners) markStalled(id []byte) bool {
+// amend changes what is known of a job, if it is owned.
+func (o *owners) amend(id []byte, change func(*ownedJob)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	stalled, owned := o.owned[model.ID(id)]
-	if owned {
-		o.owned[model.ID(id)] = true
+	if job := o.owned[string(id)]; job != nil {
+		change(job)
 	}
-	return owned && !stalled
+}
+
+// markStalled reports whether an owned job had not stalled before.
+func (o *owners) markStalled(id []byte) (first bool) {
+	o.amend(id, func(job *ownedJob) { first, job.stalled = !job.stalled, true })
+	return first
+}
+
+// onlyDenied reports whether the bucket has denied an upload of an owned job, and none can land any more.
+func (o *owners) onlyDenied(id []byte) (only bool) {
+	o.amend(id, func(job *ownedJob) { only = job.denied && job.unsettled == 0 })
+	return only
 }

@@ -185,3 +185,31 @@ func TestAnOrphanThatCannotBeDeletedIsNamedAndHoldsUpErasures(t *testing.T) {
 		}
 	})
 }
+
+func TestASweepWhoseListingsHangIsSoonParked(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.elect(on("list data", hang))
+		c.until("it is parked", 150*time.Second, func() bool { return slices.ContainsFunc(c.setbacks(), jobs.Parked) })
+	})
+}
+
+func TestADeleteWhoseJobHasStalledIsIdle(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		aDelete.prepare(c)
+		c.elect(on("range data", hang))
+		time.Sleep(time.Minute)
+		c.equal("idle", c.view().Jobs().Idle(jobs.Delete, "raw", time.Minute, time.Now()), time.Minute)
+	})
+}
+
+func TestDeniedCheckpointsHoldUpNoLaterLeader(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		forbidden := onWrite(jobs.CheckpointPrefix, failWith(bucket.ErrDenied))
+		old := c.elect(forbidden)
+		time.Sleep(time.Minute)
+		old.stop()
+		c.dueWindow()
+		c.elect(forbidden)
+		c.await("sums", 3)
+	})
+}

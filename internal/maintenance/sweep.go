@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -241,5 +242,12 @@ type watchedLister struct {
 func (l watchedLister) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
 	step := l.progress.begin(l.job, "a listing", 0)
 	defer step.end()
-	return bucket.ListPatiently(ctx, l.Runtime, l.Bucket, prefix, after, maxPatience, func() { step.advance(0) })
+	// Patience grows only once the sweep is parked, so listings that hang are soon reported.
+	most, view := maxPatience, l.Replica.View()
+	for setback := range view.Jobs().Setbacks(clockOf(view)) {
+		if setback.Job.Kind == jobs.Sweep && jobs.Parked(setback) {
+			most = timers.SlowestListing
+		}
+	}
+	return bucket.ListPatiently(ctx, l.Runtime, l.Bucket, prefix, after, maxPatience, most, func() { step.advance(0) })
 }

@@ -47,7 +47,7 @@ type worker struct {
 
 func newWorker(deps Deps, log Log, calls *calls) worker {
 	return worker{
-		Deps: deps, owners: &owners{owned: map[model.ID]bool{}}, log: log, progress: newProgress(deps.Runtime),
+		Deps: deps, owners: &owners{owned: map[string]*ownedJob{}}, log: log, progress: newProgress(deps.Runtime),
 		files: hedge.NewFiles(deps.Runtime), usualWrite: new(machine.Usual), repeats: new(atomic.Int64),
 		calls: calls, callLimit: workLimit, streamer: model.StreamerOf(deps.Executor),
 		gate: func(context.Context, uint64) error { return nil },
@@ -111,13 +111,9 @@ func (w *worker) finish(ctx context.Context, job *logpb.Job, e effects) error {
 		return errors.Join(errNotLanded, e.failure)
 	}
 	if err := w.act(ctx, job, e); err != nil {
-		switch _, denied := errors.AsType[deniedError](err); {
-		case e.paced && errors.Is(err, bucket.ErrThrottled):
+		if e.paced && errors.Is(err, bucket.ErrThrottled) {
 			w.close(ctx, job, nil) // pacing, and no fault of these keys
-		case denied && !e.streamed && e.write == nil:
-			// Its seals would be denied too, and a job that stays open holds up the next leader's takeover.
-			w.close(ctx, job, err, w.withContent(ctx, append(keysOf(e.result), e.needless()...))...)
-		default:
+		} else {
 			w.abandon(ctx, job, err)
 		}
 		return err
@@ -184,6 +180,10 @@ func (w *worker) deleteKeys(ctx context.Context, job *logpb.Job, keys []string) 
 
 // abandon closes a job whose writes may be under way, here or on another node.
 func (w *worker) abandon(ctx context.Context, job *logpb.Job, failure error) {
+	if w.onlyDenied(job.Id) { // Its seals would be denied too, and a job that stays open holds up the next takeover.
+		w.close(ctx, job, failure, w.withContent(ctx, job.Outputs)...)
+		return
+	}
 	taken, err := w.sealOutputs(ctx, job)
 	if err != nil {
 		w.setBack(ctx, job, errors.Join(failure, err))

@@ -1,6 +1,8 @@
 package jobs
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -16,7 +18,7 @@ func (s *State) noteProgress(job *logpb.Job, env Env) {
 }
 
 // Idle is how long it is since work of a kind last landed in a table, or at most as long as it has waited.
-// The time that an open job has run does not count, but that of jobs which came to nothing does. Below
+// The time that an open job has run does not count, unless it has stalled or failed. That of jobs which came to nothing does. Below
 // level 3 this is not known, and it returns zero.
 func (v *View) Idle(kind Kind, table string, waited time.Duration, now time.Time) time.Duration {
 	if v.early {
@@ -24,9 +26,14 @@ func (v *View) Idle(kind Kind, table string, waited time.Duration, now time.Time
 	}
 	idle := max(0, min(waited, now.Sub(time.Unix(0, v.Table(table).progress[kind]))))
 	for _, job := range v.open {
-		if idle > 0 && job.Kind == kind && written(job) == table {
+		if idle > 0 && job.Kind == kind && written(job) == table && !v.failing(job) {
 			return max(0, idle-now.Sub(time.Unix(0, job.At))) // the oldest
 		}
 	}
 	return idle
+}
+
+// failing reports whether an open job has stalled, or waits for its seals.
+func (v *View) failing(job *logpb.Job) bool {
+	return slices.ContainsFunc(v.setbacks, func(b *logpb.Setback) bool { return bytes.Equal(b.Job.Id, job.Id) })
 }

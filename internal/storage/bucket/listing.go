@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
@@ -25,8 +24,8 @@ func (r *emptyRun) pass(token *string) {
 
 // ListPatiently is List for a bucket that may have any number of delete markers ahead of the next key. An attempt
 // has a limit, but one that has passed an empty page is followed by another, from there. Each such page calls alive.
-// One that meets its limit is followed by one with twice as long, up to timers.SlowestListing.
-func ListPatiently(ctx context.Context, runtime machine.Runtime, store Store, prefix, after string, limit time.Duration, alive func()) ([]Object, bool, error) {
+// One that meets its limit is followed by one with twice as long, up to most.
+func ListPatiently(ctx context.Context, runtime machine.Runtime, store Store, prefix, after string, limit, most time.Duration, alive func()) ([]Object, bool, error) {
 	run := &emptyRun{alive: alive}
 	for {
 		from := run.token.Load()
@@ -37,8 +36,8 @@ func ListPatiently(ctx context.Context, runtime machine.Runtime, store Store, pr
 		case err == nil || ctx.Err() != nil:
 			return page, more, err
 		case run.token.Load() != from:
-		case expired && limit < timers.SlowestListing:
-			limit = min(2*limit, timers.SlowestListing)
+		case expired && limit < most:
+			limit = min(2*limit, most)
 		default:
 			return nil, false, err
 		}

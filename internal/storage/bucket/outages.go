@@ -70,6 +70,9 @@ func (t *outages) note(c class, began, now time.Time, err error) {
 	defer t.mu.Unlock()
 	o := t.byClass[c]
 	if err == nil {
+		if c.area == dataArea { // A trial may have met the fault of one table's folder, and a real call says more.
+			delete(t.byClass, class{c.operation, dataArea, true})
+		}
 		if delete(t.byClass, c); o.logged {
 			t.logger.Info("the bucket works again", "operation", c.operation, "of", c.area)
 			// A class that is seldom called may have shared that outage. One that has its own soon shows it again.

@@ -20,6 +20,7 @@ import (
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
@@ -160,7 +161,7 @@ func (s *S3) Delete(ctx context.Context, keys []string) error {
 func (s *S3) List(ctx context.Context, prefix, after string) ([]Object, bool, error) {
 	run, limited := ctx.Value(emptyRunKey{}).(*emptyRun)
 	if !limited {
-		return ListPatiently(ctx, machine.System(), s, prefix, after, listTimeout, func() {})
+		return ListPatiently(ctx, machine.System(), s, prefix, after, listTimeout, timers.SlowestListing, func() {})
 	}
 	in := &s3.ListObjectsV2Input{
 		Bucket:  &s.location.Bucket,

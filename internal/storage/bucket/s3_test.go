@@ -180,7 +180,7 @@ func TestAPatientListingGoesOnFromItsLastEmptyPage(t *testing.T) {
 		}
 	})
 	var empty int
-	page, _, err := bucket.ListPatiently(t.Context(), machine.System(), store, "", "", time.Minute, func() { empty++ })
+	page, _, err := bucket.ListPatiently(t.Context(), machine.System(), store, "", "", time.Minute, time.Minute, func() { empty++ })
 	if err != nil || len(page) != 1 || empty != 3 {
 		t.Errorf("got %v, %v after %d empty pages", page, err, empty)
 	}

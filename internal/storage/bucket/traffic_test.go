@@ -72,6 +72,18 @@ func TestAFailureNamesEveryKindOfCallThatFails(t *testing.T) {
 	}
 }
 
+func TestUploadsThatWorkOutweighTrialsThatFail(t *testing.T) {
+	calls, now := newTraffic(slog.New(slog.DiscardHandler), ""), time.Now()
+	for range 10 {
+		now = now.Add(time.Second)
+		calls.count(putObject, "cluster/data/wind/file", now, now, nil)
+		calls.count(putObject, "cluster/data/old/file"+TrialSuffix, now, now, ErrDenied)
+	}
+	if uploads, _ := calls.faults(now); uploads || calls.failure(now) != nil {
+		t.Errorf("uploads are said to fail: %v", calls.failure(now))
+	}
+}
+
 func TestAFewWritesOfTheLedgerThatAreTurnedAwayAreNoFault(t *testing.T) {
 	calls, now := newTraffic(slog.New(slog.DiscardHandler), ""), time.Now()
 	for range 2 * doubtful {

@@ -119,7 +119,7 @@ func (s Store) Get(ctx context.Context, key string) ([]byte, string, error) {
 
 // List implements bucket.Store. It goes on for as long as it passes empty pages, and so does a copy, from the last.
 func (s Store) List(ctx context.Context, prefix, after string) ([]bucket.Object, bool, error) {
-	return bucket.ListPatiently(ctx, s.runtime, limitedListing(s), prefix, after, timers.SlowestListing, func() {})
+	return bucket.ListPatiently(ctx, s.runtime, limitedListing(s), prefix, after, timers.SlowestListing, timers.SlowestListing, func() {})
 }
 
 // limitedListing is a Store whose List ends at the limit of its gauge.
