@@ -39,6 +39,8 @@ type fakeNode struct {
 	skew atomic.Int64
 	// wall is the writers' clock, if that is not the cluster's.
 	wall func() time.Time
+	// recheck is set if requests count as passed on by another node.
+	recheck func(context.Context) error
 	// onCommit and onUpload stand between the engine and the real effect, if they are set.
 	onCommit func(change model.Change, apply func()) error
 	onUpload func(apply func()) error
@@ -83,7 +85,7 @@ func (n *fakeNode) Wall() time.Time {
 
 func (n *fakeNode) Arrived(*http.Request) time.Time { return n.Now() }
 
-func (*fakeNode) Recheck(*http.Request) func(context.Context) error { return nil }
+func (n *fakeNode) Recheck(*http.Request) func(context.Context) error { return n.recheck }
 
 func (n *fakeNode) Reserve(context.Context) (uint64, error) {
 	n.mu.Lock()

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,4 +55,15 @@ func TestAFarOrFrozenFirstNodeHoldsUpOnlyItsOwnWrites(t *testing.T) {
 			t.Errorf("the sum is %v", sum)
 		}
 	})
+}
+
+func TestARequestIsSavedOnlyIfItsFirstNodeSeesTheClient(t *testing.T) {
+	n := newFakeNode()
+	n.level, n.recheck = placeLevel, func(context.Context) error { return nil }
+	n.mustWrite(t, "m f=5 1")
+	n.recheck = func(context.Context) error { return errors.New("the client has not been seen") }
+	reply := n.post("m f=1 1")
+	if sum := n.total(t, "m", "f").Sum; sum != 5 || reply.Code == http.StatusNoContent {
+		t.Errorf("the value is %v, and the answer %d", sum, reply.Code)
+	}
 }

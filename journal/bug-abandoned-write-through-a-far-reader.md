@@ -18,4 +18,5 @@ body is therefore framed. Writes that are ready wait 20 ms for the others of the
 **Cost.** Level 4. A write through a reader takes one more round trip to the writer. A far or frozen reader delays each flush that it is in by 20 ms.
 
 **Tests.** `TestAWriterAsksTheFirstNodeWhetherTheClientIsThere`, `TestAWriteWhoseHangUpIsOnItsWayUndoesNoCorrection`, `TestAFarOrFrozenFirstNodeHoldsUpOnlyItsOwnWrites`,
-`TestALateAnswerDoesNotServeTheNextQuestion`, `TestAFramedBodyThatIsCutIsNotTakenForWhole`.
+`TestALateAnswerDoesNotServeTheNextQuestion`, `TestAFramedBodyThatIsCutIsNotTakenForWhole`, `TestARequestIsSavedOnlyIfItsFirstNodeSeesTheClient`,
+`TestARequestThatIsPassedOnNamesItsClusterAndCanBeRechecked`.

@@ -10,4 +10,4 @@
 
 **Cost.** One header. A node of an earlier release ignores it.
 
-**Test.** `TestANodeTakesNoCallThatIsMeantForAnotherCluster`.
+**Test.** `TestANodeTakesNoCallThatIsMeantForAnotherCluster`, `TestANodesOwnQuestionsAreMeantForItsCluster`, `TestARequestThatIsPassedOnNamesItsClusterAndCanBeRechecked`.

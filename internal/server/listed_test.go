@@ -16,12 +16,22 @@ func TestAListedFileHasNoFieldThatAMemberMayRefuse(t *testing.T) {
 		members, change := roster.Found("test", 1, founder, 1), adding("wind", 1)
 		members.Level, change.Add[0].Striping = at, model.Striping{Tag: "turbine", Stripes: 1}
 		r := startWith(t, members, nil)
-		_, err := r.node.Commit(t.Context(), change)
+		saved, err := r.node.Commit(t.Context(), change)
 		r.check(err)
 		page, err := r.catalog().ListFiles(t.Context(), connect.NewRequest(&api.ListFilesRequest{Table: "wind"}))
 		r.check(err)
 		if file := page.Msg.Files[0]; (file.Striping != nil) != (at == level.Four) {
 			t.Errorf("at level %d: %v", at, file)
 		}
+		watch, err := r.catalog().Watch(t.Context(), connect.NewRequest(&api.WatchRequest{Table: "wind", AfterIndex: saved.Index - 1}))
+		r.check(err)
+		for watch.Receive() && len(watch.Msg().Add) == 0 {
+			continue
+		}
+		r.check(watch.Err())
+		if file := watch.Msg().Add[0]; (file.Striping != nil) != (at == level.Four) {
+			t.Errorf("watched at level %d: %v", at, file)
+		}
+		_ = watch.Close()
 	}
 }

@@ -29,3 +29,11 @@ func TestANodeTakesNoCallThatIsMeantForAnotherCluster(t *testing.T) {
 		r.expect(caller, r.request("/keelson.v1.ClusterService/GetStatus", strings.NewReader("{}")), c.status)
 	}
 }
+
+func TestANodesOwnQuestionsAreMeantForItsCluster(t *testing.T) {
+	r := start(t)
+	for cluster, status := range map[string]int{"test": http.StatusOK, "other": http.StatusServiceUnavailable} {
+		caller := startWith(t, roster.Found(cluster, 1, founder, 1), nil)
+		r.expect(caller.writers.client, r.request("/keelson.v1.ClusterService/GetStatus", strings.NewReader("{}")), status)
+	}
+}
