@@ -23,13 +23,18 @@ const (
 	farPingTimeout = timers.MaxRoundTrip + pingAfter/4
 	// Silence is how long a call waits for a near node that says nothing.
 	Silence = pingAfter + pingTimeout
+	// FrameSize is the largest frame that a node accepts, and the least that HTTP/2 allows. A node
+	// acknowledges only whole frames of a body, so on a narrow link a large one is a long silence.
+	FrameSize = 16 << 10
+	// queuedPingTimeout is for a node that is heard, but has yet to receive the ping.
+	queuedPingTimeout = time.Minute
 )
 
 // NewTransport returns an HTTP/2 transport that soon gives up on a frozen node, and whose failure to
 // connect is a refusal.
 func NewTransport(config *tls.Config) *http.Transport {
 	limit := func() time.Duration { return connectTimeout }
-	return newTransport(config, watching(dialWithin(limit)), limit, pingAfter)
+	return newTransport(config, limit, ofClients)
 }
 
 // NewPatientTransport is NewTransport between nodes, whose links may have the longest round trip. It pings sooner, so
@@ -41,7 +46,7 @@ func NewPatientTransport(config *tls.Config, hopeful func() bool) *http.Transpor
 		}
 		return Silence
 	}
-	return newTransport(config, dialWithin(limit), limit, pingAfter/2)
+	return newTransport(config, limit, ofNodes)
 }
 
 func dialWithin(limit func() time.Duration) dialFunc {
@@ -50,7 +55,8 @@ func dialWithin(limit func() time.Duration) dialFunc {
 	}
 }
 
-func newTransport(config *tls.Config, dial dialFunc, handshake func() time.Duration, idle time.Duration) *http.Transport {
+func newTransport(config *tls.Config, limit func() time.Duration, p patience) *http.Transport {
+	dial := p.watching(dialWithin(limit))
 	secure := cmp.Or(config, &tls.Config{}).Clone()
 	secure.NextProtos = []string{"h2"}
 	t := &http.Transport{
@@ -60,12 +66,15 @@ func newTransport(config *tls.Config, dial dialFunc, handshake func() time.Durat
 			if err != nil {
 				return nil, err
 			}
-			return names.Secure(ctx, raw, address, handshake(), secure)
+			conn := raw.(*watched)
+			conn.excused = p == ofNodes
+			defer func() { conn.excused = false }()
+			return names.Secure(ctx, conn, address, limit(), secure)
 		}),
 		DisableCompression: true,
 		IdleConnTimeout:    time.Minute,
 		Protocols:          new(http.Protocols),
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: idle, PingTimeout: farPingTimeout},
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: p.idle, PingTimeout: queuedPingTimeout},
 	}
 	t.Protocols.SetHTTP2(true)
 	t.Protocols.SetUnencryptedHTTP2(true)

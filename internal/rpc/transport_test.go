@@ -60,7 +60,7 @@ func callOver(t *testing.T, dialing, roundTrip, freezesAt time.Duration) (took t
 		server.Protocols.SetUnencryptedHTTP2(true)
 		go func() { _ = server.Serve(listener) }()
 		transport := NewTransport(nil)
-		transport.DialContext = watching(func(context.Context, string, string) (net.Conn, error) {
+		transport.DialContext = ofClients.watching(func(context.Context, string, string) (net.Conn, error) {
 			time.Sleep(dialing)
 			near, other := net.Pipe()
 			listener <- &far{Conn: other, delay: roundTrip, freezes: time.Now().Add(freezesAt)}

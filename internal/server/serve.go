@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/relay"
+	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -46,6 +47,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) err
 		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreams, SendPingTimeout: deadClientTimeout, WriteByteTimeout: stallTimeout,
+			MaxReadFrameSize: rpc.FrameSize,
 		},
 	}
 	httpServer.Protocols.SetHTTP1(true)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"path"
 	"sync/atomic"
 	"time"
 
@@ -41,24 +42,28 @@ type Files struct {
 
 // NewFiles returns one that knows nothing of the store yet.
 func NewFiles(runtime machine.Runtime) *Files {
-	return &Files{runtime: runtime, readTurns: turns{pause: timers.Hedge}, uploadTurns: turns{pause: uploadDelay}}
+	return &Files{
+		runtime:     runtime,
+		readTurns:   turns{pause: timers.Hedge, folders: map[string]*lane{}},
+		uploadTurns: turns{pause: uploadDelay, folders: map[string]*lane{}},
+	}
 }
 
 // PaceUpload is for a caller that hedges an upload by itself. The upload and its copies must use the context.
 func (f *Files) PaceUpload(ctx context.Context) (context.Context, *Pace) {
-	return newPace(ctx, f.runtime, &f.uploadTurns)
+	return newPace(ctx, f.runtime, &f.uploadTurns, "")
 }
 
 // GetRange reads part of an object.
 func (f *Files) GetRange(ctx context.Context, from model.Objects, key string, offset, length int64) ([]byte, error) {
-	return read(ctx, f, transfer{usual: &f.ranges, least: timers.Hedge, bytesTime: TransferTime(length)}, func(ctx context.Context) ([]byte, error) {
+	return read(ctx, f, key, transfer{usual: &f.ranges, least: timers.Hedge, bytesTime: TransferTime(length)}, func(ctx context.Context) ([]byte, error) {
 		return from.GetRange(ctx, key, offset, length)
 	})
 }
 
 // Get reads all of an object. It may be slow because it is large, so it gets one copy, and a late one.
 func (f *Files) Get(ctx context.Context, from bucket.Store, key string) ([]byte, string, error) {
-	o, err := read(ctx, f, transfer{usual: &f.wholes, least: timers.MaxHedge, most: 2}, getFrom(from, key))
+	o, err := read(ctx, f, key, transfer{usual: &f.wholes, least: timers.MaxHedge, most: 2}, getFrom(from, key))
 	return o.body, o.etag, err
 }
 
@@ -85,12 +90,13 @@ type transfer struct {
 	least, bytesTime time.Duration
 	// most is as in a machine.Hedging.
 	most int
-	// turns is what each copy waits for.
-	turns *turns
+	// turns is what each copy waits for, in the lane of its folder. All uploads have one lane.
+	turns  *turns
+	folder string
 }
 
-func read[T any](ctx context.Context, f *Files, t transfer, request func(context.Context) (T, error)) (T, error) {
-	t.turns = &f.readTurns
+func read[T any](ctx context.Context, f *Files, key string, t transfer, request func(context.Context) (T, error)) (T, error) {
+	t.turns, t.folder = &f.readTurns, path.Dir(key)
 	for again := 0; ; again++ {
 		result, err := send(ctx, f.runtime, t, request)
 		if again == throttledReads || !errors.Is(err, bucket.ErrThrottled) || f.runtime.Sleep(ctx, throttledPause<<again) != nil {
@@ -100,7 +106,7 @@ func read[T any](ctx context.Context, f *Files, t transfer, request func(context
 }
 
 func send[T any](ctx context.Context, runtime machine.Runtime, t transfer, request func(context.Context) (T, error)) (T, error) {
-	ctx, pace := newPace(ctx, runtime, t.turns)
+	ctx, pace := newPace(ctx, runtime, t.turns, t.folder)
 	hedging := machine.Hedging{
 		Delay: max(t.least, 2*t.usual.Time()) + t.bytesTime, MaxDelay: timers.SlowestBucket, Most: t.most, Admit: pace.InTurn,
 		Settles: func(err error) bool { return settles(err) || errors.Is(err, model.ErrNoObject) },

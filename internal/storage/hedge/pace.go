@@ -20,14 +20,15 @@ const (
 type Pace struct {
 	runtime machine.Runtime
 	turns   *turns
+	folder  string
 	arrived atomic.Int64
 
 	mu          sync.Mutex
 	movingUntil time.Time
 }
 
-func newPace(ctx context.Context, runtime machine.Runtime, turns *turns) (context.Context, *Pace) {
-	p := &Pace{runtime: runtime, turns: turns}
+func newPace(ctx context.Context, runtime machine.Runtime, turns *turns, folder string) (context.Context, *Pace) {
+	p := &Pace{runtime: runtime, turns: turns, folder: folder}
 	return bucket.CountingArrivals(ctx, &p.arrived), p
 }
 
@@ -48,8 +49,9 @@ func (p *Pace) InTurn() (wait time.Duration, ended func(error)) {
 	if wait, _ = p.OnceStill(); wait > 0 {
 		return wait, nil
 	}
-	if !p.turns.take(p.runtime.Now()) {
+	end := p.turns.take(p.runtime.Now(), p.folder)
+	if end == nil {
 		return turnPoll, nil
 	}
-	return 0, func(err error) { p.turns.end(p.runtime.Now(), err == nil) }
+	return 0, func(err error) { end(p.runtime.Now(), err == nil) }
 }

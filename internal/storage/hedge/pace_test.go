@@ -2,6 +2,7 @@ package hedge_test
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -91,5 +92,36 @@ func (s *stopping) Create(ctx context.Context, _ string, _ []byte) (string, erro
 func TestAnUploadThatStopsMovingGetsACopySoon(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		uploadAll(t, &stopping{sharedLink: sharedLink{wire: make(chan struct{}, 1)}}, 1, 1, 13*time.Second)
+	})
+}
+
+// hungFolder answers no read below "hung/", and loses the first two of any other key.
+type hungFolder struct {
+	bucket.Store
+	reads sync.Map
+}
+
+func (s *hungFolder) GetRange(ctx context.Context, key string, _, _ int64) ([]byte, error) {
+	reads, _ := s.reads.LoadOrStore(key, new(atomic.Int32))
+	if strings.HasPrefix(key, "hung/") || reads.(*atomic.Int32).Add(1) <= 2 {
+		<-ctx.Done()
+	}
+	return nil, ctx.Err()
+}
+
+func TestAFolderWhoseReadsHangLeavesTurnsForTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, files := new(hungFolder), hedge.NewFiles(machine.System())
+		for range 100 {
+			go func() { _, _ = files.GetRange(t.Context(), store, "hung/file", 0, 1) }()
+		}
+		time.Sleep(3 * time.Second)
+		for _, key := range []string{"a/file", "b/file", "c/file"} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			if _, err := files.GetRange(ctx, store, key, 0, 1); err != nil {
+				t.Errorf("%s: %v", key, err)
+			}
+			cancel()
+		}
 	})
 }

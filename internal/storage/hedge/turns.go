@@ -1,6 +1,7 @@
 package hedge
 
 import (
+	"maps"
 	"sync"
 	"time"
 )
@@ -14,12 +15,42 @@ const (
 	pauseDoublings = 3
 )
 
-// turns paces the copies of all requests in one direction as if they were those of one. The requests share a
-// link, and when it is full all are slow at once, so a copy of each would only make each slower.
+// turns paces the copies of all requests in one direction. The requests share a link, and when it is full all are
+// slow at once, so a copy of each would only make each slower. Each folder has a lane, and only a copy that finds
+// its lane empty competes with other folders. So a folder whose requests hang holds one of the shared turns.
 type turns struct {
 	pause time.Duration
 
-	mu       sync.Mutex
+	mu      sync.Mutex
+	shared  lane
+	folders map[string]*lane
+}
+
+// take returns what ends the turn, or nil if there is none yet.
+func (t *turns) take(now time.Time, folder string) (end func(now time.Time, succeeded bool)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	own := t.folders[folder]
+	if own == nil {
+		own = new(lane)
+	}
+	first := own.underWay == 0
+	if first && !t.shared.take(now, t.pause) || !own.take(now, t.pause) {
+		return nil
+	}
+	t.folders[folder] = own
+	return func(now time.Time, succeeded bool) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if own.end(now, succeeded); first {
+			t.shared.end(now, succeeded)
+		}
+		maps.DeleteFunc(t.folders, func(_ string, l *lane) bool { return l.underWay == 0 && l.spareAt(now) == 0 })
+	}
+}
+
+// lane paces copies as if they were those of one request.
+type lane struct {
 	underWay int
 	last     time.Time
 	// spare is how many may go at once. A copy that succeeds has overtaken its
@@ -29,29 +60,25 @@ type turns struct {
 }
 
 // take gives a turn if no copy is under way, or after a pause that doubles with each that is. The caller must end it.
-func (t *turns) take(now time.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	spare := t.spareAt(now)
-	if spare == 0 && t.underWay > 0 && now.Sub(t.last) < t.pause<<min(t.underWay, pauseDoublings) {
+func (l *lane) take(now time.Time, pause time.Duration) bool {
+	spare := l.spareAt(now)
+	if spare == 0 && l.underWay > 0 && now.Sub(l.last) < pause<<min(l.underWay, pauseDoublings) {
 		return false
 	}
-	t.spare, t.underWay, t.last = max(spare-1, 0), t.underWay+1, now
+	l.spare, l.underWay, l.last = max(spare-1, 0), l.underWay+1, now
 	return true
 }
 
-func (t *turns) end(now time.Time, succeeded bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.underWay--
+func (l *lane) end(now time.Time, succeeded bool) {
+	l.underWay--
 	if succeeded {
-		t.spare, t.earned = t.spareAt(now)+2, now
+		l.spare, l.earned = l.spareAt(now)+2, now
 	}
 }
 
-func (t *turns) spareAt(now time.Time) int {
-	if now.Sub(t.earned) > spareLife {
+func (l *lane) spareAt(now time.Time) int {
+	if now.Sub(l.earned) > spareLife {
 		return 0
 	}
-	return t.spare
+	return l.spare
 }
