@@ -22,7 +22,10 @@ does not cover a winner that takes the ledger after its voters have forgotten. A
 
 **A wrong guess.** A writer whose log was still behind first counted as in doubt, and was left out of the count that leads to a leap. It votes all the same, and 8 of 300 seeds never elected.
 
-**Cost.** If two writers restart while a third is away, the next election waits for one more sync, and the term jumps. A handover in that state may take a second ballot. A restart beside a peer in doubt waits for the bucket.
+**A regression.** A handover campaigned with no leap, so among writers in doubt it lost its ballot, and often went by another writer. A tester (a model) found it: `transfer-among-writers-in-doubt`.
+The successor now leaps too (`TestAHandoverAmongWritersInDoubtTakesOneBallot`).
+
+**Cost.** If two writers restart while a third is away, the next election waits for one more sync, and the term jumps. A restart beside a peer in doubt waits for the bucket.
 Writers of earlier releases report no doubt, so the rule is whole once all are upgraded. Spin checks it for three writers, two old disks and no change of voters.
 
 **Tests.** `TestABallotThatOutlastsItsVotersWinsNoTermTwice`; in Spin `TestTheLeap`, which no longer assumes short ballots. With three restarts it takes minutes, so that bound is under `-wide`.

@@ -97,7 +97,8 @@ func (p *Policy) HandOver(o *Observation, wanted func(id uint64) bool, reason st
 func (p *Policy) begin(o *Observation, to candidate, reason string, final bool) []Action {
 	t, deadline := p.office, o.Now+timers.Handover+2*to.trip()
 	h := &handover{Action{Verb: Announce, To: to.ID, Reason: reason}, deadline, deadline, to.GetLast().GetIndex(), final}
-	if t.results.stuck && h.last != o.Self.GetLast().GetIndex() { // It will not get the rest.
+	// On long links a leader looks stuck whenever its entries are on the wire, so only a confirmed failing counts.
+	if reason == reasonSick+"links" && t.results.stuck && h.last != o.Self.GetLast().GetIndex() { // It will not get the rest.
 		h.deadline, h.limit = o.Now+timers.Handover, o.Now+timers.Handover
 	} else if !final || reason != reasonSick+"links" { // Otherwise the way to it is the trouble.
 		h.limit += timers.Backlog + timers.Handover

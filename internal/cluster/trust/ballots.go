@@ -49,11 +49,10 @@ func (r *Restart) Canvass(id uint64, w Word) {
 	if r.doubt == NoDoubt {
 		return
 	}
-	if confirmed, heard := r.canvassed[id]; !heard || !confirmed && w.Doubt < Unheard {
-		r.entered, r.canvassed[id] = max(r.entered, w.Term), w.Doubt < Unheard
-	}
 	if w.Leapt != 0 {
 		r.entered, r.doubt = max(r.entered, w.Leapt), NoDoubt
+	} else if confirmed, heard := r.canvassed[id]; !heard || !confirmed && w.Doubt < Unheard {
+		r.entered, r.canvassed[id] = max(r.entered, w.Term), w.Doubt < Unheard
 	}
 }
 

@@ -43,9 +43,8 @@ func (c *Core) counts(from uint64) bool {
 	return from == c.Self.ID || c.peers.byID[from].sure || c.sure && !slices.ContainsFunc(c.peers.all, doubted)
 }
 
-// stand asks for votes. If more than one would be in doubt it leaps first. That ends any leader's term, so
-// it waits until a majority has none.
-func (c *Core) stand() {
+// mustLeap reports whether more than one vote for this node would be in doubt.
+func (c *Core) mustLeap() bool {
 	doubts := 0
 	if c.restart.Doubt() != trust.NoDoubt {
 		doubts++
@@ -55,14 +54,26 @@ func (c *Core) stand() {
 			doubts++
 		}
 	}
-	if doubts > 1 {
+	return doubts > 1
+}
+
+// leap enters a term far ahead, and returns it.
+func (c *Core) leap() uint64 {
+	c.Logger.Info("leaping, since writers have restarted while another was away")
+	term := c.restart.Leap(c.awake, c.term())
+	c.enterTerm(term)
+	return term
+}
+
+// stand asks for votes. A leap ends any leader's term, so it waits until a majority has none.
+func (c *Core) stand() {
+	if c.mustLeap() {
 		if !c.quorums.Quorum(func(id uint64) bool {
 			return id == c.Self.ID || c.peers.byID[id].present() && c.peers.byID[id].pulse.GetLeader() == raft.None
 		}) {
 			return
 		}
-		c.Logger.Info("leaping, since writers have restarted while another was away")
-		c.enterTerm(c.restart.Leap(c.awake, c.term()))
+		c.leap()
 	}
 	c.evidence.Reset()
 	_ = c.raft.Campaign() // It cannot fail.

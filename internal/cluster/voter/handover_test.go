@@ -183,3 +183,36 @@ func TestRepeatedTransfersThatFailLeaveTimeForChanges(t *testing.T) {
 	s.Run(promptly)
 	s.Commit(leader).Succeeds(timers.Handover + promptly)
 }
+
+// A writer is down, so the followers that restart stay in doubt.
+func TestAHandoverAmongWritersInDoubtTakesOneBallot(t *testing.T) {
+	s, leader, f := start(t, writers(5))
+	f[3].Crash()
+	for _, n := range f[:3] {
+		n.Crash()
+		n.Start()
+		s.AwaitReady(n)
+		s.Run(time.Second)
+	}
+	preVotes := count(s, raftpb.MsgPreVote, nil)
+	s.Ask(leader, sim.Transfer(f[1].Name)).Succeeds(time.Second)
+	equal(t, "the reason", s.AwaitSuccessor(leader, promptly).Reason, "transfer")
+	equal(t, "pre-votes", *preVotes, 0)
+}
+
+// Under load the entries and their answers are mostly on the wire, where no pulse shows them.
+func TestAHandoverOnVeryLongLinksIsNotCalledOff(t *testing.T) {
+	s, leader, f := start(t, writers(5))
+	f[3].Crash()
+	for ; s.Delay < 500*ms; s.Delay += 10 * ms {
+		s.Run(50 * ms)
+	}
+	for _, to := range f[:3] {
+		offerChanges(s, leader, 3*time.Second)
+		s.Ask(leader, sim.Transfer(to.Name)) // The election may outlast the request's wait for a leader.
+		offerChanges(s, f[0], 3*time.Second)
+		equal(t, "the new leader", s.AwaitSuccessor(leader, promised).Leader, to.Name)
+		leader = to
+	}
+	equal(t, "handovers that timed out", s.Reached["the handover timed out"], 0)
+}

@@ -205,7 +205,9 @@ func handoverNote(reason string) []byte {
 func (c *Core) receiveHandover(m *raftpb.Message) {
 	var note logpb.Term
 	if c.eligible() && m.GetTerm() == c.term() && m.GetIndex() >= c.last.Index && proto.Unmarshal(m.GetContext(), &note) == nil {
-		c.reason = note.GetReason()
+		if c.reason = note.GetReason(); c.mustLeap() { // The call only starts a campaign, which is safe in any term.
+			m = &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: new(c.leap())}
+		}
 		c.step(m)
 	}
 }
