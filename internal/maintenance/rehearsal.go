@@ -21,7 +21,7 @@ const maxTriedSeals = 8
 // trialLimit keeps trials from leaving behind the stuck calls that would stop this node as leader.
 var trialLimit = callLimit{table: workLimit.table / 2, all: workLimit.all / 2}
 
-// rehearsal is a worker with no log, and with a bucket in which it can change no key that anything reads.
+// rehearsal is a worker with no log, and with a bucket that it cannot change.
 type rehearsal struct {
 	worker
 	runner *Runner
@@ -31,10 +31,10 @@ type rehearsal struct {
 	throttled  *throttling
 }
 
-func (w *Runner) newRehearsal(stores bool) *rehearsal {
+func (w *Runner) newRehearsal() *rehearsal {
 	deps := w.deps
 	throttled := new(throttling)
-	deps.Bucket, deps.Fenced = harmless{deps.Bucket, stores, throttled}, nil
+	deps.Bucket, deps.Fenced = harmless{deps.Bucket, throttled}, nil
 	r := &rehearsal{worker: newWorker(deps, nil, w.calls), runner: w, throttled: throttled}
 	r.callLimit, r.Objects = trialLimit, countedReads{r.Objects, r.repeats, throttled}
 	return r
@@ -195,9 +195,7 @@ const maxOffered = 1 << 20
 // as it would the real ones, if this node lacks the right or the route. It does not embed the Store,
 // so that no new way to write can pass through it unnoticed.
 type harmless struct {
-	store bucket.Store
-	// stores has a stand-in stored for each output, since some faults come only after a write's condition.
-	stores    bool
+	store     bucket.Store
 	throttled *throttling
 }
 
@@ -222,20 +220,7 @@ func (h harmless) Swap(ctx context.Context, key string, body []byte, _ string) (
 }
 
 func (h harmless) Create(ctx context.Context, key string, body []byte) (string, error) {
-	if h.stores && len(body) > 0 { // The keys that a real job has reserved are tried with no body.
-		return bucket.NoETag, h.throttled.note(h.storeStandIn(ctx, key, len(body)))
-	}
 	return bucket.NoETag, h.throttled.note(bucket.Offer(ctx, h.store, key, body[:min(len(body), maxOffered)]))
-}
-
-// storeStandIn writes zeros beside a key, and deletes them. If that fails, they are an orphan like any other.
-func (h harmless) storeStandIn(ctx context.Context, key string, size int) error {
-	_, err := h.store.Create(ctx, key+bucket.TrialSuffix, make([]byte, size))
-	if err != nil && !errors.Is(err, bucket.ErrPrecondition) { // Only its own copy can have come first.
-		return err
-	}
-	_ = h.Delete(ctx, []string{key})
-	return nil
 }
 
 // Delete takes no condition, so it names a key beside each of the real ones.

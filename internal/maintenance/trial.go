@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
@@ -50,12 +49,7 @@ const theGate = "gate"
 type undone struct {
 	name string
 	job  *logpb.Job
-	// stores is set once it has failed for so long that trials which store nothing have evidently missed the fault.
-	stores bool
 }
-
-// storedMark ends the name of work whose trial stored its outputs, so that the leader's does the same.
-const storedMark = " stored"
 
 // exactly names the work of one job, whatever the attempt. A follower whose job has landed meanwhile passes
 // with nothing to do, and the leader must not be held to another.
@@ -69,17 +63,14 @@ func (u undone) exactly() string {
 // undoneWork lists the failures, the latest first; then the
 // deletes that wait for files which the leader cannot read.
 func undoneWork(view *state.View) (found []undone) {
-	add := func(job *logpb.Job, stores bool) {
-		found = append(found, undone{jobs.KindName(job.Kind) + " " + job.Table, job, stores})
-	}
+	add := func(job *logpb.Job) { found = append(found, undone{jobs.KindName(job.Kind) + " " + job.Table, job}) }
 	for _, setback := range slices.SortedStableFunc(failures(view), func(a, b *logpb.Setback) int { return cmp.Compare(b.Job.Index, a.Job.Index) }) {
-		lasts := jobs.Parked(setback) || view.Clock().Wall-setback.Job.At >= int64(lastingHoldup)
-		add(setback.Job, lasts && (setback.Job.Kind == jobs.Rollup || setback.Job.Kind == jobs.Delete))
+		add(setback.Job)
 	}
 	for t := range view.Jobs().Tables() {
 		for _, d := range t.Deletes {
 			if d.Record.Foreign > 0 {
-				add(plan.RecordOf(t.Name, &d), false)
+				add(plan.RecordOf(t.Name, &d))
 			}
 		}
 	}
@@ -104,7 +95,7 @@ type trialRest struct {
 }
 
 // Trial tries one piece of work that this node's leader may be failing at, if any has rested enough,
-// and reports a pass. It must not be called twice at once.
+// and reports a pass. It changes nothing in the bucket. It must not be called twice at once.
 func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
 	runtime, view, t := w.deps.Runtime, w.deps.Replica.View(), &w.trials
 	if view == nil || !view.Started() || view.Jobs().Halt() != "" {
@@ -141,18 +132,14 @@ func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
 		if got.err != nil || got.succeeded == 0 {
 			return lead.Pass{}, onlyUnfit(got.err)
 		}
-		pass := lead.Pass{Work: u.exactly(), Succeeded: all.succeeded, Failed: all.failed, Took: took}
-		if u.stores {
-			pass.Work += storedMark
-		}
-		return pass, nil
+		return lead.Pass{Work: u.exactly(), Succeeded: all.succeeded, Failed: all.failed, Took: took}, nil
 	}
 	return lead.Pass{}, nil
 }
 
 // try fails once a run is silent, or the runs that fail are ahead by a round. With nothing to try, it counts nothing.
 func (w *Runner) try(ctx context.Context, u undone) (got tally, took time.Duration) {
-	r := w.newRehearsal(u.stores)
+	r := w.newRehearsal()
 	if u.job == nil {
 		reading, cancel := r.Runtime.WithTimeout(ctx, stallAfter)
 		w.trials.head, _, _ = ReadHead(reading, w.head) // If that fails, so does the rehearsal.
@@ -174,12 +161,11 @@ func (w *Runner) try(ctx context.Context, u undone) (got tally, took time.Durati
 // follower of an earlier release does not name the work, and is taken to mean the first.
 func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err error) {
 	work := append(undoneWork(w.deps.Replica.View()), undone{name: theGate})
-	name, stored := strings.CutSuffix(pass.Work, storedMark)
-	i := slices.IndexFunc(work, func(u undone) bool { return u.exactly() == name || pass.Work == "" })
+	i := slices.IndexFunc(work, func(u undone) bool { return u.exactly() == pass.Work || pass.Work == "" })
 	if i < 0 {
 		return true, nil // It has got on with it.
 	}
-	r := w.newRehearsal(stored)
+	r := w.newRehearsal()
 	r.gated = pass.Work != "" // The gate has a trial of its own.
 	own, theirs := tally{}, tally{succeeded: max(passingRuns, pass.Succeeded), failed: pass.Failed}
 	byChance := false

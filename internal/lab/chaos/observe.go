@@ -120,11 +120,6 @@ func IsCompaction(r fault.Request) bool {
 
 // IsOutput reports whether a writer is uploading a rollup.
 func IsOutput(r fault.Request) bool {
-	return r.Method == http.MethodPut && len(r.Body) > 0 && strings.HasPrefix(r.Node, string(model.Writer)) && !isStandIn(r) &&
+	return r.Method == http.MethodPut && len(r.Body) > 0 && strings.HasPrefix(r.Node, string(model.Writer)) &&
 		(strings.Contains(r.Key, record.RollupOf(tables.Lasting)) || strings.Contains(r.Key, record.RollupOf(tables.Expiring)))
-}
-
-// isStandIn reports whether an upload is a trial's, which has no term. It holds only zeros, under a key that is no file's.
-func isStandIn(r fault.Request) bool {
-	return strings.HasSuffix(r.Key, ".trial") && !slices.ContainsFunc(r.Body, func(b byte) bool { return b != 0 })
 }

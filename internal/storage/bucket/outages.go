@@ -70,7 +70,7 @@ func (t *outages) note(c class, began, now time.Time, err error) {
 	defer t.mu.Unlock()
 	o := t.byClass[c]
 	if err == nil {
-		if c.area == dataArea { // A trial may have met the fault of one table's folder, and a real call says more.
+		if c.area == dataArea { // A trial's folder may be denied while the tables' are not, and a real call says more.
 			delete(t.byClass, class{c.operation, dataArea, true})
 		}
 		if delete(t.byClass, c); o.logged {

@@ -5,7 +5,7 @@ const (
 	ledgerArea = "ledger"
 	// LedgerPrefix holds the ledgers.
 	LedgerPrefix = ownPrefix + ledgerArea + "/"
-	// TrialSuffix ends a key that nothing reads, and that is written only to see whether the store would allow a write.
+	// TrialSuffix ends a key that is written only with NoETag, to see whether the store would allow a write.
 	TrialSuffix = ".trial"
 	// NoETag is that of no object.
 	NoETag = `"00000000000000000000000000000000"`

@@ -91,7 +91,7 @@ func (v *Inventory) list(ctx context.Context, store bucket.Store, after string, 
 				k.size = o.Size
 			} else if key, marks := strings.CutSuffix(o.Key, model.RefusedSuffix); marks && o.Size == 0 {
 				v.Refused[key] = true
-			} else if _, err := model.KeyID(o.Key); err == nil && o.Size > 0 && !strings.HasSuffix(o.Key, bucket.TrialSuffix) {
+			} else if _, err := model.KeyID(o.Key); err == nil && o.Size > 0 {
 				if err := unknown(o); err != nil {
 					return err
 				}
