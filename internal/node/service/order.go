@@ -4,18 +4,37 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
 // Reserve returns an index that no other caller gets: above all that was saved before the call, and below
 // all that begins after it. It changes nothing, so every error is a refusal.
 func (s *Service) Reserve(ctx context.Context) (uint64, error) {
-	at, err := s.consensus.Propose(ctx, state.EncodeReserve(model.NewIDAt(s.Now())))
-	if _, refused := errors.AsType[*model.Refusal](err); err != nil && !refused {
-		err = model.Refuse(model.NoMajority, "no index could be reserved: %v", err)
+	propose := func() (at model.Position, inDoubt bool, err error) {
+		at, err = s.consensus.Propose(ctx, state.EncodeReserve(model.NewIDAt(s.Now())))
+		_, refused := errors.AsType[*model.Refusal](err)
+		return at, err != nil && !refused, err
+	}
+	// On slow disks, one moment without a majority leaves all that is under way in doubt.
+	at, inDoubt, err := propose()
+	if inDoubt && s.hasMajoritySoon(ctx) {
+		at, inDoubt, err = propose()
+	}
+	if inDoubt {
+		return 0, model.Refuse(model.NoMajority, "no index could be reserved: %v", err)
 	}
 	return at.Index, err
+}
+
+// hasMajoritySoon waits only for as long as still lets a refusal come within 2 s of its request.
+func (s *Service) hasMajoritySoon(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, timers.NoLeader/5)
+	defer cancel()
+	_, err := s.awaitStatus(ctx, func(status roster.Status) bool { return status.Leader != "" && status.Tolerance >= 0 })
+	return err == nil
 }
 
 // DeletesAfter returns, by table, the deletes and drops that were saved after one index and up to another,
