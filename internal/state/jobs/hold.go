@@ -186,7 +186,11 @@ func (s *State) endHold(i int, clock Clock) {
 func (s *State) InheritHolds(index uint64, later *View, newer []*logpb.Hold, laterClock, clock Clock) {
 	next := plus(laterClock.Now, 1) // one that has been released stands until then
 	for i, h := range s.holds {
-		if known := later.Hold(h.Id); known == nil || !Stands(known, next) {
+		known := later.Hold(h.Id)
+		if at := slices.IndexFunc(newer, func(n *logpb.Hold) bool { return bytes.Equal(n.Id, h.Id) }); known == nil && at >= 0 {
+			known = newer[at]
+		}
+		if known == nil || !Stands(known, next) {
 			s.endHold(i, clock)
 		}
 	}

@@ -53,6 +53,8 @@ type Delete struct {
 
 	// obeyed is set if the source has obeyed it.
 	obeyed bool
+	// moved is set if a state remembers it at the index and time of a repeat. Only the reports then have its own.
+	moved bool
 }
 
 // deleteIn returns the delete or the drop that an order is.
@@ -191,6 +193,7 @@ func (p *past) deletes() (all []Delete, knownUpTo uint64) {
 					first.Index, first.Time = again.Index, again.Time
 				}
 			}
+			first.moved = again.moved || repeated && again.Index != first.Index
 			first.obeyed = again.obeyed || p.fork != p.source && first.Index <= p.source.Position().Index
 			if obeyedAt[first.ID] == first.Index { // The source is of the history that saved it.
 				first.NotApplied = ""
@@ -273,7 +276,7 @@ func (r *Restore) sortDeletes() {
 		switch {
 		case !d.obeyed || d.NotApplied != "":
 			r.Deletes = append(r.Deletes, d)
-		case d.Index > seen || d.Time.After(since):
+		case d.moved || d.Index > seen || d.Time.After(since):
 			r.EarlierDeletes = append(r.EarlierDeletes, d)
 		}
 	}

@@ -232,9 +232,9 @@ func (j judge) judgeUnknown(o *Object, last uint64, reserved bool) {
 	}
 }
 
-// pastHorizon reports whether the latest state would refuse an id of some time, as it does all from before its epoch.
+// pastHorizon reports whether the true history would refuse an id of some time, as it does all from before its epoch.
 func (j judge) pastHorizon(made time.Time) bool {
-	return j.past.fork == nil && made.Before(j.ended()) && made.Before(instant(j.past.latest.Clock().Horizon).Truncate(time.Millisecond))
+	return made.Before(j.ended()) && made.Before(instant(j.past.horizon).Truncate(time.Millisecond))
 }
 
 // overtaken reports whether the latest state has a file of the same folder that was made after an object. That

@@ -27,6 +27,8 @@ type past struct {
 	source, latest *state.View
 	// whole is a point up to which latest lacks nothing. That is its own, unless it is a fork's.
 	whole Point
+	// horizon is that of the state at whole, or zero if that is unknown.
+	horizon int64
 	// fork is a backup of rolled-back disks, or nil. Its index and its time went on rising after it had left
 	// the true history, so neither says what it has seen.
 	fork *state.View
@@ -34,6 +36,8 @@ type past struct {
 	ended time.Time
 	// receipts are those of the orders that matter and that latest does not remember, oldest first.
 	receipts []*logpb.Order
+	// noted are the holds that were waiting in notes, newest first. They have kept nothing so far.
+	noted []*logpb.Hold
 	// reports are those of the restores that led to latest, newest first, as far as they still matter.
 	reports []*Report
 	// released is set if the operator has let go of the objects that the last of those restores left.
@@ -57,12 +61,14 @@ func (r *Restore) learnPast(ctx context.Context) error {
 		newest = nil
 	}
 	r.past.source = r.source.View()
-	r.past.latest, r.past.whole = r.past.source, pointOf(r.past.source.Summary())
+	r.past.latest = r.past.source
+	r.past.trust(r.past.source)
 	if r.isFork(r.past.source) {
 		r.leaveFork(newest)
 	}
 	if newest != nil && newest.Position().Index > r.source.Position().Index {
-		r.past.latest, r.past.whole = newest.View(), pointOf(newest.View().Summary())
+		r.past.latest = newest.View()
+		r.past.trust(newest.View())
 		r.Newer = new(r.past.whole)
 	}
 	if err := r.readReports(ctx); err != nil {
@@ -76,7 +82,15 @@ func (r *Restore) learnPast(ctx context.Context) error {
 		return err
 	}
 	slices.SortFunc(r.past.receipts, func(a, b *logpb.Order) int { return cmp.Compare(a.Index, b.Index) })
+	if r.past.noted, err = r.past.readNotes(ctx, r.store, max(r.found.claim.Epoch, r.past.latest.Roster().Epoch)); err != nil {
+		return err
+	}
 	return r.learnEnd(ctx)
+}
+
+// trust takes a state for the last that is known to be of the true history.
+func (p *past) trust(view *state.View) {
+	p.whole, p.horizon = pointOf(view.Summary()), view.Clock().Horizon
 }
 
 // sourceWhole returns an index up to which the source lacks nothing.
@@ -146,10 +160,10 @@ func (r *Restore) leaveFork(newest *state.State) {
 	r.past.fork = fork
 	if newest == nil || newest.View().Roster().Epoch != fork.Roster().Epoch {
 		last := fork.Jobs().Checkpoint()
-		r.past.whole = Point{Epoch: fork.Roster().Epoch, Index: last.GetIndex(), Time: instant(last.GetWall())}
+		r.past.whole, r.past.horizon = Point{Epoch: fork.Roster().Epoch, Index: last.GetIndex(), Time: instant(last.GetWall())}, 0
 		return
 	}
-	if r.past.whole = pointOf(newest.View().Summary()); !descends(fork, newest.View()) {
+	if r.past.trust(newest.View()); !descends(fork, newest.View()) {
 		r.addCaveat("The backup is of disks that were rolled back to before the newest checkpoint, so that is restored in its place.")
 		r.source, r.past.source = newest, newest.View()
 		r.past.latest = r.past.source

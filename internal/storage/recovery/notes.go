@@ -1,9 +1,12 @@
 package recovery
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -18,13 +21,11 @@ import (
 // The log of a cluster below level 3 cannot hold a backup's objects, yet a backup from just before the
 // finish is the way back from an upgrade. Its hold therefore waits in the bucket, as a note.
 
-func notePrefix(view *state.View) string {
-	return fmt.Sprintf("%sbackups/%d/", model.OwnPrefix, view.Roster().Epoch)
-}
+func notePrefix(epoch uint64) string { return fmt.Sprintf("%sbackups/%d/", model.OwnPrefix, epoch) }
 
 // noteKey keeps the hold of a history that has ended from the third release, which would take it for one of its own.
-func noteKey(view *state.View, hold *logpb.Hold) string {
-	key := notePrefix(view) + model.ID(hold.Id).String()
+func noteKey(epoch uint64, hold *logpb.Hold) string {
+	key := notePrefix(epoch) + model.ID(hold.Id).String()
 	if hold.Lost {
 		key += ".lost"
 	}
@@ -35,7 +36,7 @@ func noteKey(view *state.View, hold *logpb.Hold) string {
 func NoteHold(ctx context.Context, store bucket.Store, view *state.View, hold *logpb.Hold) error {
 	body, err := proto.Marshal(hold)
 	if err == nil {
-		_, err = store.Create(ctx, noteKey(view, hold), body)
+		_, err = store.Create(ctx, noteKey(view.Roster().Epoch, hold), body)
 	}
 	if errors.Is(err, bucket.ErrPrecondition) {
 		return nil
@@ -46,15 +47,11 @@ func NoteHold(ctx context.Context, store bucket.Store, view *state.View, hold *l
 // TakeNotedHolds has each noted hold placed for what is left of its time, and deletes its note. Nothing bounded
 // the notes, so the newest go first, and those that find no room are given up. current returns the present state.
 func TakeNotedHolds(ctx context.Context, store bucket.Store, current func() *state.View, place func(*logpb.Hold) error) error {
-	var keys []string
-	for note, err := range bucket.Objects(ctx, store, notePrefix(current())) {
-		if err != nil {
-			return err
-		}
-		keys = append(keys, note.Key)
+	keys, err := listNotes(ctx, store, current().Roster().Epoch)
+	if err != nil {
+		return err
 	}
-	slices.Sort(keys)
-	for _, key := range slices.Backward(keys) {
+	for _, key := range keys {
 		if err := takeNote(ctx, store, current(), key, place); err != nil {
 			return err
 		}
@@ -62,18 +59,62 @@ func TakeNotedHolds(ctx context.Context, store bucket.Store, current func() *sta
 	return nil
 }
 
-func takeNote(ctx context.Context, store bucket.Store, view *state.View, key string, place func(*logpb.Hold) error) error {
+// listNotes returns the keys of an epoch's notes, newest first.
+func listNotes(ctx context.Context, store bucket.Store, epoch uint64) (keys []string, err error) {
+	for note, err := range bucket.Objects(ctx, store, notePrefix(epoch)) {
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, note.Key)
+	}
+	slices.Sort(keys)
+	slices.Reverse(keys)
+	return keys, nil
+}
+
+// readNote returns nil for an object that is not Keelson's.
+func readNote(ctx context.Context, store bucket.Store, epoch uint64, key string) (*logpb.Hold, error) {
 	body, _, err := store.Get(ctx, key)
+	hold := new(logpb.Hold)
+	if err != nil || proto.Unmarshal(body, hold) != nil || len(hold.Id) != len(model.ID{}) || key != noteKey(epoch, hold) {
+		return nil, err
+	}
+	return hold, nil
+}
+
+// readNotes returns the holds that wait in the notes of the epoch that ends, as if they had been placed. No later
+// epoch reads those notes, so each restore must pass them on.
+func (p *past) readNotes(ctx context.Context, store bucket.Store, epoch uint64) (holds []*logpb.Hold, err error) {
+	keys, err := listNotes(ctx, store, epoch)
 	if err != nil {
+		return nil, err
+	}
+	newer, clock := p.newerHolds(), jobs.Clock(p.latest.Clock())
+	for _, key := range keys {
+		hold, err := readNote(ctx, store, epoch, key)
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return nil, fmt.Errorf("read %s: %w", key, err)
+		}
+		if hold == nil || p.latest.Jobs().Hold(hold.Id) != nil || slices.ContainsFunc(newer, func(h *logpb.Hold) bool { return bytes.Equal(h.Id, hold.Id) }) {
+			continue
+		}
+		taken := model.ID(hold.Id).Timestamp().UnixNano()
+		hold.At, hold.Until = cmp.Or(hold.At, taken), taken+min(hold.Keep, math.MaxInt64-taken)
+		if hold.Late = (jobs.Tombstone{At: hold.Now}).Due(clock); jobs.Stands(hold, clock.Now+1) {
+			holds = append(holds, hold)
+		}
+	}
+	return holds, nil
+}
+
+func takeNote(ctx context.Context, store bucket.Store, view *state.View, key string, place func(*logpb.Hold) error) error {
+	hold, err := readNote(ctx, store, view.Roster().Epoch, key)
+	if hold == nil {
 		return err
 	}
-	var hold logpb.Hold
-	if proto.Unmarshal(body, &hold) != nil || len(hold.Id) != len(model.ID{}) || key != noteKey(view, &hold) {
-		return nil //nolint:nilerr // it is not Keelson's
-	}
 	hold.Keep -= max(0, view.Clock().Wall-model.ID(hold.Id).Timestamp().UnixNano())
-	if hold.Keep > 0 && view.Jobs().Hold(hold.Id) == nil && hasRoom(view, &hold) {
-		if err := place(&hold); err != nil {
+	if hold.Keep > 0 && view.Jobs().Hold(hold.Id) == nil && hasRoom(view, hold) {
+		if err := place(hold); err != nil {
 			return err
 		}
 	}

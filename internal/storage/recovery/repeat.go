@@ -29,8 +29,8 @@ func (s repeater) repeatAll(deletes []Delete) {
 }
 
 // inheritHolds keeps every backup that the past knows of as good as it was.
-func (s repeater) inheritHolds(index uint64, p *past) {
-	s.InheritHolds(index, p.latest, p.newerHolds()...)
+func (s repeater) inheritHolds(index uint64, p *past, revived []*logpb.Hold) {
+	s.InheritHolds(index, p.latest, append(p.newerHolds(), revived...)...)
 	for _, order := range p.receipts {
 		if order.GetReleaseHold() != nil {
 			_ = s.obey(&logpb.Order{By: order.By, Action: order.Action}) // It may have ended already.

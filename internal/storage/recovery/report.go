@@ -39,7 +39,8 @@ type Report struct {
 	DeletesKnown uint64   `json:"deletesKnownUpTo"`
 	// DeleteGaps say where one may be lacking: last after what this restore knows, and before that where earlier ones left a gap.
 	DeleteGaps []Gap `json:"deleteGaps,omitempty"`
-	// EarlierDeletes are those that the source has obeyed, and that an unlisted object may not have.
+	// EarlierDeletes are those that the source has obeyed, and that an unlisted object may not have, or that
+	// it knows only from a repeat, which the next restore would take for a later delete.
 	EarlierDeletes []Delete `json:"earlierDeletes,omitempty"`
 	// Unheld are the backups whose holds end with the restore.
 	Unheld []Backup `json:"unheld,omitempty"`

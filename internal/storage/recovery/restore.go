@@ -53,7 +53,7 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	r.source.EndJobs()
 	r.source.FreezeWaiting(r.lost)
 	r.doubtPast()
-	repeater{r.source}.inheritHolds(r.Source.Index, &r.past)
+	repeater{r.source}.inheritHolds(r.Source.Index, &r.past, r.revived)
 	repeater{r.source}.repeatAll(r.Deletes)
 	r.source.InheritOrigins(r.past.latest, r.droppedSinceLatest())
 	for _, o := range r.Unlisted {

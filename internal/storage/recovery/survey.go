@@ -35,6 +35,8 @@ type Restore struct {
 	lost   []model.File
 	// notes are the holds that must wait for the finish of an upgrade.
 	notes []*logpb.Hold
+	// revived are those that were waiting so, and that the source can have at once.
+	revived []*logpb.Hold
 
 	watch     Watch
 	addresses []string
@@ -75,16 +77,24 @@ func Survey(ctx context.Context, store bucket.Store, source *state.State, watch 
 }
 
 // checkHolds names the backups that lose their holds, since a state below level 3 can have none. The next finish
-// of the upgrade holds them again.
+// of the upgrade holds them again. A higher level takes the noted ones at once, but leaves half of its places to new backups.
 func (r *Restore) checkHolds() {
-	source := r.past.source
-	if source.Level() >= level.Three {
-		return
+	source, waiting := r.past.source, r.past.noted
+	if source.Level() < level.Three {
+		waiting = append(r.past.standingHolds(), waiting...)
 	}
-	for _, hold := range r.past.standingHolds() {
+	for i, hold := range waiting {
 		id := model.ID(hold.Id)
 		note := source.Jobs().HoldOf(id, hold.Name, instant(hold.Until).Sub(id.Timestamp()), hold.Index, jobs.Clock(source.Clock()))
 		note.At, note.Lost = hold.At, hold.Index != r.Source.Index
+		if source.Level() >= level.Three && (i < jobs.MaxHolds/2 || source.Jobs().Hold(hold.Id) != nil) {
+			note.Until, note.Late = hold.Until, hold.Late && note.Lost
+			r.revived = append(r.revived, note)
+			continue
+		}
+		if hold.Late && note.Lost { // It may lack objects already, and is to say so when it is placed.
+			note.Now, note.FirstTombstone = 0, 0
+		}
 		r.notes, r.Unheld = append(r.notes, note), append(r.Unheld, Backup{id.String(), hold.Name, instant(hold.Until)})
 	}
 }
