@@ -87,6 +87,9 @@ func (v *View) Settled(r *Tier, span model.Span, dropped bool) []model.Span {
 	return slices.Collect(unfit.gaps(span, r.Window))
 }
 
+// Frozen returns the frozen windows among those that a span touches.
+func (r *Tier) Frozen(span model.Span) []model.Span { return slices.Collect(r.frozenWithin(span)) }
+
 // WatchWrites begins to note which times of a raw table stay untouched. It does nothing below level 4.
 func (s *State) WatchWrites(table string) {
 	if !s.trusting && s.checkRoom(table) == nil {

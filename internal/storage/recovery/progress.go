@@ -41,7 +41,7 @@ func (o outcome) mark() byte {
 	return hadNothing
 }
 
-// agenda returns the objects that TakeBack visits. Windows come last, as they depend on which raw rows are back.
+// agenda returns the objects that TakeBack visits. Windows come last, tier by tier, as they depend on which rows below are back.
 func (r *Report) agenda() []Object {
 	objects := r.unlistedBut(r.needless)
 	slices.SortStableFunc(objects, func(a, b Object) int { return cmp.Compare(a.stage(), b.stage()) })
@@ -50,9 +50,22 @@ func (r *Report) agenda() []Object {
 
 func (o Object) stage() int {
 	if o.Windows != nil {
-		return 1
+		return len(o.Windows.Below)
 	}
 	return 0
+}
+
+// notBack returns where the restored cluster may lack rows of the latest state's files, by the marks of the agenda.
+func (r *Report) notBack(objects []Object, marks progress) (ranges []Range) {
+	for i, o := range objects {
+		if o.Holds != nil && marks[i] < hadNothing {
+			ranges = append(ranges, *o.Holds)
+		}
+	}
+	for _, f := range slices.Concat(r.Missing, r.Vanished, r.Condemned) {
+		ranges = append(ranges, Range{f.Table, f.MinTime, f.MaxTime})
+	}
+	return ranges
 }
 
 func progressKey(report *Report) string { return ReportKey(report.Start.Epoch) + ".taken" }

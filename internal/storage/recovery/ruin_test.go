@@ -89,6 +89,11 @@ func (r ruin) setRollup(t *testing.T, into string) {
 // rollUp sets a rollup of wind by the hour, and lands one window.
 func (r ruin) rollUp(t *testing.T, into string, window model.Span) model.File {
 	r.setRollup(t, into)
+	return r.land(t, into, window)
+}
+
+// land makes some windows of a rollup.
+func (r ruin) land(t *testing.T, into string, window model.Span) model.File {
 	sums := r.upload(t, into, model.Span{Min: window.Min, Max: window.Min})
 	sums.Shard = model.RollupShard
 	r.uploaded[sums.Key] = sums

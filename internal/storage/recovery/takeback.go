@@ -86,6 +86,9 @@ func TakeBack(ctx context.Context, host Host, store bucket.Store, from uint64, d
 			if next := slices.IndexFunc(lot, func(o Object) bool { return o.stage() != lot[0].stage() }); next > 0 {
 				lot = lot[:next]
 			}
+			if lot[0].stage() > 1 {
+				t.notBack = t.report.notBack(objects, marks)
+			}
 			at, err = at+uint64(len(lot)), t.takeAll(ctx, lot, marks[at:], &taken)
 		} else {
 			rest := t.report.Condemned[at-uint64(len(objects)):]
@@ -117,6 +120,8 @@ type taker struct {
 	receipts []*logpb.Order
 	// tables holds those that maintenance knows, by the folder of their files.
 	tables map[string][]string
+	// notBack is set before the windows of a rollup of a rollup are taken.
+	notBack []Range
 }
 
 func newTaker(ctx context.Context, host Host, store bucket.Store, dryRun bool) (*taker, error) {

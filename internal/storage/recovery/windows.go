@@ -20,6 +20,8 @@ type Windows struct {
 	Size  time.Duration `json:"size"`
 	// Settled are those of the files' windows that were whole and final.
 	Settled []model.Span `json:"settled"`
+	// Frozen are those that were the only record of their rows.
+	Frozen []model.Span `json:"frozen,omitempty"`
 	// Files are as that state listed them.
 	Files []model.File `json:"files"`
 }
@@ -57,8 +59,9 @@ func (j judge) findWindows() {
 // join lets the first object of a set that may have outlived its raw rows stand for all.
 func (j judge) join(w *Windows, hull model.Span) {
 	latest := j.past.latest.Jobs()
-	w.Settled = latest.Settled(latest.Table(w.table()).Rollup, hull, j.past.dropsLater(w.root()))
-	if len(w.Settled) == 0 || slices.ContainsFunc(w.Files, func(f model.File) bool { return f.Shard != model.RollupShard }) {
+	rollup := latest.Table(w.table()).Rollup
+	w.Settled, w.Frozen = latest.Settled(rollup, hull, j.past.dropsLater(w.root())), rollup.Frozen(hull)
+	if len(w.Settled) == 0 && len(w.Below) == 1 || slices.ContainsFunc(w.Files, func(f model.File) bool { return f.Shard != model.RollupShard }) {
 		return
 	}
 	first := true
@@ -78,8 +81,9 @@ func (j judge) join(w *Windows, hull model.Span) {
 func (t *taker) takeWindows(ctx context.Context, now present, o Object) (result outcome, err error) {
 	for range copyAttempts {
 		files, spans := now.prepareWindows(o, t.report)
-		result = outcome{lacking: []Range{*o.Holds}}
-		if !slices.Equal(spans, []model.Span{o.Holds.span()}) {
+		following := now.following(o, t.notBack)
+		spans, result = withoutAll(spans, following...), outcome{lacking: []Range{*o.Holds}}
+		if len(withoutAll([]model.Span{o.Holds.span()}, slices.Concat(spans, following)...)) > 0 {
 			result.left = "it is a rollup's, and of its windows only those are taken back that were whole and final, that cannot be made again, and that no later write or delete has changed"
 		}
 		for i := 0; i < len(spans) && err == nil; i++ {
@@ -127,7 +131,7 @@ func (t *taker) replace(ctx context.Context, now present, files []model.File, sp
 // prepareWindows hides what has been deleted of a set's files, and returns the windows that are to be taken back.
 func (p present) prepareWindows(o Object, report *Report) (files []model.File, spans []model.Span) {
 	w, now := o.Windows, p.view.Jobs()
-	if now.Table(w.table()).Grain != w.Size || !slices.Equal(chainsOf(p.view).below(w.table()), w.Below) {
+	if !p.hasRollupOf(w) {
 		return nil, nil
 	}
 	for _, settled := range w.Settled {
@@ -165,8 +169,34 @@ func (p present) prepareWindows(o Object, report *Report) (files []model.File, s
 	return files, spans
 }
 
+// hasRollupOf reports whether a set's table is made as it was.
+func (p present) hasRollupOf(w *Windows) bool {
+	return p.view.Jobs().Table(w.table()).Grain == w.Size && slices.Equal(chainsOf(p.view).below(w.table()), w.Below)
+}
+
+// following returns the windows that need no taking back, since they are made from a rollup whose rows are all back.
+func (p present) following(o Object, notBack []Range) []model.Span {
+	w, all := o.Windows, o.Holds.span()
+	rollup := p.view.Jobs().Table(w.table()).Rollup
+	if len(w.Below) == 1 || !p.hasRollupOf(w) || rollup.Cleared || rollup.From != nil && jobs.Window(*rollup.From, rollup.Window).Min > all.Min {
+		return nil
+	}
+	spans := withoutAll([]model.Span{all}, slices.Concat(w.Frozen, rollup.Frozen(all))...)
+	for _, r := range notBack {
+		if r.Table != w.root() && slices.Contains(w.Below, r.Table) {
+			spans = withoutAll(spans, w.touched(r.span()))
+		}
+	}
+	for _, d := range p.deletes { // One that began elsewhere may leave this rollup and its source with different rows.
+		if !slices.Contains(w.Below, d.Table) && (d.Table == w.table() || d.root() == w.root()) {
+			spans = withoutAll(spans, w.touched(d.span()))
+		}
+	}
+	return spans
+}
+
 // remade returns the windows that are better made from their raw rows: those are back, are to stay, and have lost
-// nothing to a delete on another rollup.
+// nothing to a delete on another rollup. None was frozen, since nothing shows whether all raw rows of such a one are back.
 func (p present) remade(o Object, report *Report) (spans []model.Span) {
 	w := o.Windows
 	root := p.view.Jobs().Table(w.root())
@@ -183,7 +213,7 @@ func (p present) remade(o Object, report *Report) (spans []model.Span) {
 			spans = withoutAll(spans, w.touched(windows))
 		}
 	}
-	return spans
+	return withoutAll(spans, w.Frozen...)
 }
 
 // spanOf returns where a delete takes rows of the rollup, or rows that they would bring back into one above.

@@ -51,6 +51,78 @@ func TestARollupWhoseRawRowsAreGoneIsTakenBack(t *testing.T) {
 	}
 }
 
+// tookBack fails unless the first hour is counted once, by a copy, and nothing is left.
+func (h *host) tookBack(t *testing.T, table string) {
+	t.Helper()
+	if taken := h.takeBack(t); h.counted(table) != 1 || taken.Rows == 0 || len(taken.Left) > 0 || !h.State.View().Jobs().Table(table).Rollup.IsFrozen(firstHour) {
+		t.Errorf("got %+v, and %s counts the hour %d times", taken, table, h.counted(table))
+	}
+}
+
+// outlive saves and rolls up a point of the first hour, and lets it expire and its object go.
+func (r ruin) outlive(t *testing.T) (sums model.File) {
+	raw := r.save(t, firstHour)
+	sums = r.rollUp(t, "hours", firstHour)
+	r.expire(t, raw)
+	check(t, r.store.Delete(t.Context(), []string{raw.Key}))
+	return sums
+}
+
+func TestAFrozenWindowThatWasLoadedAgainIsTakenBack(t *testing.T) {
+	for _, held := range []bool{true, false} {
+		r := newRuin(t)
+		old := r.outlive(t)
+		backup := r.backUp(t)
+		r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Retention}})
+		r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Reopen{Reopen: &logpb.Span{MinTime: firstHour.Min, MaxTime: firstHour.Max}}})
+		if r.outlive(t); !held {
+			check(t, r.store.Delete(t.Context(), []string{old.Key}))
+		}
+		r.checkpoint(t)
+		r.restore(t, backup).tookBack(t, "hours")
+	}
+}
+
+func TestAFrozenWindowIsTakenBackThoughSomeOfItsRawRowsAreBack(t *testing.T) {
+	r := newRuin(t)
+	old := r.save(t, firstHour)
+	r.rollUp(t, "hours", firstHour)
+	backup := r.backUp(t)
+	r.outlive(t)
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Retention}})
+	r.expire(t, old)
+	r.checkpoint(t)
+	r.restore(t, backup).tookBack(t, "hours")
+}
+
+func TestARollupOfARollupIsTakenBackOnlyIfItsSourceIsNot(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		r := newRuin(t)
+		r.setRollup(t, "hours")
+		r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "upper", Window: 2 * hour}}})
+		backup, both := r.backUp(t), model.Span{Min: 0, Max: 2*hour - 1}
+		raw := r.save(t, both)
+		sums := r.land(t, "hours", both)
+		r.land(t, "upper", both)
+		r.expire(t, raw)
+		check(t, r.store.Delete(t.Context(), []string{raw.Key}))
+		r.checkpoint(t)
+		h := r.restore(t, backup)
+		if damaged {
+			check(t, r.store.Delete(t.Context(), []string{sums.Key}))
+			must(r.store.Create(t.Context(), sums.Key, []byte("rots")))
+			if taken := h.takeBack(t); len(taken.Left) != 1 || h.counted("upper") != 1 {
+				t.Errorf("got %+v, and the upper window is counted %d times", taken, h.counted("upper"))
+			}
+			continue
+		}
+		taken := h.takeBack(t)
+		if upper := h.State.View().Jobs().Table("upper").Rollup; len(taken.Left) > 0 || h.counted("hours") != 1 || upper.HasFrozen(both) || upper.InputIndex(both) == 0 {
+			t.Errorf("got %+v; the upper window is frozen: %v", taken, upper.HasFrozen(both))
+		}
+	}
+}
+
 func TestAWindowThatIsTakenBackUndoesNothingThatOvertakesIt(t *testing.T) {
 	for name, overtake := range map[string]func(*host){
 		"a write":            func(h *host) { h.save(t, firstHour) },
