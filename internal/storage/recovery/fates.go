@@ -134,12 +134,10 @@ func (j judge) findListed() {
 	}
 }
 
-// mayOutlive reports whether a rollup's file may count raw rows that have gone since the source.
+// mayOutlive reports whether a rollup's file may count raw rows that have gone since the source. That the source
+// has its windows frozen proves nothing: they may have been loaded again, or their restored files may be gone.
 func (j judge) mayOutlive(file model.File) bool {
-	source, latest := j.past.source.Jobs(), j.past.latest.Jobs()
-	if source.Table(file.Table).Rollup.IsFrozen(file.Span) {
-		return false
-	}
+	latest := j.past.latest.Jobs()
 	for span := range latest.Table(latest.Root(file.Table)).ExpiredAfter(0) {
 		if span.Overlaps(file.Span) {
 			return true
