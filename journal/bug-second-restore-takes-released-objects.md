@@ -12,4 +12,4 @@
 
 **Test.** `TestKnownRestores`.
 
-**A twin**, at seed 8005309: the source was a fork, whose horizon says nothing, so the rule was skipped. The horizon is now that of the newest checkpoint that is of the true history. A fork whose epoch has no checkpoint that can be read still has none.
+**A twin**, at seed 8005309: the source was a fork, whose horizon says nothing, so the rule was skipped. The horizon is now that of the newest checkpoint that is of the true history. With no such checkpoint it is the time at which the epoch began.

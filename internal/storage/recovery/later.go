@@ -32,6 +32,8 @@ type past struct {
 	// fork is a backup of rolled-back disks, or nil. Its index and its time went on rising after it had left
 	// the true history, so neither says what it has seen.
 	fork *state.View
+	// forkWhole is an index up to which the fork is of the true history.
+	forkWhole uint64
 	// ended is the last time at which a leader may have deleted objects.
 	ended time.Time
 	// receipts are those of the orders that matter and that latest does not remember, oldest first.
@@ -64,7 +66,9 @@ func (r *Restore) learnPast(ctx context.Context) error {
 	r.past.latest = r.past.source
 	r.past.trust(r.past.source)
 	if r.isFork(r.past.source) {
-		r.leaveFork(newest)
+		if err := r.leaveFork(ctx, newest); err != nil {
+			return err
+		}
 	}
 	if newest != nil && newest.Position().Index > r.source.Position().Index {
 		r.past.latest = newest.View()
@@ -96,7 +100,7 @@ func (p *past) trust(view *state.View) {
 // sourceWhole returns an index up to which the source lacks nothing.
 func (p *past) sourceWhole() uint64 {
 	if p.fork == p.source {
-		return p.source.Jobs().Checkpoint().GetIndex()
+		return p.forkWhole
 	}
 	return p.source.Position().Index
 }
@@ -155,19 +159,30 @@ func (r *Restore) isFork(view *state.View) bool {
 }
 
 // leaveFork restores the newest checkpoint in place of a fork that lacks some of it.
-func (r *Restore) leaveFork(newest *state.State) {
+func (r *Restore) leaveFork(ctx context.Context, newest *state.State) error {
 	fork := r.past.source
-	r.past.fork = fork
+	last := fork.Jobs().Checkpoint()
+	r.past.fork, r.past.horizon = fork, 0
+	r.past.whole = Point{Epoch: fork.Roster().Epoch, Index: last.GetIndex(), Time: instant(last.GetWall())}
+	// Its last checkpoint may be of an earlier epoch, but no disk is older than the restore that began its own.
+	switch report, err := readReport(ctx, r.store, fork.Roster().Epoch); {
+	case err == nil && !report.Start.Time.IsZero():
+		if r.past.horizon = report.Start.Time.UnixNano(); report.Start.Index > r.past.whole.Index {
+			r.past.whole = report.Start
+		}
+	case err != nil && !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, errNoReport):
+		return err
+	}
+	r.past.forkWhole = r.past.whole.Index
 	if newest == nil || newest.View().Roster().Epoch != fork.Roster().Epoch {
-		last := fork.Jobs().Checkpoint()
-		r.past.whole, r.past.horizon = Point{Epoch: fork.Roster().Epoch, Index: last.GetIndex(), Time: instant(last.GetWall())}, 0
-		return
+		return nil
 	}
 	if r.past.trust(newest.View()); !descends(fork, newest.View()) {
 		r.addCaveat("The backup is of disks that were rolled back to before the newest checkpoint, so that is restored in its place.")
 		r.source, r.past.source = newest, newest.View()
 		r.past.latest = r.past.source
 	}
+	return nil
 }
 
 // descends reports whether a state is writing a checkpoint, or has landed that or a later one. One that a fork has
