@@ -1,0 +1,19 @@
+# Suspicions that nobody has traced
+
+Testers (models) saw each of these once, or read it in the code. None has a test. Those that are shown are in [the known issues](../README.md#known-issues).
+
+| Part | What was seen or read |
+|---|---|
+| The lead | Ingest of 2 million series at the full rate moved the lead over ten times in three minutes, on separate machines. At 1.1 million points a second on five cores of one machine it stayed. |
+| The lead | One gap of 12.2 s with syncs of 0.9 s and a round trip of 1.2 s. Refusals took 4.4 s in a bare majority with a failing bucket. |
+| The lead | A bare majority wrote the ledger eight times a second, and a starved writer ended its successor's term. The simulator shows neither. |
+| Maintenance | A point in each of 100,000 tables was not rolled up in 330 s. Under a large backfill one table's rollup did nothing for 45 s. One slow rollup may starve other tables. |
+| Maintenance | A late point after `--cut-windows widen`, over an expired middle tier, may be called whole. |
+| Guards | They count overwritten rows. With no compactor, a retention once took 100 of 200 points unasked. |
+| Restore | A replaced merge from a lagging compactor may bring deleted rows back at `take-back`. A restored, shorter retention may run before the operator sets it again. |
+| Restore | A delete whose outcome was unknown, since the bucket was down, can be applied and then undone by a restore. |
+| Ingest | Tables with 30,000 field names drew mostly 429s on busy cores. Each roll from the third release gave about a dozen 503s through readers. |
+| Ingest | A table whose uploads hang may take the turns of other tables' copies, as its reads once did. |
+| Tools | `points.sql` fails on a table with no files. `keelson_problems` has no `no_news`. |
+
+Never tried on processes since level 4: wrong clocks, real power cuts, 7 writers, custom `Streamer`s and `Fold`s, and the revocation of credentials.
