@@ -273,6 +273,10 @@ func (r *Restore) sortDeletes() {
 	}
 	r.Deletes = []Delete{}
 	for _, d := range all {
+		if d.NotApplied == "" && r.past.undid(d) {
+			r.addCaveat("An earlier restore undid the delete at index %d, but this state has obeyed it. Its rows are erased again, but for those that take-back has copied, "+
+				"unless a backup from before it is restored.", d.Index)
+		}
 		switch {
 		case !d.obeyed || d.NotApplied != "":
 			r.Deletes = append(r.Deletes, d)
@@ -280,6 +284,13 @@ func (r *Restore) sortDeletes() {
 			r.EarlierDeletes = append(r.EarlierDeletes, d)
 		}
 	}
+}
+
+// undid reports whether an earlier restore left a delete out.
+func (p *past) undid(d Delete) bool {
+	return slices.ContainsFunc(p.reports, func(r *Report) bool {
+		return slices.ContainsFunc(r.Deletes, func(earlier Delete) bool { return earlier.ID == d.ID && earlier.NotApplied == undone })
+	})
 }
 
 // follows reports whether the delete came after an object's rows. Where the clocks cannot tell, it did.
