@@ -1,6 +1,6 @@
 # Restoring a backup from after an undone delete erases its rows again
 
-**Open.** **Found** by `TestManyRestores`, at seed 9101927, which still fails.
+**Open.** **Found** by `TestManyRestores`, at seed 9101927. Seed 9303106 has the same steps with a delete. Both still fail.
 
 **How it showed.** A restore undid a drop. Before `take-back`, a backup from just after the drop was restored. The dropped points never came back, and nothing said so.
 
