@@ -12,8 +12,11 @@ Going back split the confirmed points between the two stores.
 Two other tests of a copy were weighed. The head moves only with maintenance, so it can be 30 s old in a sound bucket. Looking for the newest files' objects
 would refuse for ever a cluster that has really lost one.
 
+**The fix's own bug.** CI failed once on it. A writer that was started once more on the old store raised its witness there to what its disk had held all along, and then refused the sound copy
+for good. An index now counts only if it is past the end of the log with which the process started.
+
 **What it does not see.** A copy whose `_keelson/` is current and whose data is not, or one taken within 10 s of a crash. `keelson audit` finds both, and the runbook has it.
 
 **Cost.** One small synced write every 10 s on each writer.
 
-**Test.** `TestNoWriterStartsOnACopyThatIsBehind`.
+**Tests.** `TestNoWriterStartsOnACopyThatIsBehind`. `TestAWriterThatAMoveLeftOnTheOldStoreTalksToNobody` now waits for that witness, and failed 4 of 4 runs without the rule.

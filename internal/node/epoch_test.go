@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -150,6 +151,8 @@ func TestADirectoryOfAnEarlierRestoreOfTheSameNumberIsSetAside(t *testing.T) {
 
 func TestAWriterThatAMoveLeftOnTheOldStoreTalksToNobody(t *testing.T) {
 	c := newSettledCluster(t)
+	c.save("w3") // The witnesses are behind the disks.
+	c.save("w3")
 	c.stopAll()
 	moved := c.copyBucket()
 	moved.sockets = c.sockets
@@ -161,6 +164,7 @@ func TestAWriterThatAMoveLeftOnTheOldStoreTalksToNobody(t *testing.T) {
 		waiting := left.Status().Waiting
 		return waiting == "" || strings.Contains(waiting, "one of the two is a copy")
 	})
+	time.Sleep(2 * timers.Witness) // Its witness there catches up with its disk, which makes the copy no older.
 	if left.Status().Waiting == "" {
 		t.Fatal("it has joined")
 	}

@@ -99,7 +99,10 @@ func (w *writer) alone() bool { return len(w.cfg.Replica.Roster().Writers()) == 
 func (w *writer) raiseWitness(ctx context.Context, keeper *discovery.Tenure) error {
 	defer func() {
 		w.tenured.Store(keeper.Held())
-		w.witnessed.Store(keeper.Stored())
+		// A witness that only catches up with the disk shows no new work in this bucket, so a copy lacks nothing by it.
+		if keeper.Stored() > keeper.Last.Index {
+			w.witnessed.Store(keeper.Stored())
+		}
 	}()
 	if w.alone() {
 		return keeper.Renew(ctx, w.witnessable(), w.cfg.Runtime.Now())
