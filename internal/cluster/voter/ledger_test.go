@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestWithoutTheBucketTheLeadGoesToAWriterThatHearsAStrongQuorum(t *testing.T) {
@@ -332,4 +333,27 @@ func keepTheOnlyCopy(t *testing.T, shift time.Duration) {
 		view, _ := f[0].Read()
 		return view.Jobs().Halt() != ""
 	})
+}
+
+// The candidate waits in vain for the ledger, so a change that was sent on to it would be in doubt.
+func TestABareMajorityOnAHungBucketRefusesAfterThreeSeconds(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, leader, followers := start(t, sim.Config{Writers: 5, Seed: seed})
+			all(s, func(n *sim.Node) { n.BucketLatency = time.Hour })
+			leader.Crash()
+			followers[0].Crash()
+			s.Run(3 * time.Second)
+			var replies []*sim.Reply
+			for range 50 {
+				for _, n := range followers[1:] {
+					replies = append(replies, s.Commit(n))
+				}
+				s.Run(100 * ms)
+			}
+			for _, reply := range replies {
+				reply.IsRefused(model.NoMajority)
+			}
+		})
+	}
 }
