@@ -157,6 +157,8 @@ const (
 const (
 	// NoLeader is the wait for a leader that can save, after which it is refused.
 	NoLeader = 1500 * ms
+	// Blip is the further wait for a leader or a majority that has only just fallen silent. Both fit in the promised 2 s.
+	Blip = 300 * ms
 	// Answer is the wait for such a leader's answer. It grows with slow disks and long links, and is LongAnswer
 	// while the bytes of a long message are moving. A short change waits twice Answer at most.
 	Answer     = 5 * time.Second

@@ -31,7 +31,7 @@ func (s *Service) Reserve(ctx context.Context) (uint64, error) {
 
 // hasMajoritySoon waits only for as long as still lets a refusal come within 2 s of its request.
 func (s *Service) hasMajoritySoon(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, timers.NoLeader/5)
+	ctx, cancel := context.WithTimeout(ctx, timers.Blip)
 	defer cancel()
 	_, err := s.awaitStatus(ctx, func(status roster.Status) bool { return status.Leader != "" && status.Tolerance >= 0 })
 	return err == nil
