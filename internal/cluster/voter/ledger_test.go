@@ -360,21 +360,28 @@ func TestABareMajorityOnAHungBucketRefusesAfterThreeSeconds(t *testing.T) {
 
 // The leader refuses each change after as long as its follower waits for it, so the pause makes some refusals late.
 func TestALeadersShortPauseTurnsNoRefusalIntoDoubt(t *testing.T) {
-	s, leader, followers := start(t, writers(3))
-	all(s, func(n *sim.Node) { n.BucketDown = true })
-	followers[0].Crash()
-	s.Run(4 * time.Second)
-	var replies []*sim.Reply
-	for i := range 300 {
-		if i == 200 {
-			leader.Pause()
-			s.After(200*ms, leader.Resume)
-		}
-		replies = append(replies, s.Commit(followers[1]))
-		s.Run(10 * ms)
-	}
-	for _, reply := range replies {
-		reply.IsRefused(model.NoMajority)
-		atMost(t, "time to refuse", reply.Took, 2*time.Second)
+	for name, fault := range map[string]func(*sim.Node){
+		"down":      func(n *sim.Node) { n.BucketDown = true },
+		"throttled": func(n *sim.Node) { n.BucketThrottle = 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, leader, followers := start(t, writers(3))
+			all(s, fault)
+			followers[0].Crash()
+			s.Run(4 * time.Second)
+			var replies []*sim.Reply
+			for i := range 300 {
+				if i == 200 {
+					leader.Pause()
+					s.After(200*ms, leader.Resume)
+				}
+				replies = append(replies, s.Commit(followers[1]))
+				s.Run(10 * ms)
+			}
+			for _, reply := range replies {
+				reply.IsRefused(model.NoMajority)
+				atMost(t, "time to refuse", reply.Took, 2*time.Second)
+			}
+		})
 	}
 }
