@@ -44,6 +44,15 @@ func (n *Node) confirm(ctx context.Context) error {
 
 // Transfer moves the lead to the named writer, or with no name to the best, and returns its term.
 func (n *Node) Transfer(ctx context.Context, to string) (uint64, error) {
+	// What the roster rules out is refused here. Once a request has been sent twice, no refusal of it is certain.
+	if to != "" && voter.CheckSuccessor(n.cfg.Replica.Roster(), to) != nil {
+		if err := n.confirm(ctx); err != nil {
+			return 0, err
+		}
+		if err := voter.CheckSuccessor(n.cfg.Replica.Roster(), to); err != nil {
+			return 0, err
+		}
+	}
 	at, err := n.Submit(ctx, &peerpb.Op{Transfer: &peerpb.Transfer{To: to}})
 	return at.Term, err
 }

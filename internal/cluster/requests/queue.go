@@ -54,6 +54,9 @@ func (r *Request) Conclude(at model.Position, err error) {
 	r.Done(at, err)
 }
 
+// order reports whether it is a transfer or a removal. Either may move the lead, so a time with no leader is then its own work.
+func (r *Request) order() bool { return r.Op.GetTransfer() != nil || r.Op.GetRemove() != 0 }
+
 // Fail gives up on the request.
 func (r *Request) Fail(err error) { r.Conclude(model.Position{}, err) }
 
@@ -157,13 +160,9 @@ func (q *Queue) Shed() {
 }
 
 func (q *Queue) shed(late func(*Request) bool) {
-	q.Serve(func(r *Request) bool {
-		shed := late(r)
-		if shed {
-			r.Fail(model.Refuse(model.Overloaded, "%s is sent more changes than the cluster can save; try again later", q.Node))
-		}
-		return shed
-	})
+	if slices.ContainsFunc(q.waiting, late) {
+		q.failWaiting(late, model.Refuse(model.Overloaded, "%s is sent more changes than the cluster can save; try again later", q.Node))
+	}
 }
 
 // Sent files a request under the key that its answer will name. Keys must rise.
@@ -189,32 +188,39 @@ func (q *Queue) Recall() {
 	q.waiting = append(q.takeSent(func(*Request) bool { return true }), q.waiting...)
 }
 
-// Expire fails the waiting requests that were taken by the given time.
+// Expire fails, for want of a leader, the waiting requests that were taken by the given time. An order
+// that can no longer be refused waits on for the election that it may have begun.
 func (q *Queue) Expire(by time.Duration, cause error) {
-	q.Serve(func(r *Request) bool {
-		if r.Since <= by {
-			r.Fail(cause)
-		}
-		return r.Since <= by
-	})
+	q.failWaiting(func(r *Request) bool { return r.Since <= by && (!r.order() || !r.InDoubt) }, cause)
 }
 
 // ExpireSent does the same for the sent ones.
 func (q *Queue) ExpireSent(by time.Duration, cause error) {
-	for _, r := range q.takeSent(func(r *Request) bool { return r.Since <= by }) {
+	for _, r := range q.takeSent(func(r *Request) bool { return r.Since <= by && !r.order() }) {
 		r.Fail(cause)
 	}
 }
 
-// ExpireUnanswered fails the sent requests that have outlasted the patience. Only a long change may take
+// ExpireUnanswered fails the requests that have outlasted the patience. Once sent, only a long change may take
 // more than twice timers.Answer.
 func (q *Queue) ExpireUnanswered(patience time.Duration) {
+	q.failWaiting(func(r *Request) bool { return q.window.now-r.Since >= patience }, ErrNoAnswer)
 	for _, r := range q.takeSent(func(r *Request) bool {
 		waited := q.window.now - r.Since
 		return waited >= patience || waited >= 2*timers.Answer && len(r.Op.GetCommand()) < leastWindow
 	}) {
 		r.Fail(ErrNoAnswer)
 	}
+}
+
+func (q *Queue) failWaiting(match func(*Request) bool, cause error) {
+	q.Serve(func(r *Request) bool {
+		failed := match(r)
+		if failed {
+			r.Fail(cause)
+		}
+		return failed
+	})
 }
 
 // takeSent removes the sent requests that match, and returns them in order and in doubt.

@@ -209,7 +209,7 @@ func TestAHandoverOnVeryLongLinksIsNotCalledOff(t *testing.T) {
 	}
 	for _, to := range f[:3] {
 		offerChanges(s, leader, 3*time.Second)
-		s.Ask(leader, sim.Transfer(to.Name)) // The election may outlast the request's wait for a leader.
+		s.Ask(leader, sim.Transfer(to.Name))
 		offerChanges(s, f[0], 3*time.Second)
 		equal(t, "the new leader", s.AwaitSuccessor(leader, promised).Leader, to.Name)
 		leader = to

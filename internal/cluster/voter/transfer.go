@@ -1,12 +1,14 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -29,7 +31,7 @@ func (c *Core) serveTransfer(r *requests.Request) bool {
 // whether the request has been answered.
 func (c *Core) handOverFor(r *requests.Request, name, reason string) bool {
 	wanted := func(id uint64) bool { return name == "" || c.peers.byID[id].Name == name }
-	switch m, known := c.roster.Named(name); {
+	switch m, _ := c.roster.Named(name); {
 	case c.Lead.Urgent():
 		return false
 	case reason == lead.ReasonTransfer && c.peers.byID[m.ID] != nil && c.peers.byID[m.ID].abandoned > r.Op.GetTransfer().GetFromTerm():
@@ -45,12 +47,19 @@ func (c *Core) handOverFor(r *requests.Request, name, reason string) bool {
 		return false
 	case name == "":
 		r.Fail(model.Refuse(model.Precondition, "no other writer is able to lead"))
-	case !known:
-		r.Fail(model.Refuse(model.NotFound, "no member is named %q", name))
-	case m.Role != model.Writer:
-		r.Fail(model.Refuse(model.Precondition, "%s is a %s, and only writers lead", name, m.Role))
 	default:
-		r.Fail(model.Refuse(model.Precondition, "%s is down, leaving or still catching up", name))
+		r.Fail(cmp.Or[error](CheckSuccessor(c.roster, name), model.Refuse(model.Precondition, "%s is down, leaving or still catching up", name)))
 	}
 	return true
+}
+
+// CheckSuccessor refuses a transfer to a name that is no writer's.
+func CheckSuccessor(members roster.Roster, name string) error {
+	switch m, known := members.Named(name); {
+	case !known:
+		return model.Refuse(model.NotFound, "no member is named %q", name)
+	case m.Role != model.Writer:
+		return model.Refuse(model.Precondition, "%s is a %s, and only writers lead", name, m.Role)
+	}
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -153,14 +154,24 @@ func (s *Script) Ask(n *Node, op *peerpb.Op) *Reply {
 
 // Remove asks a running node to remove a member by its name, as an operator does.
 func (s *Script) Remove(n *Node, name string) *Reply {
+	return s.operate(n, func(member *node.Node) (model.Position, error) {
+		index, err := member.Remove(context.Background(), name)
+		return model.Position{Index: index}, err
+	})
+}
+
+// MoveLead asks a running node for a transfer, as an operator does.
+func (s *Script) MoveLead(n *Node, to string) *Reply {
+	return s.operate(n, func(member *node.Node) (model.Position, error) {
+		term, err := member.Transfer(context.Background(), to)
+		return model.Position{Term: term}, err
+	})
+}
+
+func (s *Script) operate(n *Node, call func(*node.Node) (model.Position, error)) *Reply {
 	return s.reply(func(done requests.Done) {
 		p := n.process
-		p.after(0, func() {
-			p.spawn(func() {
-				index, err := p.member.Remove(context.Background(), name)
-				done(model.Position{Index: index}, err)
-			})
-		})
+		p.after(0, func() { p.spawn(func() { done(call(p.member)) }) })
 	})
 }
 
