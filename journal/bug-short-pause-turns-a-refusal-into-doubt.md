@@ -12,4 +12,4 @@ this fix (up to 10.8 s), and two missed it with the first try. So [that bug](bug
 
 **Cost.** A change that was already 1.2 s old when the leader went, with the bucket down, is answered up to 300 ms later.
 
-**Test.** `TestALeadersShortPauseTurnsNoRefusalIntoDoubt`.
+**Test.** `TestALeadersShortPauseTurnsNoRefusalIntoDoubt`. Both of its halves fail without the fix.
