@@ -49,8 +49,12 @@ func (l *leader) collect(ctx context.Context) time.Duration {
 		}
 		job := l.newJob(jobs.Collection, "", model.Span{})
 		jobs.SetBatch(job, batch, view.Level())
-		err := l.do(ctx, job, func(_ context.Context, view *state.View, job *logpb.Job) effects {
-			return effects{result: &logpb.JobResult{}, deletes: doomed(view, jobs.BatchOf(job)), paced: l.collectPace.rate > minCollectRate}
+		err := l.do(ctx, job, func(ctx context.Context, view *state.View, job *logpb.Job) effects {
+			wanted, err := l.wantedKeys(ctx, view)
+			if err != nil {
+				return effects{failure: err}
+			}
+			return effects{result: &logpb.JobResult{}, deletes: doomed(view, jobs.BatchOf(job), wanted), paced: l.collectPace.rate > minCollectRate}
 		})
 		switch {
 		case errors.Is(err, bucket.ErrThrottled) || errors.Is(err, context.DeadlineExceeded):
@@ -82,13 +86,14 @@ func extend(view *state.View, batch *logpb.Collection, deletes int) (full bool) 
 
 // doomed returns the keys that an open collection deletes. An orphan's grace is an operator's time to think
 // again, so one is spared if the sweep could no longer condemn it. A later pass may find it again.
-func doomed(view *state.View, batch *logpb.Collection) (keys []string) {
+func doomed(view *state.View, batch *logpb.Collection, wanted map[string]bool) (keys []string) {
 	territory := territoryOf(view)
 	for tombstone, held := range view.Jobs().Queued(batch) {
 		if tombstone.Number >= batch.Below {
 			break
 		}
-		spared := tombstone.Burial.GetOrphan() && (view.Jobs().Sweep().Held || !territory.holds(tombstone.Key))
+		spared := tombstone.Burial.GetOrphan() && (view.Jobs().Sweep().Held || !territory.holds(tombstone.Key)) ||
+			wanted[tombstone.Key] && territory.holds(tombstone.Key)
 		if !held && !spared {
 			keys = append(keys, tombstone.Key)
 		}

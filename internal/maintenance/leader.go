@@ -31,6 +31,7 @@ type leader struct {
 
 	// Only the chore of their kind uses these.
 	collectPace  collectPace
+	wanted       map[string]bool
 	sweeper      sweeper
 	checkpointer checkpointer
 }

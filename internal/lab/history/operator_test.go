@@ -71,8 +71,8 @@ type operator struct {
 	refused bool
 }
 
-func newOperator(r *rand.Rand) *operator {
-	o := &operator{conditions: drawConditions(r), rand: r, named: map[string][]string{}}
+func newOperator(r *rand.Rand, c conditions) *operator {
+	o := &operator{conditions: c, rand: r, named: map[string][]string{}}
 	o.player = newPlayer(History{fmt.Sprint("level ", o.level)}, Options{Logger: slog.New(slog.DiscardHandler)})
 	o.node.stop()
 	o.cluster.setGrace(o.grace)
@@ -242,7 +242,10 @@ func (o *operator) retire() error {
 
 // restore begins from a backup, from the newest checkpoint, or from disks that were rolled back to a backup.
 func (o *operator) restore() error {
-	from, kind, undo, failing := o.rand.IntN(len(o.backups)), o.rand.IntN(6), o.rand.IntN(12), o.rand.Int64N(12)
+	return o.restoreFrom(o.rand.IntN(len(o.backups)), o.rand.IntN(6), o.rand.IntN(12), o.rand.Int64N(12))
+}
+
+func (o *operator) restoreFrom(from, kind, undo int, failing int64) error {
 	time.Sleep(time.Second) // for the first checkpoint
 	o.node.stop()
 	ctx, store := context.Background(), &failingReads{Store: o.cluster.store}

@@ -31,7 +31,7 @@ func TestAFewRestores(t *testing.T) { searchRestores(t, 1, quickRestoreSeeds) }
 
 // Each of these seeds has found a mistake.
 func TestKnownRestores(t *testing.T) {
-	for _, seed := range []uint64{1678, 2357, 10333, 6001216, 7001633, 8001313, 8005309, 8005457, 9000152} {
+	for _, seed := range []uint64{1678, 2357, 10333, 6001216, 7001633, 8001313, 8005309, 8005457, 9000152, 9101927, 9303106} {
 		searchRestores(t, seed, 1)
 	}
 }
@@ -42,6 +42,13 @@ func TestManyRestores(t *testing.T) {
 }
 
 func searchRestores(t *testing.T, from, count uint64) {
+	searchLives(t, from, count, func(r *rand.Rand) (*operator, func() error) {
+		o := newOperator(r, drawConditions(r))
+		return o, o.live
+	})
+}
+
+func searchLives(t *testing.T, from, count uint64, draw func(*rand.Rand) (_ *operator, live func() error)) {
 	var failed atomic.Int64
 	for seed := from; seed < from+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -49,8 +56,8 @@ func searchRestores(t *testing.T, from, count uint64) {
 				t.Skip("enough seeds have failed")
 			}
 			synctest.Test(t, func(t *testing.T) {
-				o := newOperator(rand.New(rand.NewPCG(seed, 0)))
-				if err := o.live(); err != nil && regexp.MustCompile(*wanted).MatchString(err.Error()) {
+				o, live := draw(rand.New(rand.NewPCG(seed, 0)))
+				if err := live(); err != nil && regexp.MustCompile(*wanted).MatchString(err.Error()) {
 					failed.Add(1)
 					t.Errorf("seed %d: %v\n%s", seed, err, strings.Join(o.Trace, "\n"))
 				}
@@ -91,7 +98,11 @@ func (o *operator) live() error {
 		steps = append(steps, o.restore)
 		steps = append(steps, oneOf(o.rand, nil, nil, []func() error{o.takeBack}, []func() error{o.write, o.erase, o.takeBack, o.takeBack}, []func() error{o.takeBack, o.release})...)
 	}
-	for _, step := range append(steps, o.takeBack, o.release, o.judge) {
+	return inTurn(append(steps, o.takeBack, o.release, o.judge)...)
+}
+
+func inTurn(steps ...func() error) error {
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return err
 		}
@@ -103,7 +114,7 @@ const recoveryCode = "internal/storage/recovery/"
 
 // Each is a mistake that a release has made.
 var restorePlants = []plant{
-	{"an object's rank is guessed", "has", []edit{{recoveryCode + "fates.go", "o.Fate, o.Index, o.Seen, o.Holds = Listed, file.Index,", "o.Fate, o.Index, o.Seen, o.Holds = Listed, j.Start.Index-1,"}}},
+	{"an object's rank is guessed", "has", []edit{{recoveryCode + "fates.go", "o.Fate, o.Index, o.Seen, o.Holds = Listed, file.Index,", "o.Fate, o.Index, o.Seen, o.Holds = Listed, p.latest.Position().Index+1,"}}},
 	{"no earlier report is read", "has", []edit{{recoveryCode + "later.go", "epoch > 1; {", "epoch > 1 && false; {"}}},
 	{"a delete on a rollup counts as applied when nothing refuses it", "erased", []edit{{recoveryCode + "repeat.go", `case d.root() != "":`, `case false:`}}},
 	{"a delete is matched by the clocks", "has|names", []edit{{recoveryCode + "deletes.go", "d.Index > o.Seen && (o.Fate == Listed ||", "(false ||"}}},

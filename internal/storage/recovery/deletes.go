@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -14,9 +13,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
-
-// undone is why a delete is not applied, in this restore and in every later one.
-const undone = "the operator has undone it"
 
 // Delete is a delete, or the drop of a table. A restore applies it again, or erased rows would return.
 type Delete struct {
@@ -195,7 +191,7 @@ func (p *past) deletes() (all []Delete, knownUpTo uint64) {
 			}
 			first.moved = again.moved || repeated && again.Index != first.Index
 			first.obeyed = again.obeyed || p.fork != p.source && first.Index <= p.source.Position().Index
-			if obeyedAt[first.ID] == first.Index { // The source is of the history that saved it.
+			if obeyedAt[first.ID] == first.Index && first.NotApplied != undone { // The source is of the history that saved it.
 				first.NotApplied = ""
 			}
 			found[first.ID] = first
@@ -250,9 +246,7 @@ func (p *past) deletesOfLatest() (found map[string]Delete, knownUpTo uint64) {
 }
 
 // sortDeletes reports the deletes that are to be repeated or named, and the earlier ones that an unlisted object must heed.
-func (r *Restore) sortDeletes() {
-	var all []Delete
-	all, r.DeletesKnown = r.past.deletes()
+func (r *Restore) sortDeletes(all []Delete) {
 	own := Gap{r.DeletesKnown, r.Start.Index}
 	for _, report := range slices.Backward(r.past.reports) {
 		r.DeletesKnown = min(r.DeletesKnown, report.DeletesKnown)
@@ -264,7 +258,7 @@ func (r *Restore) sortDeletes() {
 	}
 	r.DeleteGaps = append(r.DeleteGaps, own)
 	seen, since := uint64(math.MaxUint64), instant(math.MaxInt64)
-	for _, o := range r.unlistedBut(func(o Object) bool { return o.Fate == NeverSaved || o.Fate == Released }) {
+	for _, o := range r.unlistedBut(Object.isVoid) {
 		if o.Fate == Listed {
 			seen = min(seen, o.Seen)
 		} else if made := o.id().Timestamp().Add(-commitWithin); made.Before(since) { // A write's index is older than its id.
@@ -273,10 +267,6 @@ func (r *Restore) sortDeletes() {
 	}
 	r.Deletes = []Delete{}
 	for _, d := range all {
-		if d.NotApplied == "" && r.past.undid(d) {
-			r.addCaveat("An earlier restore undid the delete at index %d, but this state has obeyed it. Its rows are erased again, but for those that take-back has copied, "+
-				"unless a backup from before it is restored.", d.Index)
-		}
 		switch {
 		case !d.obeyed || d.NotApplied != "":
 			r.Deletes = append(r.Deletes, d)
@@ -286,26 +276,7 @@ func (r *Restore) sortDeletes() {
 	}
 }
 
-// undid reports whether an earlier restore left a delete out.
-func (p *past) undid(d Delete) bool {
-	return slices.ContainsFunc(p.reports, func(r *Report) bool {
-		return slices.ContainsFunc(r.Deletes, func(earlier Delete) bool { return earlier.ID == d.ID && earlier.NotApplied == undone })
-	})
-}
-
 // follows reports whether the delete came after an object's rows. Where the clocks cannot tell, it did.
 func (d *Delete) follows(o Object) bool {
 	return d.Index > o.Seen && (o.Fate == Listed || d.Time.After(o.id().Timestamp().Add(-orderSlack)))
-}
-
-// Undo leaves out the later delete that was first saved at an index, so that its rows return.
-func (r *Restore) Undo(index uint64) error {
-	i := slices.IndexFunc(r.Deletes, func(d Delete) bool { return d.Index == index })
-	if i < 0 {
-		return fmt.Errorf("no delete after the restored state has index %d; --dry-run lists them", index)
-	}
-	d := &r.Deletes[i]
-	d.NotApplied = undone
-	r.Returning = append(r.Returning, rangeOf(d.Table, d.span()))
-	return nil
 }

@@ -44,6 +44,8 @@ const unranked = 1
 type judge struct {
 	*Report
 	past *past
+	// deletes are all that the past shows.
+	deletes []Delete
 	// thinned is set if objects may have been deleted since the latest state.
 	thinned bool
 	// refused holds the keys that their writers have marked.
@@ -114,20 +116,24 @@ func (j judge) noteSaved(key string, id model.ID, index uint64) {
 	}
 }
 
+// list gives an object what a state knows of its file.
+func (p *past) list(o *Object, file model.File) {
+	o.Fate, o.Index, o.Seen, o.Holds = Listed, file.Index, file.Seen(), new(rangeOf(file.Table, file.Span))
+	for span := range p.source.Jobs().Table(file.Table).ExpiredAfter(o.Seen) {
+		if span.Overlaps(file.Span) {
+			o.Expired = append(o.Expired, rangeOf(file.Table, span))
+		}
+	}
+}
+
 func (j judge) findListed() {
-	source := j.past.source.Jobs()
 	for file := range filesOf(j.past.latest) {
 		j.noteSaved(file.Key, file.ID, file.Index)
 		o := j.byKey[file.Key]
 		if o == nil {
 			continue
 		}
-		o.Fate, o.Index, o.Seen, o.Holds = Listed, file.Index, file.Seen(), new(rangeOf(file.Table, file.Span))
-		for span := range source.Table(file.Table).ExpiredAfter(o.Seen) {
-			if span.Overlaps(file.Span) {
-				o.Expired = append(o.Expired, rangeOf(file.Table, span))
-			}
-		}
+		j.past.list(o, file)
 		if file.Shard == model.RollupShard && !j.mayOutlive(file) {
 			o.Fate = Remade
 		}
@@ -149,7 +155,10 @@ func (j judge) mayOutlive(file model.File) bool {
 // findReplaced counts out ranks by folder, since a tombstone has no index. Those matter only for an object whose rows carry none.
 func (j judge) findReplaced() {
 	latest := j.past.latest.Jobs()
-	orphans := map[string]bool{}
+	orphans, left := map[string]bool{}, map[string]bool{}
+	for _, o := range j.past.left() {
+		left[o.Key] = true
+	}
 	for t := range latest.Tombstones() {
 		if t.Burial.GetOrphan() {
 			orphans[t.Key] = true
@@ -161,7 +170,7 @@ func (j judge) findReplaced() {
 		if err != nil || orphans[key] {
 			continue
 		}
-		if o := j.byKey[key]; o != nil {
+		if o := j.byKey[key]; o != nil && o.Fate == "" && !left[key] {
 			o.Fate = Replaced
 			j.noteSaved(key, id, j.Source.Index+1)
 		} else {
@@ -170,7 +179,7 @@ func (j judge) findReplaced() {
 	}
 	counted := map[string]uint64{}
 	for i := range j.Unlisted {
-		if o := &j.Unlisted[i]; o.Fate == Replaced {
+		if o := &j.Unlisted[i]; o.Fate == Replaced && o.Index == 0 {
 			counted[path.Dir(o.Key)]++
 			o.Index = min(j.Source.Index+counted[path.Dir(o.Key)], j.past.latest.Position().Index)
 		}

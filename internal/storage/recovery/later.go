@@ -105,6 +105,14 @@ func (p *past) sourceWhole() uint64 {
 	return p.source.Position().Index
 }
 
+// left returns, in the order of their ids, the objects of the last restore that may yet be taken back.
+func (p *past) left() []Object {
+	if len(p.reports) == 0 || p.released {
+		return nil
+	}
+	return p.reports[0].unlistedBut(Object.isVoid)
+}
+
 // newerHolds returns the holds that were placed after the latest state.
 func (p *past) newerHolds() (holds []*logpb.Hold) {
 	for _, order := range p.receipts {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -282,27 +281,4 @@ func TestAnObjectOfTheLastTickBeatsNoCorrection(t *testing.T) {
 			t.Errorf("%+v ranks above the correction at %d", o, corrected)
 		}
 	}
-}
-
-// See journal/bug-a-later-backup-ends-an-undo.md.
-func TestAnUndoOutlastsARestoreOfABackupFromAfterTheDelete(t *testing.T) {
-	r := newRuin(t)
-	before := r.backUp(t)
-	r.save(t, model.Span{Min: 1, Max: 1})
-	index := r.erase(t, "wind", firstHour)
-	after := r.backUp(t)
-	r.checkpoint(t)
-	undoing := must(recovery.Survey(t.Context(), r.store, before, recovery.Watch{}))
-	check(t, undoing.Undo(index))
-	check(t, undoing.Apply(t.Context(), 0))
-	r.State = r.restored(t)
-	r.checkpoint(t)
-
-	h := r.restore(t, after)
-	h.takeBack(t)
-	lost := !slices.Contains(h.shown(), 1)
-	if lost && !strings.Contains(strings.Join(h.report.Caveats, " "), "undid the delete") {
-		t.Fatalf("the row is erased, and the caveats are %q", h.report.Caveats)
-	}
-	known.Bug(t, wrongIf(lost, "the row is erased again"))
 }

@@ -159,6 +159,9 @@ func (o Object) id() model.ID {
 	return id
 }
 
+// isVoid reports whether no restore can want the object's rows.
+func (o Object) isVoid() bool { return o.Fate == NeverSaved || o.Fate == Released }
+
 func byID(a, b Object) int { return a.id().Compare(b.id()) }
 
 // ReportKey returns where a restore leaves its report.

@@ -141,6 +141,7 @@ func (r *Restore) upload(ctx context.Context, seed string) error {
 	}
 	create(seed, draft.Manifest.Encode)
 	group.Go(func() error { return r.writeReport(ctx) })
+	group.Go(func() error { return maintenance.WriteWanted(ctx, r.store, r.Start.Epoch, r.wanted) })
 	return group.Wait()
 }
 

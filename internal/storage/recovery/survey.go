@@ -33,6 +33,8 @@ type Restore struct {
 	source *state.State
 	past   past
 	lost   []model.File
+	// wanted are the keys of the unlisted objects that the source knows, and would delete.
+	wanted []string
 	// notes are the holds that must wait for the finish of an upgrade.
 	notes []*logpb.Hold
 	// revived are those that were waiting so, and that the source can have at once.
@@ -123,8 +125,11 @@ func (r *Restore) compare(ctx context.Context) error {
 			inventory.Omitted, r.past.whole.Index)
 	}
 	thinned := r.past.ended.Sub(r.past.whole.Time) >= r.past.latest.Settings().Grace
-	judge{Report: &r.Report, past: &r.past, thinned: thinned || vanished, refused: inventory.Refused}.decide()
-	r.sortDeletes()
+	var deletes []Delete
+	deletes, r.DeletesKnown = r.past.deletes()
+	r.findUndone(inventory, deletes)
+	judge{Report: &r.Report, past: &r.past, deletes: deletes, thinned: thinned || vanished, refused: inventory.Refused}.decide()
+	r.sortDeletes(deletes)
 	r.findCondemned(inventory, thinned)
 	slices.SortStableFunc(r.Unlisted, func(a, b Object) int { return a.Modified.Compare(b.Modified) })
 	return nil

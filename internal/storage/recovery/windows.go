@@ -22,6 +22,8 @@ type Windows struct {
 	Settled []model.Span `json:"settled"`
 	// Frozen are those that were the only record of their rows.
 	Frozen []model.Span `json:"frozen,omitempty"`
+	// Spared holds the ids of the undone deletes that those files have never obeyed.
+	Spared []string `json:"spared,omitempty"`
 	// Files are as that state listed them.
 	Files []model.File `json:"files"`
 }
@@ -39,13 +41,19 @@ func (j judge) findWindows() {
 	if j.past.source.Level() < level.Four {
 		return
 	}
+	var spared []string
+	for _, d := range j.deletes {
+		if d.NotApplied == undone && !mayHaveObeyed(j.past.latest, d) {
+			spared = append(spared, d.ID)
+		}
+	}
 	tiers := chainsOf(j.past.latest)
 	for table, link := range tiers {
 		j.Rollups[table] = Basis{j.past.latest.Jobs().Root(table), link.window}
 		files := slices.SortedFunc(j.past.latest.Files(model.Selection{Table: table, Span: model.AllTime()}),
 			func(a, b model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
 		for len(files) > 0 {
-			w := &Windows{Below: tiers.below(table), Size: link.window}
+			w := &Windows{Below: tiers.below(table), Size: link.window, Spared: spared}
 			hull, count := w.touched(files[0].Span), 1
 			for ; count < len(files) && files[count].Span.Min <= hull.Max; count++ {
 				hull = jobs.Hull(hull, w.touched(files[count].Span))
@@ -146,7 +154,7 @@ func (p present) prepareWindows(o Object, report *Report) (files []model.File, s
 		spans = withoutAll(spans, w.touched(jobs.Through(cutoff-1)))
 	}
 	for _, d := range report.Deletes { // The files lack the rows that are wanted back.
-		if span, reaches := w.spanOf(&d); reaches && d.NotApplied == undone {
+		if span, reaches := w.spanOf(&d); reaches && d.NotApplied == undone && !slices.Contains(w.Spared, d.ID) {
 			spans = withoutAll(spans, w.touched(span))
 		}
 	}

@@ -1,0 +1,158 @@
+package recovery
+
+import (
+	"fmt"
+	"iter"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// undone is why a delete is not applied, in this restore and in every later one.
+const undone = "the operator has undone it"
+
+// Undo leaves out the later delete that was first saved at an index, so that its rows return.
+func (r *Restore) Undo(index uint64) error {
+	i := slices.IndexFunc(r.Deletes, func(d Delete) bool { return d.Index == index })
+	if i < 0 {
+		return fmt.Errorf("no delete after the restored state has index %d; --dry-run lists them", index)
+	}
+	d := &r.Deletes[i]
+	d.NotApplied = undone
+	r.Returning = append(r.Returning, rangeOf(d.Table, d.span()))
+	return nil
+}
+
+// mayHaveObeyed reports whether a state may lack the rows of a delete.
+func mayHaveObeyed(view *state.View, d Delete) bool {
+	for order := range view.Jobs().Orders() {
+		if other, is := deleteIn(order); is && other.ID == d.ID {
+			return true
+		}
+	}
+	_, forgotten := view.Jobs().OrderCount()
+	return forgotten > 0 && d.Index <= view.Position().Index
+}
+
+// reviver is for a source that has obeyed a delete which an earlier restore undid. That cannot be reversed in the
+// state, so the objects that have its rows count as unlisted, although the source knows them, and are taken back.
+type reviver struct {
+	past    *past
+	deletes []Delete
+	// buried holds when each of the source's dead keys left its catalog.
+	buried map[string]int64
+	found  map[string]Object
+}
+
+// findUndone adds those objects. One that it gives no fate gets that of the latest state, or of the last report.
+func (r *Restore) findUndone(inventory *Inventory, deletes []Delete) {
+	v := reviver{past: &r.past, buried: map[string]int64{}, found: map[string]Object{}}
+	for _, d := range deletes {
+		if d.NotApplied == undone && d.obeyed && mayHaveObeyed(r.past.source, d) {
+			v.deletes = append(v.deletes, d)
+		}
+	}
+	if len(v.deletes) == 0 {
+		return
+	}
+	for t := range deadFiles(r.past.source) {
+		v.buried[t.Key] = t.At
+	}
+	// Each knows more of an object than the one before.
+	v.findBuriedTwice()
+	v.findLeft()
+	v.findLive()
+	for key, o := range v.found {
+		if size := inventory.find(key).size; size > 0 {
+			o.Key, o.Bytes = key, size
+			o.Modified = o.id().Timestamp().UTC()
+			r.Unlisted, r.wanted = append(r.Unlisted, o), append(r.wanted, key)
+		}
+	}
+}
+
+// deadFiles yields the tombstones of a state's files, held or not. Some may come twice.
+func deadFiles(view *state.View) iter.Seq[jobs.Tombstone] {
+	return func(yield func(jobs.Tombstone) bool) {
+		for _, queue := range []iter.Seq[jobs.Tombstone]{view.Jobs().Tombstones(), view.Jobs().Held(jobs.Clock(view.Clock()))} {
+			for t := range queue {
+				if !t.Burial.GetOrphan() && !strings.HasPrefix(t.Key, model.OwnPrefix) && !yield(t) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// findBuriedTwice finds the files that were live when the two histories parted, and have since left both catalogs.
+func (v reviver) findBuriedTwice() {
+	var keys []string
+	for t := range deadFiles(v.past.latest) {
+		if at, dead := v.buried[t.Key]; dead && at != t.At {
+			keys = append(keys, t.Key)
+		}
+	}
+	slices.Sort(keys)
+	counted := map[string]uint64{}
+	for _, key := range slices.Compact(keys) {
+		counted[path.Dir(key)]++
+		v.found[key] = Object{Fate: Replaced, Index: unranked + counted[path.Dir(key)]}
+	}
+}
+
+// findLeft finds what the last restore has left to be taken back. The source shows that a late one was saved, and
+// may hold its correction, so that ranks as a replaced one does.
+func (v reviver) findLeft() {
+	counted := map[string]uint64{}
+	for _, o := range v.past.left() {
+		if _, dead := v.buried[o.Key]; !dead || o.Holds != nil && !v.reach(o.Holds.Table, o.Holds.span()) {
+			continue
+		}
+		switch o.Fate {
+		case Late:
+			counted[path.Dir(o.Key)]++
+			v.found[o.Key] = Object{Fate: Replaced, Index: max(o.Seen, unranked) + counted[path.Dir(o.Key)], Seen: o.Seen}
+		default:
+			v.found[o.Key] = Object{}
+		}
+	}
+}
+
+// findLive finds the files of either state that the source hides, in whole or in part.
+func (v reviver) findLive() {
+	hidden := map[string]bool{}
+	for file := range filesOf(v.past.source) {
+		if len(file.PendingDeletes) == 0 || !v.reach(file.Table, file.Span) {
+			continue
+		}
+		hidden[file.Key] = true
+		if file.Shard != model.RollupShard && slices.ContainsFunc(file.PendingDeletes, v.isUndone) {
+			var o Object
+			v.past.list(&o, file)
+			v.found[file.Key] = o
+		}
+	}
+	for file := range filesOf(v.past.latest) {
+		if _, dead := v.buried[file.Key]; hidden[file.Key] || dead && v.reach(file.Table, file.Span) {
+			v.found[file.Key] = Object{}
+		}
+	}
+}
+
+func (v reviver) isUndone(pending model.Delete) bool {
+	return slices.ContainsFunc(v.deletes, func(d Delete) bool { return d.id() == pending.ID })
+}
+
+// reach reports whether one of the deletes may have taken rows from a span of a table, or of another in its chain.
+func (v reviver) reach(table string, span model.Span) bool {
+	return slices.ContainsFunc(v.deletes, func(d Delete) bool {
+		return slices.ContainsFunc([]*jobs.View{v.past.source.Jobs(), v.past.latest.Jobs()}, func(known *jobs.View) bool {
+			window := max(known.Table(table).Grain, known.Table(d.Table).Grain)
+			return known.Root(table) == known.Root(d.Table) && jobs.WholeWindows(d.span(), window, true).Overlaps(span)
+		})
+	})
+}

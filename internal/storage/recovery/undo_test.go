@@ -1,0 +1,80 @@
+package recovery_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/recovery"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// undo ends the cluster, and runs the next up to a checkpoint without the delete of an index.
+func (r ruin) undo(t *testing.T, from *state.State, index uint64) ruin {
+	r.checkpoint(t)
+	undoing := must(recovery.Survey(t.Context(), r.store, from, recovery.Watch{}))
+	check(t, undoing.Undo(index))
+	check(t, undoing.Apply(t.Context(), 0))
+	r.State, r.Term, r.Now = r.restored(t), undoing.Start.Term+1, time.Now().Add(time.Second)
+	r.Pass(time.Second)
+	r.checkpoint(t)
+	return r
+}
+
+// purge takes a file out of the catalog for the delete of an index.
+func (r ruin) purge(t *testing.T, index uint64, file model.File) {
+	r.run(t, &logpb.Job{Kind: jobs.Delete, Table: file.Table, Cause: index},
+		&logpb.JobResult{Dropped: []*logpb.JobResult_Input{jobs.InputOf(file)}, Passes: []*logpb.JobResult_Pass{{Delete: index}}})
+}
+
+func TestAnUndoOutlastsARestoreOfABackupFromAfterTheDelete(t *testing.T) {
+	for _, rowInFirstBackup := range []bool{false, true} {
+		for _, finished := range []bool{false, true} {
+			r := newRuin(t)
+			before := r.backUp(t)
+			file := r.save(t, model.Span{Min: 1, Max: 2})
+			if rowInFirstBackup {
+				before = r.backUp(t)
+			}
+			r.erase(t, "wind", model.Span{Min: 2, Max: 2})
+			index := r.erase(t, "wind", firstHour)
+			if finished {
+				r.purge(t, index, file)
+			}
+			after := r.backUp(t)
+
+			h := r.undo(t, before, index).restore(t, after)
+			h.checkpoint(t)
+			h = h.restore(t, nil) // which knows of the undo only from the last report
+			if taken := h.takeBack(t); !slices.Equal(h.shown(), []int64{1}) || len(taken.Left) > 0 {
+				t.Errorf("in the first backup: %v; finished: %v; the table shows %v after %+v", rowInFirstBackup, finished, h.shown(), taken)
+			}
+		}
+	}
+}
+
+func TestAnUndoOutlastsARestoreOfABackupThatHasRepeatedTheDelete(t *testing.T) {
+	r := newRuin(t)
+	r.save(t, model.Span{Min: 1, Max: 1})
+	before, again := r.backUp(t), r.backUp(t)
+	index := r.erase(t, "wind", firstHour)
+	r.checkpoint(t)
+	h := r.restore(t, before)
+	after := h.backUp(t)
+	h = h.undo(t, again, index).restore(t, after)
+	if h.takeBack(t); !slices.Equal(h.shown(), []int64{1}) {
+		t.Errorf("the table shows %v", h.shown())
+	}
+}
+
+func TestAnUndoOfADeleteFromARollupOutlastsALaterBackup(t *testing.T) {
+	r := newRuin(t)
+	r.outlive(t)
+	before := r.backUp(t)
+	index := r.erase(t, "hours", firstHour)
+	after := r.backUp(t)
+	r.undo(t, before, index).restore(t, after).tookBack(t, "hours")
+}
