@@ -213,7 +213,7 @@ func (a *aggregate) answer(exact bool) (rows []*api.Row, err error) {
 				return nil, model.Refuse(Inexact, "the row at %s has an integer that a double cannot hold: set exact, and read exactSum, exactMin and exactMax", formatTime(start))
 			}
 			rows = append(rows, &api.Row{
-				Time: api.TimeOf(start), Tags: tags, Count: s.Count, Strings: s.Strings(), Sum: s.Sum, Min: s.Min, Max: s.Max,
+				Time: api.TimeOf(start), Tags: tags, Count: s.Count, Strings: s.Strings(), Sum: s.Total(), Min: s.Min, Max: s.Max,
 				ExactSum: digits(sum), ExactMin: digits(least), ExactMax: digits(most),
 			})
 		}

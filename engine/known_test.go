@@ -29,13 +29,3 @@ func TestAWriteWhoseHangUpIsHiddenUndoesNoCorrection(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
-
-func TestASumThatOverflowsOnItsWayIsRight(t *testing.T) {
-	n := newFakeNode()
-	n.mustWrite(t, "m,s=a f=1e308 1\nm,s=a f=1e308 2\nm,s=b f=-1e308 1\nm,s=b f=-1e308 2")
-	var wrong error
-	if sum := n.total(t, "m", "f").Sum; sum != 0 {
-		wrong = fmt.Errorf("the sum is %v", sum)
-	}
-	known.Bug(t, wrong)
-}

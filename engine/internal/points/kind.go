@@ -37,8 +37,10 @@ func (k Kind) Summarises() bool { return k >= Count }
 func (k Kind) Parts(exact bool) []Kind {
 	parts := []Kind{Count, Sum, Min, Max}
 	switch {
-	case !exact || k == Float || slices.Contains(parts, k):
+	case !exact:
 		return parts
+	case k == Float || slices.Contains(parts, k):
+		return append(parts, SumRest)
 	case k == Text || k == TextCount:
 		return []Kind{Count, TextCount}
 	}

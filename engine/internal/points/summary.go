@@ -10,12 +10,15 @@ const ExactBelow = 1 << 53
 
 // Summary aggregates points. A Boolean is the integer 0 or 1, and a Text is only counted.
 //
-// Sum, Min and Max are the nearest doubles, and zero if no point was a number. What rounding took
+// Total, Min and Max are the nearest doubles, and zero if no point was a number. What rounding took
 // from an integer is kept beside each, so that the exact values can be told.
 type Summary struct {
 	// Count includes the Texts and the Integers.
 	Count, Texts, Integers uint64
-	Sum, Min, Max          float64
+	Min, Max               float64
+	// Sum leaves out the huge numbers.
+	Sum  float64
+	huge hugeSum
 
 	sumRest          float64
 	minRest, maxRest int16
@@ -29,13 +32,21 @@ func (s *Summary) AddAll(kind Kind, cells []uint64) {
 		s.Add(kind, cells[0])
 	case kind == Float:
 		sum, least, most := AddFloats(cells, math.Inf(1), math.Inf(-1))
+		if IsHuge(sum) {
+			s.addEach(kind, cells)
+			return
+		}
 		s.Count, s.Sum = s.Count+uint64(len(cells)), s.Sum+sum
 		s.addMin(least, 0)
 		s.addMax(most, 0)
 	case kind >= Text || !s.addSmallIntegers(cells, kind == Integer):
-		for _, bits := range cells {
-			s.Add(kind, bits)
-		}
+		s.addEach(kind, cells)
+	}
+}
+
+func (s *Summary) addEach(kind Kind, cells []uint64) {
+	for _, bits := range cells {
+		s.Add(kind, bits)
 	}
 }
 
@@ -75,8 +86,11 @@ func (s *Summary) Add(kind Kind, bits uint64) {
 	number := math.Float64frombits(bits)
 	switch kind {
 	case Float:
-		s.Count++
-		s.Sum += number
+		if s.Count++; IsHuge(number) {
+			s.huge.add(number)
+		} else {
+			s.Sum += number
+		}
 		s.addMin(number, 0)
 		s.addMax(number, 0)
 	case Integer, Unsigned, Boolean:
@@ -91,7 +105,14 @@ func (s *Summary) Add(kind Kind, bits uint64) {
 	case IntegerCount:
 		s.Integers += bits
 	case Sum, SumRest:
-		s.addSum(number)
+		switch {
+		case !IsHuge(number):
+			s.addSum(number)
+		case kind == Sum:
+			s.huge.add(number)
+		default:
+			s.huge.resolve(number)
+		}
 	case Min:
 		s.addMin(number, 0)
 	case Max:
@@ -116,7 +137,7 @@ func (s *Summary) addInteger(near float64, rest int16) {
 
 // addSum loses nothing of a sum of integers that is under 2^105.
 func (s *Summary) addSum(number float64) {
-	if sum := s.Sum + number; s.sumRest == 0 && math.Abs(sum) < ExactBelow || math.IsInf(sum, 0) {
+	if sum := s.Sum + number; s.sumRest == 0 && math.Abs(sum) < ExactBelow {
 		s.Sum = sum
 		return
 	}
@@ -152,6 +173,9 @@ func nearest(bits uint64, signed bool) (float64, int16) {
 	near, rest := twoSum(high*(1<<32), float64(uint32(bits)))
 	return near, int16(rest)
 }
+
+// Total returns the sum of all the numbers. It is infinite only if no double holds it.
+func (s *Summary) Total() float64 { return s.huge.plus(s.Sum) }
 
 // Strings counts the Texts. A summary from below level 3 does not, but one with no bounds can have had nothing else.
 func (s *Summary) Strings() uint64 {
@@ -203,8 +227,12 @@ func (s Summary) Parts(exact bool, yield func(Kind, uint64)) {
 	if !s.hasMin {
 		return
 	}
-	yield(Sum, math.Float64bits(s.Sum))
-	optional(SumRest, math.Float64bits(s.restOfSum()))
+	total, rest := s.Total(), s.restOfSum()
+	if exact && math.IsInf(total, 0) {
+		rest = s.huge.beside()
+	}
+	yield(Sum, math.Float64bits(total))
+	optional(SumRest, math.Float64bits(rest))
 	yield(bound(s.Min, s.minRest, Min, MinInteger, MinUnsigned))
 	yield(bound(s.Max, s.maxRest, Max, MaxInteger, MaxUnsigned))
 }

@@ -47,6 +47,7 @@ func (s *Sums) Add(c *Cells) error {
 }
 
 // addFloats takes the leading pieces that are of this page, which has the number, and returns how many.
+// It stops at one that makes a sum huge.
 func (page *sumPage) addFloats(number uint32, pieces []Piece, cells []uint64) int {
 	for i, p := range pieces {
 		if p.Slot/pageSlots != number {
@@ -59,7 +60,10 @@ func (page *sumPage) addFloats(number uint32, pieces []Piece, cells []uint64) in
 		} else {
 			sum, f.min, f.max = points.AddFloats(cells[p.From:p.To], f.min, f.max)
 		}
-		f.count, f.sum = f.count+uint64(p.To-p.From), f.sum+sum
+		if sum += f.sum; points.IsHuge(sum) {
+			return i
+		}
+		f.count, f.sum = f.count+uint64(p.To-p.From), sum
 	}
 	return len(pieces)
 }
