@@ -12,6 +12,9 @@ it has been repeated. If orders have been forgotten, any of them may have been o
 **What failed.** The raise cannot repeat the delete itself. Those releases told their users that a frozen window goes on counting the rows, and named it in the
 reply, so such deletes were used to free raw rows and keep their rollups. The state cannot tell these from the others, and removing the rows would lose data.
 
+A second attempt was to repeat only deletes over frozen windows, where no raw rows were left to free, or only those with tags. Those releases promised that a frozen window never changes again, so
+either would destroy, unasked and for good, what a user was told is kept. Nor could it reach a cut window, or a delete that is forgotten.
+
 **Cost.** Level 4. The rows stay until the delete is repeated. A cluster that began below level 3, and has had over 10,000 orders, needs `policy vouch` for its oldest windows.
 
 **Tests.** `TestTheFinishDoesNotVouchForWindowsThatAnOldDeleteMissed`, `TestTheFinishDoesNotVouchForWindowsThatAForgottenDeleteMayHaveMissed` and

@@ -57,8 +57,9 @@ A leader of the first release writes no ledger, and nothing that a later build d
 At level 2, `9007199254740993i` and the float `9007199254740992` give the same rollup file. So do the points `-1`, `1` and `"on"`, and the
 points `-1`, `1` and `0`. Once the raw rows have gone, one answer must be refused and the other given.
 
-Below level 3 a delete left frozen windows as they were, and said so. One user sent it to erase a series, and another to free raw rows and keep their rollup. The order is the same.
-The finish must take the first one's windows, and would lose the other's only record. So it keeps them, and does not call them whole.
+Below level 3 a delete left frozen windows as they were, and said so. One user sent it to erase a series. Another gave too wide a range, read that the rollup "never changes again" there,
+and has relied on it since. A third cleared the rollup first, to free raw rows and keep it. The order is the same, with or without tags.
+The finish must take the first one's windows, and would lose the others' only record. So it keeps them, and does not call them whole.
 
 ## A hang-up that a proxy hides
 

@@ -10,7 +10,6 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 | The lead | At round trips of 0.6 s or more, a transfer through a follower can succeed and answer "outcome unknown", with about ten commits. e50b777 does the same. |
 | Maintenance | Rollups paused for 17 to 28 s, with syncs of 1.4 to 2.8 s and a failed leader. |
 | Maintenance | A point in each of 100,000 tables was not rolled up in 330 s. Under a large backfill one table's rollup did nothing for 45 s. One slow rollup may starve other tables. |
-| Maintenance | A late point after `--cut-windows widen`, over an expired middle tier, may be called whole. |
 | Guards | They count overwritten rows. With no compactor, a retention once took 100 of 200 points unasked. |
 | Restore | A replaced merge from a lagging compactor may bring deleted rows back at `take-back`. A restored, shorter retention may run before the operator sets it again. |
 | Restore | A delete whose outcome was unknown, since the bucket was down, can be applied and then undone by a restore. |

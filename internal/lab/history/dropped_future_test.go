@@ -1,10 +1,6 @@
 package history
 
-import (
-	"testing"
-
-	"github.com/tidewell-grid/keelson/internal/lab/known"
-)
+import "testing"
 
 func TestTheFinishKnowsOfAFuturePointThatADropLeftUncounted(t *testing.T) {
 	h := Parse(`level 3
@@ -18,5 +14,7 @@ func TestTheFinishKnowsOfAFuturePointThatADropLeftUncounted(t *testing.T) {
 		rollup raw t1 12s 2s
 		write raw a@1m2.8s
 		sleep 2m`)
-	known.Bug(t, Play(t, h, Options{}).Fault)
+	if fault := Play(t, h, Options{}).Fault; fault != nil {
+		t.Error(fault)
+	}
 }

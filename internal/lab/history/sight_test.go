@@ -67,3 +67,22 @@ func TestAFrozenWindowThatAnOldDeleteMissedIsNotWholeAndYieldsToTheNext(t *testi
 		t.Errorf("the rollup still counts %v", sight.Points)
 	}
 }
+
+// The middle tier has lost the points that the delete was widened to, so the window would get back only some of them.
+func TestALatePointDoesNotRemakeAWidenedWindowFromAPart(t *testing.T) {
+	const widened = "rollup raw mid 1s 0s\nrollup mid t1 4s 0s\nwrite raw a@-8s a@-7s a@-6s\nsettle\n" +
+		"retain mid 2s\nsettle\nclear mid\ndelete raw -8s -7s turbine=a widen\nsettle\n"
+	for name, history := range map[string]string{
+		"at once":          widened + "write raw a@-6.5s",
+		"after a restart":  widened + "crash\nwrite raw a@-6.5s",
+		"while cleared":    widened + "clear raw mid\nwrite raw a@-6.5s\nrollup raw mid 1s 0s",
+		"after the finish": "level 3\n" + widened + "raise\nwrite raw a@-6.5s",
+	} {
+		if sight := finalSight(t, history+"\nsettle"); isWhole(sight) && len(sight.Points) > 0 {
+			t.Errorf("%s: the window is called whole with %v", name, sight.Points)
+		}
+	}
+	if sight := finalSight(t, widened+"retain raw 2s\nsettle\nclear raw\nwrite raw a@-6.5s\nsettle"); len(sight.Points) != 1 {
+		t.Errorf("once the raw rows have gone too, the window counts %v", sight.Points)
+	}
+}

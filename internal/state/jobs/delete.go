@@ -215,6 +215,9 @@ func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env Env) {
 		if reach.seals {
 			s.seal(s.Table(reach.Table).Rollup, SpanOf(d), env)
 		}
+		if r := s.Table(reach.Table).Rollup; r != nil && !s.trusting {
+			s.sealWidened(r, d)
+		}
 		if reach.Hidden != nil {
 			s.hide(reach.Table, reach.Hidden, env)
 		}
@@ -238,6 +241,18 @@ func (s *State) seal(r *Tier, span model.Span, env Env) {
 		s.edit(r.Into).Rollup.sealed.add(span)
 	}
 	s.freeze(r, span, env)
+}
+
+// sealWidened is for the frozen windows that a delete cuts and may be widened to. A table below keeps their points
+// from outside its range, and a late point would have such a window made again from a part of those.
+func (s *State) sealWidened(r *Tier, d *logpb.RowDelete) {
+	if d.GetCut() != logpb.RowDelete_CUT_WIDEN {
+		return
+	}
+	_, cuts := split(SpanOf(d), r.Window)
+	for _, cut := range cuts {
+		s.edit(r.Into).Rollup.sealed.addAll(r.frozenWithin(cut))
+	}
 }
 
 // remake makes dirty the windows of a span that may count deleted rows. Unless the rollup is cleared, the

@@ -34,7 +34,7 @@ func (s *State) RaiseToFour(reachedThree uint64, withFiles iter.Seq[string], env
 		}
 	}
 	s.trusting = false
-	for _, step := range []func(*Tier){m.guessWhole, m.thawEmpty, m.remakeTaken} {
+	for _, step := range []func(*Tier){m.guessWhole, m.sealOldWidened, m.thawEmpty, m.remakeTaken} {
 		m.eachTier(step)
 	}
 	if env.Restored { // Nothing says when, or what was lost.
@@ -204,7 +204,7 @@ func (m *mending) untraced() int64 {
 	return 0
 }
 
-// guessGone gives a raw table every past time at which there is a trace of its having lost rows.
+// guessGone gives a raw table every time at which there is a trace of its having lost rows.
 func (m *mending) guessGone(t *Table) {
 	if t.Rollup != nil {
 		return
@@ -215,10 +215,9 @@ func (m *mending) guessGone(t *Table) {
 		if m.forgotten { // A file may have been lost there.
 			gone.addAll(r.frozen.spans(past))
 		}
-		if counted, found := r.counted(past); found {
-			gone.addAll(r.short.spans(Clip(counted, past)))
-			gone.addAll(r.lapsed.spans(counted))
-		}
+		counted, _ := r.counted(model.AllTime()) // A drop takes the points of the future too.
+		gone.addAll(r.short.spans(counted))
+		gone.addAll(r.lapsed.spans(counted))
 	}
 	for _, order := range m.given[t.Name] {
 		if lost := order.GetLost(); lost != nil {
@@ -268,13 +267,22 @@ func (m *mending) watchedFrom(r *Tier) int64 {
 	return plus(Window(lost.Max, r.Window).Max, 1)
 }
 
+// sealOldWidened keeps closed the windows that a widened delete has emptied, as level 3 did.
+func (m *mending) sealOldWidened(r *Tier) {
+	for below := range m.chain(r.Into) {
+		for _, order := range m.given[below.Source] {
+			m.sealWidened(r, order.GetDelete())
+		}
+	}
+}
+
 // thawEmpty opens the frozen windows that have no row to protect, such as the present and the future after a drop,
 // and has the points counted that were saved in them. A restore may have frozen others for the sake of a delete.
 func (m *mending) thawEmpty(r *Tier) {
 	files := m.env.Catalog
 	deletes := slices.ContainsFunc(m.given[r.Into], func(order *logpb.Order) bool { return order.GetDelete() != nil })
 	if m.env.Restored && m.reachedThree != m.env.At.Index && (deletes || m.forgotten) {
-		r.sealed = timelineOf(r.frozen.spans(Through(Window(m.env.Clock.Wall, r.Window).Min - 1)))
+		r.sealed.addAll(r.frozen.spans(Through(Window(m.env.Clock.Wall, r.Window).Min - 1)))
 	}
 	var kept, empty timeline
 	if rows := m.shown(files, r.Into, model.AllTime()); rows != nowhere {

@@ -26,7 +26,7 @@ type Tier struct {
 	Cleared bool
 
 	dirty, frozen timeline
-	// sealed holds the frozen windows whose source still has rows that were deleted from them.
+	// sealed holds the frozen windows below which a table may still have rows that were deleted from them.
 	sealed timeline
 	// whole holds the windows that count every saved point, or will once the chain has no dirty window there.
 	whole timeline
