@@ -79,7 +79,7 @@ func (f *flusher) saveApart(ctx context.Context, writes []write) {
 		return
 	}
 	for _, w := range writes {
-		w.done <- err
+		w.answer(err)
 	}
 }
 
@@ -87,9 +87,9 @@ func dropUnwanted(writes []write, now time.Time) (wanted []write) {
 	for _, w := range writes {
 		switch {
 		case w.abandoned():
-			w.done <- errAbandoned
+			w.answer(errAbandoned)
 		case now.Sub(w.arrived) > flushTimeout:
-			w.done <- errTooLate
+			w.answer(errTooLate)
 		default:
 			wanted = append(wanted, w)
 		}
@@ -109,13 +109,13 @@ func (f *flusher) save(ctx context.Context, at *place, writes []write) (err erro
 	var tried []model.File // An upload that has failed may have been stored all the same.
 	defer func() {
 		if err != nil && !errors.Is(err, errInDoubt) {
-			f.markRefused(ctx, tried)
+			f.markRefused(ctx, tried, writes)
 		}
 	}()
 	for uploaded := 0; ; {
 		tables, rows := at.standing(writes)
 		if rows != uploaded {
-			f.markRefused(ctx, tried)
+			f.markRefused(ctx, tried, writes)
 		}
 		if rows == 0 {
 			return nil

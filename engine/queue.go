@@ -21,7 +21,9 @@ type write struct {
 	client  context.Context
 	// recheck is set if another node has passed the request on. It asks that whether the client is there.
 	recheck func(context.Context) error
-	done    chan error
+	// unmarked is set once the bucket may hold its points in an object that is not marked as refused.
+	unmarked bool
+	done     chan error
 }
 
 func (w write) abandoned() bool { return w.client.Err() != nil }

@@ -37,11 +37,11 @@ func recheck(ctx context.Context, writes []write) (ready, left []write) {
 		case a.err == nil:
 			ready = append(ready, a.write)
 		case ctx.Err() != nil:
-			a.done <- errTooLate
+			a.answer(errTooLate)
 		case asking.Err() != nil:
 			left = append(left, a.write)
 		default:
-			a.done <- errAbandoned
+			a.answer(errAbandoned)
 		}
 	}
 	return ready, left

@@ -12,11 +12,15 @@
 
 **Weighed.** To delete the object would be tidier, but one wrong refusal would then cost saved rows.
 
-**What is left.** After the newest checkpoint, a write that got no answer is still added. So is one whose mark the bucket does not take. The bucket then holds the same bytes as for a confirmed write.
+**A third fix.** Where the bucket does not take the mark, it holds the same bytes as for a confirmed write, and the client was still told "nothing was written". No restore can keep that word.
+So a write is now refused only once each of its objects is marked, as a delete is confirmed only once its receipt is stored. Otherwise it gets 503 and "may or may not have been saved", also if it was tried again apart from others and refused then.
 
-**Possible, and not built.** Marking saved writes in place of refused ones would tell them apart, if no write were confirmed before its mark. That is a second round trip to the bucket in every write,
+**What is left.** After the newest checkpoint, a write whose outcome was unknown is added, as it might have been with no restore.
+
+**Weighed too.** Marking saved writes in place of refused ones would keep the refusal, if no write were confirmed before its mark. That is a second round trip to the bucket in every write,
 and the objects of the released programs have no mark.
 
-**Cost.** The refusal of a write whose upload was tried waits for one more request to the bucket, for 500 ms at most.
+**Cost.** The refusal of a write whose upload was tried waits for one more request to the bucket, for 500 ms more than the last upload took, at most. While the bucket is down, such a write gets an unknown outcome. Its status was 503 before, too.
 
-**Test.** `TestFailedCommitIsNeitherRepeatedNorCleanedUp`, `TestOnlyRowsThatWereNotTakenBackStandInTheWayOfTheSweep`, `TestNothingIsCommittedUntilItIsUploaded`, `TestManyRestores`.
+**Test.** `TestFailedCommitIsNeitherRepeatedNorCleanedUp`, `TestOnlyRowsThatWereNotTakenBackStandInTheWayOfTheSweep`, `TestNothingIsCommittedUntilItIsUploaded`, `TestManyRestores`,
+`TestAWriteWhoseObjectHasNoMarkIsNotCalledRefused`. That replaces an expected failure which asked `take-back` to leave such an object, and so to leave a confirmed write's too.

@@ -30,16 +30,6 @@ func TestBelowLevel4AWriteJustAfterTheLastDeleteIsTakenBack(t *testing.T) {
 	known.Bug(t, wrongIf(len(h.shown()) == 0, "the delete has taken the later write"))
 }
 
-// The bucket stored the upload, and did not take the mark: see journal/bug-take-back-adds-refused-writes.md.
-func TestARefusedWriteWithNoMarkIsNotTakenBack(t *testing.T) {
-	r := newRuin(t)
-	backup := r.backUp(t)
-	r.upload(t, "wind", model.Span{Min: 1, Max: 1})
-	h := r.restore(t, backup)
-	h.takeBack(t)
-	known.Bug(t, wrongIf(slices.Contains(h.shown(), 1), "its rows are added"))
-}
-
 // No state below level 3 can have a hold: see journal/bug-way-back-ends-holds-unnamed.md.
 func TestTheWayBackKeepsALaterBackupsHold(t *testing.T) {
 	r := newRuinAt(t, level.Two)
