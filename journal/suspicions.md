@@ -11,7 +11,7 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 | Maintenance | Rollups paused for 17 to 28 s, with syncs of 1.4 to 2.8 s and a failed leader. |
 | Maintenance | A point in each of 100,000 tables was not rolled up in 330 s. Under a large backfill one table's rollup did nothing for 45 s. One slow rollup may starve other tables. |
 | Guards | They count overwritten rows. With no compactor, a retention once took 100 of 200 points unasked. |
-| Restore | A replaced merge from a lagging compactor may bring deleted rows back at `take-back`. A restored, shorter retention may run before the operator sets it again. |
+| Restore | A replaced merge from a lagging compactor may bring deleted rows back at `take-back`. |
 | Restore | A delete whose outcome was unknown, since the bucket was down, can be applied and then undone by a restore. |
 | Ingest | Tables with 30,000 field names drew mostly 429s on busy cores. Each roll from the third release gave about a dozen 503s through readers. |
 | Ingest | A table whose uploads hang may take the turns of other tables' copies, as its reads once did. |

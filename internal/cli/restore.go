@@ -21,6 +21,7 @@ type restoreCommand struct {
 	From          string   `type:"path" placeholder:"FILE" help:"A file from keelson backup. The default is the newest checkpoint in the bucket."`
 	ExpectWriters int      `placeholder:"N" help:"How many writers must vote before the restored cluster takes changes. The default is what the old one was founded with."`
 	UndoDelete    []uint64 `placeholder:"INDEX" help:"Let the rows of this later delete return. The others are applied again."`
+	EndHolds      bool     `help:"When going back below level 3, delete dead objects as usual, though later backups may list them."`
 	IgnoreWriters bool     `help:"Judge by the bucket alone whether the cluster has stopped: for a copy that has the name of a bucket whose cluster still runs."`
 	DryRun        bool     `short:"n" help:"Report what would be lost, and change nothing. The cluster may be running."`
 	Yes           bool     `short:"y" help:"Do not ask."`
@@ -78,6 +79,9 @@ func (c *restoreCommand) survey(ctx context.Context, console *Console) (*recover
 	if err == nil && restore.Alive && !c.DryRun {
 		err = fmt.Errorf("%w, or pass --ignore-writers if this bucket is a copy of theirs", recovery.ErrAlive)
 	}
+	if err == nil && c.EndHolds {
+		restore.EndHolds()
+	}
 	for _, index := range c.UndoDelete {
 		if err == nil {
 			err = restore.Undo(index)
@@ -117,6 +121,26 @@ func describeMissing(f recovery.MissingFile) string {
 	return fmt.Sprintf("%s  (%s, %s to %s)", printable(f.Key), count(f.Rows, "row"), formatCell(f.MinTime), formatCell(f.MaxTime))
 }
 
+func describeBackup(b recovery.Backup) string {
+	return fmt.Sprintf("%s  (%s, to be kept until %s)", printable(b.Name), b.ID, formatCell(b.Until))
+}
+
+func describeEased(e recovery.Eased) string {
+	var changes []string
+	if e.Cleared {
+		changes = append(changes, "cleared")
+	}
+	if e.Keep > 0 {
+		changes = append(changes, "keeps "+formatCell(e.Keep))
+	}
+	if len(e.Awaits) > 0 {
+		changes = append(changes, "paused: resume it once you have repeated the changes to the rollup into "+strings.Join(e.Awaits, " and "))
+	} else if e.Paused {
+		changes = append(changes, "paused")
+	}
+	return printable(e.Table + ": " + strings.Join(changes, ", "))
+}
+
 func printLosses(out io.Writer, r recovery.Report) {
 	if r.Alive {
 		fmt.Fprintln(out, "The cluster is still saving changes, so a restore would refuse. This is what it would do once the writers have stopped.")
@@ -136,11 +160,15 @@ func printLosses(out io.Writer, r recovery.Report) {
 	if r.Newer != nil || len(r.Deletes) > 0 {
 		printFindings(out, "Later deletes, which are applied again unless --undo-delete names them", uint64(len(r.Deletes)), r.Deletes, describeLaterDelete)
 	}
+	if len(r.Eased) > 0 {
+		printFindings(out, "Retentions that are changed, since they would take rows that the old cluster kept", uint64(len(r.Eased)), r.Eased, describeEased)
+	}
+	if len(r.Staying) > 0 {
+		printFindings(out, "Backups that stay whole", uint64(len(r.Staying)), r.Staying, describeBackup)
+		fmt.Fprintln(out, "Below level 3 that takes deleting no object at all, until they end or the upgrade is finished again. At 32 million dead objects maintenance stops. --end-holds gives them up.")
+	}
 	if len(r.Unheld) > 0 {
-		printFindings(out, "Backups that are no longer held, as none can be below level 3, and that may lose objects until the upgrade is finished again", uint64(len(r.Unheld)), r.Unheld,
-			func(b recovery.Backup) string {
-				return fmt.Sprintf("%s  (%s, which was held until %s)", printable(b.Name), b.ID, formatCell(b.Until))
-			})
+		printFindings(out, "Backups that are not held, as none can be below level 3, and that may lose objects until the upgrade is finished", uint64(len(r.Unheld)), r.Unheld, describeBackup)
 	}
 	printFindings(out, "Files that are left out, because their objects have been deleted since", uint64(len(r.Missing)), r.Missing, describeMissing)
 	if len(r.Vanished) > 0 {

@@ -62,8 +62,8 @@ func (s maintenanceService) order(ctx context.Context, idText string, order *log
 		return 0, err
 	}
 	at, err := s.node.Propose(ctx, command)
-	if err == nil && recovery.NeedsReceipt(order) {
-		if unknown := s.recovery.leaveReceipt(ctx, at.Index); unknown != nil && order.GetReleaseHold() == nil { // A hold that returns loses nothing.
+	if err == nil && recovery.WantsReceipt(order) {
+		if unknown := s.recovery.leaveReceipt(ctx, at.Index); unknown != nil && recovery.NeedsReceipt(order) {
 			return 0, fmt.Errorf("it is saved at index %d, but the bucket does not have it yet, so a restore could undo it; repeat it with the same id: %v", at.Index, unknown) //nolint:errorlint // it must not read as a refusal
 		}
 	}

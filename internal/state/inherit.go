@@ -8,12 +8,19 @@ import (
 )
 
 // What the first state of an epoch takes over from a later state of the history that has ended. Below level 3 it
-// can have none of this.
+// can have none of this but stays.
 
 // InheritHolds gives a state that was restored from the index the later one's holds, and some that were placed after it.
 func (s *State) InheritHolds(index uint64, later *View, newer ...*logpb.Hold) {
 	if s.Level() >= level.Three {
 		s.jobs.InheritHolds(index, later.jobs, newer, jobs.Clock(later.clock), jobs.Clock(s.clock))
+	}
+}
+
+// Stay is jobs.State.Stay. It is for a state below level 3, and changes no other.
+func (s *State) Stay(holds []*logpb.Hold) {
+	if s.Level() < level.Three {
+		s.jobs.Stay(holds)
 	}
 }
 

@@ -161,6 +161,9 @@ func (s *State) addHold(h *logpb.Hold, by string, env Env) error {
 	// No tombstone is collected, or moved to the back, within its grace.
 	h.Late = h.FirstTombstone < s.tombstones.first || h.FirstTombstone < h.EndTombstone && Tombstone{At: h.Now}.Due(env.Clock)
 	s.holds = append(slices.Clip(s.holds), hold{Hold: h})
+	if !s.trusting {
+		s.endStays(env.Clock)
+	}
 	return nil
 }
 

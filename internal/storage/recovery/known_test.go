@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -30,15 +29,6 @@ func TestBelowLevel4AWriteJustAfterTheLastDeleteIsTakenBack(t *testing.T) {
 	known.Bug(t, wrongIf(len(h.shown()) == 0, "the delete has taken the later write"))
 }
 
-// No state below level 3 can have a hold: see journal/bug-way-back-ends-holds-unnamed.md.
-func TestTheWayBackKeepsALaterBackupsHold(t *testing.T) {
-	r := newRuinAt(t, level.Two)
-	backup := r.backUp(t)
-	check(t, r.Apply(state.EncodeRaise(level.Newest)).Err())
-	id, _ := r.hold(t, "after-finish")
-	r.checkpoint(t)
-	known.Bug(t, wrongIf(!isHeld(r.restore(t, backup).State, id), "it is only named"))
-}
 
 // Below level 4 the log cannot refuse a copy that a delete has overtaken: see journal/bug-take-back-races-a-delete.md.
 func TestBelowLevel4ADeleteThatRacesTakeBackOutlivesItsNode(t *testing.T) {

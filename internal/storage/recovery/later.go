@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -138,7 +139,9 @@ func (p *past) standingHolds() []*logpb.Hold {
 			holds = append(holds, hold)
 		}
 	}
-	return holds
+	return slices.DeleteFunc(holds, func(hold *logpb.Hold) bool {
+		return slices.ContainsFunc(p.receipts, func(order *logpb.Order) bool { return bytes.Equal(order.GetReleaseHold(), hold.Id) })
+	})
 }
 
 // learnEnd goes by the head, which a leader swaps before it deletes.

@@ -256,7 +256,7 @@ func TestTheWayBackKeepsWhatLaterLevelsErased(t *testing.T) {
 		r.checkpoint(t)
 		h := r.restore(t, backup)
 		filled := h.State.View().Jobs().Table("hours").Rollup != nil
-		if h.report.Deletes[0].NotApplied != "" || pending(h.State, "hours") != 1 || filled == drops || len(h.report.Unheld) != 1 || h.report.Unheld[0].Name != "after-finish" {
+		if h.report.Deletes[0].NotApplied != "" || pending(h.State, "hours") != 1 || filled == drops || len(h.report.Staying) != 1 || h.report.Staying[0].Name != "after-finish" {
 			t.Errorf("after a drop: %v; the rollup stands: %v; the report is %+v", drops, filled, h.report)
 		}
 	}

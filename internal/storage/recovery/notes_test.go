@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/recovery"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestOldNotesCrowdOutNeitherTheNewestNorANewBackup(t *testing.T) {
@@ -109,7 +111,7 @@ func TestARestoreAfterTheWayBackKeepsEveryHold(t *testing.T) {
 				h.checkpoint(t)
 			}
 			h = h.restore(t, backups[from])
-			if named := len(h.report.Unheld); named != map[string]int{"before": 2}[from] {
+			if named := len(h.report.Staying); len(h.report.Unheld) > 0 || named != map[string]int{"before": 2}[from] {
 				t.Errorf("from %s, the report names %d holds", from, named)
 			}
 			if from == "before" {
@@ -121,6 +123,88 @@ func TestARestoreAfterTheWayBackKeepsEveryHold(t *testing.T) {
 					t.Errorf("from %s, with a checkpoint: %v, the hold of %s is %v", from, checkpointed, name, hold)
 				}
 			}
+		}
+	}
+}
+
+// collectable returns the keys that any release would delete now, if no hold kept them.
+func (r ruin) collectable() (keys []string) {
+	view := r.State.View()
+	for tombstone, held := range view.Jobs().Queued(&logpb.Collection{Now: view.Clock().Now}) {
+		if !tombstone.Due(jobs.Clock(view.Clock())) {
+			break
+		}
+		if !held {
+			keys = append(keys, tombstone.Key)
+		}
+	}
+	return keys
+}
+
+// wayBack has a file in a backup from after the finish, and returns one from before it. That has some tombstones.
+func wayBack(t *testing.T, at level.Level, tombstones int) (r ruin, backup *state.State, file model.File, hold []byte) {
+	r = newRuinAt(t, at)
+	file = r.save(t, firstHour)
+	for range tombstones {
+		r.Commit(nil, []model.File{r.save(t, firstHour)})
+	}
+	backup = r.backUp(t)
+	r.finish(t)
+	hold, _ = r.hold(t, "after-finish")
+	r.checkpoint(t)
+	return r, backup, file, hold
+}
+
+func (r ruin) passGrace() {
+	for range 3 {
+		r.Pass(r.State.View().Settings().Grace)
+	}
+}
+
+func TestTheWayBackKeepsALaterBackupsHold(t *testing.T) {
+	for _, at := range []level.Level{level.One, level.Two} {
+		for _, restores := range []int{1, 2} {
+			r, backup, file, id := wayBack(t, at, restores-1)
+			h := r.restore(t, backup)
+			if restores == 2 {
+				h.checkpoint(t)
+				h = h.restore(t, nil)
+			}
+			h.Log.Commit(nil, []model.File{file})
+			if h.passGrace(); len(h.collectable()) > 0 {
+				t.Fatalf("at level %d, after %d restores, %q may be deleted", at, restores, h.collectable())
+			}
+
+			later := h.save(t, firstHour)
+			h.Log.Commit(nil, []model.File{later})
+			h.finish(t)
+			h.passGrace()
+			if hold := h.State.View().Jobs().Hold(id); !isHeld(h.State, id) || hold.Late || !slices.Equal(h.collectable(), []string{later.Key}) {
+				t.Errorf("after the finish the hold is %v, and %q may be deleted", hold, h.collectable())
+			}
+		}
+	}
+}
+
+func TestDeletionGoesOnAfterTheWayBackOnceNoBackupIsToBeKept(t *testing.T) {
+	for _, how := range []string{"ended", "released", "given up"} {
+		r, backup, file, id := wayBack(t, level.Two, 0)
+		if how == "released" {
+			r.leaveReceipt(t, r.order(t, &logpb.Order{Action: &logpb.Order_ReleaseHold{ReleaseHold: id}}))
+		}
+		restore := must(recovery.Survey(t.Context(), r.store, backup, recovery.Watch{}))
+		if how == "given up" {
+			restore.EndHolds()
+		}
+		check(t, restore.Apply(t.Context(), 0))
+		r.State, r.Term, r.Now = r.restored(t), restore.Start.Term+1, time.Now().Add(time.Second)
+		r.Pass(0)
+		r.Commit(nil, []model.File{file})
+		if how == "ended" {
+			r.Pass(7 * 24 * time.Hour)
+		}
+		if r.passGrace(); !slices.Contains(r.collectable(), file.Key) || (len(restore.Unheld) > 0) != (how == "given up") {
+			t.Errorf("the hold is %s, %q may be deleted, and the report names %v", how, r.collectable(), restore.Unheld)
 		}
 	}
 }

@@ -21,9 +21,17 @@ import (
 // before it is answered. So a restore knows of it before any checkpoint does, and after the last has forgotten it.
 // Receipts stay, since a backup of any age may be restored.
 
-// NeedsReceipt reports whether an order erases rows, or ends a backup's hold. A hold needs one too, and its backup says if it has none.
-func NeedsReceipt(order *logpb.Order) bool {
-	return order.GetDelete() != nil || order.GetDrop() != nil || order.GetReleaseHold() != nil
+// NeedsReceipt reports whether an order erases rows. It is not done until it has its receipt.
+func NeedsReceipt(order *logpb.Order) bool { return order.GetDelete() != nil || order.GetDrop() != nil }
+
+// WantsReceipt reports whether a restore heeds an order, which may also be one that changes a policy or ends a backup's hold.
+// A hold needs a receipt too, and its backup says if it has none.
+func WantsReceipt(order *logpb.Order) bool {
+	switch order.Action.(type) {
+	case *logpb.Order_Set, *logpb.Order_Clear, *logpb.Order_Pause, *logpb.Order_Resume, *logpb.Order_ReleaseHold:
+		return true
+	}
+	return NeedsReceipt(order)
 }
 
 func receiptPrefix(view *state.View) string {

@@ -42,6 +42,10 @@ type Report struct {
 	// EarlierDeletes are those that the source has obeyed, and that an unlisted object may not have, or that
 	// it knows only from a repeat, which the next restore would take for a later delete.
 	EarlierDeletes []Delete `json:"earlierDeletes,omitempty"`
+	// Eased are the retentions that are not restored as they were, since the lost history kept more.
+	Eased []Eased `json:"eased,omitempty"`
+	// Staying are the backups for which no object is deleted, in a state that can have no hold.
+	Staying []Backup `json:"staying,omitempty"`
 	// Unheld are the backups whose holds end with the restore.
 	Unheld []Backup `json:"unheld,omitempty"`
 	// Missing are the source's files whose objects have been deleted since. They are left out.

@@ -54,6 +54,10 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	r.source.FreezeWaiting(r.lost)
 	r.doubtPast()
 	repeater{r.source}.inheritHolds(r.Source.Index, &r.past, r.revived)
+	r.source.Stay(r.stays)
+	if err := (repeater{r.source}).ease(r.Eased); err != nil {
+		return fmt.Errorf("ease a retention: %w", err)
+	}
 	repeater{r.source}.repeatAll(r.Deletes)
 	r.source.InheritOrigins(r.past.latest, r.droppedSinceLatest())
 	for _, o := range r.Unlisted {

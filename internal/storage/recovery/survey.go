@@ -39,6 +39,8 @@ type Restore struct {
 	notes []*logpb.Hold
 	// revived are those that were waiting so, and that the source can have at once.
 	revived []*logpb.Hold
+	// stays are the holds that stood, and that the source cannot have.
+	stays []*logpb.Hold
 
 	watch     Watch
 	addresses []string
@@ -75,16 +77,19 @@ func Survey(ctx context.Context, store bucket.Store, source *state.State, watch 
 		Term:  (reached.Term/termLeap + 2) * termLeap,
 	}
 	r.checkHolds()
+	r.Eased = r.past.easedRetentions()
 	return r, r.compare(ctx)
 }
 
-// checkHolds names the backups that lose their holds, since a state below level 3 can have none. The next finish
-// of the upgrade holds them again. A higher level takes the noted ones at once, but leaves half of its places to new backups.
+// checkHolds decides each hold that the source cannot simply inherit. A state below level 3 can have none, so they wait
+// for the next finish of the upgrade, and each that stood gets a stay. A higher level takes the noted ones at once, but
+// leaves half of its places to new backups.
 func (r *Restore) checkHolds() {
 	source, waiting := r.past.source, r.past.noted
 	if source.Level() < level.Three {
 		waiting = append(r.past.standingHolds(), waiting...)
 	}
+	stood := len(waiting) - len(r.past.noted)
 	for i, hold := range waiting {
 		id := model.ID(hold.Id)
 		note := source.Jobs().HoldOf(id, hold.Name, instant(hold.Until).Sub(id.Timestamp()), hold.Index, jobs.Clock(source.Clock()))
@@ -94,11 +99,25 @@ func (r *Restore) checkHolds() {
 			r.revived = append(r.revived, note)
 			continue
 		}
+		if backup := (Backup{id.String(), hold.Name, instant(hold.Until)}); source.Level() < level.Three && (i < stood || r.past.latest.Jobs().HasStay(hold.Id)) {
+			note.Now = hold.Until // Its grace starts with that of its stay.
+			r.stays, r.Staying = append(r.stays, hold), append(r.Staying, backup)
+		} else {
+			r.Unheld = append(r.Unheld, backup)
+		}
 		if hold.Late && note.Lost { // It may lack objects already, and is to say so when it is placed.
 			note.Now, note.FirstTombstone = 0, 0
 		}
-		r.notes, r.Unheld = append(r.notes, note), append(r.Unheld, Backup{id.String(), hold.Name, instant(hold.Until)})
+		r.notes = append(r.notes, note)
 	}
+}
+
+// EndHolds gives up the stays, for a cluster that cannot keep every dead object for so long.
+func (r *Restore) EndHolds() {
+	for _, note := range r.notes {
+		note.Now = min(note.Now, r.past.source.Clock().Now)
+	}
+	r.Unheld, r.Staying, r.stays = append(r.Staying, r.Unheld...), nil, nil
 }
 
 // compare finds what the bucket has and the source has not, and the reverse.

@@ -1,0 +1,128 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+)
+
+// A restored retention runs as soon as a writer leads, before anybody can repeat the lost changes of policy. So
+// a restore carries over those changes under which a table keeps more, and no others.
+
+// Eased says how a table's restored retention is changed.
+type Eased struct {
+	Table   string `json:"table"`
+	Cleared bool   `json:"cleared,omitempty"`
+	// Keep is set if it is longer.
+	Keep   time.Duration `json:"keep,omitempty"`
+	Paused bool          `json:"paused,omitempty"`
+	// Awaits names the rollups that it was paused for. They were set or paused later, and would have held it.
+	Awaits []string `json:"awaits,omitempty"`
+}
+
+// easedRetentions returns the source's retentions that would take rows which the lost history kept.
+func (p *past) easedRetentions() (all []Eased) {
+	orders := slices.Concat(ordersAfter(p.latest, p.sourceWhole()), p.receipts)
+	slices.SortStableFunc(orders, func(a, b *logpb.Order) int { return cmp.Compare(a.Index, b.Index) })
+	later := map[string][]*logpb.Order{}
+	for _, order := range orders {
+		if order.Index > p.sourceWhole() {
+			later[order.Table] = append(later[order.Table], order)
+		}
+	}
+	for _, table := range p.source.Jobs().SortedTables() {
+		restored := table.Retention
+		if restored == nil {
+			continue
+		}
+		eased := Eased{Table: table.Name}
+		keep, paused := p.lastRetention(table.Name, later[table.Name])
+		if eased.Cleared = keep == 0; keep > restored.Keep {
+			eased.Keep = time.Duration(keep)
+		}
+		if !eased.Cleared && !restored.Paused {
+			if !paused {
+				eased.Awaits = p.laterHolders(table.Name, later[table.Name])
+			}
+			eased.Paused = paused || len(eased.Awaits) > 0
+		}
+		if eased.Cleared || eased.Keep > 0 || eased.Paused {
+			all = append(all, eased)
+		}
+	}
+	return all
+}
+
+// lastRetention returns what the lost history ended with, given the table's orders since the source. With no policy keep is zero.
+func (p *past) lastRetention(table string, orders []*logpb.Order) (keep int64, paused bool) {
+	from, after := p.latest, p.whole.Index
+	if slices.ContainsFunc(orders, func(order *logpb.Order) bool { return order.GetDrop() != nil }) {
+		from, after = p.source, 0 // A drop clears the policy too, and may be undone.
+	}
+	policy := from.Jobs().Table(table).Retention
+	keep, paused = policy.GetKeep(), policy.GetPaused()
+	for _, order := range orders {
+		switch {
+		case order.Index <= after:
+		case order.GetSet().GetKind() == jobs.Retention:
+			keep = order.GetSet().Keep
+		case order.GetClear() == jobs.Retention:
+			keep, paused = 0, false
+		case order.GetPause() == jobs.Retention:
+			paused = true
+		case order.GetResume() == jobs.Retention:
+			paused = false
+		}
+	}
+	return keep, paused
+}
+
+// laterHolders names the rollups of a table that the source lacks, or that it runs and the lost history has paused.
+func (p *past) laterHolders(table string, orders []*logpb.Order) (names []string) {
+	note := func(later *logpb.Policy) {
+		if restored := p.source.Jobs().Standing(table, later); restored == nil || later.Paused && !restored.Paused {
+			names = append(names, later.Into)
+		}
+	}
+	for rollup := range p.latest.Jobs().RollupsOf(table) {
+		if !rollup.Cleared {
+			note(rollup.Policy)
+		}
+	}
+	for _, order := range orders {
+		switch {
+		case order.Index <= p.whole.Index:
+		case order.GetSet().GetKind() == jobs.Rollup:
+			note(order.GetSet())
+		case order.GetPause() == jobs.Rollup:
+			for rollup := range p.source.Jobs().RollupsOf(table) {
+				if !rollup.Cleared && !rollup.Paused && cmp.Or(order.Into, rollup.Into) == rollup.Into {
+					names = append(names, rollup.Into)
+				}
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// ease changes the retentions by orders, so that the next restore knows of them too.
+func (s repeater) ease(all []Eased) error {
+	var orders []*logpb.Order
+	for _, eased := range all {
+		if eased.Cleared {
+			orders = append(orders, &logpb.Order{By: "restore", Table: eased.Table, Action: &logpb.Order_Clear{Clear: jobs.Retention}})
+		}
+		if eased.Keep > 0 {
+			longer := &logpb.Policy{Kind: jobs.Retention, Keep: int64(eased.Keep)}
+			orders = append(orders, &logpb.Order{By: "restore", Table: eased.Table, Action: &logpb.Order_Set{Set: longer}})
+		}
+		if eased.Paused {
+			orders = append(orders, &logpb.Order{By: "restore", Table: eased.Table, Action: &logpb.Order_Pause{Pause: jobs.Retention}})
+		}
+	}
+	return s.obey(orders...)
+}

@@ -1,0 +1,75 @@
+package recovery_test
+
+import (
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/recovery"
+)
+
+func TestARestoredRetentionTakesNoRowThatTheLostHistoryKept(t *testing.T) {
+	keep := func(keep int64) *logpb.Order {
+		return &logpb.Order{Table: "wind", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Retention, Keep: keep}}}
+	}
+	pause := func(kind jobs.Kind) *logpb.Order {
+		return &logpb.Order{Table: "wind", Action: &logpb.Order_Pause{Pause: kind}}
+	}
+	cleared := &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Retention}}
+	resumed := &logpb.Order{Table: "wind", Action: &logpb.Order_Resume{Resume: jobs.Retention}}
+	rollup := &logpb.Order{Table: "wind", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "later", Window: hour}}}
+	for name, c := range map[string]struct {
+		later  []*logpb.Order
+		keep   int64
+		paused bool
+	}{
+		"as it was":       {keep: 2 * hour},
+		"longer":          {later: []*logpb.Order{keep(3 * hour)}, keep: 3 * hour},
+		"shorter":         {later: []*logpb.Order{keep(3 * hour), keep(hour)}, keep: 2 * hour},
+		"cleared":         {later: []*logpb.Order{cleared}},
+		"set anew":        {later: []*logpb.Order{cleared, keep(3 * hour)}, keep: 3 * hour},
+		"paused":          {later: []*logpb.Order{pause(jobs.Retention)}, keep: 2 * hour, paused: true},
+		"resumed":         {later: []*logpb.Order{pause(jobs.Retention), resumed}, keep: 2 * hour},
+		"a later rollup":  {later: []*logpb.Order{rollup}, keep: 2 * hour, paused: true},
+		"a paused rollup": {later: []*logpb.Order{pause(jobs.Rollup)}, keep: 2 * hour, paused: true},
+	} {
+		for _, at := range []level.Level{level.Two, level.Newest} {
+			for _, checkpointed := range []bool{false, true} {
+				r := newRuinAt(t, at)
+				r.setRollup(t, "hours")
+				r.retain(t, "wind", 2*hour)
+				first, second := r.backUp(t), r.backUp(t)
+				for _, order := range c.later {
+					if index := r.order(t, order); recovery.WantsReceipt(order) {
+						r.leaveReceipt(t, index)
+					}
+				}
+				if checkpointed {
+					r.checkpoint(t)
+				}
+				h := r.restore(t, first)
+				for i, h := range []*host{h, h.restore(t, second)} {
+					if got := h.State.View().Jobs().Table("wind").Retention; got.GetKeep() != c.keep || got.GetPaused() != c.paused {
+						t.Errorf("%s, at level %d, with a checkpoint: %v: restore %d gives %v", name, at, checkpointed, i+1, got)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAnUndoneDropHasItsRetention(t *testing.T) {
+	r := newRuin(t)
+	r.retain(t, "wind", hour)
+	backup := r.backUp(t)
+	r.retain(t, "wind", 2*hour)
+	drop := r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}})
+	r.checkpoint(t)
+	restore := must(recovery.Survey(t.Context(), r.store, backup, recovery.Watch{}))
+	check(t, restore.Undo(drop))
+	check(t, restore.Apply(t.Context(), 0))
+	if got := r.restored(t).View().Jobs().Table("wind").Retention; got.GetKeep() != 2*hour {
+		t.Errorf("the retention is %v", got)
+	}
+}
