@@ -29,7 +29,6 @@ func TestBelowLevel4AWriteJustAfterTheLastDeleteIsTakenBack(t *testing.T) {
 	known.Bug(t, wrongIf(len(h.shown()) == 0, "the delete has taken the later write"))
 }
 
-
 // Below level 4 the log cannot refuse a copy that a delete has overtaken: see journal/bug-take-back-races-a-delete.md.
 func TestBelowLevel4ADeleteThatRacesTakeBackOutlivesItsNode(t *testing.T) {
 	r := newRuinAt(t, level.Three)
