@@ -37,7 +37,9 @@ type QueryRequest struct {
 	// The caller reads a row's exact_sum, exact_min and exact_max. Without this, an answer that needs one is refused.
 	Exact bool `protobuf:"varint,10,opt,name=exact,proto3" json:"exact,omitempty"`
 	// Series that differ in one of these tags get rows of their own.
-	GroupBy       []string `protobuf:"bytes,11,rep,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
+	GroupBy []string `protobuf:"bytes,11,rep,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
+	// The caller takes doubles where a rollup's window from below level 3 may have rounded integers. Without this, such an answer is refused.
+	Rounded       bool `protobuf:"varint,12,opt,name=rounded,proto3" json:"rounded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +149,13 @@ func (x *QueryRequest) GetGroupBy() []string {
 		return x.GroupBy
 	}
 	return nil
+}
+
+func (x *QueryRequest) GetRounded() bool {
+	if x != nil {
+		return x.Rounded
+	}
+	return false
 }
 
 type Row struct {
@@ -638,7 +647,7 @@ var File_keelson_v1_query_proto protoreflect.FileDescriptor
 const file_keelson_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/query.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18keelson/v1/catalog.proto\"\xfc\x03\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18keelson/v1/catalog.proto\"\x96\x04\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x125\n" +
@@ -651,7 +660,8 @@ const file_keelson_v1_query_proto_rawDesc = "" +
 	"\rmax_staleness\x18\t \x01(\v2\x19.google.protobuf.DurationR\fmaxStaleness\x12\x14\n" +
 	"\x05exact\x18\n" +
 	" \x01(\bR\x05exact\x12\x19\n" +
-	"\bgroup_by\x18\v \x03(\tR\agroupBy\x1a7\n" +
+	"\bgroup_by\x18\v \x03(\tR\agroupBy\x12\x18\n" +
+	"\arounded\x18\f \x01(\bR\arounded\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xda\x02\n" +

@@ -23,6 +23,8 @@ type shape struct {
 	grain time.Duration
 	// groupBy is in order, with no name twice.
 	groupBy []string
+	// roundedUntil is as in model.Policy.
+	roundedUntil int64
 }
 
 func (s *shape) stepOf(at int64) model.Span {
@@ -68,6 +70,8 @@ type answerGroup struct {
 type answerRow struct {
 	step     model.Span
 	earliest int64
+	// old is set if it counts a window that may have rounded its integers.
+	old bool
 	points.Summary
 	// next followed it last time, and is tried before the map.
 	next *answerRow
@@ -101,6 +105,7 @@ func (a *aggregate) Add(c *tally.Cells) error {
 				if err := cmp.Or(a.checkUncut(at, row.step), a.checkUncut(c.Times[to-1], row.step)); err != nil {
 					return err
 				}
+				row.old = row.old || a.roundedUntil != 0 && at < a.roundedUntil
 			}
 			row.earliest = min(row.earliest, at)
 			row.AddAll(c.Kind, c.Bits[from:to])
@@ -185,7 +190,7 @@ func (a *aggregate) include(other *aggregate) error {
 			if err != nil {
 				return err
 			}
-			row.earliest = min(row.earliest, from.earliest)
+			row.earliest, row.old = min(row.earliest, from.earliest), row.old || from.old
 			from.Parts(true, row.Add)
 		}
 	}
@@ -193,7 +198,7 @@ func (a *aggregate) include(other *aggregate) error {
 }
 
 // answer returns the rows in order of their tags, and then of time.
-func (a *aggregate) answer(exact bool) (rows []*api.Row, err error) {
+func (a *aggregate) answer(exact, rounded bool) (rows []*api.Row, err error) {
 	for _, series := range slices.SortedFunc(maps.Keys(a.groups), a.compareGroups) {
 		var tags map[string]string
 		if len(a.groupBy) > 0 {
@@ -209,7 +214,13 @@ func (a *aggregate) answer(exact bool) (rows []*api.Row, err error) {
 				start = s.earliest
 			}
 			sum, least, most := s.Exact()
-			if !exact && (sum != nil || least != nil || most != nil) {
+			switch doubtful := s.old && s.MayBeRounded(); {
+			case doubtful && !rounded:
+				return nil, model.Refuse(Inexact, "the row at %s counts windows from before an upgrade, which may have rounded integers of 2^53 or more: "+
+					"set rounded (--rounded) to take it as doubles", formatTime(start))
+			case doubtful:
+				sum, least, most = nil, nil, nil
+			case !exact && (sum != nil || least != nil || most != nil):
 				return nil, model.Refuse(Inexact, "the row at %s has an integer that a double cannot hold: set exact, and read exactSum, exactMin and exactMax", formatTime(start))
 			}
 			rows = append(rows, &api.Row{

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,10 +17,55 @@ func TestARollupFromBelowLevel3DoesNotPassOffARoundedInteger(t *testing.T) {
 	n.level = 2
 	n.mustWrite(t, "wind energy=9007199254740993i 7")
 	n.mustRollUp(t, model.RollupTask{Table: "wind", Into: "hourly", Window: time.Hour, Span: model.AllTime(), Inputs: n.filesOf("wind", model.AllTime())})
-	n.level = exactLevel
-	var wrong error
+	n.level, n.policy.RoundedUntil = placeLevel, int64(time.Hour)
 	if rows, err := n.query(&api.QueryRequest{Table: "hourly", Field: "energy", Exact: true}); err == nil && rows[0].ExactSum != "9007199254740993" {
-		wrong = fmt.Errorf("the sum is given as %.0f", rows[0].Sum)
+		t.Errorf("the sum is given as %.0f", rows[0].Sum)
+	}
+}
+
+func TestOnlyWhatAnOldWindowMayHaveRoundedIsRefused(t *testing.T) {
+	const almost = "9007199254740991i"
+	for values, refused := range map[string]bool{
+		"1i 2i": false, almost: false, "1e300 1": false, "0.5 -1e15": false,
+		almost + " 2i": true, almost + " 2i -" + almost: true, "-9007199254740993i 0.5": true, "18446744073709551615u": true,
+	} {
+		n := newFakeNode()
+		n.level = 2
+		for i, value := range strings.Fields(values) {
+			n.mustWrite(t, fmt.Sprintf("m f=%s %d\nm f=%[1]s %[3]d", value, i, 100+i))
+		}
+		n.mustRollUp(t, model.RollupTask{Table: "m", Into: "old", Window: 10, Span: model.AllTime()})
+		n.level, n.policy.RoundedUntil = placeLevel, 50
+		n.mustRollUp(t, model.RollupTask{Table: "old", Into: "above", Window: 20, Span: model.AllTime()})
+		n.mustRollUp(t, model.RollupTask{Table: "m", Into: "new", Window: 10, Span: model.AllTime()})
+		for _, table := range []string{"m", "old", "above", "new"} {
+			request := &api.QueryRequest{Table: table, Field: "f", Exact: true, MaxTime: api.TimeOf(99)}
+			// No file tells a float that was rolled up since from an old integer.
+			want := refused && (table == "old" || table == "above" || table == "new" && strings.Contains(values, "."))
+			if _, err := n.query(request); (err != nil) != want || want && api.RefusalIn(err).Reason != Inexact {
+				t.Errorf("%s in %s: %v", values, table, err)
+			}
+			request.Rounded = true
+			if rows, err := n.query(request); err != nil || want && rows[0].ExactSum+rows[0].ExactMin+rows[0].ExactMax != "" {
+				t.Errorf("%s in %s, rounded: %v and %v", values, table, rows, err)
+			}
+			if _, err := n.query(&api.QueryRequest{Table: table, Field: "f", Exact: true, MinTime: api.TimeOf(100)}); err != nil {
+				t.Errorf("%s in %s, after the finish: %v", values, table, err)
+			}
+		}
+	}
+}
+
+// Nothing in its file tells such a string from a zero: see journal/no-fix.md.
+func TestARollupFromBelowLevel3CountsTheStringsAmongNumbers(t *testing.T) {
+	n := newFakeNode()
+	n.level = 2
+	n.mustWrite(t, "m f=-1 1\nm f=1 2\nm f=\"on\" 3")
+	n.mustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: 10, Span: model.AllTime()})
+	n.level, n.policy.RoundedUntil = placeLevel, 10
+	var wrong error
+	if rows, err := n.query(&api.QueryRequest{Table: "r", Field: "f"}); err == nil && rows[0].Strings != 1 {
+		wrong = fmt.Errorf("it counts %d strings", rows[0].Strings)
 	}
 	known.Bug(t, wrong)
 }

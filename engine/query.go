@@ -13,7 +13,8 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Inexact says that the answer has an integer that no double holds, and the query did not ask for exact ones.
+// Inexact says that the answer has an integer that no double holds, and the query did not ask for exact ones,
+// or that it may have a rounded one, and the query did not allow that.
 const Inexact model.Reason = "inexact"
 
 // maxGroupBy is the most tags that a query may group by.
@@ -32,9 +33,9 @@ func (s *queries) Query(ctx context.Context, request *connect.Request[api.QueryR
 	q.Field = m.Field
 	var rows []*api.Row
 	label, err := s.serve(ctx, q, func(ctx context.Context, l listed) error {
-		result, err := aggregateOf(ctx, l, shape{q.Span, m.Every.AsDuration(), l.grain, slices.Compact(slices.Sorted(slices.Values(m.GroupBy)))})
+		result, err := aggregateOf(ctx, l, shape{q.Span, m.Every.AsDuration(), l.grain, slices.Compact(slices.Sorted(slices.Values(m.GroupBy))), s.catalog.Policy(q.table).RoundedUntil})
 		if err == nil {
-			rows, err = result.answer(m.Exact)
+			rows, err = result.answer(m.Exact, m.Rounded)
 		}
 		return err
 	})

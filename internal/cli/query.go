@@ -17,6 +17,7 @@ type queryCommand struct {
 	Field   string         `arg:"" help:"The field to aggregate."`
 	Every   *time.Duration `placeholder:"DURATION" help:"One row for each window of this length, in place of one in all."`
 	GroupBy []string       `placeholder:"TAG" help:"Rows of their own for each value of these tags."`
+	Rounded bool           `help:"Take doubles where a rollup's old windows may have rounded integers of 2^53 or more."`
 	tagFlags
 	readFlags
 	remote
@@ -28,7 +29,7 @@ func (c *queryCommand) Run(ctx context.Context, s *session) error {
 		return err
 	}
 	request := &api.QueryRequest{
-		Table: c.Table, Field: c.Field, Tags: tags, GroupBy: c.GroupBy, Every: optionalDuration(c.Every),
+		Table: c.Table, Field: c.Field, Tags: tags, GroupBy: c.GroupBy, Rounded: c.Rounded, Every: optionalDuration(c.Every),
 		MinTime: optionalTime(c.From), MaxTime: optionalTime(c.To),
 		Linearizable: c.Linearizable, MinIndex: c.MinIndex, MaxStaleness: optionalDuration(c.MaxStaleness),
 	}

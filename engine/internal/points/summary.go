@@ -194,6 +194,15 @@ func (s *Summary) Exact() (sum, least, most *big.Int) {
 		exact(s.Min, float64(s.minRest), mayBeInteger(s.Min)), exact(s.Max, float64(s.maxRest), mayBeInteger(s.Max))
 }
 
+// MayBeRounded reports whether digits would be lost if the numbers that are not known for integers were some.
+func (s *Summary) MayBeRounded() bool {
+	mayBeInteger := func(bound float64) bool { return bound == math.Trunc(bound) && math.Abs(bound) <= 1<<64 }
+	isLong := func(bound float64) bool { return mayBeInteger(bound) && math.Abs(bound) >= ExactBelow }
+	// No sum on the way was further from zero.
+	reach := math.Abs(s.Sum) + float64(s.Count)*max(0, min(-s.Min, s.Max))
+	return s.Integers+s.Texts != s.Count && (isLong(s.Min) || isLong(s.Max) || mayBeInteger(s.Min) && mayBeInteger(s.Max) && reach >= ExactBelow)
+}
+
 func (s *Summary) restOfSum() float64 {
 	if s.Integers+s.Texts != s.Count {
 		return 0

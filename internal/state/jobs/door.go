@@ -97,7 +97,7 @@ func (d door) Closed(span model.Span) (model.Span, error) {
 // Policy returns what a write to a table must respect.
 func (v *View) Policy(table string, files Lister, clock Clock) model.Policy {
 	t := v.Table(table)
-	policy := model.Policy{Cutoff: t.cutoff(clock.Now), Grain: t.Grain, StripeTag: t.StripeTag, Origin: t.Origin, Door: door{v, table, files}}
+	policy := model.Policy{Cutoff: t.cutoff(clock.Now), Grain: t.Grain, RoundedUntil: v.roundedUntil, StripeTag: t.StripeTag, Origin: t.Origin, Door: door{v, table, files}}
 	for r := range v.RollupsOf(table) {
 		if r.Cleared {
 			continue

@@ -33,6 +33,9 @@ func (s *State) RaiseToFour(reachedThree uint64, withFiles iter.Seq[string], env
 			s.markUntraced(t.Name)
 		}
 	}
+	if reachedThree > 0 || env.Restored { // A restore forgets whether the cluster began at level 3.
+		s.roundedUntil = env.Clock.latest()
+	}
 	s.trusting = false
 	for _, step := range []func(*Tier){m.guessWhole, m.sealOldWidened, m.thawEmpty, m.remakeTaken} {
 		m.eachTier(step)

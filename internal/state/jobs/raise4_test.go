@@ -232,3 +232,23 @@ func TestTheFinishKnowsOfATableThatLeftNoTrace(t *testing.T) {
 	p.Pass(3 * time.Hour)
 	p.equal("whole", []bool{p.isWhole("raw_hours", hour), p.isWhole("kept_hours", hour), p.isWhole("raw_hours", p.minuteAgo(time.Hour))}, []bool{false, true, true})
 }
+
+func TestTheFinishRecordsThatOldWindowsMayBeRounded(t *testing.T) {
+	doubted := func(p *planner) bool {
+		view := p.State.View()
+		return p.jobs().Policy("any", view, jobs.Clock(view.Clock())).RoundedUntil >= view.Clock().Wall
+	}
+	byEitherWay(t, func(t *testing.T, finish func(*planner)) {
+		p, _ := rolledUpAtLevel2(t)
+		finish(p)
+		p.equal("after level 2", doubted(p), true)
+	})
+	for _, restored := range []bool{false, true} {
+		p := plannerAt(t, level.Three)
+		if p.add("raw", p.minuteAgo(time.Hour)); restored {
+			p.restore()
+		}
+		p.raiseToFour()
+		p.equal("after level 3 alone", doubted(p), restored)
+	}
+}

@@ -49,7 +49,7 @@ func (v *View) Parts() []Part {
 func (v *View) proto(chunks int) *logpb.JobsState {
 	stored := &logpb.JobsState{Open: v.open, Setbacks: v.setbacks, Intents: v.intents, Sweep: v.sweep, Gated: v.gated, Halt: v.halt, Checkpoints: v.checkpoints}
 	stored.Requeued, stored.KeepsWhole = v.requeued, !v.trusting
-	stored.UncheckedUntil, stored.UntracedUntil = v.uncheckedUntil, v.untracedUntil
+	stored.UncheckedUntil, stored.UntracedUntil, stored.RoundedUntil = v.uncheckedUntil, v.untracedUntil, v.roundedUntil
 	for _, h := range v.holds {
 		stored.Holds = append(stored.Holds, h.Hold)
 	}
@@ -84,7 +84,7 @@ func (s *State) load(parts [][]byte) (err error) {
 	if err := proto.Unmarshal(parts[0], &stored); err != nil {
 		return err
 	}
-	s.requeued, s.uncheckedUntil, s.untracedUntil = stored.Requeued, stored.UncheckedUntil, stored.UntracedUntil
+	s.requeued, s.uncheckedUntil, s.untracedUntil, s.roundedUntil = stored.Requeued, stored.UncheckedUntil, stored.UntracedUntil, stored.RoundedUntil
 	for _, h := range stored.Holds {
 		s.holds = append(s.holds, hold{Hold: h})
 	}

@@ -124,6 +124,8 @@ type View struct {
 	uncheckedUntil int64
 	// untracedUntil is zero unless the raise to level 4 found that a table may have lost rows without a trace.
 	untracedUntil int64
+	// roundedUntil is as in model.Policy.
+	roundedUntil int64
 
 	// restoring is set during Repeat. It is never stored.
 	restoring bool

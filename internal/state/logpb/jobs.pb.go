@@ -2290,6 +2290,8 @@ type JobsState struct {
 	UncheckedUntil int64 `protobuf:"varint,55,opt,name=unchecked_until,json=uncheckedUntil,proto3" json:"unchecked_until,omitempty"`
 	// Unless it is zero, any table may have lost rows up to this time, below level 4, of which no trace is left.
 	UntracedUntil int64 `protobuf:"varint,56,opt,name=untraced_until,json=untracedUntil,proto3" json:"untraced_until,omitempty"`
+	// Unless it is zero, a rollup's windows before this time may stem from below level 3.
+	RoundedUntil  int64 `protobuf:"varint,61,opt,name=rounded_until,json=roundedUntil,proto3" json:"rounded_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2439,6 +2441,13 @@ func (x *JobsState) GetUncheckedUntil() int64 {
 func (x *JobsState) GetUntracedUntil() int64 {
 	if x != nil {
 		return x.UntracedUntil
+	}
+	return 0
+}
+
+func (x *JobsState) GetRoundedUntil() int64 {
+	if x != nil {
+		return x.RoundedUntil
 	}
 	return 0
 }
@@ -3809,7 +3818,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x06passes\x18+ \x03(\v2\x1a.keelson.log.v1.Sweep.PassR\x06passes\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xa9\x06\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xce\x06\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -3828,7 +3837,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\vkeeps_whole\x182 \x01(\bR\n" +
 	"keepsWhole\x12'\n" +
 	"\x0funchecked_until\x187 \x01(\x03R\x0euncheckedUntil\x12%\n" +
-	"\x0euntraced_until\x188 \x01(\x03R\runtracedUntil\x1a/\n" +
+	"\x0euntraced_until\x188 \x01(\x03R\runtracedUntil\x12#\n" +
+	"\rrounded_until\x18= \x01(\x03R\froundedUntil\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x0f\n" +
