@@ -45,18 +45,37 @@ func NoteHold(ctx context.Context, store bucket.Store, view *state.View, hold *l
 }
 
 // TakeNotedHolds has each noted hold placed for what is left of its time, and deletes its note. Nothing bounded
-// the notes, so the newest go first, and those that find no room are given up. current returns the present state.
+// the notes, so those that are still whole go first, each kind from the newest, and those that find no room are given up.
+// current returns the present state.
 func TakeNotedHolds(ctx context.Context, store bucket.Store, current func() *state.View, place func(*logpb.Hold) error) error {
-	keys, err := listNotes(ctx, store, current().Roster().Epoch)
+	epoch := current().Roster().Epoch
+	keys, err := listNotes(ctx, store, epoch)
 	if err != nil {
 		return err
 	}
+	var whole, late []*logpb.Hold
 	for _, key := range keys {
-		if err := takeNote(ctx, store, current(), key, place); err != nil {
+		switch hold, err := readNote(ctx, store, epoch, key); {
+		case err != nil:
+			return err
+		case hold == nil:
+		case isLate(hold, current()):
+			late = append(late, hold)
+		default:
+			whole = append(whole, hold)
+		}
+	}
+	for _, hold := range append(whole, late...) {
+		if err := takeNote(ctx, store, current(), hold, place); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// isLate reports whether a noted hold may have lost objects.
+func isLate(hold *logpb.Hold, view *state.View) bool {
+	return (jobs.Tombstone{At: hold.Now}).Due(jobs.Clock(view.Clock()))
 }
 
 // listNotes returns the keys of an epoch's notes, newest first.
@@ -100,18 +119,15 @@ func (p *past) readNotes(ctx context.Context, store bucket.Store, epoch uint64) 
 		}
 		taken := model.ID(hold.Id).Timestamp().UnixNano()
 		hold.At, hold.Until = cmp.Or(hold.At, taken), taken+min(hold.Keep, math.MaxInt64-taken)
-		if hold.Late = (jobs.Tombstone{At: hold.Now}).Due(clock); jobs.Stands(hold, clock.Now+1) {
+		if hold.Late = isLate(hold, p.latest); jobs.Stands(hold, clock.Now+1) {
 			holds = append(holds, hold)
 		}
 	}
 	return holds, nil
 }
 
-func takeNote(ctx context.Context, store bucket.Store, view *state.View, key string, place func(*logpb.Hold) error) error {
-	hold, err := readNote(ctx, store, view.Roster().Epoch, key)
-	if hold == nil {
-		return err
-	}
+func takeNote(ctx context.Context, store bucket.Store, view *state.View, hold *logpb.Hold, place func(*logpb.Hold) error) error {
+	key := noteKey(view.Roster().Epoch, hold)
 	hold.Keep -= max(0, view.Clock().Wall-model.ID(hold.Id).Timestamp().UnixNano())
 	if hold.Keep > 0 && view.Jobs().Hold(hold.Id) == nil && hasRoom(view, hold) {
 		if err := place(hold); err != nil {
@@ -124,7 +140,7 @@ func takeNote(ctx context.Context, store bucket.Store, view *state.View, key str
 // hasRoom leaves half of the places to new backups, unless the noted one is within the grace and so still whole.
 func hasRoom(view *state.View, hold *logpb.Hold) bool {
 	clock, room := jobs.Clock(view.Clock()), jobs.MaxHolds
-	if (jobs.Tombstone{At: hold.Now}).Due(clock) {
+	if isLate(hold, view) && !view.Jobs().HasStay(hold.Id) {
 		room /= 2
 	}
 	for placed := range view.Jobs().Holds(clock) {

@@ -208,3 +208,30 @@ func TestDeletionGoesOnAfterTheWayBackOnceNoBackupIsToBeKept(t *testing.T) {
 		}
 	}
 }
+
+func TestAWeekOfHourlyBackupsOutlastsTheWayBack(t *testing.T) {
+	for _, forward := range []string{"the finish", "a restore"} {
+		r, backup, _, first := wayBack(t, level.Two, 0)
+		later, ids := r.backUp(t), [][]byte{first}
+		for range 167 {
+			r.Pass(time.Millisecond)
+			id, _ := r.hold(t, "hourly")
+			ids = append(ids, id)
+		}
+		r.checkpoint(t)
+		h := r.restore(t, backup)
+		for range jobs.MaxHolds / 2 {
+			h.noteHold(t, "never held")
+		}
+		h.passGrace()
+		if forward == "the finish" {
+			h.finish(t)
+		} else {
+			h.checkpoint(t)
+			h = h.restore(t, later)
+		}
+		if lost := slices.DeleteFunc(ids, func(id []byte) bool { return isHeld(h.State, id) }); len(lost) > 0 {
+			t.Errorf("after %s, %d backups are not held", forward, len(lost))
+		}
+	}
+}

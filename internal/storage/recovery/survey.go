@@ -83,7 +83,7 @@ func Survey(ctx context.Context, store bucket.Store, source *state.State, watch 
 
 // checkHolds decides each hold that the source cannot simply inherit. A state below level 3 can have none, so they wait
 // for the next finish of the upgrade, and each that stood gets a stay. A higher level takes the noted ones at once, but
-// leaves half of its places to new backups.
+// gives those that never stood only half of its places.
 func (r *Restore) checkHolds() {
 	source, waiting := r.past.source, r.past.noted
 	if source.Level() < level.Three {
@@ -94,12 +94,13 @@ func (r *Restore) checkHolds() {
 		id := model.ID(hold.Id)
 		note := source.Jobs().HoldOf(id, hold.Name, instant(hold.Until).Sub(id.Timestamp()), hold.Index, jobs.Clock(source.Clock()))
 		note.At, note.Lost = hold.At, hold.Index != r.Source.Index
-		if source.Level() >= level.Three && (i < jobs.MaxHolds/2 || source.Jobs().Hold(hold.Id) != nil) {
+		stands := i < stood || r.past.latest.Jobs().HasStay(hold.Id)
+		if source.Level() >= level.Three && (stands || i < jobs.MaxHolds/2 || source.Jobs().Hold(hold.Id) != nil) {
 			note.Until, note.Late = hold.Until, hold.Late && note.Lost
 			r.revived = append(r.revived, note)
 			continue
 		}
-		if backup := (Backup{id.String(), hold.Name, instant(hold.Until)}); source.Level() < level.Three && (i < stood || r.past.latest.Jobs().HasStay(hold.Id)) {
+		if backup := (Backup{id.String(), hold.Name, instant(hold.Until)}); stands {
 			note.Now = hold.Until // Its grace starts with that of its stay.
 			r.stays, r.Staying = append(r.stays, hold), append(r.Staying, backup)
 		} else {
