@@ -103,6 +103,18 @@ func BenchmarkMergeWhole(b *testing.B) {
 	})
 }
 
+// BenchmarkCompareFirst is a writer's part in BenchmarkMergeFirst.
+func BenchmarkCompareFirst(b *testing.B) {
+	eachFeed(b, turbines.FullGateways, func(b *testing.B, feed turbines.Feed) {
+		n := flushedNode(b, feed, 10, postsPerFlush)
+		inputs := slices.Clone(n.files)
+		n.mustMerge(b, model.Merge{Inputs: inputs, Files: model.StripeCount}, turbines.TurbineTag)
+		timePerPoint(b, float64(10*feed.Gateways*turbines.PointsPerPost), syscall.RUSAGE_SELF, func() error {
+			return n.executor.Compare(b.Context(), n, inputs, n.files)
+		})
+	})
+}
+
 // BenchmarkMergeFirst splits ten seconds of the full feed into its stripes.
 func BenchmarkMergeFirst(b *testing.B) {
 	eachFeed(b, turbines.FullGateways, func(b *testing.B, feed turbines.Feed) {

@@ -13,6 +13,7 @@ var _ interface {
 	model.Folder
 	model.Merger
 	model.Inspector
+	model.Comparer
 	model.Matcher
 	model.Describer
 } = (*executor)(nil)

@@ -197,13 +197,18 @@ func (n *fakeNode) GetRange(_ context.Context, key string, offset, length int64)
 
 // land swaps an executor's output for some files.
 func (n *fakeNode) land(table string, output model.Output, replaced []model.File) {
-	change := model.Change{ID: model.NewID(), Remove: replaced}
-	if output.Body != nil {
-		id := model.NewID()
-		change.Add = []model.File{output.File(id, n.executor.Key(table, "", id), table)}
-		n.put(change.Add[0].Key, output.Body)
+	n.apply(model.Change{ID: model.NewID(), Remove: replaced, Add: n.stored(table, output)})
+}
+
+// stored uploads an output, and returns its file if it has one.
+func (n *fakeNode) stored(table string, output model.Output) []model.File {
+	if output.Body == nil {
+		return nil
 	}
-	n.apply(change)
+	id := model.NewID()
+	file := output.File(id, n.executor.Key(table, "", id), table)
+	n.put(file.Key, output.Body)
+	return []model.File{file}
 }
 
 func (n *fakeNode) post(text string) *httptest.ResponseRecorder {
@@ -257,6 +262,9 @@ func (n *fakeNode) mustRewrite(t failer, files []model.File) {
 	if err != nil {
 		t.Fatalf("rewriting: %v", err)
 	}
+	if err := n.executor.Compare(context.Background(), n, files, n.stored(files[0].Table, output)); err != nil {
+		t.Fatalf("an honest rewrite is refused: %v", err)
+	}
 	n.land(files[0].Table, output, files)
 }
 
@@ -275,6 +283,9 @@ func (n *fakeNode) mustMerge(t failer, merge model.Merge, tag string) string {
 		file.Striping = model.Striping{Tag: cmp.Or(tag, account.StripeTag), Stripes: output.Stripes}
 		n.put(file.Key, output.Body)
 		change.Add = append(change.Add, file)
+	}
+	if err := n.executor.Compare(context.Background(), n, merge.Inputs, change.Add); err != nil {
+		t.Fatalf("an honest merge is refused: %v", err)
 	}
 	n.apply(change)
 	return cmp.Or(tag, account.StripeTag)

@@ -30,35 +30,54 @@ func (e *executor) Rewrite(ctx context.Context, objects model.Objects, inputs []
 // StreamRewrite stores each row's version, so an output ranks among other files as its inputs did.
 // The hidden rows are counted apart from the copy, so that the account is a check on it.
 func (e *executor) StreamRewrite(ctx context.Context, objects model.Objects, task model.RewriteTask, sink model.Sink) (model.Rewritten, error) {
-	r := &rewrite{memory: int(cmp.Or(task.Budget.Memory, e.rewriteBytes)), turn: turn{cores: e.cores}}
-	// The reader has a core of its own. With the shared ones, it would hold them all while one group is written.
-	r.reader = reading.Reader{Objects: newTails(objects, task.Inputs), Cores: make(cores, 1), Ahead: int64(r.memory / 2)}
+	r := e.newRewrite(objects, task.Inputs, task.Budget)
 	found, err := surveyOf(ctx, r.reader, task.Inputs)
 	account := found.account
 	if account.Unchanged = task.OnlyIfHidden && len(account.Deleted) == 0 && account.Expired == 0; account.Unchanged || err != nil {
 		return account, err
 	}
-	for i := range task.Inputs {
-		r.files = append(r.files, &task.Inputs[i])
-	}
-	slices.SortFunc(r.files, func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
 	schema, err := e.fit(found.schema, found.rows, found.cells)
 	if err != nil {
 		return account, err
 	}
-	if r.parts = newParts(task, schema, &r.turn, sink); !schema.Packed() {
+	if !schema.Packed() {
 		r.expected = int(min(found.rows, uint64(r.memory/(rowBytes+8*len(schema)))))
 	}
+	parts := newParts(task, schema, &r.turn, sink)
 	defer r.turn.end()
-	for r.passes = []pass{{span: model.AllTime()}}; len(r.passes) > 0; {
-		if err := r.pass(ctx); err != nil && !errors.Is(err, errNarrowed) {
-			return account, err
-		}
+	if err := r.copyTo(ctx, parts); err != nil {
+		return account, err
 	}
 	if account.Merged = r.merged; task.StripeTag == "" {
-		account.StripeTag = r.parts.tag
+		account.StripeTag = parts.tag
 	}
-	return account, r.parts.finish()
+	return account, parts.finish()
+}
+
+func (e *executor) newRewrite(objects model.Objects, inputs []model.File, budget model.Budget) *rewrite {
+	r := &rewrite{memory: int(cmp.Or(budget.Memory, e.rewriteBytes)), turn: turn{cores: e.cores}}
+	// The reader has a core of its own. With the shared ones, it would hold them all while one group is written.
+	r.reader = reading.Reader{Objects: newTails(objects, inputs), Cores: make(cores, 1), Ahead: int64(r.memory / 2)}
+	for i := range inputs {
+		r.files = append(r.files, &inputs[i])
+	}
+	slices.SortFunc(r.files, func(a, b *model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
+	return r
+}
+
+// destination takes a rewrite's rows, in which each point is once.
+type destination interface {
+	orderOf(pile *points.Pile, within model.Span) points.Order
+	write(context.Context, *points.Sorted) error
+}
+
+func (r *rewrite) copyTo(ctx context.Context, to destination) error {
+	for r.to, r.passes = to, []pass{{span: model.AllTime()}}; len(r.passes) > 0; {
+		if err := r.pass(ctx); err != nil && !errors.Is(err, errNarrowed) {
+			return err
+		}
+	}
+	return nil
 }
 
 // rowBytes is about what a row takes in a pile besides its columns.
@@ -72,7 +91,7 @@ type rewrite struct {
 	files            []*model.File
 	memory, expected int
 	turn             turn
-	parts            *parts
+	to               destination
 	// passes holds what is left to read, with the next at the end.
 	passes []pass
 	pile   *points.Pile
@@ -183,7 +202,7 @@ func (r *rewrite) write(ctx context.Context, within model.Span) error {
 		return err
 	}
 	defer r.turn.end()
-	sorted := r.pile.Sort(r.parts.orderOf(r.pile, within))
+	sorted := r.pile.Sort(r.to.orderOf(r.pile, within))
 	r.pile, r.merged = r.newPile(), r.merged+uint64(sorted.Merged)
-	return r.parts.write(ctx, sorted)
+	return r.to.write(ctx, sorted)
 }

@@ -99,6 +99,14 @@ type Confirmer interface {
 	Confirm(ctx context.Context, objects Objects, file File) error
 }
 
+// Comparer is an Executor that can tell whether a compactor's outputs may take the place of its inputs. A writer
+// asks it before a merge lands. Any other executor rewrites both, and only the numbers of rows and the spans are compared.
+type Comparer interface {
+	// Compare returns an error unless every read of the outputs gives what it gives of the inputs, beside any
+	// other files. Nothing that the outputs state of themselves can be trusted, and they have no Index yet.
+	Compare(ctx context.Context, objects Objects, inputs, outputs []File) error
+}
+
 // Matcher is an Executor that can tell what a delete would take, before it is ordered.
 type Matcher interface {
 	// Match counts the visible rows of the files that the delete would hide.

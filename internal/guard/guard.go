@@ -25,7 +25,7 @@ func Call(do func() error) (err error) {
 }
 
 // Executor returns one whose calls give an error or a zero value in place of a panic, or nil for nil. So a file
-// on which Owns panics is one that cannot be read. Rollups, rewrites and folds are left to their callers'
+// on which Owns panics is one that cannot be read. Rollups, rewrites, comparisons and folds are left to their callers'
 // use of Call, which fails the job. Ask for an optional interface with As.
 func Executor(inner model.Executor, logger *slog.Logger) model.Executor {
 	if inner == nil {

@@ -11,67 +11,114 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Merged is what a compactor says that it wrote.
-type Merged struct {
-	Outputs []model.File
-	// Foreign is set if this node's executor owns none of the files that the outputs replace.
-	Foreign bool
+// Unconfirmed reports whether a compactor's command would replace files. A writer must confirm that before
+// the command enters the log. A retry gets its first answer, although its outputs may have been merged away since.
+func (w *Runner) Unconfirmed(command []byte) bool {
+	id, end := landingOf(command)
+	return end != nil && (len(id) != len(model.ID{}) || !w.deps.Replica.View().Answered(model.ID(id)))
 }
 
-// Unconfirmed returns what a compactor's command would put in the place of its inputs. A writer
-// must confirm that before the command enters the log.
-func (w *Runner) Unconfirmed(command []byte) (m Merged) {
+// landingOf returns no end unless the command has one with a result.
+func landingOf(command []byte) (id []byte, end *logpb.JobEnd) {
 	var cmd logpb.Command
-	view := w.deps.Replica.View()
-	if proto.Unmarshal(command, &cmd) != nil || len(cmd.Id) == len(model.ID{}) && view.Answered(model.ID(cmd.Id)) {
-		return m // A retry gets its first answer, although its outputs may have been merged away since.
+	if proto.Unmarshal(command, &cmd) != nil || cmd.GetJobs().GetEnd().GetResult() == nil {
+		return nil, nil
 	}
-	end := cmd.GetJobs().GetEnd()
-	for _, output := range end.GetResult().GetOutputs() {
-		id, _ := model.KeyID(output.Key) // The log refuses a key that has none.
-		m.Outputs = append(m.Outputs, model.File{ID: id, Key: output.Key, Shard: output.Shard, Span: jobs.SpanOf(output), Rows: output.Rows, Bytes: output.Bytes, Meta: output.Meta})
-	}
-	if job := view.Jobs().Job(end.GetId()); job != nil && len(m.Outputs) > 0 {
-		// The inputs decide, since the outputs' meta is the compactor's word. One that this node lacks may be its own.
-		inputs, err := jobs.Replaced(view.Catalog(), job, end.Result)
-		m.Foreign = err == nil && !slices.ContainsFunc(inputs, w.deps.owns)
-	}
-	return m
+	return cmd.Id, cmd.GetJobs().GetEnd()
 }
 
-// Confirm returns a refusal unless the bucket holds what the outputs say, as far as this node can tell without
-// reading their rows. Of a format that it does not know, it can tell only the size. If it could not read the
+// Confirm returns a refusal unless the outputs of a compactor's landing are in the bucket, and hold what its
+// inputs do. Of a format that this node does not know, it can tell only the size. If it could not read the
 // bucket the reason is model.Unreachable, and another node may do better.
-func (w *Runner) Confirm(ctx context.Context, m Merged) error {
-	files := m.Outputs
-	if len(files) > model.StripeCount {
-		return model.Refuse(model.Invalid, "a merge has at most %d outputs", model.StripeCount)
+func (w *Runner) Confirm(ctx context.Context, command []byte) error {
+	_, end := landingOf(command)
+	if end == nil {
+		return nil
 	}
-	d := w.deps
-	ctx, cancel := d.Runtime.WithTimeout(ctx, maxPatience)
+	ctx, cancel := w.deps.Runtime.WithTimeout(ctx, jobs.Lease)
 	defer cancel()
 	var unread atomic.Bool
-	err := machine.Each(d.Runtime, files, func(_ int, file model.File) error {
-		err := CheckSize(ctx, noting{d.Bucket, &unread}, file)
-		if confirmer, ok := guard.As[model.Confirmer](d.Executor); ok && err == nil && (!m.Foreign || d.owns(file)) {
-			err = confirmer.Confirm(ctx, noting{d.Objects, &unread}, file)
-		}
-		return err
-	})
-	if err == nil {
+	err := w.confirm(ctx, end, &unread)
+	if err == nil || !w.Unconfirmed(command) {
 		return nil
+	}
+	if _, void := mergeOf(w.deps.Replica.View(), end); void != nil { // Its files may have been deleted under the reads.
+		return void
 	}
 	reason := model.Precondition
 	if unread.Load() {
 		reason = model.Unreachable
 	}
-	return model.Refuse(reason, "%s cannot confirm what the merge wrote: %v", d.Node, err)
+	return model.Refuse(reason, "%s cannot confirm what the merge wrote: %v", w.deps.Node, err)
+}
+
+func (w *Runner) confirm(ctx context.Context, end *logpb.JobEnd, unread *atomic.Bool) error {
+	d := w.deps
+	quick, cancel := d.Runtime.WithTimeout(ctx, maxPatience)
+	defer cancel()
+	// A delete that is saved before the index that the merge states does not reach its outputs, so all those must be known.
+	if err := d.Replica.WaitApplied(quick, end.Result.ReadIndex); err != nil {
+		return err
+	}
+	m, err := mergeOf(d.Replica.View(), end)
+	if err != nil {
+		return err
+	}
+	// The inputs decide, since the outputs' meta is the compactor's word.
+	foreign := !slices.ContainsFunc(m.inputs, d.owns)
+	err = machine.Each(d.Runtime, m.outputs, func(_ int, file model.File) error {
+		err := CheckSize(quick, noting{d.Bucket, unread}, file)
+		if confirmer, ok := guard.As[model.Confirmer](d.Executor); ok && err == nil && (!foreign || d.owns(file)) {
+			err = confirmer.Confirm(quick, noting{d.Objects, unread}, file)
+		}
+		return err
+	})
+	if err != nil || foreign {
+		return err
+	}
+	return w.comparisons.compare(ctx, m, unread)
+}
+
+// merge is a landing's files, each with what hides its rows once the landing is applied.
+type merge struct {
+	claim           *logpb.Job
+	inputs, outputs []model.File
+}
+
+// mergeOf returns a refusal if the view has no such claim or inputs. They cannot be left to the log, which may have them by then.
+func mergeOf(view *state.View, end *logpb.JobEnd) (m merge, err error) {
+	read := end.Result.ReadIndex
+	switch m.claim = view.Jobs().Job(end.Id); {
+	case m.claim == nil:
+		return m, model.Refuse(model.Fenced, "the job is not open")
+	case len(end.Result.Outputs) > model.StripeCount:
+		return m, model.Refuse(model.Invalid, "a merge has at most %d outputs", model.StripeCount)
+	}
+	if m.inputs, err = jobs.Replaced(view.Catalog(), m.claim, end.Result); err != nil {
+		return m, err
+	}
+	// A later delete is left out on both sides: it may be over before the landing, and then hides no forged row.
+	// An expiry does not say when it began, so it counts on both.
+	table := view.Jobs().Table(m.claim.Table)
+	for i := range m.inputs {
+		table.Annotate(&m.inputs[i])
+		m.inputs[i].PendingDeletes = slices.DeleteFunc(m.inputs[i].PendingDeletes, func(d model.Delete) bool { return d.Index > read })
+	}
+	for _, output := range end.Result.Outputs {
+		file := jobs.OutputFile(m.claim.Table, output)
+		file.AsOf = read
+		table.Annotate(&file)
+		file.PendingDeletes = nil
+		m.outputs = append(m.outputs, file)
+	}
+	return m, nil
 }
 
 // noting notes a failure that says nothing of the object.

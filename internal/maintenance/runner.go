@@ -27,8 +27,9 @@ type Runner struct {
 	probed atomic.Bool
 	calls  *calls
 	// leading is the progress of its last term.
-	leading atomic.Pointer[progress]
-	trials  trials
+	leading     atomic.Pointer[progress]
+	trials      trials
+	comparisons *comparisons
 	// head is the way to the head, which remembers from term to term how long its calls take.
 	head   bucket.Store
 	peeked atomic.Pointer[peek]
@@ -37,6 +38,7 @@ type Runner struct {
 // NewRunner starts nothing.
 func NewRunner(deps Deps) *Runner {
 	w := &Runner{deps: deps, calls: newCalls(), head: hedge.New(deps.Runtime, deps.Bucket)}
+	w.comparisons = newComparisons(deps, w.calls)
 	w.probed.Store(deps.Probed)
 	return w
 }

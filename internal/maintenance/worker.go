@@ -256,11 +256,25 @@ func (w *worker) commit(ctx context.Context, command *logpb.JobsCommand) (*state
 		return nil, err
 	}
 	at, err := w.log.Propose(ctx, data)
+	// A writer may take longer over a compactor's landing than any request waits. It takes up a repeat where it is.
+	for end := command.GetEnd(); w.resent && end.GetResult() != nil && w.awaitsAnswer(ctx, end, err); {
+		at, err = w.log.Propose(ctx, data)
+	}
 	if err != nil {
 		return nil, err
 	}
 	err = w.Replica.WaitApplied(ctx, at.Index)
 	return w.Replica.View(), err
+}
+
+// awaitsAnswer reports, after a pause, whether an end with no known outcome may still land within its lease.
+func (w *worker) awaitsAnswer(ctx context.Context, end *logpb.JobEnd, err error) bool {
+	if _, refused := errors.AsType[*model.Refusal](err); err == nil || refused || w.Runtime.Sleep(ctx, firstRetry) != nil {
+		return false
+	}
+	view := w.Replica.View()
+	job := view.Jobs().Job(end.Id)
+	return job != nil && job.LeaseEnd > view.Clock().Now
 }
 
 // newID takes its time from the log, so that a node with a wrong clock makes ids that are accepted.

@@ -15,11 +15,12 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/trust"
 	"github.com/tidewell-grid/keelson/internal/machine"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
-const maxErrandBytes = 64 << 10
+// maxErrandBytes fits the landing of the largest merge.
+const maxErrandBytes = 1 << 20
 
 var errNoHelper = errors.New("no other writer is left to ask")
 
@@ -32,8 +33,8 @@ type errand struct {
 	Write *trust.Stored `json:"write,omitempty"`
 	// Look asks for only the ledger among the records.
 	Look bool `json:"look,omitempty"`
-	// Confirm asks, in place of either, for a look at what a compactor wrote.
-	Confirm *maintenance.Merged `json:"confirm,omitempty"`
+	// Landing is a compactor's command. It asks, in place of either, that its merge be confirmed.
+	Landing []byte `json:"landing,omitempty"`
 }
 
 type errandResult struct {
@@ -45,7 +46,10 @@ type errandResult struct {
 
 // limit is how long a peer may take over the errand. A read of the records includes a listing.
 func (e errand) limit() time.Duration {
-	if e.Write != nil || e.Look {
+	switch {
+	case e.Landing != nil:
+		return jobs.Lease
+	case e.Write != nil || e.Look:
 		return timers.SilentBucket
 	}
 	return timers.SlowestBucket
@@ -92,8 +96,8 @@ func (w *writer) runErrand(ctx context.Context, e errand) (errandResult, error) 
 
 func (w *writer) doErrand(ctx context.Context, e errand) (r errandResult, err error) {
 	switch {
-	case e.Confirm != nil:
-		err = w.node.maintainer.runner.Confirm(ctx, *e.Confirm)
+	case e.Landing != nil:
+		err = w.node.maintainer.runner.Confirm(ctx, e.Landing)
 		r.Confirmed = err == nil
 	case e.Write != nil:
 		r.Stands, err = discovery.WriteLedger(ctx, w.cfg.Runtime, w.records, w.cluster, *e.Write)
@@ -146,7 +150,7 @@ func (w *writer) serveErrand(call peer.Call) {
 		if r, err := w.doErrand(ctx, e); err == nil {
 			_ = conn.writeJSON(r)
 		}
-	}, conn.untilSilent(timers.SlowestBucket))
+	}, conn.untilSilent(jobs.Lease))
 }
 
 func (c *connection) writeJSON(v any) error {

@@ -16,7 +16,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/rights"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
-	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -54,10 +53,9 @@ func (f *feed) wake() {
 
 // feeds are those that are open.
 type feeds struct {
-	mu   sync.Mutex
-	open []*feed
-	// confirming counts the merges of all feeds whose outputs are being looked at.
-	confirming atomic.Int32
+	mu       sync.Mutex
+	open     []*feed
+	landings landings
 }
 
 func (fs *feeds) add(f *feed) {
@@ -143,33 +141,59 @@ func (w *writer) receiveFeed(from rights.Learner, message proto.Message, out *ou
 	}
 }
 
-// submitConfirmed holds a merge's landing back until this writer has seen its outputs in the bucket, since
-// its inputs will be deleted on the strength of it.
+// submitConfirmed holds a merge's landing back until this writer has compared its outputs with its inputs,
+// which will be deleted on the strength of it.
 func (w *writer) submitConfirmed(role model.Role, op *peerpb.Op, done requests.Done) {
-	submit := func() { w.tell(func(c *voter.Core) { c.SubmitFor(role, op, done) }) }
-	switch merged := w.node.maintainer.runner.Unconfirmed(op.GetCommand()); {
-	case len(merged.Outputs) == 0:
-		submit()
-	case w.feeds.confirming.Add(1) > maxConfirming:
-		w.feeds.confirming.Add(-1)
-		done(model.Position{}, model.Refuse(model.Overloaded, "%s has too many merges to confirm", w.cfg.Name))
-	default:
-		w.cfg.Runtime.NewGroup().Go(func() {
-			defer w.feeds.confirming.Add(-1)
-			if err := w.confirm(merged); err != nil {
-				done(model.Position{}, err)
-				return
-			}
-			submit()
-		})
+	conclude := func(err error) {
+		if err != nil {
+			done(model.Position{}, err)
+			return
+		}
+		w.tell(func(c *voter.Core) { c.SubmitFor(role, op, done) })
+	}
+	command := op.GetCommand()
+	if role != model.Compactor || !w.node.maintainer.runner.Unconfirmed(command) {
+		conclude(nil)
+	} else if first, err := w.feeds.landings.await(command, conclude); err != nil {
+		conclude(err)
+	} else if first {
+		w.cfg.Runtime.NewGroup().Go(func() { w.feeds.landings.conclude(command, w.confirm(command)) })
 	}
 }
 
+// landings are the commands of all feeds that are being confirmed, each with what awaits its verdict.
+type landings struct {
+	mu      sync.Mutex
+	waiting map[string]func(error)
+}
+
+// await reports whether the command is new. A repeat takes the place of the request before it, which its sender has given up.
+func (l *landings) await(command []byte, conclude func(error)) (first bool, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if first = l.waiting[string(command)] == nil; first && len(l.waiting) >= maxConfirming {
+		return false, model.Refuse(model.Overloaded, "the writer has too many merges to confirm")
+	}
+	if l.waiting == nil {
+		l.waiting = map[string]func(error){}
+	}
+	l.waiting[string(command)] = conclude
+	return first, nil
+}
+
+func (l *landings) conclude(command []byte, verdict error) {
+	l.mu.Lock()
+	conclude := l.waiting[string(command)]
+	delete(l.waiting, string(command))
+	l.mu.Unlock()
+	conclude(verdict)
+}
+
 // confirm turns to the other writers if this one cannot read the bucket, since a compactor keeps its feed for that.
-func (w *writer) confirm(merged maintenance.Merged) error {
+func (w *writer) confirm(command []byte) error {
 	byPeer := func() bool {
 		return slices.ContainsFunc(w.helpers.heard(w.node.Status().Near), func(m roster.Member) bool {
-			result, err := w.sendErrand(w.ctx, m, errand{Confirm: &merged})
+			result, err := w.sendErrand(w.ctx, m, errand{Landing: command})
 			return err == nil && result.Confirmed
 		})
 	}
@@ -177,7 +201,7 @@ func (w *writer) confirm(merged maintenance.Merged) error {
 	if peersFirst && byPeer() {
 		return nil
 	}
-	err := w.node.maintainer.runner.Confirm(w.ctx, merged)
+	err := w.node.maintainer.runner.Confirm(w.ctx, command)
 	if refusal, ok := errors.AsType[*model.Refusal](err); !ok || refusal.Reason != model.Unreachable {
 		return err
 	}

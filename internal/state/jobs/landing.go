@@ -139,8 +139,7 @@ func outputFiles(job *logpb.Job, result *logpb.JobResult, table string, fits fun
 			return nil, model.Refuse(model.Invalid, "the job did not reserve key %q", output.GetKey())
 		}
 		unused = without(unused, func(key string) bool { return key == output.Key })
-		id, _ := model.KeyID(output.Key) // checked when it was reserved
-		file := model.File{ID: id, Key: output.Key, Table: table, Shard: output.Shard, Span: SpanOf(output), Rows: output.Rows, Bytes: output.Bytes, Meta: output.Meta, Striping: StripingOf(output)}
+		file := OutputFile(table, output)
 		if err := file.Validate(); err != nil {
 			return nil, err
 		}
@@ -150,6 +149,12 @@ func outputFiles(job *logpb.Job, result *logpb.JobResult, table string, fits fun
 		files = append(files, file)
 	}
 	return files, nil
+}
+
+// OutputFile returns the file that an output states.
+func OutputFile(table string, output *logpb.JobResult_Output) model.File {
+	id, _ := model.KeyID(output.Key) // checked when it is reserved
+	return model.File{ID: id, Key: output.Key, Table: table, Shard: output.Shard, Span: SpanOf(output), Rows: output.Rows, Bytes: output.Bytes, Meta: output.Meta, Striping: StripingOf(output)}
 }
 
 // HullOf returns the span of one or more files.
