@@ -28,7 +28,7 @@ func (e *executor) Compare(ctx context.Context, objects model.Objects, inputs, o
 		return err
 	}
 	if stored.sum != merged.sum {
-		return fmt.Errorf("its %d points are not the %d of its inputs", stored.cells, merged.cells)
+		return fmt.Errorf("its %d points differ from the %d of its inputs", stored.cells, merged.cells)
 	}
 	return nil
 }
@@ -39,7 +39,8 @@ type digest struct {
 	seed       maphash.Seed
 	sum, cells uint64
 	// rows holds the hash of each row that is being added, or zero for one that is left out.
-	rows []uint64
+	rows     []uint64
+	spelling []byte
 }
 
 func (*digest) orderOf(_ *points.Pile, within model.Span) points.Order {
@@ -138,12 +139,11 @@ func (d *digest) begin(v *points.Vectors) {
 }
 
 func (d *digest) addRows(v *points.Vectors, from, to uint32) {
-	var spelling []byte
 	var series uint64
 	for row := from; row < to; row++ {
 		if row == from || !sameSeries(v, row-1, row) {
-			spelling = v.AppendSeries(spelling[:0], row)
-			series = maphash.Bytes(d.seed, spelling)
+			d.spelling = v.AppendSeries(d.spelling[:0], row)
+			series = maphash.Bytes(d.seed, d.spelling)
 		}
 		version := uint64(math.MaxUint64) // A row with none would outrank all that are there when its file lands.
 		if len(v.Versions) > 0 {
