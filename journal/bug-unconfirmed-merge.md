@@ -11,8 +11,6 @@ compares the footer's rows and span. That is outside the state machine, so it ho
 
 **Cost.** Two small reads for each output, on a writer. A compactor whose writer cannot read the bucket lands nothing, and `status` names the job as failing.
 
-**What is left.** A compactor that lies can write a sound file of wrong values, or leave rows out and call them overridden. No count catches that. Only a writer that read the inputs and outputs again
-would, and it would then do all the work that compactors exist to spare it. That is possible, and has not been built. A sample would catch a broken compactor, and not one that changes a single row.
-Where that risk is too much, run no compactor: the leader makes every rollup and rewrite itself.
+**What was left.** A compactor could still [forge or drop rows](bug-forged-merge.md).
 
 **Tests.** `TestAMergeEntersTheLogOnlyOnceAWriterHasSeenItsOutput`, `TestAMergeIsConfirmedOnlyAsWhatItIs`.
