@@ -48,11 +48,26 @@ func TestChangesAreConfirmedOnDisksThatTakeSeconds(t *testing.T) {
 }
 
 func TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise(t *testing.T) {
-	failOverAmongSlowDisks(t, 1200*ms, func(t *testing.T, took time.Duration) { atMost(t, "time with no change saved", took, promised) })
+	failOverAmongSlowDisks(t, 1200*ms, 0, 6, keptThePromise)
 }
 
 func TestAFailoverAmongStillSlowerDisksKeepsThePromise(t *testing.T) {
-	failOverAmongSlowDisks(t, 1500*ms, func(t *testing.T, took time.Duration) {
+	failOverAmongSlowDisks(t, 1500*ms, 0, 6, keptThePromise)
+}
+
+// In some of these a segment fills during the election, and in some one sync is twice as long as the usual.
+func TestAFailoverAmongSlowDisksNeedsNoLuck(t *testing.T) {
+	need.Long(t)
+	failOverAmongSlowDisks(t, 1500*ms, 6, 50, keptThePromise)
+}
+
+func keptThePromise(t *testing.T, took time.Duration) {
+	atMost(t, "time with no change saved", took, promised)
+}
+
+// Two syncs and 4.5 round trips come to over 10 s.
+func TestAFailoverAmongDisksThatTakeSecondsKeepsThePromise(t *testing.T) {
+	failOverAmongSlowDisks(t, 2500*ms, 0, 2, func(t *testing.T, took time.Duration) {
 		var late error
 		if took > promised {
 			late = fmt.Errorf("no change was saved for %v", took)
@@ -62,8 +77,8 @@ func TestAFailoverAmongStillSlowerDisksKeepsThePromise(t *testing.T) {
 }
 
 // failOverAmongSlowDisks pauses two writers of five on long links, and has the time until the next save judged.
-func failOverAmongSlowDisks(t *testing.T, sync time.Duration, judge func(t *testing.T, took time.Duration)) {
-	for seed := range uint64(6) {
+func failOverAmongSlowDisks(t *testing.T, sync time.Duration, firstSeed, endSeed uint64, judge func(t *testing.T, took time.Duration)) {
+	for seed := firstSeed; seed < endSeed; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, _, _ := start(t, sim.Config{Writers: 5, Seed: seed})
 			all(s, func(n *sim.Node) { n.Sync = sync })

@@ -161,3 +161,22 @@ func TestAnAppendCostsOneSync(t *testing.T) {
 		t.Fatalf("1000 appends took %d syncs", syncs)
 	}
 }
+
+func TestAnElectionWaitsForNoSeal(t *testing.T) {
+	files, syncs := disk.NewMemory(), 0
+	s := create(t, on(files), 2, write(1, 1, 1, 9<<10))
+	files.Before = func(op disk.Op, _ string) error {
+		if op == disk.OpSync || op == disk.OpSyncDir {
+			syncs++
+		}
+		return nil
+	}
+	must(t, s.Append(Record{HardState: write(2, 2, 2, 0).HardState}))
+	must(t, s.Append(write(2, 2, 3, 10)))
+	if syncs != 2 {
+		t.Fatalf("a vote and a first append to a full segment took %d syncs", syncs)
+	}
+	if must(t, s.Append(write(2, 4, 4, 10))); syncs == 3 {
+		t.Fatal("the full segment is still not sealed")
+	}
+}

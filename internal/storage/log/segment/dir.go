@@ -84,7 +84,7 @@ func (l *Log) replay(n number, play func(record.Record) error) error {
 		return err
 	}
 	p, err := n.parse(segment, func(r record.Record) error {
-		l.highest = max(l.highest, r.LastIndex())
+		l.note(r)
 		return play(r)
 	})
 	if err != nil {

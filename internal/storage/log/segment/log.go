@@ -18,6 +18,7 @@ type Log struct {
 	tail    *tail
 	batch   []byte
 	highest uint64 // of all the entries so far
+	term    uint64 // of the last one
 
 	mu sync.Mutex
 	// first is the oldest segment, and newest the last one that holds a record.
@@ -37,7 +38,7 @@ func (l *Log) Append(records ...record.Record) (err error) {
 	if len(records) == 0 {
 		return nil
 	}
-	if l.tail.end > max(headerSize, l.dir.SegmentBytes-1) {
+	if l.full(records) {
 		if err := l.nextSegment(); err != nil {
 			return err
 		}
@@ -49,12 +50,28 @@ func (l *Log) Append(records ...record.Record) (err error) {
 		return err
 	}
 	for _, r := range records {
-		l.highest = max(l.highest, r.LastIndex())
+		l.note(r)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.newest = l.tail.number
 	return nil
+}
+
+// full reports whether the records belong in the next segment. Its seal costs a sync, which a cluster with no
+// leader should not wait for. So a vote and a term's first entries may fill a segment to twice its size.
+func (l *Log) full(records []record.Record) bool {
+	size := l.dir.SegmentBytes
+	if records[len(records)-1].HardState.GetTerm() > l.term {
+		size *= 2
+	}
+	return l.tail.end > max(headerSize, size-1)
+}
+
+func (l *Log) note(r record.Record) {
+	if n := len(r.Entries); n > 0 {
+		l.highest, l.term = max(l.highest, r.LastIndex()), r.Entries[n-1].GetTerm()
+	}
 }
 
 // Prepare makes the next segment ahead of need, which spares an Append two of its four syncs. Every
