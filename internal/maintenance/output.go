@@ -108,7 +108,7 @@ func (w *worker) seal(ctx context.Context, key string) (taken bool, err error) {
 func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
 	size, usual := int64(len(o.body)), 2*w.usualWrite.Time()
 	settles := func(err error) bool { return errors.Is(err, bucket.ErrPrecondition) }
-	ctx, pace := w.files.PaceUpload(ctx)
+	ctx, pace := w.files.PaceUpload(ctx, o.key)
 	// These copies take no turns, or a table whose uploads hang would keep them from all others.
 	patient := machine.Hedging{
 		Delay: max(2*minPatience, usual) + timeFor(size), MaxDelay: maxPatience, Tries: createAttempts, Most: 2 * createAttempts,

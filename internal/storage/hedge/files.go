@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"path"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +37,7 @@ type Files struct {
 	// Each is what a kind of request takes beyond the time for its bytes.
 	ranges, wholes, uploads machine.Usual
 	readTurns, uploadTurns  turns
+	downlink                downlink
 }
 
 // NewFiles returns one that knows nothing of the store yet.
@@ -50,8 +50,8 @@ func NewFiles(runtime machine.Runtime) *Files {
 }
 
 // PaceUpload is for a caller that hedges an upload by itself. The upload and its copies must use the context.
-func (f *Files) PaceUpload(ctx context.Context) (context.Context, *Pace) {
-	return newPace(ctx, f.runtime, &f.uploadTurns, "")
+func (f *Files) PaceUpload(ctx context.Context, key string) (context.Context, *Pace) {
+	return newPace(ctx, f.runtime, &f.uploadTurns, key)
 }
 
 // GetRange reads part of an object.
@@ -70,7 +70,7 @@ func (f *Files) Get(ctx context.Context, from bucket.Store, key string) ([]byte,
 // Upload creates an object. It returns bucket.ErrPrecondition only if the key holds another than this call's.
 func (f *Files) Upload(ctx context.Context, to bucket.Store, key string, body []byte) error {
 	var sent atomic.Int32
-	t := transfer{usual: &f.uploads, least: uploadDelay, bytesTime: uploadSlack * TransferTime(int64(len(body))), most: uploadCopies, turns: &f.uploadTurns}
+	t := transfer{usual: &f.uploads, least: uploadDelay, bytesTime: uploadSlack * TransferTime(int64(len(body))), most: uploadCopies, turns: &f.uploadTurns, key: key}
 	_, err := send(ctx, f.runtime, t, func(ctx context.Context) (string, error) {
 		sent.Add(1)
 		return to.Create(ctx, key, body)
@@ -90,13 +90,15 @@ type transfer struct {
 	least, bytesTime time.Duration
 	// most is as in a machine.Hedging.
 	most int
-	// turns is what each copy waits for, in the lane of its folder. All uploads have one lane.
-	turns  *turns
-	folder string
+	// turns is what each copy waits for, in the lane of the key's folder.
+	turns *turns
+	key   string
+	// downlink is set for a read.
+	downlink *downlink
 }
 
 func read[T any](ctx context.Context, f *Files, key string, t transfer, request func(context.Context) (T, error)) (T, error) {
-	t.turns, t.folder = &f.readTurns, path.Dir(key)
+	t.turns, t.key, t.downlink = &f.readTurns, key, &f.downlink
 	for again := 0; ; again++ {
 		result, err := send(ctx, f.runtime, t, request)
 		if again == throttledReads || !errors.Is(err, bucket.ErrThrottled) || f.runtime.Sleep(ctx, throttledPause<<again) != nil {
@@ -106,7 +108,8 @@ func read[T any](ctx context.Context, f *Files, key string, t transfer, request 
 }
 
 func send[T any](ctx context.Context, runtime machine.Runtime, t transfer, request func(context.Context) (T, error)) (T, error) {
-	ctx, pace := newPace(ctx, runtime, t.turns, t.folder)
+	ctx, pace := newPace(ctx, runtime, t.turns, t.key)
+	pace.downlink = t.downlink
 	hedging := machine.Hedging{
 		Delay: max(t.least, 2*t.usual.Time()) + t.bytesTime, MaxDelay: timers.SlowestBucket, Most: t.most, Admit: pace.InTurn,
 		Settles: func(err error) bool { return settles(err) || errors.Is(err, model.ErrNoObject) },
@@ -116,6 +119,7 @@ func send[T any](ctx context.Context, runtime machine.Runtime, t transfer, reque
 		result, err := request(ctx)
 		if err == nil {
 			t.usual.Observe(runtime.Now().Sub(began) - t.bytesTime)
+			t.downlink.answered(began, runtime.Now())
 		}
 		return result, err
 	})

@@ -2,6 +2,7 @@ package hedge
 
 import (
 	"context"
+	"path"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,13 +23,19 @@ type Pace struct {
 	turns   *turns
 	folder  string
 	arrived atomic.Int64
+	// downlink is nil for an upload, whose copies fill the link whether or not they are answered.
+	downlink *downlink
+	began    time.Time
 
 	mu          sync.Mutex
 	movingUntil time.Time
+	// seen is what had arrived at the last look, and free counts the copies that took no turn.
+	seen int64
+	free int
 }
 
-func newPace(ctx context.Context, runtime machine.Runtime, turns *turns, folder string) (context.Context, *Pace) {
-	p := &Pace{runtime: runtime, turns: turns, folder: folder}
+func newPace(ctx context.Context, runtime machine.Runtime, turns *turns, key string) (context.Context, *Pace) {
+	p := &Pace{runtime: runtime, turns: turns, folder: path.Dir(key), began: runtime.Now()}
 	return bucket.CountingArrivals(ctx, &p.arrived), p
 }
 
@@ -37,21 +44,32 @@ func (p *Pace) OnceStill() (wait time.Duration, _ func(error)) {
 	now := p.runtime.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.arrived.Load() >= leastMoved {
+	if arrived := p.arrived.Load(); arrived != p.seen {
+		p.seen = arrived
+		p.downlink.carried(now)
+	}
+	if p.seen >= leastMoved {
+		p.seen = 0
 		p.arrived.Store(0)
 		p.movingUntil = now.Add(stillAfter)
 	}
 	return max(0, p.movingUntil.Sub(now)), nil
 }
 
-// InTurn also waits for a turn: on a full link, a request may stand still behind the others.
+// InTurn also waits for a turn: on a full link, a request may stand still behind the others. Where
+// the link has room, the first copies of a read need none.
 func (p *Pace) InTurn() (wait time.Duration, ended func(error)) {
 	if wait, _ = p.OnceStill(); wait > 0 {
 		return wait, nil
 	}
-	end := p.turns.take(p.runtime.Now(), p.folder)
-	if end == nil {
-		return turnPoll, nil
+	if end := p.turns.take(p.runtime.Now(), p.folder); end != nil {
+		return 0, func(err error) { end(p.runtime.Now(), err == nil) }
 	}
-	return 0, func(err error) { end(p.runtime.Now(), err == nil) }
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.free < freeCopies && p.downlink.hasRoom(p.began, p.runtime.Now()) {
+		p.free++
+		return 0, nil
+	}
+	return turnPoll, nil
 }

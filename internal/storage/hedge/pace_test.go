@@ -2,6 +2,7 @@ package hedge_test
 
 import (
 	"context"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -119,6 +120,68 @@ func TestAFolderWhoseReadsHangLeavesTurnsForTheOthers(t *testing.T) {
 		for _, key := range []string{"a/file", "b/file", "c/file"} {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			if _, err := files.GetRange(ctx, store, key, 0, 1); err != nil {
+				t.Errorf("%s: %v", key, err)
+			}
+			cancel()
+		}
+	})
+}
+
+func TestManyReadsWhoseCopiesAreLostTooAreSoonAnswered(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			store, files := new(hungFolder), hedge.NewFiles(machine.System())
+			var reads, others sync.WaitGroup
+			others.Go(func() {
+				for link := (&sharedLink{wire: make(chan struct{}, 1)}); busy && ctx.Err() == nil; {
+					_, _ = files.GetRange(t.Context(), link, "b/file", 0, 20_000)
+				}
+			})
+			for i := range 40 {
+				reads.Go(func() {
+					if _, err := files.GetRange(ctx, store, "a/"+strconv.Itoa(i), 0, 1); err != nil {
+						t.Errorf("beside other reads: %v; %v", busy, err)
+					}
+				})
+			}
+			reads.Wait()
+			cancel()
+			others.Wait()
+		})
+	}
+}
+
+func TestReadsThatAllHangGetFewCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reads = 200
+		s, files := &store{answer: func(int32) (time.Duration, error) { return time.Hour, nil }}, hedge.NewFiles(machine.System())
+		for range reads {
+			go func() { _, _ = files.GetRange(t.Context(), s, "key", 0, 1) }()
+		}
+		time.Sleep(time.Minute)
+		if sent := s.requests.Load(); sent > 5*reads {
+			t.Errorf("%d reads made %d requests", reads, sent)
+		}
+	})
+}
+
+func (s *hungFolder) Create(ctx context.Context, key string, _ []byte) (string, error) {
+	_, err := s.GetRange(ctx, key, 0, 1)
+	return "", err
+}
+
+func TestAFolderWhoseUploadsHangLeavesTurnsForTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, files := new(hungFolder), hedge.NewFiles(machine.System())
+		for range 100 {
+			go func() { _ = files.Upload(t.Context(), store, "hung/file", nil) }()
+		}
+		time.Sleep(20 * time.Second)
+		for _, key := range []string{"a/file", "b/file", "c/file"} {
+			ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+			if err := files.Upload(ctx, store, key, nil); err != nil {
 				t.Errorf("%s: %v", key, err)
 			}
 			cancel()
