@@ -10,8 +10,6 @@
 
 **Cost.** On a full link, each table that has a copy under way may send one more in 1.2 s.
 
-**Still open.** Within one table, lost copies look like a full link, so the others wait for their turns. With half of all reads lost, 40 reads take a median of 12 s in fake time,
-and 4.7 s with no turns. Dropping the turns while no read of the node receives bytes might cure it. That was not tried, since it also multiplies the requests to a store that is slow for all.
-`TestManyReadsWhoseCopiesAreLostTooAreSoonAnswered` shows it.
+**What was left.** [Lost copies within one table, and uploads](bug-lost-copies-wait-for-turns.md).
 
 **Test.** `TestAFolderWhoseReadsHangLeavesTurnsForTheOthers`.

@@ -13,7 +13,6 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 | Restore | A replaced merge from a lagging compactor may bring deleted rows back at `take-back`. |
 | Restore | A delete whose outcome was unknown, since the bucket was down, can be applied and then undone by a restore. |
 | Ingest | Tables with 30,000 field names drew mostly 429s on busy cores. Each roll from the third release gave about a dozen 503s through readers. |
-| Ingest | A table whose uploads hang may take the turns of other tables' copies, as its reads once did. |
 | Tools | `points.sql` fails on a table with no files. `keelson_problems` has no `no_news`. |
 
 Never tried on processes since level 4: wrong clocks, real power cuts, 7 writers, custom `Streamer`s and `Fold`s, and the revocation of credentials.
