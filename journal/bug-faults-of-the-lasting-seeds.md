@@ -46,3 +46,11 @@ With those rows, the 1,500 lasting seeds from 720,000,000 are clean, in the only
 - The phase is always timed. It waits for a transfer that an earlier fault has yet to ask for, whose term it had held against the product. Its time now includes the seconds in which links grow long.
 
 A second reader (a model) found that an exception in `noteRecovery`, for a directory whose namesake has been admitted, suspended other checks too. It is gone, and the default seeds pass without it.
+
+## Two faulty leaders, traced
+
+One of that test's six seeds takes 10.4 s. The stalled leader stays 2.7 s, since a slow follower's mean wait counts as a strain of 4, and the leader must be four times worse. Its successor stays 4.3 s.
+The third needs 3.1 s for its first rollup, with syncs of 0.4 s. Two cuts were weighed, and neither was built. Each saves about 0.7 s, and two leaders that each take their 5 s would still be late.
+
+- A dead disk gives way to any live one. Disks that all turn slow at once would then move the lead.
+- A voter's acknowledgement of a longer batch is held until all of it has evidence, which can delay a commit by a sync. It could be released up to the proven index, but that is the code on which P1 rests.
