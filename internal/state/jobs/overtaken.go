@@ -10,12 +10,20 @@ import (
 // A change is made as of one index and saved at a later one. A delete in between has overtaken it, and
 // must win, or a write that was held up would bring erased rows back.
 
+// maxOvertaken bounds a change's files times the deletes since it was made. Every node spends time on each
+// pair while it applies nothing else, and keeps it for its watches.
+const maxOvertaken = 100_000
+
 // Backdate makes the files of a change subject to the deletes that have overtaken it. It refuses the change
 // if one of those is no longer pending in a file's table: that delete may have been called finished.
 func (v *View) Backdate(add []model.File, asOf uint64) error {
+	pairs := 0
 	for erasure := range v.erasuresAfter(asOf) {
 		if erasure == nil {
 			return model.Refuse(model.Conflict, "the change is as of index %d, and the deletes since then are no longer all known", asOf)
+		}
+		if pairs += len(add); pairs > maxOvertaken {
+			return model.Refuse(model.Conflict, "the change is as of index %d, and its files times the deletes since then are over %d: commit fewer files at once, or as of a later index", asOf, maxOvertaken)
 		}
 		overtaker := pendingDelete(erasure.Delete)
 		for i := range add {

@@ -55,3 +55,21 @@ func TestADeleteFromARollupRefusesTheRawRowsThatItOvertook(t *testing.T) {
 	p.refused(p.writeAsOf(before, "raw", hour), model.Conflict, `of table "hours"`)
 	p.must(p.writeAsOf(p.index(), "raw", hour))
 }
+
+func TestManyFilesBehindManyDeletesAreRefused(t *testing.T) {
+	p := newPlanner(t)
+	hour, before := jobs.Window(p.Now.Add(-day).UnixNano(), int64(time.Hour)), p.index()
+	for i := range 20 {
+		p.must(p.erase("raw", minute(hour, i), 0))
+	}
+	write := func(files int, asOf uint64) error {
+		change := model.Change{AsOf: asOf}
+		for range files {
+			change.Add = append(change.Add, p.File("raw", "0", hour))
+		}
+		return p.Apply(p.Encode(change)).Err()
+	}
+	p.refused(write(5001, before), model.Conflict, "fewer files")
+	p.must(write(5000, before))
+	p.must(write(5001, p.index()))
+}
