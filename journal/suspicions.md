@@ -5,9 +5,8 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 | Part | What was seen or read |
 |---|---|
 | The lead | Ingest of 2 million series at the full rate moved the lead over ten times in three minutes, on separate machines. At 1.1 million points a second on five cores of one machine it stayed. |
-| The lead | One gap of 12.2 s with syncs of 0.9 s and a round trip of 1.2 s. Refusals took 4.4 s in a bare majority with a failing bucket. |
-| The lead | A bare majority wrote the ledger eight times a second, and a starved writer ended its successor's term. The simulator shows neither. |
-| Maintenance | Rollups paused for 17 to 28 s, with syncs of 1.4 to 2.8 s and a failed leader. |
+| The lead | One gap of 12.2 s with syncs of 0.9 s and a round trip of 1.2 s. The worst of 30 seeds of the simulator takes 8.1 s. |
+| The lead | A starved writer ended its successor's term. The simulator does not show it. |
 | Maintenance | A point in each of 100,000 tables was not rolled up in 330 s. Under a large backfill one table's rollup did nothing for 45 s. One slow rollup may starve other tables. |
 | Guards | They count overwritten rows. With no compactor, a retention once took 100 of 200 points unasked. |
 | Restore | A replaced merge from a lagging compactor may bring deleted rows back at `take-back`. |
