@@ -61,7 +61,7 @@ func (d *dialect) failureOf(err error) failure {
 	switch reason := reasonOf(err); {
 	case f.lines != nil && f.lines.Closed == f.lines.Refused:
 		f.status = d.closed
-	case errors.Is(err, errTooLarge):
+	case errors.Is(err, errTooLarge), errors.Is(err, errTooManyColumns):
 		f.status = http.StatusRequestEntityTooLarge
 	case f.lines != nil, reason == model.Invalid && !errors.Is(err, errCommitRefused):
 		f.status = http.StatusBadRequest

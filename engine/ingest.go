@@ -27,6 +27,7 @@ const (
 type ingest struct {
 	catalog catalog
 	buffer  *semaphore.Weighted
+	columns *semaphore.Weighted
 	cores   cores
 	queue   *flushQueue
 	stamper stamper
@@ -35,7 +36,7 @@ type ingest struct {
 func newIngest(c catalog, objects uploader) *ingest {
 	cores := quarterOfCores()
 	return &ingest{
-		catalog: c, buffer: semaphore.NewWeighted(bufferBytes), cores: cores, stamper: stamper{wall: c.Wall},
+		catalog: c, buffer: semaphore.NewWeighted(bufferBytes), columns: semaphore.NewWeighted(bufferColumns), cores: cores, stamper: stamper{wall: c.Wall},
 		queue: newFlushQueue((&flusher{catalog: c, objects: objects, cores: cores}).flush),
 	}
 }
@@ -80,9 +81,11 @@ func (in *ingest) write(r *http.Request, o options) error {
 func (in *ingest) saveLines(w write, text []byte, o options) error {
 	parser, own := points.Parser{Precision: o.precision}, time.Now()
 	parser.Door = func(table string) func(int64) error { return doorOf(table, in.catalog.Policy(table), o) }
+	columns := &columnCharge{held: charge{budget: in.columns}}
+	defer columns.reset()
 	var refusal error
 	for tried := -1; ; {
-		batch, err := in.parseStamped(w.client, &parser, text, own)
+		batch, err := in.parseStamped(w.client, &parser, columns, text, own)
 		switch {
 		case err != nil:
 			return err
@@ -105,10 +108,10 @@ func (in *ingest) saveLines(w write, text []byte, o options) error {
 }
 
 // parseStamped reads the text again if it has a line with no timestamp, and the writer's clock proves wrong.
-func (in *ingest) parseStamped(client context.Context, parser *points.Parser, text []byte, own time.Time) (points.Batch, error) {
+func (in *ingest) parseStamped(client context.Context, parser *points.Parser, columns *columnCharge, text []byte, own time.Time) (points.Batch, error) {
 	for {
 		parser.Now = own.Add(in.stamper.correction())
-		batch, err := in.parse(client, parser, text)
+		batch, err := in.parse(client, parser, columns, text)
 		if err == nil && batch.Untimed {
 			err = in.stamper.settle(client)
 		}
@@ -118,8 +121,13 @@ func (in *ingest) parseStamped(client context.Context, parser *points.Parser, te
 	}
 }
 
-func (in *ingest) parse(client context.Context, parser *points.Parser, text []byte) (points.Batch, error) {
+func (in *ingest) parse(client context.Context, parser *points.Parser, columns *columnCharge, text []byte) (points.Batch, error) {
 	waiting, cancel := patience(client, writePatience)
 	defer cancel()
-	return onCore(waiting, in.cores, func() (points.Batch, error) { return parser.Parse(text), nil })
+	return onCore(waiting, in.cores, func() (points.Batch, error) {
+		columns.reset() // An earlier batch is given up.
+		parser.Widened = columns.widen
+		batch := parser.Parse(text)
+		return batch, batch.Err
+	})
 }

@@ -28,6 +28,8 @@ type Parser struct {
 	Now time.Time
 	// Door is called when a table is first named. What it returns judges each line, by its time.
 	Door func(table string) func(at int64) error
+	// Widened, if set, is told how many tags and columns a line has added to its table. An error ends the parse.
+	Widened func(columns int) error
 
 	batch  Batch
 	tables map[string]*table
@@ -52,6 +54,8 @@ type Batch struct {
 	Unread int
 	// Untimed is set if a sound line has no timestamp.
 	Untimed bool
+	// Err is that of Widened. The batch is then incomplete.
+	Err error
 }
 
 // RefusedLine is counted from one, with blank lines and comments.
@@ -67,7 +71,7 @@ var ErrClosed = errors.New("the table does not take it")
 func (p *Parser) Parse(text []byte) Batch {
 	p.batch, p.tables, p.last, p.number, p.counted = Batch{Tables: map[string]*Pile{}}, map[string]*table{}, nil, 1, 0
 	s := &scanner{text: bytes.TrimPrefix(text, []byte("\uFEFF"))}
-	for malformed := 0; s.nextEntry(); {
+	for malformed := 0; p.batch.Err == nil && s.nextEntry(); {
 		start := s.at
 		err := p.line.read(s, p.Precision, p.Now)
 		if err == nil && p.wasCut(s, start) {
@@ -157,8 +161,12 @@ func (p *Parser) take(l *line) error {
 	if err := t.door(l.time); err != nil {
 		return err
 	}
+	before := t.width()
 	if err := t.add(l); err != nil {
 		return err
+	}
+	if added := t.width() - before; added > 0 && p.Widened != nil {
+		p.batch.Err = p.Widened(added)
 	}
 	if p.batch.Taken++; len(t.Times) == 1 {
 		p.batch.Tables[t.name] = &t.Pile

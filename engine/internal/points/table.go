@@ -56,6 +56,8 @@ func (t *table) add(l *line) error {
 	return nil
 }
 
+func (t *table) width() int { return len(t.tags) + len(t.Columns) }
+
 func (t *table) hasJust(tags []tag) bool {
 	if len(tags) != len(t.Tags) {
 		return false
