@@ -7,3 +7,12 @@ gets "unknown" after up to 4.3 s, and so may one that is appended while a bucket
 that is 11 to 13 s with no fault, and up to 17 s with a failover, during which changes were saved within 8.5 s. The 28 s were not seen.
 
 **A bare majority wrote the ledger eight times a second.** The pace is five a second, and 20 more in each new term, so seven terms in 45 s come to eight. `TestOnlyNewTermsAddToTheLedgersPace` holds that bound.
+
+**A point in each of 100,000 tables is not rolled up.** With one writer and its bucket on three cores, writing the points took 192 s, and 3 s later all of 200 sampled tables were rolled up.
+The rollups kept pace with the writes. Setting the 100,000 policies had taken 211 s before that.
+
+**A backfill or a slow rollup starves other tables.** Beside 55 s of backfill at full rate over 400 hours, another table's late points were rolled up within 1.9 s, and the backfill's own rollup landed jobs between any two looks.
+With each read of one table delayed by 8 s, the other waited 0.2 s at most. A lane's jobs hold half of the pool at most, so it takes several slow tables to fill it. The pause of 45 s was not seen again, on one writer.
+
+**Tables with 30,000 field names draw mostly 429s.** With a writer, a compactor, the bucket and three clients on two cores, 12 to 18% of such writes got 429, and rollups went on.
+Each said that the writer was overloaded, which is the shedding that keeps consensus running on busy cores. A backfill of two fields drew 34% in one run.

@@ -7,11 +7,10 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 | The lead | Ingest of 2 million series at the full rate moved the lead over ten times in three minutes, on separate machines. At 1.1 million points a second on five cores of one machine it stayed. |
 | The lead | One gap of 12.2 s with syncs of 0.9 s and a round trip of 1.2 s. The worst of 30 seeds of the simulator takes 8.1 s. |
 | The lead | A starved writer ended its successor's term. The simulator does not show it. |
-| Maintenance | A point in each of 100,000 tables was not rolled up in 330 s. Under a large backfill one table's rollup did nothing for 45 s. One slow rollup may starve other tables. |
 | Guards | They count overwritten rows. With no compactor, a retention once took 100 of 200 points unasked. |
 | Restore | A replaced merge from a lagging compactor may bring deleted rows back at `take-back`. |
 | Restore | A delete whose outcome was unknown, since the bucket was down, can be applied and then undone by a restore. |
-| Ingest | Tables with 30,000 field names drew mostly 429s on busy cores. Each roll from the third release gave about a dozen 503s through readers. |
+| Ingest | Each roll from the third release gave about a dozen 503s through readers. |
 | Tools | `points.sql` fails on a table with no files. `keelson_problems` has no `no_news`. |
 
 Never tried on processes since level 4: wrong clocks, real power cuts, 7 writers, custom `Streamer`s and `Fold`s, and the revocation of credentials.
