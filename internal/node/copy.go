@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 )
 
 // Writers that all start on one copy of the bucket see each other at work there, however old it is. So each
@@ -14,17 +15,28 @@ import (
 // recordInterval bounds how much older than a crash a copy can be, and still pass. A stop records at once.
 const recordInterval = 10 * time.Second
 
-// recordWitnessed keeps the identity's Witnessed up with the witness.
-func (w *writer) recordWitnessed(ctx context.Context) error {
-	var recorded uint64
-	for ctx.Err() == nil {
-		_ = w.cfg.Runtime.Sleep(ctx, recordInterval) // The last record follows the end of ctx.
-		index := w.witnessed.Load()
-		if index > recorded && w.node.amendIdentity(func(id *identity) { id.Witnessed = index }) == nil {
-			recorded = index
-		}
+// keepRecord keeps the identity's Witnessed up with the witness.
+func (w *writer) keepRecord(ctx context.Context) error {
+	for w.cfg.Runtime.Sleep(ctx, recordInterval) == nil {
+		w.recordWitnessed()
 	}
 	return nil
+}
+
+func (w *writer) recordWitnessed() {
+	index := w.witnessed.Load()
+	if index > w.recorded.Load() && w.node.amendIdentity(func(id *identity) { id.Witnessed = max(id.Witnessed, index) }) == nil {
+		w.recorded.Store(index)
+	}
+}
+
+// witnessStop follows the end of ctx. It witnesses the last second too, or a copy from within that would pass.
+func (w *writer) witnessStop(ctx context.Context, keeper *discovery.Tenure) {
+	ctx, cancel := w.cfg.Runtime.WithTimeout(context.WithoutCancel(ctx), timers.Witness)
+	defer cancel()
+	for keeper.Held() && keeper.Stored() < w.witnessable().Commit.Index && ctx.Err() == nil && w.raiseWitness(ctx, keeper) == nil {
+		continue // A write that the stop had cut off may have landed first.
+	}
 }
 
 // checkNotBehind refuses a new place that lacks what this directory has written to its bucket. It would lack

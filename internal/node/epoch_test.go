@@ -184,7 +184,21 @@ func TestNoWriterStartsOnACopyThatIsBehind(t *testing.T) {
 		c.await(name+" has witnessed the change", func() bool { return c.witnessed(name) >= before+3 })
 	}
 	c.stopAll()
+	c.checkRefused(early)
+}
 
+func TestNoWriterStartsOnACopyFromJustBeforeItsStop(t *testing.T) {
+	c := newSettledCluster(t)
+	early := c.copyBucket()
+	c.save("w1")
+	c.checkSaved()
+	c.stopAll()
+	c.checkRefused(early)
+}
+
+// checkRefused starts the writers on an older copy of the bucket, and then on their own.
+func (c *cluster) checkRefused(early *cluster) {
+	t := c.T
 	early.sockets = c.sockets
 	early.startWriters(threeWriters...)
 	for name, n := range early.nodes {

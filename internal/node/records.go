@@ -50,7 +50,7 @@ func (w *writer) readRecords(ctx context.Context) error {
 // keepWitness calls the bucket at the pace that the lead.Policy sets, and tells it how that goes. Once a
 // second the call is a write of this writer's witness, and otherwise a read of the ledger. A write that
 // fails is repeated, and while the leader is in doubt the other calls try a write too, as the leader's are.
-func (w *writer) keepWitness(ctx context.Context, last model.Position) error {
+func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped func() bool) error {
 	store := w.node.records.Steady(timers.Witness / 4) // A few lost requests must not look like a long outage.
 	keeper := discovery.Tenure{Keeper: discovery.NewKeeper(store, w.cfg.witness(w.cluster, w.self.ID, w.self.Boot)), Last: last}
 	for w.alone() && w.replaying.Load() && w.cfg.Runtime.Sleep(ctx, timers.Tick) == nil {
@@ -73,6 +73,9 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position) error {
 		default:
 			ledger, err = discovery.ReadLedger(ctx, store, w.cluster)
 		}
+		if ctx.Err() != nil {
+			break
+		}
 		w.bucketFails.Store(err != nil)
 		w.tell(func(c *voter.Core) {
 			c.Lead.Called(err)
@@ -90,6 +93,10 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position) error {
 			continue
 		}
 	}
+	if stopped() && !w.bucketFails.Load() {
+		w.witnessStop(ctx, &keeper)
+	}
+	w.recordWitnessed()
 	return nil
 }
 
