@@ -83,6 +83,9 @@ func (s *State) tick(t *logpb.Tick) {
 			// of that lets leases and graces end while the clocks catch up.
 			step = min(elapsed, time.Duration(max(0, s.clock.Wall-lastWall))) / 2
 		}
+		if shown := max(lastWall, s.clock.Now); s.Level() >= level.Four && time.Duration(max(0, t.GetBucket())-shown)-time.Second > elapsed {
+			s.jobs.PostponeHolds(shown, t.GetBucket())
+		}
 		s.clock = s.clock.advance(step)
 	}
 	s.clock.Horizon = max(s.clock.Horizon, s.clock.Now-int64(s.settings.Horizon))

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/model"
@@ -240,5 +241,35 @@ func TestALongGraceUnderWhichNothingWasRemovedHoldsUpNothing(t *testing.T) {
 	pass(4, time.Second)
 	if clock := l.State.View().Clock(); stamp+int64(clock.Grace) > clock.Now {
 		t.Errorf("an object that was removed under a grace of 1 s waits for %v", l.State.View().Summary().Graces.Running)
+	}
+}
+
+func TestAHoldThatIsPlacedWhileTheClocksAreSetBackLastsAsLong(t *testing.T) {
+	l, keep := statetest.New(t), time.Minute
+	pass := func(seconds int, slow time.Duration) {
+		for range seconds {
+			l.Now = l.Now.Add(time.Second)
+			l.Apply(state.Tick{Wall: l.Now.Add(-slow), Vouched: l.Now, Elapsed: time.Second}.Encode(level.Newest))
+		}
+	}
+	pass(70, 10*time.Minute)
+	view := l.State.View()
+	hold := view.Jobs().HoldOf(l.ID(), "backup", keep, view.Position().Index, jobs.Clock(view.Clock()))
+	command, err := state.EncodeJobs(l.ID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: &logpb.Order{Action: &logpb.Order_Hold{Hold: hold}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	mustSave(t, l.Apply(command))
+	if at := l.State.View().Jobs().Hold(hold.Id).At; at < view.Clock().Present().UnixNano() {
+		t.Errorf("after a restore it would not keep the ids of the last %v", view.Clock().Present().Sub(time.Unix(0, at)))
+	}
+	for _, c := range []struct {
+		seconds int
+		stands  bool
+	}{{59, true}, {3, false}} {
+		pass(c.seconds, 0)
+		if view = l.State.View(); jobs.Stands(view.Jobs().Hold(hold.Id), view.Clock().Now) != c.stands {
+			t.Errorf("after %d s more it stands: %v", c.seconds, !c.stands)
+		}
 	}
 }

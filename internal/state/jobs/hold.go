@@ -155,6 +155,9 @@ func (s *State) addHold(h *logpb.Hold, by string, env Env) error {
 	}
 	if h.Lost = h.Lost && !s.trusting; !h.Lost { // One of a history that has ended keeps what is older than its backup.
 		h.At = env.Clock.Wall
+		if !s.trusting { // Once the clocks have been set back, ids are later than they are.
+			h.At = env.Clock.latest()
+		}
 	}
 	h.By, h.EndTombstone = by, s.tombstones.end
 	h.Until = plus(max(env.Clock.Wall, env.Clock.Now), h.Keep)
@@ -165,6 +168,18 @@ func (s *State) addHold(h *logpb.Hold, by string, env Env) error {
 		s.endStays(env.Clock)
 	}
 	return nil
+}
+
+// PostponeHolds lets the holds that were placed at one time last from another, which had truly come by then.
+// Destructive time will make up the difference, and would end them early by that.
+func (s *State) PostponeHolds(placed, vouched int64) {
+	for i, h := range s.holds {
+		if h.Until == plus(placed, h.Keep) {
+			s.holds = slices.Clone(s.holds)
+			s.holds[i].Hold = proto.CloneOf(h.Hold)
+			s.holds[i].Until = plus(vouched, h.Keep)
+		}
+	}
 }
 
 // releaseHold ends a hold with the next tick. An open collection has judged it at this time or before, and
