@@ -10,4 +10,4 @@
 
 **Cost.** One header. A node of an earlier release ignores it.
 
-**Test.** `TestANodeTakesNoCallThatIsMeantForAnotherCluster`, `TestANodesOwnQuestionsAreMeantForItsCluster`, `TestARequestThatIsPassedOnNamesItsClusterAndCanBeRechecked`.
+**Test.** `TestANodeTakesNoCallThatIsMeantForAnotherCluster`, `TestANodesOwnQuestionsAreMeantForItsCluster`, `TestARequestThatIsPassedOnNamesItsClusterAndCanBeRechecked`, `TestWhatIsPassedOnUnderTLSNamesItsCluster`.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewell-grid/keelson/api"
@@ -45,7 +46,7 @@ type forwarder struct {
 	transport http.RoundTripper
 }
 
-// RoundTrip tries the writers until one takes a connection. The body is read only then.
+// RoundTrip tries the writers until one takes the request. The body is read only then.
 func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 	switch {
 	case r.Header.Get(rpc.FromHeader) != "":
@@ -61,15 +62,14 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = f.scheme, writer.Address, ""
 		attempt.Header.Set(rpc.FromHeader, f.node.Status().Self.Name)
 		attempt.Header.Del(framedHeader)
-		switch {
-		case r.Body == nil:
-		case f.node.Replica().Roster().Level >= level.Four:
-			body := &answeringBody{body: vouchedBody{f, r, http.Header{}}, questions: questions, over: over, end: end}
-			attempt.ContentLength, attempt.Trailer, attempt.Body = -1, nil, body
-			attempt.Header.Set(framedHeader, strconv.FormatInt(r.ContentLength, 10))
-		default:
-			attempt.Trailer = http.Header{arrivedTrailer: nil}
-			attempt.Body = io.NopCloser(vouchedBody{f, r, attempt.Trailer})
+		if r.Body != nil {
+			body := vouchedBody{f, r, http.Header{arrivedTrailer: nil}, new(atomic.Bool)}
+			attempt.Trailer, attempt.Body = body.trailer, io.NopCloser(body)
+			if f.node.Replica().Roster().Level >= level.Four {
+				attempt.ContentLength, attempt.Trailer, attempt.Body = -1, nil, &answeringBody{body: body, questions: questions, over: over, end: end}
+				attempt.Header.Set(framedHeader, strconv.FormatInt(r.ContentLength, 10))
+			}
+			holdBack(attempt, body.begun)
 		}
 		response, err := f.transport.RoundTrip(attempt)
 		if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.Unreachable || hopeless(f.node, began, err) {
@@ -80,15 +80,29 @@ func (f *forwarder) RoundTrip(r *http.Request) (*http.Response, error) {
 	return nil, failure
 }
 
+// holdBack keeps a body unread until the writer asks for it. One that is stopping turns away the streams that cross its
+// farewell, and net/http can then still send the request elsewhere.
+func holdBack(attempt *http.Request, begun *atomic.Bool) {
+	attempt.Header.Set("Expect", "100-continue")
+	attempt.GetBody = func() (io.ReadCloser, error) {
+		if begun.Load() {
+			return nil, errors.New("the writer went away while it was being sent")
+		}
+		return attempt.Body, nil
+	}
+}
+
 // vouchedBody ends only for a client that is still there, and then tells the writer when its request arrived.
 // A node that wakes from a pause finds requests whose clients left long ago.
 type vouchedBody struct {
 	*forwarder
 	request *http.Request
 	trailer http.Header
+	begun   *atomic.Bool
 }
 
 func (b vouchedBody) Read(p []byte) (int, error) {
+	b.begun.Store(true)
 	n, err := b.request.Body.Read(p)
 	if !errors.Is(err, io.EOF) {
 		return n, err

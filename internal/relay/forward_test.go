@@ -1,15 +1,23 @@
 package relay
 
 import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/cluster/identity"
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/node/service"
+	"github.com/tidewell-grid/keelson/internal/rpc"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -27,8 +35,12 @@ func readerOf(t *testing.T, handler http.HandlerFunc, confirmed time.Time, at le
 	writer.Config.Protocols.SetUnencryptedHTTP2(true)
 	writer.Start()
 	t.Cleanup(writer.Close)
+	return readerAt(writer.Listener.Addr().String(), confirmed, at)
+}
+
+func readerAt(writer string, confirmed time.Time, at level.Level) *service.Service {
 	own := replica.New()
-	members := roster.Found("test", 1, roster.Member{ID: 1, Name: "writer-1", Role: model.Writer, Address: writer.Listener.Addr().String(), Seat: roster.Voter}, 1)
+	members := roster.Found("test", 1, roster.Member{ID: 1, Name: "writer-1", Role: model.Writer, Address: writer, Seat: roster.Voter}, 1)
 	members.Level = at
 	own.Restore(state.New(members))
 	own.Confirm(1, confirmed)
@@ -93,4 +105,107 @@ func TestARoundTriesLiveWritersFirstAndEndsWithNoLeader(t *testing.T) {
 			t.Errorf("with the leader %q, the round ends: %v", leader, ends)
 		}
 	}
+}
+
+func TestWhatIsPassedOnUnderTLSNamesItsCluster(t *testing.T) {
+	dir := t.TempDir()
+	if err := identity.Init(dir, nil, time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	ofWriter, writerErr := identity.Load(filepath.Join(dir, string(model.Writer)))
+	ofReader, readerErr := identity.Load(filepath.Join(dir, string(model.Reader)))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err = errors.Join(writerErr, readerErr, err); err != nil {
+		t.Fatal(err)
+	}
+	named := make(chan string, 2)
+	writer := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		named <- r.Header.Get(clusterHeader)
+		w.WriteHeader(http.StatusBadRequest)
+	})}
+	go func() { _ = writer.Serve(tls.NewListener(listener, ofWriter.ServerTLS())) }()
+	defer writer.Close()
+
+	reader := readerAt(listener.Addr().String(), time.Now().Add(time.Hour), level.Newest)
+	for how, passOn := range map[string]func(){
+		"a write": func() {
+			request := httptest.NewRequest(http.MethodPost, "/write", strings.NewReader("m f=1 1"))
+			request.Header.Set("Authorization", "Token any")
+			Forward(reader, &Arrivals{Now: time.Now}, ofReader).ServeHTTP(httptest.NewRecorder(), request)
+		},
+		"a change": func() {
+			_ = New(reader, ofReader).call(t.Context(), "Bearer any", api.CatalogServiceCommitProcedure, &api.CommitRequest{}, &api.CommitResponse{})
+		},
+	} {
+		for deadline := time.Now().Add(time.Minute); len(named) == 0; passOn() {
+			if time.Now().After(deadline) {
+				t.Fatalf("%s never arrives", how)
+			}
+		}
+		if got := <-named; got != "test/1" {
+			t.Errorf("%s is meant for %q", how, got)
+		}
+	}
+}
+
+// farewell is a listener whose first connection is that of a writer which stops just as a request is sent.
+type farewell struct {
+	net.Listener
+	said bool
+}
+
+func (l *farewell) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil || l.said {
+		return conn, err
+	}
+	l.said = true
+	go func() {
+		defer conn.Close()
+		const preface, headers, settings, goAway = 24, 1, 4, 7
+		_, _ = conn.Write([]byte{0, 0, 0, settings, 0, 0, 0, 0, 0})
+		_, err := io.CopyN(io.Discard, conn, preface)
+		for frame := make([]byte, 9); err == nil; {
+			if _, err = io.ReadFull(conn, frame); err == nil {
+				_, err = io.CopyN(io.Discard, conn, int64(binary.BigEndian.Uint32(frame)>>8))
+			}
+			if frame[3] == headers {
+				time.Sleep(50 * time.Millisecond) // A body that is not held back is on its way.
+				_, _ = conn.Write([]byte{0, 0, 8, goAway, 0, 0, 0, 0, 0, 16: 0})
+			}
+		}
+	}()
+	return l.Accept()
+}
+
+func TestAWriteThatCrossesAWritersFarewellIsSentAgain(t *testing.T) {
+	for _, at := range []level.Level{level.Three, level.Four} {
+		writer := httptest.NewUnstartedServer(Receive(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			_, _ = w.Write(body)
+		})))
+		writer.Listener, writer.Config.Protocols = &farewell{Listener: writer.Listener}, new(http.Protocols)
+		writer.Config.Protocols.SetUnencryptedHTTP2(true)
+		writer.Start()
+		t.Cleanup(writer.Close)
+		reader, reply := readerAt(writer.Listener.Addr().String(), time.Now().Add(time.Hour), at), httptest.NewRecorder()
+		Forward(reader, &Arrivals{Now: time.Now}, nil).ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/write", strings.NewReader("m f=1 1")))
+		if reply.Code != http.StatusOK || reply.Body.String() != "m f=1 1" {
+			t.Errorf("at level %d: %d %s", at, reply.Code, reply.Body)
+		}
+	}
+}
+
+func TestAWriteThatIsPassedOnWaitsForAStartingWriter(t *testing.T) {
+	own := replica.New()
+	own.Restore(state.New(roster.Found("test", 1, roster.Member{ID: 1, Name: "writer-1", Role: model.Writer, Seat: roster.Voter}, 1)))
+	writer := service.New(service.Config{Replica: own, Consensus: idle{}})
+	request, began := httptest.NewRequest(http.MethodPost, "/write", nil), time.Now()
+	request.Header.Set(rpc.FromHeader, "reader-1")
+	time.AfterFunc(startPatience/10, func() { own.Confirm(1, time.Now().Add(time.Hour)) })
+	AwaitStart(writer, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		if writer.Policy("").Stale && time.Since(began) < startPatience {
+			t.Error("it is served before the writer has caught up")
+		}
+	})).ServeHTTP(httptest.NewRecorder(), request)
 }

@@ -10,7 +10,6 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"strconv"
-	"sync/atomic"
 )
 
 // A hang-up reaches the writer late, or not at all if the link stalls. So only a request's first node knows whether
@@ -32,12 +31,15 @@ func questionsTo(r *http.Request) <-chan struct{} {
 	questions, trace := make(chan struct{}, maxQuestions), httptrace.ContextClientTrace(r.Context())
 	toClient := trace.Got1xxResponse
 	trace.Got1xxResponse = func(code int, header textproto.MIMEHeader) error {
-		if code != http.StatusProcessing {
-			return toClient(code, header)
-		}
-		select {
-		case questions <- struct{}{}:
+		switch code {
+		case http.StatusContinue: // A client that waits for one gets it as its body is read.
+		case http.StatusProcessing:
+			select {
+			case questions <- struct{}{}:
+			default:
+			}
 		default:
+			return toClient(code, header)
 		}
 		return nil
 	}
@@ -49,15 +51,13 @@ type answeringBody struct {
 	body      vouchedBody
 	questions <-chan struct{}
 	// over ends with the exchange.
-	over  context.Context
-	end   func()
-	begun atomic.Bool
+	over context.Context
+	end  func()
 	// rest has been made, and not yet read.
 	rest []byte
 }
 
 func (b *answeringBody) Read(p []byte) (int, error) {
-	b.begun.Store(true)
 	for len(b.rest) == 0 {
 		if err := b.fill(p); err != nil {
 			return 0, err
@@ -97,7 +97,7 @@ func appendFrame(to, data []byte) []byte {
 
 // Close leaves a body that nobody has read as it is, since net/http may send that on another connection.
 func (b *answeringBody) Close() error {
-	if b.begun.Load() {
+	if b.body.begun.Load() {
 		b.end()
 	}
 	return nil

@@ -46,7 +46,9 @@ func New(node *service.Service, credentials *identity.Credentials) *Relay {
 }
 
 func transportToWriters(node *service.Service, config *tls.Config) *http.Transport {
-	return rpc.NewPatientTransport(config, func() bool { return node.Status().Leader != "" })
+	transport := rpc.NewPatientTransport(config, func() bool { return node.Status().Leader != "" })
+	transport.ExpectContinueTimeout = maxWait
+	return transport
 }
 
 // Commit saves a change of the program that embeds the node, with the token beside the node's certificate.

@@ -114,7 +114,7 @@ func (s *Server) Handle(pattern string, right model.Right, handler http.Handler)
 		s.services = append(s.services, name)
 		handler = s.guardRPC(needed, handler)
 	}
-	handler = s.authorize(needed, handler)
+	handler = s.authorize(needed, relay.AwaitStart(s.node, handler))
 	s.mux.Handle(pattern, promhttp.InstrumentHandlerDuration(s.served.MustCurryWith(prometheus.Labels{"route": pattern}), handler))
 }
 
