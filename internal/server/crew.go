@@ -31,7 +31,7 @@ func crewOf(r roster.Roster, reports map[uint64]roster.Report) crew {
 }
 
 func quorumsOf(voters roster.Voters) trust.Quorums {
-	return trust.Quorums{Configuration: trust.Configuration{Voters: voters}, Alone: len(voters.New) == 1}
+	return trust.Quorums{Configuration: trust.Configuration{Voters: voters}}
 }
 
 func (c crew) without(absent uint64) crew {

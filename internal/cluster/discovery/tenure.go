@@ -17,7 +17,8 @@ const vacancy = 5 * timers.Witness / 2
 var ErrTwin = errors.New("the bucket shows another process running on a copy of this directory")
 
 // Tenure keeps a sole writer from running twice. It has no peer to hear both processes, so its witness serves
-// as a lease: a process takes part only once it has written that, and stops when another has.
+// as a lease: a process takes part only once it has written that, and stops when another has. It is the
+// ledger that keeps one which has lost the lease, and cannot know, from saving.
 //
 // A process that has locked the very directory of the last one knows that to be gone. With that one's address, and all
 // that it witnessed, it takes the lease at once. Any other waits to see that the witness is vacant, and stops if it is not.

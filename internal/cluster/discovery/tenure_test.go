@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -76,19 +75,4 @@ func TestACopyOfASoleWriterThatStartsAtItsAddressJustAfterItDoesNotTakePart(t *t
 			t.Fatal("both take part")
 		}
 	}
-}
-
-func TestACopyOfASoleWriterThatIsCutOffFromTheBucketDoesNotTakePart(t *testing.T) {
-	store, now := bucket.NewMemory(time.Now), time.Unix(1_800_000_000, 0)
-	original, copied := soleWriter(store, 1, "original"), soleWriter(store, 2, "copy")
-	for i, process := range []*discovery.Tenure{original, copied, copied} {
-		if err := process.Renew(t.Context(), discovery.Progress{}, now.Add(time.Duration(i)*time.Minute)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	var both error
-	if original.Held() && copied.Held() {
-		both = errors.New("both take part, until the original reaches the bucket again")
-	}
-	known.Bug(t, both)
 }

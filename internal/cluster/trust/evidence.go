@@ -179,7 +179,9 @@ func (e *Evidence) Next(s Situation, live func(id uint64) bool) (write *Stored, 
 		next.Saved, next.Voters = model.Position{Index: s.Quorums.majorityMark(r.mark), Term: r.term}, s.Quorums.Configuration
 	}
 	e.writing = true
-	e.pace.started(s.Now, r.term)
+	if e.pace.started(s.Now, r.term); s.Quorums.Sole() { // It never has a quicker way.
+		e.pace.next = s.Now
+	}
 	return &next, 0
 }
 

@@ -28,11 +28,13 @@ type Configuration struct {
 // Quorums says which sets of voters count.
 type Quorums struct {
 	Configuration
-	// Alone is set if the cluster has one writer, whose disk is then all the evidence that there can be.
-	// A sole voter that has admitted a second writer must use the ledger. Otherwise a copy of its disk
-	// from before that writer voted would go on as a cluster of its own.
+	// Alone is set for a founder that has admitted no other writer, in a cluster that takes no change yet.
+	// Any other sole voter must use the ledger. Otherwise a copy of its disk would go on as a cluster of its own.
 	Alone bool
 }
+
+// Sole reports whether there is one voter.
+func (c Configuration) Sole() bool { return len(c.New) == 1 && !c.Joint() }
 
 // strongSize is the fewest of n voters that share two with every majority.
 func strongSize(n int) int { return n - roster.Majority(n) + 2 }

@@ -85,7 +85,9 @@ func (r *Reads) Look(s Situation, live func(id uint64) bool) bool {
 	for i := range r.held {
 		r.held[i].covered = true
 	}
-	r.looking, r.nextLook = true, s.Now+timers.Pulse
+	if r.looking = true; !s.Quorums.Sole() {
+		r.nextLook = s.Now + timers.Pulse
+	}
 	return true
 }
 

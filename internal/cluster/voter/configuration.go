@@ -83,7 +83,7 @@ func (ch *changes) lasts(index uint64) bool { return ch.command > index }
 // adoptVoters follows a change of the roster's writers.
 func (c *Core) adoptVoters() {
 	writers := c.roster.Writers()
-	c.quorums = trust.Quorums{Configuration: trust.Configuration{Voters: c.roster.Voters(), Index: c.roster.Reconfigured}, Alone: len(writers) == 1}
+	c.quorums = trust.Quorums{Configuration: trust.Configuration{Voters: c.roster.Voters(), Index: c.roster.Reconfigured}, Alone: len(writers) == 1 && !c.roster.Formed}
 	if self, _ := c.roster.Member(c.Self.ID); self.Seat == roster.Voter && c.changes.seated == 0 {
 		c.changes.seated = max(1, c.roster.Reconfigured)
 	}

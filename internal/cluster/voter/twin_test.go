@@ -82,3 +82,27 @@ func TestAWriterThatRunsTwiceWinsNoTermTwice(t *testing.T) {
 	s.Run(2 * time.Second)
 	equal(t, "the copy led that term too", led[twin], false)
 }
+
+// The copy cannot tell the original from a dead one, and the original cannot tell that there is a copy.
+func TestACopyOfASoleWriterThatIsCutOffFromTheBucketCostsNoChange(t *testing.T) {
+	for _, frozen := range []bool{false, true} {
+		t.Run(fmt.Sprint("frozen=", frozen), func(t *testing.T) {
+			s, original, _ := start(t, writers(1))
+			setBucket(false, original)
+			twin := twinOf(s, original)
+			sever(s, original, twin)
+			if frozen {
+				original.Pause()
+			}
+			twin.Start()
+			atMost(t, "time with no change saved", outage(s, 100*ms, time.Minute, twin), 10*time.Second)
+			if frozen {
+				original.Resume()
+			}
+			change, read := s.Commit(original), s.Confirm(original)
+			s.Run(5 * time.Second)
+			equal(t, "the original has saved a change", change.Done && change.Err == nil, false)
+			read.IsRefused(model.NoMajority)
+		})
+	}
+}
