@@ -25,6 +25,9 @@ Reading the claim before the records, and not beside them, cost a round trip, an
 disks are the same, and so is all that they hear. If they save in the one case, they save in the other. So a plain `Commit` of a file that was uploaded
 earlier can still be confirmed by an ended cluster, until the bucket returns. The runbook now has the old directories moved away first, which removes the case.
 
+A second model tried to refute that, on paper. Refusing only the commits that add files refuses just what those five tests demand. Replaying the set-aside log into the new epoch would keep the files, but
+not the answers: their indexes, removals and conflicts are of a history that has ended. The object of such a commit was in the bucket at the restore, so it is among those that the report names and the held sweep keeps.
+
 **Cost.** A writer that was restarted while the bucket is down refuses orders until it, or a peer, reaches the bucket. Clients go on to the next writer.
 
 **Tests.** `TestAnEndedClusterTakesNoOrderOrUploadAndJoinsTheRestoredOne`, `TestWritersThatStartedWithoutTheBucketTakeOrdersOnceItIsBack`.

@@ -8,6 +8,8 @@
 |---|---|
 | Refuse a client that does not say that it knows the field | The third release's client knows it and does not say so. Its requests are the same as the second's, byte for byte, so programs that are right would fail now and then. |
 | A form that the second release cannot parse | Both parse a pending delete with the same checks. |
+| Tell the two by their transport | They have the same version of Connect, and so the same `User-Agent`, and set no header of their own. |
+| A fault in an old field that a new one overrides | The third release's new fields only add, and it checks the old ones first. |
 | Spell the stripe out as tags | The catalog does not know the tag's values. |
 | Never leave such a delete pending | Every late point would make its whole window again, which is what stripes are there to avoid. |
 

@@ -12,6 +12,7 @@
 No entry of these levels makes an added file depend on the deletes. Only a removal does, and an empty file to swap the copy for cannot be written. Nor can the delete be repeated without asking, as a merge may have joined the copy with later rows.
 
 **Possible, and not built.** A leader of this build could refuse the commit before it enters the log, if a delete has entered since the copy was made. A leader of a released program would not.
+A copy's id could also name its object, so that the next run finds and replaces it. That helps only if no merge comes first.
 
 **Cost.** One more read of the log for each object, or two below level 4.
 
