@@ -10,7 +10,7 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 | Guards | They count overwritten rows. With no compactor, a retention once took 100 of 200 points unasked. |
 | Restore | A replaced merge from a lagging compactor may bring deleted rows back at `take-back`. |
 | Restore | A delete whose outcome was unknown, since the bucket was down, can be applied and then undone by a restore. |
-| Ingest | Each roll from the third release gave about a dozen 503s through readers. |
+| Ingest | |
 | Tools | `points.sql` fails on a table with no files. `keelson_problems` has no `no_news`. |
 
 Never tried on processes since level 4: wrong clocks, real power cuts, 7 writers, custom `Streamer`s and `Fold`s, and the revocation of credentials.
