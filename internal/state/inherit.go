@@ -54,4 +54,4 @@ func (s *State) AwaitCheck() { s.jobs.AwaitCheck(s.env()) }
 func (s *State) Doubt(table string, span model.Span) { s.jobs.Doubt(table, span) }
 
 // WatchWrites is jobs.State.WatchWrites.
-func (s *State) WatchWrites(table string) { s.jobs.WatchWrites(table) }
+func (s *State) WatchWrites(table string, until int64) { s.jobs.WatchWrites(table, until) }

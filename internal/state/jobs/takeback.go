@@ -15,6 +15,9 @@ import (
 // A rollup's rows add up, so its windows are taken back only in place of the present ones. That would lose any
 // point that has come since the restore, so it is allowed only where the raw table is untouched.
 
+// maxUntouched bounds a table's untouched stretches. Past that, a write counts as touching all later times.
+const maxUntouched = 1024
+
 // AwaitCheck follows a restore that leaves objects. It does nothing below level 4.
 func (s *State) AwaitCheck(env Env) {
 	if s.trusting {
@@ -90,26 +93,28 @@ func (v *View) Settled(r *Tier, span model.Span, dropped bool) []model.Span {
 // Frozen returns the frozen windows among those that a span touches.
 func (r *Tier) Frozen(span model.Span) []model.Span { return slices.Collect(r.frozenWithin(span)) }
 
-// WatchWrites begins to note which times of a raw table stay untouched. It does nothing below level 4.
-func (s *State) WatchWrites(table string) {
+// WatchWrites begins to note which times of a raw table stay untouched, up to one. It does nothing below level 4.
+func (s *State) WatchWrites(table string, until int64) {
 	if !s.trusting && s.checkRoom(table) == nil {
-		s.edit(table).untouched.add(model.AllTime())
+		s.edit(table).untouched.add(Through(until))
 	}
 }
 
-// Untouched returns the part of a span before the earliest time that a client has changed since the restore.
+// Untouched returns parts of a span that no client has changed since the restore.
 func (t *Table) Untouched(span model.Span) []model.Span {
 	return slices.Collect(t.untouched.spans(span))
 }
 
 func (s *State) noteTouched(changed []model.File) {
-	for name, files := range byTable(changed) {
-		if s.Table(name).untouched.len() == 0 {
+	for i := range changed {
+		untouched, span := &s.Table(changed[i].Table).untouched, changed[i].Span
+		if !untouched.overlaps(span) {
 			continue
 		}
-		if since := (model.Span{Min: HullOf(files).Min, Max: math.MaxInt64}); s.Table(name).untouched.overlaps(since) {
-			s.edit(name).untouched.cut(since)
+		if untouched.len() >= maxUntouched {
+			span.Max = math.MaxInt64
 		}
+		s.edit(changed[i].Table).untouched.cut(span)
 	}
 }
 

@@ -196,7 +196,7 @@ func (j judge) carryOver() {
 			case o == nil || o.Fate != "":
 			case held:
 				*o = earlier
-				o.Windows = nil // Nothing tells any more which points have come since.
+				o.Windows = j.carryWindows(earlier)
 				// The source may be newer than all that the earlier restore knew, and hold a correction.
 				if o.Fate == Late && o.Index > j.Source.Index && lastSaved()[path.Dir(o.Key)].Compare(o.id()) > 0 {
 					o.Fate, o.Index = Unsure, max(o.Seen, unranked)

@@ -47,9 +47,10 @@ func TestBelowLevel4ADeleteThatRacesTakeBackOutlivesItsNode(t *testing.T) {
 	known.Bug(t, wrongIf(slices.Contains(h.shown(), 1), "the deleted row is back"))
 }
 
-func TestARollupsWindowIsTakenBackAfterASecondRestore(t *testing.T) {
+// See journal/bug-take-back-leaves-a-rollups-windows.md.
+func TestARollupsWindowIsTakenBackBesideALaterPoint(t *testing.T) {
 	h := outlived(t)
-	h = h.restore(t, h.backUp(t))
+	h.save(t, model.Span{Min: 1, Max: 1})
 	if taken := h.takeBack(t); h.counted("hours") == 0 && len(taken.Left) == 0 {
 		t.Fatal("the window is left, and not named")
 	}

@@ -120,12 +120,14 @@ type taker struct {
 	receipts []*logpb.Order
 	// tables holds those that maintenance knows, by the folder of their files.
 	tables map[string][]string
+	// sets holds, by table, the objects that stand for windows.
+	sets map[string][]Object
 	// notBack is set before the windows of a rollup of a rollup are taken.
 	notBack []Range
 }
 
 func newTaker(ctx context.Context, host Host, store bucket.Store, dryRun bool) (*taker, error) {
-	t := &taker{host: host, store: store, dryRun: dryRun, reported: map[string]bool{}, tables: map[string][]string{}}
+	t := &taker{host: host, store: store, dryRun: dryRun, reported: map[string]bool{}, tables: map[string][]string{}, sets: map[string][]Object{}}
 	t.executor, t.reader = host.Format()
 	if t.describer, _ = guard.As[model.Describer](t.executor); t.describer == nil {
 		return nil, model.Refuse(model.Precondition, "this node's database cannot tell what an unlisted object holds")
@@ -143,6 +145,11 @@ func newTaker(ctx context.Context, host Host, store bucket.Store, dryRun bool) (
 	}
 	for _, d := range slices.Concat(t.report.EarlierDeletes, t.report.Deletes) {
 		t.reported[d.ID] = true
+	}
+	for _, o := range t.report.Unlisted {
+		if o.Windows != nil {
+			t.sets[o.Windows.table()] = append(t.sets[o.Windows.table()], o)
+		}
 	}
 	if _, forgotten := view.Jobs().OrderCount(); forgotten > t.report.Orders {
 		if t.receipts, err = readReceipts(ctx, store, view, t.report.Start.Index); err != nil {

@@ -28,6 +28,8 @@ type host struct {
 	// beforeCommit runs once. unreadable fails every read.
 	beforeCommit func()
 	unreadable   error
+	// rewritten, if it is set, is shown each file that is copied.
+	rewritten func(model.File)
 	// orders are those that were proposed and accepted.
 	orders []*logpb.Order
 }
@@ -75,7 +77,10 @@ func (*host) DescribeOrigin(context.Context, model.Objects, model.File) (string,
 	return "prod", nil
 }
 
-func (*host) Rewrite(ctx context.Context, objects model.Objects, inputs []model.File) (output model.Output, _ error) {
+func (h *host) Rewrite(ctx context.Context, objects model.Objects, inputs []model.File) (output model.Output, _ error) {
+	if h.rewritten != nil {
+		h.rewritten(inputs[0])
+	}
 	body, err := objects.GetRange(ctx, inputs[0].Key, 0, 4)
 	if err != nil {
 		return output, err
@@ -83,7 +88,7 @@ func (*host) Rewrite(ctx context.Context, objects model.Objects, inputs []model.
 	if string(body) != "rows" {
 		return output, errors.New("the file is damaged")
 	}
-	rows := slices.DeleteFunc([]int64{inputs[0].Span.Min, inputs[0].Span.Max}, func(time int64) bool { return inputs[0].Hides(time, nil) })
+	rows := slices.DeleteFunc([]int64{inputs[0].Span.Min, inputs[0].Span.Max}, func(time int64) bool { return inputs[0].Hides(time, func(string) string { return "" }) })
 	if len(rows) > 0 {
 		output = model.Output{Body: body, Rows: uint64(len(rows)), Span: model.Span{Min: rows[0], Max: rows[len(rows)-1]}}
 	}

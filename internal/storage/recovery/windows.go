@@ -47,6 +47,12 @@ func (j judge) findWindows() {
 			spared = append(spared, d.ID)
 		}
 	}
+	var carried []Range
+	for _, o := range j.past.left() {
+		if o.Windows != nil {
+			carried = append(carried, *o.Holds)
+		}
+	}
 	tiers := chainsOf(j.past.latest)
 	for table, link := range tiers {
 		j.Rollups[table] = Basis{j.past.latest.Jobs().Root(table), link.window}
@@ -59,17 +65,18 @@ func (j judge) findWindows() {
 				hull = jobs.Hull(hull, w.touched(files[count].Span))
 			}
 			w.Files, files = files[:count], files[count:]
-			j.join(w, hull)
+			j.join(w, hull, carried)
 		}
 	}
 }
 
 // join lets the first object of a set that may have outlived its raw rows stand for all.
-func (j judge) join(w *Windows, hull model.Span) {
+func (j judge) join(w *Windows, hull model.Span, carried []Range) {
 	latest := j.past.latest.Jobs()
 	rollup := latest.Table(w.table()).Rollup
 	w.Settled, w.Frozen = latest.Settled(rollup, hull, j.past.dropsLater(w.root())), rollup.Frozen(hull)
-	if len(w.Settled) == 0 && len(w.Below) == 1 || slices.ContainsFunc(w.Files, func(f model.File) bool { return f.Shard != model.RollupShard }) {
+	if len(w.Settled) == 0 && len(w.Below) == 1 && !meets(carried, model.File{Table: w.table(), Span: hull}) ||
+		slices.ContainsFunc(w.Files, func(f model.File) bool { return f.Shard != model.RollupShard }) {
 		return
 	}
 	first := true
@@ -84,14 +91,59 @@ func (j judge) join(w *Windows, hull model.Span) {
 	}
 }
 
+// carryWindows returns the set of an earlier report's object, less the windows that may have got points since.
+func (j judge) carryWindows(o Object) *Windows {
+	source, latest := j.past.source, j.past.latest
+	if o.Windows == nil || source.Level() < level.Four {
+		return nil
+	}
+	w := *o.Windows
+	w.Settled = w.untouchedIn(latest)
+	if source.Roster().Epoch == latest.Roster().Epoch {
+		return &w
+	}
+	for _, table := range []string{w.root(), w.table()} { // The source may have got further than any checkpoint of its epoch.
+		for file := range source.Files(model.Selection{Table: table, Span: o.Holds.span()}) {
+			if file.Index > o.Seen {
+				w.Settled = withoutAll(w.Settled, w.touched(file.Span))
+			}
+		}
+	}
+	return &w
+}
+
+// untouchedIn returns the settled windows to which no client has written since the restore that began a state's epoch.
+func (w *Windows) untouchedIn(view *state.View) (spans []model.Span) {
+	for _, settled := range w.Settled {
+		for _, untouched := range view.Jobs().Table(w.root()).Untouched(settled) {
+			if whole := jobs.WholeWindows(untouched, w.Size, false); whole.Min <= whole.Max {
+				spans = append(spans, whole)
+			}
+		}
+	}
+	return spans
+}
+
+// superseded returns the windows that are taken back from an earlier restore's set. A later state has no other points of
+// those, and may have made them of only some of their raw rows.
+func (t *taker) superseded(now present, o Object) (spans []model.Span) {
+	for _, earlier := range t.sets[o.Windows.table()] {
+		if earlier.Seen < o.Seen && earlier.Holds.span().Overlaps(o.Holds.span()) {
+			_, taken, short := now.prepareWindows(earlier, t.report)
+			spans = append(spans, withoutAll(taken, short...)...)
+		}
+	}
+	return spans
+}
+
 // takeWindows returns an error only if it is worth trying again. The last seconds of the lost history may have
 // changed any window, so none is called whole until an operator vouches for it.
 func (t *taker) takeWindows(ctx context.Context, now present, o Object) (result outcome, err error) {
 	for range copyAttempts {
-		files, spans := now.prepareWindows(o, t.report)
-		following := now.following(o, t.notBack)
+		files, spans, short := now.prepareWindows(o, t.report)
+		following := append(now.following(o, t.notBack), t.superseded(now, o)...)
 		spans, result = withoutAll(spans, following...), outcome{lacking: []Range{*o.Holds}}
-		if len(withoutAll([]model.Span{o.Holds.span()}, slices.Concat(spans, following)...)) > 0 {
+		if len(withoutAll([]model.Span{o.Holds.span()}, slices.Concat(withoutAll(spans, short...), following)...)) > 0 {
 			result.left = "it is a rollup's, and of its windows only those are taken back that were whole and final, that cannot be made again, and that no later write or delete has changed"
 		}
 		for i := 0; i < len(spans) && err == nil; i++ {
@@ -137,24 +189,18 @@ func (t *taker) replace(ctx context.Context, now present, files []model.File, sp
 }
 
 // prepareWindows hides what has been deleted of a set's files, and returns the windows that are to be taken back.
-func (p present) prepareWindows(o Object, report *Report) (files []model.File, spans []model.Span) {
+// Those in short lack all of the series of a delete that cuts them.
+func (p present) prepareWindows(o Object, report *Report) (files []model.File, spans, short []model.Span) {
 	w, now := o.Windows, p.view.Jobs()
 	if !p.hasRollupOf(w) {
-		return nil, nil
+		return nil, nil, nil
 	}
-	for _, settled := range w.Settled {
-		for _, untouched := range now.Table(w.root()).Untouched(settled) {
-			if whole := jobs.WholeWindows(untouched, w.Size, false); whole.Min <= whole.Max {
-				spans = append(spans, whole)
-			}
-		}
-	}
-	spans = withoutAll(spans, p.remade(o, report)...)
+	spans = withoutAll(w.untouchedIn(p.view), p.remade(o, report)...)
 	if cutoff := now.Policy(w.table(), p.view, jobs.Clock(p.view.Clock())).Cutoff; cutoff > o.Holds.span().Min {
 		spans = withoutAll(spans, w.touched(jobs.Through(cutoff-1)))
 	}
 	for _, d := range report.Deletes { // The files lack the rows that are wanted back.
-		if span, reaches := w.spanOf(&d); reaches && d.NotApplied == undone && !slices.Contains(w.Spared, d.ID) {
+		if span, reaches := w.spanOf(&d); reaches && d.NotApplied == undone && d.Index <= o.Seen && !slices.Contains(w.Spared, d.ID) {
 			spans = withoutAll(spans, w.touched(span))
 		}
 	}
@@ -164,17 +210,34 @@ func (p present) prepareWindows(o Object, report *Report) (files []model.File, s
 		if !reaches || d.Index <= o.Seen {
 			continue
 		}
-		whole := jobs.WholeWindows(span, w.Size, false)
-		if whole.Min > whole.Max || d.Shard != nil || d.Opaque && len(d.Tags) > 0 {
+		if d.Shard != nil || d.Opaque && len(d.Tags) > 0 {
 			spans = withoutAll(spans, w.touched(span))
 			continue
 		}
-		spans = withoutAll(spans, without(w.touched(span), whole)...)
+		cuts := []model.Span{w.touched(span)}
+		if whole := jobs.WholeWindows(span, w.Size, false); whole.Min <= whole.Max {
+			cuts = without(w.touched(span), whole)
+		}
+		for _, cut := range cuts {
+			if short = append(short, cut); p.hasRows(w, cut) { // Those may be of the delete's series, and must stay.
+				spans = withoutAll(spans, cut)
+			}
+		}
 		for i := range files {
-			files[i].PendingDeletes = append(slices.Clip(files[i].PendingDeletes), model.Delete{ID: d.id(), Index: d.Index, Span: whole, Tags: d.Tags})
+			files[i].PendingDeletes = append(slices.Clip(files[i].PendingDeletes), model.Delete{ID: d.id(), Index: d.Index, Span: w.touched(span), Tags: d.Tags})
 		}
 	}
-	return files, spans
+	return files, spans, short
+}
+
+// hasRows reports whether a set's table, or one below it, has a file in some windows.
+func (p present) hasRows(w *Windows, windows model.Span) bool {
+	return slices.ContainsFunc(append([]string{w.table()}, w.Below...), func(table string) bool {
+		for range p.view.Files(model.Selection{Table: table, Span: windows}) {
+			return true
+		}
+		return false
+	})
 }
 
 // hasRollupOf reports whether a set's table is made as it was.

@@ -51,6 +51,50 @@ func TestARollupWhoseRawRowsAreGoneIsTakenBack(t *testing.T) {
 	}
 }
 
+func TestARollupsWindowIsTakenBackAfterASecondRestore(t *testing.T) {
+	for _, between := range []string{"nothing", "take-back", "a point"} {
+		for _, fromFirst := range []bool{false, true} {
+			r := newRuin(t)
+			r.setRollup(t, "hours")
+			backup, again := r.backUp(t), r.backUp(t)
+			r.outlive(t)
+			r.checkpoint(t)
+			h := r.restore(t, backup)
+			switch between {
+			case "take-back":
+				h.takeBack(t)
+			case "a point":
+				h.save(t, firstHour)
+			}
+			if h.checkpoint(t); !fromFirst {
+				again = nil
+			}
+			if h = h.restore(t, again); between != "a point" {
+				h.tookBack(t, "hours")
+			} else if taken := h.takeBack(t); h.counted("hours") != 0 || len(taken.Left) != 1 {
+				t.Errorf("the old window has taken the place of a later point: %+v", taken)
+			}
+		}
+	}
+}
+
+func TestAnEarlierPointKeepsNoWindowFromBeingTakenBack(t *testing.T) {
+	h := outlived(t)
+	h.save(t, model.Span{Min: -1, Max: -1})
+	h.tookBack(t, "hours")
+}
+
+func TestADeleteThatCutsAWindowKeepsOnlyItsOwnSeriesFromBeingTakenBack(t *testing.T) {
+	h := outlived(t)
+	rows := &logpb.RowDelete{Id: h.ID().Bytes(), MinTime: 1, MaxTime: 1, Tags: []*logpb.RowDelete_Tag{{Name: "turbine", Value: "erased"}}}
+	h.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Delete{Delete: rows}})
+	var hidden []model.Delete
+	h.rewritten = func(file model.File) { hidden = file.PendingDeletes }
+	if taken := h.takeBack(t); h.counted("hours") != 1 || len(taken.Left) != 1 || h.isWhole(firstHour) || len(hidden) != 1 || hidden[0].Span != firstHour {
+		t.Errorf("got %+v; the hour is counted %d times, less %+v", taken, h.counted("hours"), hidden)
+	}
+}
+
 // tookBack fails unless the first hour is counted once, by a copy, and nothing is left.
 func (h *host) tookBack(t *testing.T, table string) {
 	t.Helper()
