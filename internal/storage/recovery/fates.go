@@ -72,6 +72,7 @@ func (j judge) decide() {
 	j.findExpired()
 	j.findListed()
 	j.findWindows()
+	j.findEpoch()
 	j.findReplaced()
 	j.carryOver()
 	for _, files := range j.recent {
@@ -150,6 +151,26 @@ func (j judge) mayOutlive(file model.File) bool {
 		}
 	}
 	return meets(j.Outliving, file) || latest.Table(file.Table).Rollup.HasFrozen(file.Span)
+}
+
+// findEpoch notes where the last epoch's own deletes begin. A copy that was taken back in it may rank below an
+// earlier epoch's delete that it came after.
+func (j judge) findEpoch() {
+	p, since := j.past, j.Source.Index+1
+	switch epoch := p.latest.Roster().Epoch; {
+	case j.Start.Epoch > epoch+1: // One has left no checkpoint.
+		return
+	case epoch == j.Source.Epoch:
+	case len(p.reports) == 0:
+		return
+	default:
+		since = p.reports[0].Start.Index
+	}
+	for i := range j.Unlisted {
+		if o := &j.Unlisted[i]; o.Fate == "" {
+			o.Since = since
+		}
+	}
 }
 
 // findReplaced counts out ranks by folder, since a tombstone has no index. Those matter only for an object whose rows carry none.

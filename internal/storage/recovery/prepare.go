@@ -76,7 +76,8 @@ func (p present) hideDeleted(file *model.File, o Object, described model.File) (
 	for i := range p.deletes {
 		d := &p.deletes[i]
 		span, reaches := d.spanIn(*file)
-		if !reaches || !d.follows(o) {
+		unheeded := isMerge(described) && o.Since != 0 && d.Index >= o.Since && d.Index > o.Seen // whatever the clocks say
+		if !reaches || !unheeded && !d.follows(o) {
 			continue
 		}
 		file.PendingDeletes = append(file.PendingDeletes, model.Delete{ID: d.id(), Index: d.Index, Span: span, Tags: d.Tags})

@@ -148,6 +148,8 @@ type Object struct {
 	// Seen is an index up to which no delete takes its rows. Of the later ones each does if it is Listed, and
 	// otherwise the object itself or the clocks must tell.
 	Seen uint64 `json:"seen,omitempty"`
+	// Since, unless zero, is an index from which every delete is of the object's epoch or a later one.
+	Since uint64 `json:"since,omitempty"`
 	// Holds is set if it is known where its rows lie.
 	Holds *Range `json:"holds,omitempty"`
 	// Expired holds what had expired of it by the source.

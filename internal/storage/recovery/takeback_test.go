@@ -355,3 +355,26 @@ func TestAMergeHasHeededTheDeletesBeforeItsLastRow(t *testing.T) {
 		}
 	}
 }
+
+// The clocks were set back, or a compactor was paused between reading its inputs and making its id.
+func TestAMergeHeedsADeleteAfterItsLastRowWhateverItsIDSays(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	input := r.upload(t, "wind", model.Span{Min: 1, Max: 2})
+	saved := r.Commit([]model.File{input}, nil).Index
+	r.erase(t, "wind", model.Span{Min: 1, Max: 1})
+	r.Pass(5 * time.Second)
+	merge := r.upload(t, "wind", input.Span)
+	input.Index = saved
+	r.State.View().Jobs().Table("wind").Annotate(&input)
+	r.Commit([]model.File{merge}, []model.File{input})
+	index := r.erase(t, "wind", firstHour)
+	r.purge(t, index, merge)
+	merge.Index = saved
+	r.uploaded[merge.Key] = merge
+
+	h := &host{ruin: r.undo(t, backup, index)}
+	if h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) {
+		t.Errorf("the table shows %v", h.shown())
+	}
+}
