@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -15,7 +16,11 @@ import (
 )
 
 // In these histories the raw rows expire and their objects go, and a backup from some time before is restored.
-func TestRollupsOutliveTheirRawRowsThroughARestore(t *testing.T) {
+func TestRollupsOutliveTheirRawRowsThroughARestore(t *testing.T) { searchOutlived(t, 1) }
+
+func TestRollupsOutliveTheirRawRowsThroughThreeRestores(t *testing.T) { searchOutlived(t, 3) }
+
+func searchOutlived(t *testing.T, restores int) {
 	for seed := *first; seed < *first+*restoreSeeds/10; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -25,7 +30,7 @@ func TestRollupsOutliveTheirRawRowsThroughARestore(t *testing.T) {
 				o.node.stop()
 				o.cluster.setGrace(time.Second)
 				o.startNode()
-				if err := o.outlive(); err != nil {
+				if err := o.outlive(restores); err != nil {
 					t.Errorf("%v\n%s", err, strings.Join(o.Trace, "\n"))
 				}
 				o.node.stop()
@@ -41,7 +46,7 @@ var outlivers = []struct {
 	window     time.Duration
 }{{wind, "fine", 2 * time.Second}, {"fine", "coarse", window}, {wind, "beside", window}}
 
-func (o *operator) outlive() error {
+func (o *operator) outlive(restores int) error {
 	want := map[string]map[reading]int{"fine": {}, "coarse": {}, "beside": {}}
 	rollUp := func() (err error) {
 		for i := 0; i < len(outlivers) && err == nil; i++ {
@@ -76,18 +81,27 @@ func (o *operator) outlive() error {
 	}
 	restore := func() error {
 		o.node.stop()
-		_, err := o.restoreCluster(o.backup, nil)
+		from := 0
+		if len(o.backups) > 1 {
+			from = o.rand.IntN(len(o.backups))
+		}
+		o.say("restore backup %d", from)
+		_, err := o.restoreCluster(&backup{stored: *bytes.NewBuffer(o.backups[from])}, nil)
 		o.startNode()
 		return err
 	}
 	confirm := func() error { return o.order("ConfirmClock", fields{"time": o.instant(o.now())}) }
 	steps := []func() error{write, rollUp, write, wait, write, write, wait, retain, wait, anyErase(), wait}
 	steps = slices.Insert(steps, 1+o.rand.IntN(7), o.backUp)
-	steps = append(steps, restore, rollUp, oneOf(o.rand, wait, eraseRaw), wait, retain, o.takeAllBack, confirm, wait, o.takeAllBack, wait)
-	for _, step := range steps {
-		if err := step(); err != nil {
-			return err
+	for range restores - 1 {
+		steps = append(steps, restore)
+		for _, step := range []func() error{rollUp, wait, o.backUp, retain, o.takeAllBack, confirm, wait, o.backUp} {
+			steps = append(steps, oneOf(o.rand, step, step, wait))
 		}
+	}
+	steps = append(steps, restore, rollUp, oneOf(o.rand, wait, eraseRaw), wait, retain, o.takeAllBack, confirm, wait, o.takeAllBack, wait)
+	if err := inTurn(steps...); err != nil {
+		return err
 	}
 	for _, rollup := range outlivers {
 		for _, turbine := range turbines {

@@ -99,10 +99,12 @@ func (j judge) carryWindows(o Object) *Windows {
 	}
 	w := *o.Windows
 	w.Settled = w.untouchedIn(latest)
-	if source.Roster().Epoch == latest.Roster().Epoch {
+	// The source may have got further than any checkpoint of its epoch. If that is later than the set's, it has watched too.
+	if source.Position().Index/indexLeap > o.Seen/indexLeap {
+		w.Settled = w.untouchedIn(source)
 		return &w
 	}
-	for _, table := range []string{w.root(), w.table()} { // The source may have got further than any checkpoint of its epoch.
+	for _, table := range []string{w.root(), w.table()} {
 		for file := range source.Files(model.Selection{Table: table, Span: o.Holds.span()}) {
 			if file.Index > o.Seen {
 				w.Settled = withoutAll(w.Settled, w.touched(file.Span))
