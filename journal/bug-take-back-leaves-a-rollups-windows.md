@@ -15,9 +15,25 @@ A raw object that a drop hides is reported as left behind.
 **Weighed.** Filling only empty windows needs no record of writes, but loses the rest of the window that the backup cuts. Grafting the checkpoint's record at the restore would register keys
 that may be condemned, and would undo what an older backup is restored for.
 
-**What is left.** These are named, and not called whole: windows that were not final in the checkpoint, which takes a grace shorter than its age (the first case has one, and still counts 30 of 60), those that a later delete cuts, those from a late point on that was written before `take-back`, and all after a second restore.
+**What is left.** These are named, and not called whole: windows that were not final in the checkpoint, which takes a grace shorter than its age (the first case has one, and still counts 30 of 60), those into which a point was written before `take-back`, and the series of a delete that cuts one.
 No rule can add a window's sums to later points, since either may hold a correction of the other.
 
 **Cost.** Level 4. The windows are not called whole until `policy vouch`.
 
 **Test.** `TestARollupWhoseRawRowsAreGoneIsTakenBack`, `TestAWindowThatIsTakenBackUndoesNothingThatOvertakesIt`, `TestARollupOutlivesADropThatOnlyAReceiptShows`, `TestRollupsOutliveTheirRawRowsThroughARestore`.
+
+## After a second restore, an earlier point or a delete that cuts
+
+**Found** by the fixer (a model), and listed as open.
+
+**Cause.** A second restore threw the sets away, as it did not ask which points had come since. One write counted as touching all later times. A delete that cut a window kept all of its series out.
+
+**Fix.** A second restore keeps each set, less the windows that the newest checkpoint or the source shows as written to. Where a later state has files of the same windows, the earlier set wins, since those may be made of only some of the raw rows.
+A write touches only its files' spans, up to 1,024 gaps. A window that a delete cuts returns without the delete's series, and is named, unless the cluster has rows there that this would replace.
+
+**A wrong guess.** Any later file in the source first counted as a write. A backup of the epoch between then lost the windows, in one seed of ten.
+
+**Still open.** A window with a new point. Its other series could be put back, but the log knows only the span of a write, and not its series.
+
+**Test.** `TestARollupsWindowIsTakenBackAfterASecondRestore`, `TestAnEarlierPointKeepsNoWindowFromBeingTakenBack`, `TestADeleteThatCutsAWindowKeepsOnlyItsOwnSeriesFromBeingTakenBack`,
+`TestRollupsOutliveTheirRawRowsThroughThreeRestores`. `TestARollupsWindowIsTakenBackBesideALaterPoint` is expected to fail.
