@@ -7,6 +7,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
@@ -110,9 +111,9 @@ func (t *taker) add(ctx context.Context, now present, o Object, described model.
 	}
 	var stale []model.File // a copy that has missed a delete
 	for range copyAttempts {
-		file, open, result := now.prepare(o, described)
+		file, open, frozen, result := now.prepare(o, described)
 		change := model.Change{Remove: stale}
-		if change.Add, result.rows, err = t.copy(ctx, file, open); len(change.Add) > 0 {
+		if change.Add, err = t.copyApart(ctx, now, file, open, frozen, &result); len(change.Add) > 0 {
 			change.Origins = origins
 		}
 		if result.taken = result.rows > 0 || result.left == ""; err != nil || t.dryRun {
@@ -128,6 +129,25 @@ func (t *taker) add(ctx context.Context, now present, o Object, described model.
 
 func errOvertaken(o Object) error {
 	return model.Refuse(model.Conflict, "deletes keep coming while %s is being copied", o.Key)
+}
+
+// copyApart keeps the rows of open windows out of any file that reaches a frozen one, or they would not be counted either.
+func (t *taker) copyApart(ctx context.Context, now present, file model.File, open, frozen []model.Span, result *outcome) (all []model.File, err error) {
+	if all, result.rows, err = t.copy(ctx, file, open); err != nil {
+		return nil, err
+	}
+	door, named := now.view.Jobs().Policy(file.Table, now.view, jobs.Clock(now.view.Clock())).Door, false
+	for _, span := range frozen {
+		copies, rows, err := t.copy(ctx, file, []model.Span{span})
+		if err != nil {
+			return nil, err
+		}
+		if all, result.rows = append(all, copies...), result.rows+rows; rows > 0 && !named {
+			_, why := door.Closed(span)
+			result.doubt, named = strings.TrimPrefix(fmt.Sprintf("%s; its rows are added, but %v", result.doubt, why), "; "), true
+		}
+	}
+	return all, nil
 }
 
 // copy uploads a file for each span in which another shows rows.

@@ -11,8 +11,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// prepare ranks a described file, and hides what has been deleted of it. It returns the spans in which its rows can be added.
-func (p present) prepare(o Object, described model.File) (file model.File, open []model.Span, result outcome) {
+// prepare ranks a described file, and hides what has been deleted of it. It returns the spans in which its rows can be added:
+// those that take writes, and those in which a frozen window will not count them.
+func (p present) prepare(o Object, described model.File) (file model.File, open, frozen []model.Span, result outcome) {
 	file = described
 	file.Index, file.AsOf = o.Index, 0
 	for _, expired := range o.Expired {
@@ -32,7 +33,7 @@ func (p present) prepare(o Object, described model.File) (file model.File, open 
 	switch {
 	case why == nil:
 	case p.view.Level() >= level.Four && p.view.Jobs().Table(file.Table).Rollup == nil:
-		open, doubts = []model.Span{kept}, append(doubts, "its rows are added, but "+why.Error())
+		frozen = closed
 	default:
 		left = append(left, why.Error())
 		for _, span := range closed {
@@ -40,7 +41,7 @@ func (p present) prepare(o Object, described model.File) (file model.File, open 
 		}
 	}
 	result.left, result.doubt = strings.Join(left, "; "), strings.Join(doubts, "; ")
-	return file, open, result
+	return file, open, frozen, result
 }
 
 // drops reports whether a drop is among the deletes that are pending on a file.

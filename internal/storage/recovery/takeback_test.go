@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -25,6 +26,8 @@ type host struct {
 	model.Executor
 	ruin
 	report recovery.Report
+	// mu guards the state, since objects are taken at once.
+	mu sync.Mutex
 	// beforeCommit runs once. unreadable fails every read.
 	beforeCommit func()
 	unreadable   error
@@ -35,6 +38,8 @@ type host struct {
 }
 
 func (h *host) Read(context.Context, model.Freshness) (*state.View, model.Read, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	return h.State.View(), model.Read{}, nil
 }
 
@@ -43,6 +48,8 @@ func (h *host) Commit(ctx context.Context, change model.Change) (model.Position,
 }
 
 func (h *host) Propose(_ context.Context, command []byte) (model.Position, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	if before := h.beforeCommit; before != nil {
 		h.beforeCommit = nil
 		before()
@@ -374,7 +381,7 @@ func TestAMergeHeedsADeleteAfterItsLastRowWhateverItsIDSays(t *testing.T) {
 	r.uploaded[merge.Key] = merge
 
 	h := &host{ruin: r.undo(t, backup, index)}
-	if h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) {
-		t.Errorf("the table shows %v", h.shown())
+	if taken := h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) {
+		t.Errorf("the table shows %v, after %+v", h.shown(), taken)
 	}
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -143,7 +144,7 @@ func (t *taker) superseded(now present, o Object) (spans []model.Span) {
 func (t *taker) takeWindows(ctx context.Context, now present, o Object) (result outcome, err error) {
 	for range copyAttempts {
 		files, spans, short := now.prepareWindows(o, t.report)
-		following := append(now.following(o, t.notBack), t.superseded(now, o)...)
+		following := append(now.following(o, slices.Concat(t.notBack, now.lostBelow(o.Windows, t.report))), t.superseded(now, o)...)
 		spans, result = withoutAll(spans, following...), outcome{lacking: []Range{*o.Holds}}
 		if len(withoutAll([]model.Span{o.Holds.span()}, slices.Concat(withoutAll(spans, short...), following)...)) > 0 {
 			result.left = "it is a rollup's, and of its windows only those are taken back that were whole and final, that cannot be made again, and that no later write or delete has changed"
@@ -266,6 +267,24 @@ func (p present) following(o Object, notBack []Range) []model.Span {
 		}
 	}
 	return spans
+}
+
+// lostBelow returns where the rollups below a set's have lost rows since the restore, whether restored or taken back.
+func (p present) lostBelow(w *Windows, report *Report) (ranges []Range) {
+	if len(w.Below) == 1 {
+		return nil
+	}
+	for _, table := range w.Below {
+		for span := range p.view.Jobs().Table(table).ExpiredAfter(report.Source.Index) {
+			ranges = append(ranges, rangeOf(table, span))
+		}
+	}
+	for _, order := range ordersAfter(p.view, report.Start.Index) {
+		if lost := order.GetLost(); lost != nil {
+			ranges = append(ranges, rangeOf(order.Table, model.Span{Min: lost.MinTime, Max: math.MaxInt64})) // The order does not say where its file ended.
+		}
+	}
+	return ranges
 }
 
 // remade returns the windows that are better made from their raw rows: those are back, are to stay, and have lost

@@ -167,6 +167,49 @@ func TestARollupOfARollupIsTakenBackOnlyIfItsSourceIsNot(t *testing.T) {
 	}
 }
 
+func TestARollupOfARollupIsTakenBackIfItsSourceHasLostRowsSinceTheRestore(t *testing.T) {
+	setUpper := &logpb.Order{Table: "hours", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "upper", Window: 2 * hour}}}
+	for _, expires := range []bool{true, false} {
+		r, both := newRuin(t), model.Span{Min: 0, Max: 2*hour - 1}
+		raw := r.save(t, both)
+		sums := r.rollUp(t, "hours", both)
+		r.expire(t, raw)
+		backup := r.backUp(t)
+		r.order(t, setUpper)
+		r.land(t, "upper", both)
+		r.checkpoint(t)
+		h := r.restore(t, backup)
+		if expires {
+			h.expire(t, sums)
+		} else {
+			h.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Lost{Lost: jobs.InputOf(sums)}})
+		}
+		h.order(t, setUpper)
+		h.tookBack(t, "upper")
+	}
+}
+
+func TestAMergeThatIsTakenBackIsCountedOnBothSidesOfAFrozenWindow(t *testing.T) {
+	r := newRuin(t)
+	nth := func(n int64) model.Span { return model.Span{Min: n * hour, Max: (n+1)*hour - 1} }
+	var raws []model.File
+	for _, window := range []model.Span{nth(0), nth(2), nth(4)} {
+		raws = append(raws, r.save(t, window))
+		r.rollUp(t, "hours", window)
+	}
+	for _, raw := range raws {
+		r.expire(t, raw)
+		r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Retention}})
+	}
+	backup := r.backUp(t)
+	r.upload(t, "wind", model.Span{Min: hour, Max: 3 * hour})
+	h := r.restore(t, backup)
+	taken, rollup := h.takeBack(t), h.State.View().Jobs().Table("hours").Rollup
+	if len(taken.Doubts) > 0 || rollup.HasFrozen(nth(1)) || rollup.HasFrozen(nth(3)) || !rollup.IsFrozen(nth(2)) {
+		t.Errorf("got %+v, and the frozen windows are %v", taken, rollup.Frozen(model.AllTime()))
+	}
+}
+
 func TestAWindowThatIsTakenBackUndoesNothingThatOvertakesIt(t *testing.T) {
 	for name, overtake := range map[string]func(*host){
 		"a write":            func(h *host) { h.save(t, firstHour) },
