@@ -8,8 +8,6 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 | The lead | One gap of 12.2 s with syncs of 0.9 s and a round trip of 1.2 s. The worst of 30 seeds of the simulator takes 8.1 s. |
 | The lead | A starved writer ended its successor's term. The simulator does not show it. |
 | Guards | They count overwritten rows. With no compactor, a retention once took 100 of 200 points unasked. |
-| Restore | A replaced merge from a lagging compactor may bring deleted rows back at `take-back`. |
-| Restore | A delete whose outcome was unknown, since the bucket was down, can be applied and then undone by a restore. |
 | Ingest | |
 | Tools | `points.sql` fails on a table with no files. `keelson_problems` has no `no_news`. |
 
