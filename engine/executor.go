@@ -15,6 +15,7 @@ var _ interface {
 	model.Inspector
 	model.Comparer
 	model.Matcher
+	model.Counter
 	model.Describer
 } = (*executor)(nil)
 

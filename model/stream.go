@@ -120,6 +120,12 @@ type Match struct {
 	Fields []string
 }
 
+// Counter is an Executor whose rows may overwrite each other, so that a table has fewer than its files state.
+type Counter interface {
+	// Count returns about how many visible rows the files have, with each that was written twice counted once.
+	Count(ctx context.Context, objects Objects, files []File) (uint64, error)
+}
+
 // StreamerOf returns the executor itself if it is a Streamer, and otherwise one with no Abilities
 // that passes each whole output on. It returns nil for nil.
 func StreamerOf(executor Executor) Streamer {

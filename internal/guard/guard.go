@@ -109,6 +109,11 @@ func (e *executor) Match(ctx context.Context, objects model.Objects, files []mod
 	return e.inner.(model.Matcher).Match(ctx, objects, files, d)
 }
 
+func (e *executor) Count(ctx context.Context, objects model.Objects, files []model.File) (_ uint64, err error) {
+	defer e.recover("Count", &err)
+	return e.inner.(model.Counter).Count(ctx, objects, files)
+}
+
 func (e *executor) Describe(ctx context.Context, objects model.Objects, key string, size int64) (_ model.File, err error) {
 	defer e.recover("Describe", &err)
 	return e.inner.(model.Describer).Describe(ctx, objects, key, size)

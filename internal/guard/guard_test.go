@@ -19,6 +19,7 @@ type (
 		model.Inspector
 		model.Confirmer
 		model.Matcher
+		model.Counter
 		model.Describer
 		model.OriginDescriber
 	}

@@ -205,7 +205,7 @@ func (s maintenanceService) rehearse(ctx context.Context, what string, order *lo
 	reaches, err := view.Jobs().Check(order, view, jobs.Clock(view.Clock()))
 	for i := 0; i < len(reaches) && err == nil; i++ {
 		var impact *api.Impact
-		if impact, err = measureReach(ctx, view, reaches[i]); err == nil {
+		if impact, err = s.measureReach(ctx, view, reaches[i]); err == nil {
 			impacts = append(impacts, impact)
 		}
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/state"
-	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
@@ -33,7 +33,7 @@ func (s maintenanceService) rehearseRetention(ctx context.Context, order *logpb.
 	table := view.Jobs().Table(order.Table)
 	// The rows of a window that the cutoff cuts go later, or at once under an older leader, and nothing asks again.
 	past := jobs.Through(jobs.Cutoff(order.GetSet(), max(time.Now().UnixNano(), view.Clock().Wall)))
-	impact, err := measure(ctx, view, order.Table, func(f *model.File) (touched, whole bool) { return past.Overlaps(f.Span), past.Covers(f.Span) })
+	impact, err := s.measure(ctx, view, order.Table, func(f *model.File) (touched, whole bool) { return past.Overlaps(f.Span), past.Covers(f.Span) })
 	if err == nil && table.Retention != nil && !table.Retention.Paused && table.Retention.Keep <= order.GetSet().Keep {
 		impact.Large = false // it takes nothing that the present policy would not
 	}
@@ -47,8 +47,8 @@ func (s maintenanceService) rehearseDelete(ctx context.Context, view *state.View
 	measuring.SetLimit(maxSearches)
 	for i, reach := range reaches {
 		measuring.Go(func() (err error) {
-			if impacts[i], err = measureReach(ctx, view, reach); err == nil {
-				impacts[i].Match = s.search(ctx, view, reach, jobs.Preview(d).Tags, impacts[i].Files)
+			if impacts[i], err = s.measureReach(ctx, view, reach); err == nil {
+				impacts[i].Match = s.search(ctx, view, reach, jobs.Preview(d).Tags, impacts[i])
 			}
 			return err
 		})
@@ -66,34 +66,42 @@ func (s maintenanceService) rehearseDelete(ctx context.Context, view *state.View
 	return impacts, nil
 }
 
-// search looks for rows with the tags in the files that an order affects, of which there are so many.
-func (s maintenanceService) search(ctx context.Context, view *state.View, reach jobs.Reach, tags map[string]string, files uint64) *api.Match {
-	if files == 0 {
+// search looks for rows with the tags in the files that an order affects.
+func (s maintenanceService) search(ctx context.Context, view *state.View, reach jobs.Reach, tags map[string]string, impact *api.Impact) *api.Match {
+	if impact.Files == 0 {
 		return &api.Match{Complete: true}
 	}
 	spans := slices.Clone(reach.Remade)
 	if reach.Hidden != nil {
 		spans = append(spans, jobs.SpanOf(reach.Hidden))
 	}
-	d, affects := model.Delete{Span: spans[0], Tags: tags}, affectedBy(reach)
+	d := model.Delete{Span: spans[0], Tags: tags}
 	for _, span := range spans {
 		d.Span = jobs.Hull(d.Span, span)
 	}
-	found := s.node.Match(ctx, func(yield func(model.File) bool) {
-		for file := range view.Files(model.Selection{Table: reach.Table, Span: d.Span}) {
-			if touched, _ := affects(&file); touched && !yield(file) {
-				return
-			}
-		}
-	}, d)
+	found := s.node.Match(ctx, affectedBy(reach).files(view, model.Selection{Table: reach.Table, Span: d.Span}), d)
 	if found.Searched == 0 {
 		return nil
 	}
-	return &api.Match{Rows: found.Rows, Complete: found.Searched == files, Fields: found.Fields}
+	if impact.Rows > 0 { // The search counts a row as often as it was written.
+		found.Rows = min(found.Rows, impact.Rows)
+	}
+	return &api.Match{Rows: found.Rows, Complete: found.Searched == impact.Files, Fields: found.Fields}
 }
 
 // effect says whether a change takes rows of a file, and whether it takes them all.
 type effect func(*model.File) (touched, whole bool)
+
+// files yields those of a selection that it touches.
+func (affects effect) files(view *state.View, selection model.Selection) iter.Seq[model.File] {
+	return func(yield func(model.File) bool) {
+		for file := range view.Files(selection) {
+			if touched, _ := affects(&file); touched && !yield(file) {
+				return
+			}
+		}
+	}
+}
 
 func affectedBy(reach jobs.Reach) effect {
 	var hidden *jobs.PendingDelete
@@ -108,19 +116,21 @@ func affectedBy(reach jobs.Reach) effect {
 	}
 }
 
-func measureReach(ctx context.Context, view *state.View, reach jobs.Reach) (*api.Impact, error) {
-	return measure(ctx, view, reach.Table, affectedBy(reach))
+func (s maintenanceService) measureReach(ctx context.Context, view *state.View, reach jobs.Reach) (*api.Impact, error) {
+	return s.measure(ctx, view, reach.Table, affectedBy(reach))
 }
 
 // measure goes through every file of a table. One that is touched in part counts whole, since the part may
 // hold nearly all of its rows.
-func measure(ctx context.Context, view *state.View, table string, affects effect) (*api.Impact, error) {
-	i := &api.Impact{Table: table}
-	for file := range view.Catalog().Files(catalog.Query{Selection: model.Selection{Table: table, Span: model.AllTime()}}) {
+func (s maintenanceService) measure(ctx context.Context, view *state.View, table string, affects effect) (*api.Impact, error) {
+	i, all := &api.Impact{Table: table}, model.Selection{Table: table, Span: model.AllTime()}
+	var least floor
+	for file := range view.Files(all) {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 		i.TableFiles, i.TableBytes, i.TableRows = i.TableFiles+1, i.TableBytes+file.Bytes, i.TableRows+file.Rows
+		least.add(&file)
 		if touched, whole := affects(&file); touched {
 			i.Files, i.Bytes, i.Rows = i.Files+1, i.Bytes+file.Bytes, i.Rows+file.Rows
 			if !whole {
@@ -128,8 +138,21 @@ func measure(ctx context.Context, view *state.View, table string, affects effect
 			}
 		}
 	}
-	i.Large = isLarge(i)
+	if i.Large = isLarge(i); !i.Large && isMuch(i.Rows, least.rows) {
+		s.recount(ctx, i, affects.files(view, all), view.Files(all))
+	}
 	return i, nil
+}
+
+// recount reads the files, when a change may be small only beside rows that are overwritten or hidden. If that
+// fails, the change counts as large.
+func (s maintenanceService) recount(ctx context.Context, i *api.Impact, touched, all iter.Seq[model.File]) {
+	i.Large = true
+	if tableRows, ok := s.node.Count(ctx, all); ok {
+		if rows, ok := s.node.Count(ctx, touched); ok {
+			i.Rows, i.TableRows, i.Large = rows, tableRows, isMuch(rows, tableRows)
+		}
+	}
 }
 
 // isLarge goes by the share of files only for a table that states no sizes.

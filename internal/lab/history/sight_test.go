@@ -12,18 +12,23 @@ import (
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
-// finalSight plays a history that the model accepts, and returns what the table t1 then shows.
-func finalSight(t *testing.T, history string) (sight meaning.Sight) {
+// afterPlaying plays a history that the model accepts, and then shows the cluster to a function.
+func afterPlaying(t *testing.T, history string, look func(*player)) {
 	synctest.Test(t, func(t *testing.T) {
 		h := Parse(history)
 		p := newPlayer(h, Options{Logger: slog.New(slog.DiscardHandler)})
 		if err := p.play(h); err != nil {
 			t.Error(err)
 		}
-		sight = p.sights["t1"]
+		look(p)
 		p.node.stop()
 		time.Sleep(time.Hour) // The bubble must outlast every timer.
 	})
+}
+
+// finalSight returns what the table t1 shows after a history.
+func finalSight(t *testing.T, history string) (sight meaning.Sight) {
+	afterPlaying(t, history, func(p *player) { sight = p.sights["t1"] })
 	return sight
 }
 

@@ -15,6 +15,8 @@ const (
 	lotFiles     = 256
 	lotBytes     = 64 << 20
 	matchTimeout = 5 * time.Second
+	// maxCountedFiles is more than can be read in that time.
+	maxCountedFiles = 100_000
 )
 
 // Match is what a search for a delete's rows found.
@@ -43,6 +45,27 @@ func (s *Service) Match(ctx context.Context, files iter.Seq[model.File], d model
 		}
 	}
 	return found
+}
+
+// Count returns how many rows some files show, if it can read them in time. It takes at their word those that the
+// executor cannot count.
+func (s *Service) Count(ctx context.Context, files iter.Seq[model.File]) (rows uint64, ok bool) {
+	counter, counts := guard.As[model.Counter](s.executor)
+	var owned []model.File
+	for file := range files {
+		if !counts || !s.executor.Owns(file) {
+			rows += file.Rows
+		} else if owned = append(owned, file); len(owned) > maxCountedFiles {
+			return 0, false
+		}
+	}
+	if len(owned) == 0 {
+		return rows, true
+	}
+	ctx, cancel := context.WithTimeout(ctx, matchTimeout)
+	defer cancel()
+	counted, err := counter.Count(ctx, s.objects, owned)
+	return rows + counted, err == nil
 }
 
 func lotsOf(files iter.Seq[model.File], wanted func(model.File) bool) iter.Seq[[]model.File] {
