@@ -14,7 +14,7 @@ select getvariable('folder') || f.key as path, f.index, f.pendingDeletes, f.expi
 from (select unnest(files) as f from read_json(getvariable('listing'), maximum_object_size = 1000000000, columns = {files: 'struct(
     key text, "index" ubigint, expired struct(minTime timestamptz, maxTime timestamptz)[],
     pendingDeletes struct(minTime timestamptz, maxTime timestamptz, tags map(text, text), striping struct(tag text, stripes ubigint))[])[]'}));
-set variable paths = (select list(path) from files);
+set variable paths = (select coalesce(list(path), error('the listing has no files, so there are no points to read')) from files);
 
 create table hidden as
 select path, unnest(pendingDeletes, max_depth := 2) from files

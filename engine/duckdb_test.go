@@ -47,6 +47,14 @@ func TestDuckDBReadsTheFiles(t *testing.T) {
 
 // askDuckDB runs a query after the documented script.
 func askDuckDB(t *testing.T, n *fakeNode, table, query string) string {
+	out, err := runDuckDB(t, n, table, query)
+	if err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return out
+}
+
+func runDuckDB(t *testing.T, n *fakeNode, table, query string) (string, error) {
 	folder, files := t.TempDir(), n.filesOf(table, model.AllTime())
 	for i := range files {
 		body := n.objects[files[i].Key]
@@ -60,10 +68,14 @@ func askDuckDB(t *testing.T, n *fakeNode, table, query string) string {
 	}
 	variables := fmt.Sprintf("set variable listing = '%s/listing.json'; set variable folder = '%[1]s/'", folder)
 	out, err := exec.Command("duckdb", "-csv", "-noheader", "-nullvalue", "", "-c", variables, "-c", ".read ../docs/points.sql", "-c", query).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v: %s", err, out)
+	return strings.ReplaceAll(string(out), "\r", ""), err
+}
+
+func TestTheDocumentedScriptSaysThatAListingHasNoFiles(t *testing.T) {
+	need.Program(t, "duckdb")
+	if out, err := runDuckDB(t, newFakeNode(), "m", "from points('power')"); err == nil || !strings.Contains(out, "the listing has no files") {
+		t.Errorf("%v: %s", err, out)
 	}
-	return strings.ReplaceAll(string(out), "\r", "")
 }
 
 func TestTheDocumentedScriptGivesKeelsonsAnswer(t *testing.T) {

@@ -26,9 +26,13 @@ func TestANodeAsksForFramesThatANarrowLinkSoonCarries(t *testing.T) {
 	_, err = io.ReadFull(conn, settings)
 	r.check(err)
 	const maxFrameSize = 5
+	var size uint32
 	for setting := range slices.Chunk(settings, 6) {
-		if size := binary.BigEndian.Uint32(setting[2:]); binary.BigEndian.Uint16(setting) == maxFrameSize && size != rpc.FrameSize {
-			t.Errorf("a frame may have %d bytes", size)
+		if binary.BigEndian.Uint16(setting) == maxFrameSize {
+			size = binary.BigEndian.Uint32(setting[2:])
 		}
+	}
+	if size != rpc.FrameSize {
+		t.Errorf("a frame may have %d bytes", size)
 	}
 }
