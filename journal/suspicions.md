@@ -8,7 +8,3 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 | The lead | One gap of 12.2 s with syncs of 0.9 s and a round trip of 1.2 s. The worst of 30 seeds of the simulator takes 8.1 s. |
 | The lead | A starved writer ended its successor's term. The simulator does not show it. |
 | Guards | They count overwritten rows. With no compactor, a retention once took 100 of 200 points unasked. |
-| Ingest | |
-| Tools | `points.sql` fails on a table with no files. `keelson_problems` has no `no_news`. |
-
-Never tried on processes since level 4: wrong clocks, real power cuts, 7 writers, custom `Streamer`s and `Fold`s, and the revocation of credentials.
