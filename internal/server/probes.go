@@ -20,7 +20,8 @@ func (s *Server) handleProbes() {
 		answerProbe(w, "")
 	})
 	s.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { answerProbe(w, s.node.Waiting()) })
-	s.mux.Handle(grpchealth.NewHandler(readiness{s}, connect.WithReadMaxBytes(1024)))
+	pattern, health := grpchealth.NewHandler(readiness{s}, connect.WithReadMaxBytes(1024))
+	s.mux.Handle(pattern, s.door.open(health))
 
 	for pattern, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		s.Handle("GET /debug/pprof/"+pattern, model.AdminRight, handler)

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	maxHeaderBytes = 64 << 10
+	maxHeaderBytes = 16 << 10
 	maxStreams     = 8192 // on one connection
 	maxInFlight    = 1 << 16
 	keptForChanges = maxInFlight / 8 // of those, and for GetStatus: watches may keep the rest for days
@@ -38,7 +38,7 @@ const (
 // returns once the requests that it has accepted are answered.
 func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) error {
 	httpServer := &http.Server{
-		Handler:           s.guardBrowsers(s.refuseStrangers(relay.Receive(s.mux))),
+		Handler:           s.door.guard(s.guardBrowsers(s.refuseStrangers(relay.Receive(s.mux)))),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
@@ -129,6 +129,8 @@ func (s *Server) track(right func(*http.Request) model.Right, next http.Handler)
 			writeError(w, r, model.Refuse(reason, "this node has %d unanswered requests", limit))
 			return
 		}
+		markAdmitted(r)
 		next.ServeHTTP(w, r)
+		deliver(w, r, stallTimeout)
 	})
 }

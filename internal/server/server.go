@@ -60,6 +60,7 @@ type Server struct {
 	served   *prometheus.HistogramVec
 	recovery recoveryService
 
+	door                     *door
 	inFlight                 atomic.Int64
 	requests, reads, replies budget
 	// building has a place for each core. A list counts against the budget only once it is built, so
@@ -75,7 +76,7 @@ func New(cfg Config) *Server {
 		version: cfg.Version, node: cfg.Node, relay: cfg.Relay,
 		credentials: cfg.Credentials, logger: cfg.Logger, writers: writers, news: &writerNews{writers: writers},
 		traffic: cfg.Traffic, served: newServed(),
-		mux: http.NewServeMux(), listings: listings{open: map[string]*openListing{}},
+		mux: http.NewServeMux(), door: newDoor(), listings: listings{open: map[string]*openListing{}},
 		requests: budget{limit: maxHeldBytes, small: smallRequestBytes},
 		reads:    budget{limit: maxHeldReadBytes, small: smallRequestBytes},
 		replies:  budget{limit: maxReplyMemory, small: smallReplyBytes * memoryPerByte},
