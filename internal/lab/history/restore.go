@@ -75,6 +75,9 @@ func (p *player) restore(w words) error {
 		lost.From = meaning.Always / 2
 	}
 	from.model.Forget(p.model, lost, from.lag)
+	if err == nil {
+		err = from.model.Ease(p.model, awaited(report))
+	}
 	p.backup, p.model, p.node = nil, from.model, newNode(p.cluster, p.options.Logger)
 	defer p.node.maintain()
 	if err != nil {
@@ -94,6 +97,15 @@ func (p *player) restore(w words) error {
 	}
 	// Destructive time is that of the backup, and would take as long again to catch up.
 	return p.order("ConfirmClock", fields{"time": p.instant(p.now())})
+}
+
+// awaited returns, by table, the rollups for which a restore has paused its retention.
+func awaited(report *recovery.Report) map[string][]string {
+	rollups := map[string][]string{}
+	for _, eased := range report.Eased {
+		rollups[eased.Table] = eased.Awaits
+	}
+	return rollups
 }
 
 // lose tells the model of the lost files, from the foot of each chain up.

@@ -111,6 +111,8 @@ type table struct {
 	// The zero Rollup is a raw table's.
 	Rollup
 	filling Status
+	// ordered counts the orders that have set or paused the rollup.
+	ordered int
 	// interrupted is set once the rollup has been cleared, or has run under Lenient rules.
 	interrupted bool
 	// missed is the time before which rows of its family may have expired when the rollup began.

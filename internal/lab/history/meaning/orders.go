@@ -171,7 +171,7 @@ func (m *Model) SetRollup(into string, r Rollup) error {
 	if t.filling == Cleared && m.vacant(t) {
 		t.adrift = adrift
 	}
-	t.Delay, t.filling = r.Delay, status
+	t.Delay, t.filling, t.ordered = r.Delay, status, t.ordered+1
 	for _, above := range m.upward(t) {
 		if m.rules == Trusting && slices.ContainsFunc(m.downward(above)[1:], func(below *table) bool { return below.keep > 0 }) {
 			above.unsure = max(above.unsure, m.now+max(0, m.skew)+1)
@@ -210,6 +210,9 @@ func (m *Model) SwitchRetention(name string, to Status) { m.table(name).expiring
 func (m *Model) SwitchRollup(into string, to Status) {
 	t := m.table(into)
 	t.filling, t.interrupted = to, t.interrupted || to == Cleared
+	if to == Paused {
+		t.ordered++
+	}
 }
 
 // Drop takes a table's points, its retention and the rollup that fills it. Cleared rollups above keep theirs.
