@@ -183,8 +183,16 @@ func TestAReaderThatStartsWithNoMajorityLeavesNoChangeInDoubt(t *testing.T) {
 	change.IsRefused(model.NoMajority)
 }
 
-// The rest are a bare majority, whose write of the ledger takes no time here, so that no luck is in the limit.
 func TestAChangeThroughAReaderOutlivesItsFeed(t *testing.T) {
+	s, _, reader := start(t, longTail)
+	change := s.Commit(reader)
+	s.Run(2 * ms)
+	reader.Source().Crash()
+	change.Succeeds(30 * ms)
+}
+
+// The rest are a bare majority, whose write of the ledger takes no time here, so that no luck is in the limit.
+func TestAChangeThroughAReaderSoonFindsAnotherFeed(t *testing.T) {
 	s, leader, reader := start(t, longTail)
 	leader.BucketLatency = 0
 	change := s.Commit(reader)

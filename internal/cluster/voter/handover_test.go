@@ -36,9 +36,19 @@ func TestChangesWaitOutATransfer(t *testing.T) {
 	equal(t, "its reason", s.LastTerm().Reason, "transfer")
 }
 
+func TestALeaderHandsOverBeforeItStops(t *testing.T) {
+	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, _ time.Duration) {
+		leader, followers := s.Writers()
+		leader.Terminate()
+		commitThroughout(s, followers, 40*ms, promptly)
+		equal(t, "it is up", leader.Up(), false)
+		equal(t, "the reason", s.LastTerm().Reason, "shutdown")
+	})
+}
+
 // The handover itself delays no change by more than a few round trips. After it the rest are soon
 // a bare majority, where a change may wait for the write of the ledger that is under way, and then for its own.
-func TestALeaderHandsOverBeforeItStops(t *testing.T) {
+func TestTheHandoverOfALeaderThatStopsIsPromptInEverySeed(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			withEachBucket(t, sim.Config{Writers: 3, Seed: seed}, func(t *testing.T, s *sim.Script, ledger time.Duration) {
