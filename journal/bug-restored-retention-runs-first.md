@@ -15,4 +15,4 @@ Pausing every retention was not chosen: a runbook that knows nothing of it would
 
 **Cost.** One request for each change of policy, of 2 s at most. A restore no longer undoes a longer retention.
 
-**Test.** `TestARestoredRetentionTakesNoRowThatTheLostHistoryKept`, `TestAnUndoneDropHasItsRetention`.
+**Test.** `TestARestoredRetentionTakesNoRowThatTheLostHistoryKept`, `TestAnUndoneDropHasItsRetention`. The model of points demands the same of every restore.

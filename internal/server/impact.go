@@ -47,23 +47,38 @@ func (s maintenanceService) rehearseDelete(ctx context.Context, view *state.View
 	measuring.SetLimit(maxSearches)
 	for i, reach := range reaches {
 		measuring.Go(func() (err error) {
-			if impacts[i], err = s.measureReach(ctx, view, reach); err == nil {
-				impacts[i].Match = s.search(ctx, view, reach, jobs.Preview(d).Tags, impacts[i])
+			if impacts[i], err = s.measureReach(ctx, view, reach); err != nil {
+				return err
 			}
-			return err
+			impacts[i].Match = s.search(ctx, view, reach, jobs.Preview(d).Tags, impacts[i])
+			if i > 0 && impacts[i].Match.GetComplete() { // A rollup has few files, so the least delete touches much of it.
+				s.weighMatch(ctx, view, impacts[i])
+			}
+			return nil
 		})
 	}
 	if err := measuring.Wait(); err != nil {
 		return nil, err
 	}
-	for _, rollup := range impacts[1:] {
-		// A rollup has few files, so the least delete touches much of it.
-		if rollup.Match.GetComplete() {
-			rollup.Large = isMuch(rollup.Match.Rows, rollup.TableRows)
-		}
-		impacts[0].Large = impacts[0].Large || rollup.Large
-	}
+	impacts[0].Large = slices.ContainsFunc(impacts, (*api.Impact).GetLarge)
 	return impacts, nil
+}
+
+// weighMatch judges a delete by the rows that it matches, beside those that the table shows.
+func (s maintenanceService) weighMatch(ctx context.Context, view *state.View, i *api.Impact) {
+	if i.Large = isMuch(i.Match.Rows, i.TableRows); i.Large {
+		return
+	}
+	all := view.Files(model.Selection{Table: i.Table, Span: model.AllTime()})
+	var least floor
+	for file := range all {
+		least.add(&file)
+	}
+	if i.Large = isMuch(i.Match.Rows, least.rows); i.Large {
+		if tableRows, ok := s.node.Count(ctx, all); ok {
+			i.TableRows, i.Large = tableRows, isMuch(i.Match.Rows, tableRows)
+		}
+	}
 }
 
 // search looks for rows with the tags in the files that an order affects.

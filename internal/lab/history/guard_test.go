@@ -35,3 +35,19 @@ func TestTheGuardCountsNoRowThatIsOverwrittenOrHidden(t *testing.T) {
 		})
 	}
 }
+
+// The raw rows have gone, and the rollup's files hide all but two of its windows.
+func TestTheGuardCountsNoHiddenRowOfARollup(t *testing.T) {
+	history := "rollup raw t1 1s 0s\nwrite raw"
+	for i := range 40 {
+		history += fmt.Sprintf(" a@%ds", -10-i)
+	}
+	afterPlaying(t, history+"\nsettle\nretain raw 2s\nsettle\nhold\ndelete raw -1h -11s", func(p *player) {
+		var answer struct{ Impact struct{ Large bool } }
+		request := p.over(raw, words{raw, "-1h", "0s"}.span())
+		request["dryRun"] = true
+		if err := p.node.call("MaintenanceService/Delete", request, &answer); err != nil || !answer.Impact.Large {
+			t.Errorf("a delete of all that is left is small, with %v", err)
+		}
+	})
+}
