@@ -115,7 +115,7 @@ func (n *Node) Scan(ctx context.Context, selection model.Selection, fresh model.
 }
 
 // Watch yields every change to a table after the given index, in order. It ends with an error: a
-// refusal with model.OutOfRange means that the node does not reach back that far, so list again and
+// refusal with model.OutOfRange means that the node does not reach back that far, or that an event is too large, so list again and
 // watch from the listing's index. One with model.Stale means that the node is cut off.
 func (n *Node) Watch(ctx context.Context, table string, afterIndex uint64) iter.Seq2[model.Event, error] {
 	return func(yield func(model.Event, error) bool) {

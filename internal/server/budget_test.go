@@ -153,3 +153,30 @@ func TestACompressedRequestCountsAtItsFullSize(t *testing.T) {
 		r.expect(http.DefaultClient, req, http.StatusBadRequest, cause, refusedDetail)
 	}
 }
+
+func TestAnEventWhoseFilesHideTooMuchSendsItsWatchBackToAListing(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	c := r.client(client.Config{})
+	_, before := r.add("wind", 1)
+	for turbine := range 100 {
+		r.maintain("Delete", fmt.Sprintf(`{"id":"ID","table":"wind",%s,"tags":{"turbine":"%01000d"}}`, allTime, turbine), http.StatusOK)
+	}
+	for _, files := range []int{10, 200} {
+		late := adding("wind", files)
+		late.AsOf = before.Index
+		_, err := c.Commit(t.Context(), late)
+		r.check(err)
+	}
+	added := 0
+	for event, err := range c.Watch(t.Context(), "wind", before.Index) {
+		if added += len(event.Add); err != nil || added > 10 {
+			r.expectRefusal(err, model.OutOfRange)
+			break
+		}
+	}
+	listing, err := c.List(t.Context(), everything("wind"), model.Freshness{})
+	if r.check(err); added != 10 || len(listing.Files) != 211 {
+		t.Errorf("the watch added %d files, and a listing has %d", added, len(listing.Files))
+	}
+}

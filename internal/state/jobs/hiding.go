@@ -154,6 +154,31 @@ type Hidden struct {
 	// Output is a file that a job added, with the deletes and expiries that came after the job read.
 	Output *model.File
 	Span   model.Span
+	// Untold stands for an Output that came after maxToldBytes of others.
+	Untold bool
+}
+
+// maxToldBytes bounds what one entry's outputs are said to hide. That is their number times the deletes and expiries
+// since they were made, and every node keeps it for its watches, each of which sends it as one message.
+const maxToldBytes = 16 << 20
+
+// Bytes is about what it takes, in memory or in a message.
+func (h Hidden) Bytes() int {
+	const each = 100
+	var deletes []model.Delete
+	bytes := each
+	if h.Delete != nil {
+		deletes = []model.Delete{*h.Delete}
+	} else if h.Output != nil {
+		deletes, bytes = h.Output.PendingDeletes, each*(2+len(h.Output.Expired))
+	}
+	for _, d := range deletes {
+		bytes += each
+		for key, value := range d.Tags {
+			bytes += len(key) + len(value)
+		}
+	}
+	return bytes
 }
 
 // Begin starts on the next entry of the log.
@@ -162,11 +187,15 @@ func (s *State) Begin() { s.hidden = nil }
 // Hidden returns what has been hidden since Begin. An entry may land many jobs, and a later one may hide rows
 // of an earlier one's output, so outputs are annotated only now.
 func (s *State) Hidden() (hidden []Hidden) {
+	told := 0
 	for _, one := range s.hidden {
-		if f := one.Output; f != nil {
+		if f := one.Output; f != nil && told > maxToldBytes {
+			one = Hidden{Table: one.Table, Untold: true}
+		} else if f != nil {
 			if s.Table(f.Table).Annotate(f); len(f.PendingDeletes)+len(f.Expired) == 0 {
 				continue
 			}
+			told += one.Bytes()
 		}
 		hidden = append(hidden, one)
 	}

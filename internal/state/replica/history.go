@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/state/catalog"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 const (
@@ -58,27 +57,8 @@ func (h *history) add(index uint64, edits catalog.Edits, hidden []jobs.Hidden) {
 	c.last, c.data = index, binary.LittleEndian.AppendUint64(c.data, index)
 	c.data = append(binary.LittleEndian.AppendUint32(c.data, uint32(len(edits))), edits...)
 	for _, one := range hidden {
-		c.notes, c.noteBytes, h.bytes = append(c.notes, note{index, one}), c.noteBytes+bytesOf(one), h.bytes+bytesOf(one)
+		c.notes, c.noteBytes, h.bytes = append(c.notes, note{index, one}), c.noteBytes+one.Bytes(), h.bytes+one.Bytes()
 	}
-}
-
-// bytesOf is about what something hidden takes, in memory or in a message.
-func bytesOf(hidden jobs.Hidden) int {
-	const each = 100
-	var deletes []model.Delete
-	bytes := each
-	if hidden.Delete != nil {
-		deletes = []model.Delete{*hidden.Delete}
-	} else if hidden.Output != nil {
-		deletes, bytes = hidden.Output.PendingDeletes, each*(2+len(hidden.Output.Expired))
-	}
-	for _, d := range deletes {
-		bytes += each
-		for key, value := range d.Tags {
-			bytes += len(key) + len(value)
-		}
-	}
-	return bytes
 }
 
 // after returns a copy of the chunks that hold entries behind index.

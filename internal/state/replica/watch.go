@@ -17,7 +17,8 @@ const (
 // through. They are in order and have no gap, and include deletes, expiries and the work of maintenance. To follow a
 // table, take Changed, call Watch, and wait only if through has not moved.
 //
-// If the history no longer reaches back to afterIndex, the error is an OutOfRange refusal.
+// If the history no longer reaches back to afterIndex, or the next event hides too much to be told, the error is an
+// OutOfRange refusal.
 func (r *Replica) Watch(table string, afterIndex uint64) (events []model.Event, through uint64, err error) {
 	return r.WatchWithin(table, afterIndex, func(int) bool { return true })
 }
@@ -48,7 +49,11 @@ func (r *Replica) WatchWithin(table string, afterIndex uint64, hasRoom func(byte
 		if count == 0 {
 			continue
 		}
-		if !hasRoom(bytes) {
+		untold := slices.ContainsFunc(e.notes, func(n note) bool { return n.Untold && n.Table == table })
+		if untold && len(events) == 0 {
+			return nil, afterIndex, model.Refuse(model.OutOfRange, "the files that were added at index %d hide too much for one event; list the table again and watch from there", e.index)
+		}
+		if untold || !hasRoom(bytes) {
 			return events, e.index - 1, nil
 		}
 		events, files = append(events, e.event(table)), files+count
@@ -62,7 +67,7 @@ func (e entry) size(table string) (count, bytes int) {
 	bytes += count * bytesPerFile
 	for _, note := range e.notes {
 		if note.Table == table {
-			count, bytes = count+1, bytes+bytesOf(note.Hidden)
+			count, bytes = count+1, bytes+note.Bytes()
 		}
 	}
 	return count, bytes
@@ -72,17 +77,21 @@ func (e entry) size(table string) (count, bytes int) {
 func (e entry) event(table string) model.Event {
 	event := model.Event{Index: e.index}
 	event.Add, event.Remove = e.edits.Of(table)
+	outputs := map[model.ID]*model.File{}
 	for _, note := range e.notes {
 		switch {
 		case note.Table != table:
 		case note.Delete != nil:
 			event.Deletes = append(event.Deletes, *note.Delete)
 		case note.Output != nil:
-			if i := slices.IndexFunc(event.Add, func(f model.File) bool { return f.ID == note.Output.ID }); i >= 0 {
-				event.Add[i].PendingDeletes, event.Add[i].Expired = slices.Clone(note.Output.PendingDeletes), slices.Clone(note.Output.Expired)
-			}
+			outputs[note.Output.ID] = note.Output
 		default:
 			event.Expired = append(event.Expired, note.Span)
+		}
+	}
+	for i := range event.Add {
+		if output := outputs[event.Add[i].ID]; output != nil {
+			event.Add[i].PendingDeletes, event.Add[i].Expired = slices.Clone(output.PendingDeletes), slices.Clone(output.Expired)
 		}
 	}
 	return event
