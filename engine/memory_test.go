@@ -270,6 +270,34 @@ func TestAQueryOfManyFilesNeedsRoomForThem(t *testing.T) {
 	})
 }
 
+func TestAQueryIsChargedForEachDifferentListOfDeletes(t *testing.T) {
+	t.Parallel()
+	n, deletes := newFakeNode(), make([]model.Delete, 1000)
+	writeSeconds(t, n, 1)
+	for i := range deletes {
+		deletes[i] = model.Delete{ID: model.NewID(), Index: uint64(i), Tags: map[string]string{"turbine": "t2"}}
+	}
+	file := n.filesOf("wind", model.AllTime())[0]
+	collect := func(files, lists int) (readable, error) {
+		return collectReadable(func(yield func(model.File) bool) {
+			for i := range files {
+				if file.PendingDeletes = deletes[i%lists:]; !yield(file) {
+					return
+				}
+			}
+		}, &reading.Selection{Span: model.AllTime()}, fewFiles*listedFileBytes)
+	}
+	if same, err := collect(500, 1); err != nil || len(same.files) != 500 {
+		t.Errorf("%d files with one list were kept: %v", len(same.files), err)
+	}
+	if differing, err := collect(500, 500); err != nil || len(differing.files) > 10 || differing.memory < 500*750*100 {
+		t.Errorf("%d files were kept with no reservation, and all take %d bytes: %v", len(differing.files), differing.memory, err)
+	}
+	if _, err := collect(10_000, 500); err == nil {
+		t.Errorf("with lists that no query has room for: %v", err)
+	}
+}
+
 // hollow is an object of zeros, which says that nearly all of it is its footer.
 type hollow struct{ size, longest int64 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -31,9 +32,12 @@ const (
 	largeQueryBytes = 192 << 20
 	queryAheadBytes = 32 << 20
 	cacheBytes      = 256 << 20
-	// A file takes listedFileBytes in a query. One that has no reservation yet keeps only a few.
-	listedFileBytes = 768
-	fewFiles        = 1024
+	// A file takes listedFileBytes in a query, and more for what it hides. One that has no reservation yet keeps only a few.
+	listedFileBytes    = 768
+	pendingDeleteBytes = 128
+	expiredSpanBytes   = 32
+	fewFiles           = 1024
+	maxListedBytes     = 640 << 20 // which leaves a large query the rest of its memory
 )
 
 // The reasons for which a query fails whole rather than give part of an answer.
@@ -135,7 +139,7 @@ func (s *queries) attempt(ctx context.Context, q question, answer answerer) (mod
 	began := time.Now()
 	waiting, cancel := patience(ctx, queryPatience)
 	defer cancel()
-	found, err := onCore(waiting, s.cores, func() (readable, error) { return collectReadable(listing, &l.selection, fewFiles) })
+	found, err := onCore(waiting, s.cores, func() (readable, error) { return collectReadable(listing, &l.selection, fewFiles*listedFileBytes) })
 	if err != nil {
 		return label, err
 	}
@@ -156,13 +160,13 @@ func (s *queries) read(ctx context.Context, l listed, found readable, answer ans
 	}
 	waiting, cancel := patience(ctx, queryPatience)
 	defer cancel()
-	memory := l.memory + l.memory/4 + min(found.stored, queryAheadBytes) + int64(found.count)*listedFileBytes
+	memory := l.memory + l.memory/4 + min(found.stored, queryAheadBytes) + found.memory
 	if s.memory.Acquire(waiting, memory) != nil {
 		return context.Cause(waiting)
 	}
 	defer s.memory.Release(memory)
 	if len(found.files) < found.count {
-		if found, err = onCore(ctx, s.cores, func() (readable, error) { return collectReadable(found.listing, &l.selection, found.count) }); err != nil {
+		if found, err = onCore(ctx, s.cores, func() (readable, error) { return collectReadable(found.listing, &l.selection, math.MaxInt64) }); err != nil {
 			return err
 		}
 	}
@@ -181,14 +185,15 @@ func (s *queries) read(ctx context.Context, l listed, found readable, answer ans
 // readable is the files of a listing that bear on a selection.
 type readable struct {
 	listing iter.Seq[model.File]
-	// files holds the first of so many, which have so many bytes.
-	files  []*model.File
-	count  int
-	stored int64
+	// files holds the first of so many, which have so many bytes in the bucket and in memory.
+	files          []*model.File
+	count          int
+	stored, memory int64
 }
 
-func collectReadable(listing iter.Seq[model.File], selection *reading.Selection, most int) (readable, error) {
+func collectReadable(listing iter.Seq[model.File], selection *reading.Selection, memory int64) (readable, error) {
 	found := readable{listing: listing}
+	var lists model.DeleteLists
 	for file := range listing {
 		switch {
 		case allHidden(&file):
@@ -197,8 +202,11 @@ func collectReadable(listing iter.Seq[model.File], selection *reading.Selection,
 		case !selection.MayPick(&file):
 		case found.count == maxQueryFiles:
 			return found, model.Refuse(model.Invalid, "the query reads over %d files: narrow its time range or query a rollup", maxQueryFiles)
+		case found.memory > maxListedBytes:
+			return found, model.Refuse(model.Invalid, "the query's files have too many pending deletes: narrow its time range, or ask again when they have finished")
 		default:
-			if found.count, found.stored = found.count+1, found.stored+int64(file.Bytes); found.count <= most {
+			found.memory += int64(listedFileBytes + lists.Share(&file)*pendingDeleteBytes + len(file.Expired)*expiredSpanBytes)
+			if found.count, found.stored = found.count+1, found.stored+int64(file.Bytes); found.memory <= memory {
 				found.files = append(found.files, new(file))
 			}
 		}

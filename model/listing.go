@@ -31,12 +31,13 @@ func (s Selection) OrAllTime() Selection {
 // ten thousand files would otherwise be held ten million times. The zero value is ready.
 type DeleteLists struct {
 	byHash map[uint64][]Delete
+	held   int
 }
 
-// Share gives a file the list of an earlier one, if they are the same.
-func (l *DeleteLists) Share(f *File) {
+// Share gives a file the list of an earlier one, if they are the same. It returns the length of a list that is new.
+func (l *DeleteLists) Share(f *File) int {
 	if len(f.PendingDeletes) == 0 {
-		return
+		return 0
 	}
 	var hash uint64
 	for i := range f.PendingDeletes {
@@ -44,14 +45,15 @@ func (l *DeleteLists) Share(f *File) {
 	}
 	if known := l.byHash[hash]; slices.EqualFunc(known, f.PendingDeletes, func(a, b Delete) bool { return a.ID == b.ID }) {
 		f.PendingDeletes = known
-		return
+		return 0
 	}
 	// A scan that keeps no file must not keep every list either.
-	if l.byHash == nil || len(l.byHash) == maxDeleteLists {
-		l.byHash = map[uint64][]Delete{}
+	if l.held += len(f.PendingDeletes); l.byHash == nil || l.held > maxHeldDeletes {
+		l.byHash, l.held = map[uint64][]Delete{}, len(f.PendingDeletes)
 	}
 	l.byHash[hash] = slices.Clip(f.PendingDeletes)
 	f.PendingDeletes = l.byHash[hash]
+	return len(f.PendingDeletes)
 }
 
-const maxDeleteLists = 64
+const maxHeldDeletes = 1 << 16
