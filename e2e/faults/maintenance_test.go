@@ -87,8 +87,9 @@ func TestCountsHoldIfACompactorDiesAfterItsUpload(t *testing.T) {
 		}}).Lift()
 		second, err := s.Add(model.Compactor)
 		s.Expect(err == nil, "%v", err)
-		upload := s.HoldNext(chaos.IsCompaction)
-		s.Expect(s.AwaitHit(upload).Node == second.Name, "the second compactor did not take over")
+		// What the dead compactor had sent may still arrive.
+		upload := s.HoldNext(func(r fault.Request) bool { return chaos.IsCompaction(r) && r.Node == second.Name })
+		s.AwaitHit(upload)
 		upload.Lift()
 		s.Sleep(vigil)
 	})

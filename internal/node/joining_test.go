@@ -287,7 +287,7 @@ func TestAnEarlyCopyOfTheFounderMakesNoSecondFirstState(t *testing.T) {
 	c.copyDir("early", "w1")
 
 	n := c.start("w1", model.Writer)
-	c.awaitWaiting("w1", "too few")
+	c.awaitWaiting("w1", "this disk lacks entry")
 	if members := n.replica.Roster().Members; len(members) > 0 {
 		t.Fatalf("it has founded the cluster again, with %v", members)
 	}

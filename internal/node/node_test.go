@@ -88,12 +88,18 @@ func TestTransferMovesTheLeadOnlyToAWriter(t *testing.T) {
 		t.Fatalf("a transfer to a reader got %v, want a refusal", err)
 	}
 	target := c.follower()
-	c.await("the transfer is made", func() bool { _, err := reader.Transfer(t.Context(), target); return err == nil })
+	var term uint64
+	c.await("the transfer is made", func() bool {
+		var err error
+		term, err = reader.Transfer(t.Context(), target)
+		return err == nil
+	})
 	c.save("r1")
 	c.checkSaved()
+	// A busy machine may have ended that term since. The simulator checks that nothing else does.
 	terms := reader.replica.Roster().Terms
-	if last := terms[len(terms)-1]; last.Leader != target || last.Reason != "transfer" {
-		t.Fatalf("the last term is %+v, want %s by transfer", last, target)
+	if !slices.ContainsFunc(terms, func(t roster.Term) bool { return t.Term == term && t.Leader == target && t.Reason == "transfer" }) {
+		t.Fatalf("the terms are %+v, want %s in term %d by transfer", terms, target, term)
 	}
 }
 

@@ -57,3 +57,14 @@ func TestAnOrderThatMovesTheLeadIsConfirmedOnLongLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLeadStaysWhereATransferHasPutIt(t *testing.T) {
+	s, _, f := start(t, writers(3))
+	reader := s.Add(model.Reader)
+	s.AwaitReady(reader)
+	s.MoveLead(reader, f[0].Name).Succeeds(time.Second)
+	s.Commit(reader).Succeeds(time.Second)
+	s.HoldTerm(15 * time.Second)
+	equal(t, "the leader", s.LastTerm().Leader, f[0].Name)
+	equal(t, "its reason", s.LastTerm().Reason, "transfer")
+}

@@ -85,6 +85,9 @@ func (s *Stage) LeadersSince(since time.Time) (leaders []string) {
 
 // recordCall keeps the bucket's writes.
 func (s *Stage) recordCall(e fault.Exchange) {
+	if e.Method == http.MethodGet && e.Key == record.HeadKey && e.Status == http.StatusOK {
+		s.headsRead.LoadOrStore(e.ETag, e.Answered)
+	}
 	if !isWrite(e.Request) {
 		return
 	}
@@ -99,6 +102,10 @@ func (s *Stage) recordCall(e fault.Exchange) {
 		var head struct{ Term uint64 }
 		s.must(json.Unmarshal(e.Body, &head))
 		c.Term = head.Term
+		// A leader whose swap is slow to be answered reads the head, and goes on if it finds the swap there.
+		if read, found := s.headsRead.Load(e.ETag); found && read.(time.Time).Before(e.Answered) {
+			e.Answered = read.(time.Time)
+		}
 	}
 	s.recorder.Add(&record.Op{Kind: record.Call, Node: e.Node, Sent: s.recorder.At(e.Forwarded), Got: s.recorder.At(e.Answered), Call: c})
 }

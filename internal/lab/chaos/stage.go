@@ -85,6 +85,9 @@ type Stage struct {
 	stopLoad     context.CancelFunc
 	clients      sync.WaitGroup
 
+	// headsRead holds, by ETag, when each version of the head was first read.
+	headsRead sync.Map
+
 	mu   sync.Mutex
 	seen knowledge
 }
