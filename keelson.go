@@ -141,9 +141,10 @@ func (n *Node) Policy(table string) model.Policy { return n.service.Policy(table
 // moves in steps of 250 ms, and stands still while the node has no leader.
 func (n *Node) Now() time.Time { return n.service.Now() }
 
-// Wall is the clock by which to stamp rows. It is Now, unless the writers' clocks have been set back: Now then
-// waits for them, and Wall goes back with them. It stands still during an outage, and until the first tick after it.
-func (n *Node) Wall() time.Time { return n.service.Wall() }
+// Wall returns the time by which to stamp rows: this machine's, corrected if most writers' clocks differ from it. Unlike
+// Now it has no steps, and goes back when they are set back. Only a writer knows it, and only once it has heard the
+// others since it started or its clock was set, which takes about 100 ms.
+func (n *Node) Wall() (_ time.Time, known bool) { return n.consensus.Wall() }
 
 // NewID is model.NewID by the cluster's clock, so it works on a machine whose own is wrong.
 func (n *Node) NewID() model.ID { return model.NewIDAt(n.Now()) }

@@ -38,7 +38,7 @@ type catalog interface {
 	Overloaded() bool
 	Level() int
 	Now() time.Time
-	Wall() time.Time
+	Wall() (time.Time, bool)
 	Folder() string
 }
 

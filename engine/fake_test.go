@@ -39,6 +39,8 @@ type fakeNode struct {
 	skew atomic.Int64
 	// wall is the writers' clock, if that is not the cluster's.
 	wall func() time.Time
+	// wallKnown is when the node first knows that clock.
+	wallKnown time.Time
 	// recheck is set if requests count as passed on by another node.
 	recheck func(context.Context) error
 	// onCommit and onUpload stand between the engine and the real effect, if they are set.
@@ -76,11 +78,12 @@ func (n *fakeNode) Policy(table string) model.Policy {
 
 func (n *fakeNode) Now() time.Time { return time.Now().Add(time.Duration(n.skew.Load())) }
 
-func (n *fakeNode) Wall() time.Time {
+func (n *fakeNode) Wall() (time.Time, bool) {
+	known := !time.Now().Before(n.wallKnown)
 	if n.wall != nil {
-		return n.wall()
+		return n.wall(), known
 	}
-	return n.Now()
+	return n.Now(), known
 }
 
 func (n *fakeNode) Arrived(*http.Request) time.Time { return n.Now() }

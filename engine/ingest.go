@@ -30,13 +30,12 @@ type ingest struct {
 	columns *semaphore.Weighted
 	cores   cores
 	queue   *flushQueue
-	stamper stamper
 }
 
 func newIngest(c catalog, objects uploader) *ingest {
 	cores := quarterOfCores()
 	return &ingest{
-		catalog: c, buffer: semaphore.NewWeighted(bufferBytes), columns: semaphore.NewWeighted(bufferColumns), cores: cores, stamper: stamper{wall: c.Wall},
+		catalog: c, buffer: semaphore.NewWeighted(bufferBytes), columns: semaphore.NewWeighted(bufferColumns), cores: cores,
 		queue: newFlushQueue((&flusher{catalog: c, objects: objects, cores: cores}).flush),
 	}
 }
@@ -79,13 +78,13 @@ func (in *ingest) write(r *http.Request, o options) error {
 // saveLines reads the text again if the catalog refuses its points. A policy may have changed since
 // they passed the door, and that must cost only the lines which it turns away.
 func (in *ingest) saveLines(w write, text []byte, o options) error {
-	parser, own := points.Parser{Precision: o.precision}, time.Now()
+	parser, read := points.Parser{Precision: o.precision}, time.Now()
 	parser.Door = func(table string) func(int64) error { return doorOf(table, in.catalog.Policy(table), o) }
 	columns := &columnCharge{held: charge{budget: in.columns}}
 	defer columns.reset()
 	var refusal error
 	for tried := -1; ; {
-		batch, err := in.parseStamped(w.client, &parser, columns, text, own)
+		batch, err := in.parseStamped(w.client, &parser, columns, text, read)
 		switch {
 		case err != nil:
 			return err
@@ -107,18 +106,18 @@ func (in *ingest) saveLines(w write, text []byte, o options) error {
 	}
 }
 
-// parseStamped reads the text again if it has a line with no timestamp, and the writer's clock proves wrong.
-func (in *ingest) parseStamped(client context.Context, parser *points.Parser, columns *columnCharge, text []byte, own time.Time) (points.Batch, error) {
-	for {
-		parser.Now = own.Add(in.stamper.correction())
-		batch, err := in.parse(client, parser, columns, text)
-		if err == nil && batch.Untimed {
-			err = in.stamper.settle(client)
-		}
-		if err != nil || !batch.Untimed || parser.Now.Equal(own.Add(in.stamper.correction())) {
-			return batch, err
-		}
+// parseStamped reads the text again if it has a line with no timestamp, and the cluster's time was not known.
+func (in *ingest) parseStamped(client context.Context, parser *points.Parser, columns *columnCharge, text []byte, read time.Time) (points.Batch, error) {
+	var known bool
+	parser.Now, known = stampOf(in.catalog, read)
+	batch, err := in.parse(client, parser, columns, text)
+	if err != nil || !batch.Untimed || known {
+		return batch, err
 	}
+	if parser.Now, err = awaitStamp(client, in.catalog, read); err != nil {
+		return batch, err
+	}
+	return in.parse(client, parser, columns, text)
 }
 
 func (in *ingest) parse(client context.Context, parser *points.Parser, columns *columnCharge, text []byte) (points.Batch, error) {

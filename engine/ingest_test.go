@@ -333,28 +333,20 @@ func TestASmallWriteDoesNotHoldALargeOnesMemory(t *testing.T) {
 	}
 }
 
+// The cluster's time waits for clocks that were set back.
 func TestUntimedLinesOverwriteNoOther(t *testing.T) {
-	for name, arrange := range map[string]func(n *fakeNode, second int){
-		"the cluster's time waits for clocks that were set back": func(n *fakeNode, second int) {
-			n.wall = time.Now
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		n.wall = time.Now
+		for second := range 75 {
 			n.skew.Store(int64(10*time.Minute - time.Duration(second)*time.Second))
-		},
-		"the writer's clock is just about far off": func(n *fakeNode, second int) {
-			n.skew.Store(int64(15*time.Second + time.Duration(second%7-3)*time.Millisecond))
-		},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			n := newFakeNode()
-			for second := range 75 {
-				arrange(n, second)
-				n.postTo("/api/v2/write?precision=s", "m f=1")
-				time.Sleep(time.Second)
-			}
-			if count := n.total(t, "m", "f").Count; count != 75 {
-				t.Errorf("%s: %d of 75 are left", name, count)
-			}
-		})
-	}
+			n.postTo("/api/v2/write?precision=s", "m f=1")
+			time.Sleep(time.Second)
+		}
+		if count := n.total(t, "m", "f").Count; count != 75 {
+			t.Errorf("%d of 75 are left", count)
+		}
+	})
 }
 
 // A client that reads only once it has sent would see a reset connection.

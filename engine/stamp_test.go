@@ -19,6 +19,7 @@ func TestAnOldReadingOfTheClustersClockStampsNoLine(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			n, sent := newFakeNode(), time.Now()
+			n.wallKnown = sent.Add(c.stands)
 			n.wall = func() time.Time {
 				if time.Since(sent) < c.stands {
 					return sent.Add(-time.Minute)

@@ -194,3 +194,14 @@ func (n *Node) Overloaded() bool {
 	w := n.writer.Load()
 	return w != nil && w.overloaded.Load()
 }
+
+// Wall returns the cluster's time by this writer's corrected clock, if it knows that.
+func (n *Node) Wall() (_ time.Time, known bool) {
+	now, wall := n.cfg.Runtime.Now(), n.cfg.Runtime.Wall()
+	if w := n.writer.Load(); w != nil {
+		if correction := w.correction.Load(); correction != nil {
+			return correction.Apply(now, wall)
+		}
+	}
+	return wall, false
+}

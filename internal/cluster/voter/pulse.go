@@ -28,6 +28,7 @@ func (c *Core) sendPulses() {
 	if c.lead == raft.None && c.reason != lead.ReasonStart && !c.quorums.Quorum(c.live) {
 		c.reason = lead.ReasonNoMajority
 	}
+	c.checkClock()
 	c.peers.forgetStrangers(c.roster)
 	for _, p := range c.peers.all {
 		if _, retired := c.roster.Retirement(p.ID); !retired || p.present() {

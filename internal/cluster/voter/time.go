@@ -68,21 +68,24 @@ func (c *Core) majorityClock(vouched time.Time) time.Time {
 			readings = append(readings, time.Unix(0, p.pulse.GetWall()))
 		}
 	}
-	reached := func() time.Time {
-		slices.SortFunc(readings, func(a, b time.Time) int { return b.Compare(a) })
-		return readings[roster.Majority(len(c.quorums.New))-1]
-	}
-	live := reached()
+	majority := roster.Majority(len(c.quorums.New))
+	live := reachedBy(majority, readings)
 	if c.Replica.View().Clock().Now == 0 { // The two other sources are one.
 		return live
 	}
 	for len(readings) < len(c.quorums.New) {
-		readings = append(readings, earlier(readings[0], later(vouched, c.bucketClock)))
+		readings = append(readings, earlier(later(readings...), later(vouched, c.bucketClock)))
 	}
-	if better := later(reached(), earlier(vouched, c.bucketClock)); better.Sub(live) > slowClock {
+	if better := later(reachedBy(majority, readings), earlier(vouched, c.bucketClock)); better.Sub(live) > slowClock {
 		return better
 	}
 	return live
+}
+
+// reachedBy returns the latest time that so many of the readings have reached. It sorts them.
+func reachedBy(count int, readings []time.Time) time.Time {
+	slices.SortFunc(readings, time.Time.Compare)
+	return readings[len(readings)-count]
 }
 
 func earlier(times ...time.Time) time.Time { return slices.MinFunc(times, time.Time.Compare) }

@@ -88,8 +88,10 @@ func (n *node) elect() {
 }
 
 func (*node) Role() model.Role { return model.Writer }
-func (*node) Overloaded() bool { return false }
-func (n *node) Level() int     { return int(n.cluster.replica.Roster().Level) }
+
+func (n *node) Wall() (time.Time, bool) { return n.Now(), true }
+func (*node) Overloaded() bool          { return false }
+func (n *node) Level() int              { return int(n.cluster.replica.Roster().Level) }
 
 func (*node) ToWriter() http.Handler { return nil } // It is one.
 

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -17,6 +19,12 @@ func (n *Node) Feeder() func(after model.Position) *peerpb.Entries {
 
 // Sheds reports whether a running writer tells its database to shed ingest.
 func (n *Node) Sheds() bool { return n.writer.core.Overloaded() }
+
+// StampError returns how far ahead of the true time a running writer would stamp a row, if it would.
+func (n *Node) StampError() (_ time.Duration, known bool) {
+	stamp, known := n.writer.core.Correction().Apply(n.process.Now(), n.process.Wall())
+	return stamp.Sub(n.c.trueTime()), known
+}
 
 // ExceedPromises ends every check but that for panics. It is for a test of what follows a loss
 // against which nothing is promised, and which would otherwise end the run.

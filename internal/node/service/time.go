@@ -5,15 +5,6 @@ import "time"
 // betweenTicks is more than the cluster's time stands still while it has a leader.
 const betweenTicks = 500 * time.Millisecond
 
-// Wall returns the latest reading of the writers' clocks, or this machine's time until the node knows one. Unlike
-// Now it may go back, and so never stands still.
-func (s *Service) Wall() time.Time {
-	if view := s.replica.View(); view != nil && view.Started() {
-		return time.Unix(0, view.Clock().Wall)
-	}
-	return time.Now()
-}
-
 // Now returns the cluster's time, or this machine's until the node knows that. Between two ticks the
 // machine's clock moves it on, so that ids tell the order of writes to whoever takes them back after a restore.
 func (s *Service) Now() time.Time {
