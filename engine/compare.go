@@ -14,16 +14,31 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
+// The memory of comparisons. Two that fill their piles leave room for small ones.
+const (
+	allComparisonsBytes  = 2 << 30
+	largeComparisonBytes = 3 * rewriteBytes
+)
+
 // Compare merges the inputs again, but only as far as a digest, and takes the outputs' as they are stored. So
 // an output that kept an overwritten point differs too: a read takes a file to hold each point once.
 func (e *executor) Compare(ctx context.Context, objects model.Objects, inputs, outputs []model.File) error {
 	seed := maphash.MakeSeed()
 	merged, stored := &digest{seed: seed}, &digest{seed: seed}
 	r := e.newRewrite(objects, inputs, model.Budget{})
+	files := slices.Concat(inputs, outputs)
+	r.reader.Objects = newTails(objects, files)
+	memory, err := comparisonBytes(ctx, r.reader, files)
+	if err == nil {
+		err = e.comparing.Acquire(ctx, memory)
+	}
+	if err != nil {
+		return err
+	}
+	defer e.comparing.Release(memory)
 	if err := r.copyTo(ctx, merged); err != nil {
 		return err
 	}
-	r.reader.Objects = objects
 	if err := stored.addFiles(ctx, r.reader, outputs); err != nil {
 		return err
 	}
@@ -31,6 +46,24 @@ func (e *executor) Compare(ctx context.Context, objects model.Objects, inputs, o
 		return fmt.Errorf("its %d points differ from the %d of its inputs", stored.cells, merged.cells)
 	}
 	return nil
+}
+
+// comparisonBytes goes by the footers, since neither a file's size nor its rows bound what it decodes to.
+func comparisonBytes(ctx context.Context, reader reading.Reader, files []model.File) (int64, error) {
+	var decoded float64
+	request := everyRowOf(files)
+	request.Opened = func(footer *parquetfile.Reader) { decoded += footer.DecodedBytes() }
+	request.Wants = func(int, int) bool { return false }
+	err := reader.Each(ctx, request, nil)
+	return int64(min(2*decoded, largeComparisonBytes)), err // A pile has a sorted copy.
+}
+
+func everyRowOf(files []model.File) reading.Request {
+	request := reading.Request{Selection: reading.Selection{Span: model.AllTime()}}
+	for i := range files {
+		request.Files = append(request.Files, &files[i])
+	}
+	return request
 }
 
 // digest sums a hash of each cell with its series, time and version, so it depends on no order and no layout.
@@ -55,10 +88,7 @@ func (d *digest) write(_ context.Context, sorted *points.Sorted) error {
 }
 
 func (d *digest) addFiles(ctx context.Context, reader reading.Reader, files []model.File) error {
-	request := reading.Request{Selection: reading.Selection{Span: model.AllTime()}}
-	for i := range files {
-		request.Files = append(request.Files, &files[i])
-	}
+	request := everyRowOf(files)
 	footers, opened := make([]*parquetfile.Reader, len(files)), 0
 	request.Opened = func(footer *parquetfile.Reader) { footers[opened], opened = footer, opened+1 }
 	return reader.Each(ctx, request, func(g *reading.Group) error {

@@ -1,8 +1,14 @@
 package engine
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
@@ -53,6 +59,36 @@ func TestNoForgedMergeComparesEqual(t *testing.T) {
 			t.Errorf("%s: it passes", forgery)
 		}
 	}
+}
+
+func TestAComparisonWaitsForRoomForWhatItsFilesDecodeTo(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const free = 1 << 20
+		n := newFakeNode()
+		var flags strings.Builder
+		fields, _, _ := strings.Cut(names(0, "f"), ",n0_200=")
+		for at := range 1000 {
+			fmt.Fprintf(&flags, "flags %s %d\n", fields, at)
+		}
+		n.mustWrite(t, flags.String()+"few f=1 1")
+		compare := func(table string) error {
+			inputs := n.filesOf(table, model.AllTime())
+			output, err := n.executor.Rewrite(t.Context(), n, inputs)
+			if err != nil || bytesOf(inputs) > free/8 {
+				t.Fatalf("%d bytes: %v", bytesOf(inputs), err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			return n.executor.Compare(ctx, n, inputs, n.stored(table, output))
+		}
+		if err := compare("flags"); err != nil || !n.executor.comparing.TryAcquire(allComparisonsBytes-free) {
+			t.Fatalf("with room it fails, or keeps it: %v", err)
+		}
+		if ofFlags, ofFew := compare("flags"), compare("few"); !errors.Is(ofFlags, context.DeadlineExceeded) || ofFew != nil {
+			t.Errorf("with little room, 200,000 flags: %v; one point: %v", ofFlags, ofFew)
+		}
+	})
 }
 
 func TestRowsOutsideTheBoundsOfTheirFooterAreFound(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -25,10 +27,12 @@ type executor struct {
 	// cores are for rewrites, and summing for rollups.
 	cores, summing cores
 	rewriteBytes   int64
+	// comparing is the memory of all comparisons.
+	comparing *semaphore.Weighted
 }
 
 func newExecutor(c catalog) *executor {
-	return &executor{c, quarterOfCores(), halfOfCores(), rewriteBytes}
+	return &executor{c, quarterOfCores(), halfOfCores(), rewriteBytes, semaphore.NewWeighted(allComparisonsBytes)}
 }
 
 func (*executor) Owns(file model.File) bool { return owns(file) }

@@ -68,6 +68,25 @@ func (r *Reader) Cells() (cells uint64) {
 	return cells
 }
 
+// DecodedBytes estimates the memory of all of the file's rows. That can be thousands of times its size.
+func (r *Reader) DecodedBytes() (bytes float64) {
+	const cellBytes, entryBytes, perPackedByte = 12, 4, 16
+	for _, group := range r.groups {
+		for i, c := range group.chunks {
+			unpacked := float64(max(c.unpacked, 0))
+			switch column := r.columns[i]; {
+			case column == cellsColumn:
+				bytes += perPackedByte * unpacked
+			case column.Role == tagRole:
+				bytes += unpacked + entryBytes*float64(max(group.rows, 0))
+			default:
+				bytes += unpacked + cellBytes*float64(max(c.values, 0))
+			}
+		}
+	}
+	return bytes
+}
+
 // Table returns the table that the file was written for, or nothing if it does not say.
 func (r *Reader) Table() string { return r.table }
 
