@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -181,4 +182,67 @@ func TestADeleteThatFinishedUnderFastClocksWaitsForTheirUploads(t *testing.T) {
 			})
 		})
 	}
+}
+
+// putAhead uploads an object whose id and whose date in the store are both ahead.
+func (c *cluster) putAhead(ahead time.Duration) string {
+	c.storeSkew.Store(int64(ahead))
+	defer c.storeSkew.Store(0)
+	return c.put("data/"+idAged(-ahead), "the same rows")
+}
+
+func TestADeleteWaitsForAnUploadOfClocksThatWereFastBeforeIt(t *testing.T) {
+	for _, ahead := range []time.Duration{2 * settings.Horizon, 5 * time.Minute, 6 * time.Minute, time.Hour, 1000 * time.Hour} {
+		for name, rest := range map[string]time.Duration{"at once": 0, "when its time has come": min(ahead, time.Hour)} {
+			t.Run(fmt.Sprint(ahead, ", swept ", name), func(t *testing.T) {
+				scenario(t, func(c *cluster) {
+					c.elect()
+					c.holdSweep(true)
+					c.write("raw", point(0, "a", 1))
+					c.locked(func() { c.skew = ahead })
+					time.Sleep(time.Second)
+					upload := c.putAhead(ahead)
+					c.locked(func() { c.skew = 0 })
+					time.Sleep(time.Second)
+					at := c.delete("raw", model.AllTime(), "a")
+					time.Sleep(rest)
+					c.holdSweep(false)
+					c.awaitErased(at.Index, 15*settings.Horizon, upload)
+
+					c.write("raw", point(0, "a", 1))
+					c.awaitErased(c.delete("raw", model.AllTime(), "a").Index, 2*settings.Horizon+settings.Grace)
+				})
+			})
+		}
+	}
+}
+
+func TestADeleteWaitsForAnUploadThatAClientAndTheStoreDatedAhead(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.elect()
+		c.write("raw", point(0, "a", 1))
+		earlier := c.delete("raw", model.AllTime(), "a")
+		c.awaitErased(earlier.Index, 5*settings.Horizon)
+		c.write("raw", point(0, "a", 1))
+		upload := c.putAhead(time.Hour)
+		at := c.delete("raw", model.AllTime(), "a")
+		c.until("the later delete is erased", 5*settings.Horizon, func() bool {
+			c.equal("the earlier delete is still erased", c.erased(earlier.Index), true)
+			return c.erased(at.Index)
+		})
+		c.equal("objects that hold its rows", c.present(upload), []string{})
+	})
+}
+
+func TestADeleteWaitsForACopyWhoseIDIsALittleAhead(t *testing.T) {
+	fromLevelThree(t, func(c *cluster) {
+		c.elect()
+		for phase := time.Duration(0); phase < settings.Horizon/2; phase += 7 * time.Second { // of the sweep's passes
+			time.Sleep(phase)
+			c.write("raw", point(0, "a", 1))
+			at := c.delete("raw", model.AllTime(), "a")
+			time.Sleep(settings.Grace - time.Second)
+			c.awaitErased(at.Index, 15*settings.Horizon, c.put("data/"+idAged(-4*time.Minute), "the same rows"))
+		}
+	})
 }

@@ -34,6 +34,8 @@ type cluster struct {
 	running sync.WaitGroup
 	replica *replica.Replica
 	store   *bucket.Memory
+	// storeSkew is added to its clock.
+	storeSkew atomic.Int64
 
 	mu      sync.Mutex
 	term    uint64
@@ -61,7 +63,8 @@ func scenarioAt(t *testing.T, at level.Level, play func(c *cluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		c := &cluster{t: t, ctx: ctx, replica: replica.New(), store: bucket.NewMemory(time.Now), term: 1}
+		c := &cluster{t: t, ctx: ctx, replica: replica.New(), term: 1}
+		c.store = bucket.NewMemory(func() time.Time { return time.Now().Add(time.Duration(c.storeSkew.Load())) })
 		defer time.Sleep(time.Minute) // for the hedged copies of slow calls, which nothing waits for
 		defer c.running.Wait()
 		defer cancel()

@@ -49,11 +49,7 @@ func sweepDue(view *state.View) bool {
 // erasureAwaitsPass reports whether a pass that began now would get further for some finished delete than the last
 // did. That one may have been held back by an upload, which is barred two horizons later.
 func erasureAwaitsPass(view *state.View) bool {
-	var last int64
-	if passes := view.Jobs().Sweep().Passes; len(passes) > 0 {
-		last = passes[len(passes)-1].Horizon
-	}
-	settings, horizon := view.Settings(), view.Clock().Horizon
+	last, settings, horizon := lastVouched(view), view.Settings(), view.Clock().Horizon
 	if view.Level() < level.Three || last+int64(settings.Horizon) >= horizon {
 		return false
 	}
@@ -68,6 +64,14 @@ func erasureAwaitsPass(view *state.View) bool {
 		}
 	}
 	return false
+}
+
+// lastVouched returns the horizon of the last pass, or zero.
+func lastVouched(view *state.View) int64 {
+	if passes := view.Jobs().Sweep().Passes; len(passes) > 0 {
+		return passes[len(passes)-1].Horizon
+	}
+	return 0
 }
 
 // sweep lists the next part of its territory, and condemns the orphans in it.
@@ -156,10 +160,13 @@ func (s *sweeper) mayRedate(id []byte) bool {
 	return false
 }
 
-// finishedAhead reports whether a delete finished at a time that is far from having come.
+// finishedAhead reports whether a finished delete waits for a time that is far from having come.
 func finishedAhead(erasure *logpb.Erasure, view *state.View) bool {
-	return view.Level() >= level.Four && erasure.FinishedAt > view.Clock().Present().Add(state.MaxAhead).UnixNano()
+	return view.Level() >= level.Four && jobs.Dated(erasure) > farAhead(view).UnixNano()
 }
+
+// farAhead returns the latest time in an id that can be committed.
+func farAhead(view *state.View) time.Time { return view.Clock().Present().Add(state.MaxAhead) }
 
 // judge goes through a page, and moves the result's cursor.
 func (s *sweeper) judge(ctx context.Context, view *state.View, claims *Claims, page []bucket.Object, result *logpb.JobResult) error {
@@ -189,7 +196,7 @@ func (s *sweeper) judge(ctx context.Context, view *state.View, claims *Claims, p
 			// It stays for as long as a backup keeps the file beside it. Every later delete waits for that backup anyway.
 			vouchUpTo(result, s.known.heldSince)
 		default:
-			judgeUpload(s.known.view, o, id, result)
+			judgeUpload(s.known.view, farAhead(s.Replica.View()), o, id, result)
 		}
 		if len(result.Orphans) == condemned {
 			s.newest = max(s.newest, int64(min(id.Time(), math.MaxInt64/uint64(time.Millisecond)))*int64(time.Millisecond))
@@ -201,11 +208,11 @@ func (s *sweeper) judge(ctx context.Context, view *state.View, claims *Claims, p
 // judgeUpload takes an object of the cluster's that a view did not know. It is an orphan if it was also barred in
 // that view, since it can then never be live. Age alone would prove nothing: a writer may be paused between its
 // upload and its commit. Any other may yet prove one, so the pass vouches only for what came before it.
-func judgeUpload(view *state.View, o bucket.Object, id model.ID, result *logpb.JobResult) {
+// No right clock has put a time after limit on it.
+func judgeUpload(view *state.View, limit time.Time, o bucket.Object, id model.ID, result *logpb.JobResult) {
 	clock, uploaded := view.Clock(), id.Timestamp()
-	old := o.Modified.UnixNano() < clock.Horizon
 	// One from a fast clock would not pass the horizon for long. No commit can name it now, so its id is spent at no cost.
-	postdated := old && view.Level() >= level.Four && id.Timestamp().After(clock.Present().Add(state.MaxAhead))
+	postdated := view.Level() >= level.Four && uploaded.After(limit) && (o.Modified.UnixNano() < clock.Horizon || o.Modified.After(limit))
 	switch {
 	case view.Jobs().Barred(o.Key, clockOf(view)), postdated && view.Spent(id):
 		result.Orphans = append(result.Orphans, o.Key)
@@ -215,10 +222,13 @@ func judgeUpload(view *state.View, o bucket.Object, id model.ID, result *logpb.J
 	case postdated && len(result.Spent) < jobs.MaxFiles:
 		result.Spent = append(result.Spent, id[:])
 	}
-	if old && o.Modified.Before(uploaded) {
-		uploaded = o.Modified
+	if stored := o.Modified.Add(time.Second); stored.Before(uploaded) { // Stores round down.
+		uploaded = stored
 	}
-	if uploaded.Before(time.Unix(0, clock.Now)) {
+	switch {
+	case uploaded.After(limit): // Both of its dates are wrong, so it may be as old as the last pass.
+		vouchUpTo(result, lastVouched(view))
+	case uploaded.Before(time.Unix(0, clock.Now)):
 		vouchUpTo(result, uploaded.UnixNano()-(clock.Now-clock.Horizon))
 	}
 }

@@ -86,6 +86,9 @@ func (s *State) tick(t *logpb.Tick) {
 		if shown := max(lastWall, s.clock.Now); s.Level() >= level.Four && time.Duration(max(0, t.GetBucket())-shown)-time.Second > elapsed {
 			s.jobs.PostponeHolds(shown, t.GetBucket())
 		}
+		if s.Level() >= level.Four && lastWall > max(s.clock.Wall, s.clock.Now) {
+			s.jobs.NoteSetBack(lastWall, s.position.Index)
+		}
 		s.clock = s.clock.advance(step)
 	}
 	s.clock.Horizon = max(s.clock.Horizon, s.clock.Now-int64(s.settings.Horizon))

@@ -21,21 +21,35 @@ const sweepLead = time.Minute
 // database's copy of a file, which it may read until the grace ends. A pass has seen all uploads up to one id
 // horizon after its own.
 func HorizonNeeded(erasure *logpb.Erasure, settings roster.Settings) int64 {
-	return plus(erasure.FinishedAt, int64(max(0, settings.Grace-settings.Horizon)+tickLead))
+	return plus(Dated(erasure), int64(max(0, settings.Grace-settings.Horizon)+tickLead))
+}
+
+// Dated returns the latest time that the writers' clocks may have put on an upload from before a delete finished.
+func Dated(erasure *logpb.Erasure) int64 { return max(erasure.FinishedAt, erasure.Shown) }
+
+// NoteSetBack remembers a time that the writers' clocks have gone back from. An upload may bear it, and yet hold
+// the rows of a later delete. Once the time has come again, nothing would tell that upload from a new one.
+func (s *State) NoteSetBack(shown int64, index uint64) {
+	s.sweep = proto.CloneOf(s.sweep)
+	s.sweep.Shown, s.sweep.SetBack = max(s.sweep.Shown, shown), index
 }
 
 // DatedBy returns a time that no upload of a right clock passes while a job of the sweep runs.
 func DatedBy(sweep *logpb.Job) int64 { return plus(sweep.At, int64(sweepLead)) }
 
-// redate takes a pass's finding that no upload which may prove an orphan is dated after a time. A delete that
-// had finished before the pass, by clocks that were ahead, need then not wait for what those showed.
+// redate takes a pass's finding that no upload which may prove an orphan is dated after a time. No delete need
+// then wait for what clocks that were ahead had shown before the pass.
 func (s *State) redate(passBegan uint64, latest int64) {
+	if s.sweep.SetBack <= passBegan && s.sweep.Shown > latest {
+		s.sweep = proto.CloneOf(s.sweep)
+		s.sweep.Shown = latest
+	}
 	s.erased.amend(func(record []byte) []byte {
 		var erasure logpb.Erasure
-		if proto.Unmarshal(record, &erasure) != nil || erasure.Finished > passBegan || erasure.FinishedAt <= latest {
+		if proto.Unmarshal(record, &erasure) != nil || erasure.Finished > passBegan || Dated(&erasure) <= latest {
 			return record
 		}
-		erasure.FinishedAt = latest
+		erasure.FinishedAt, erasure.Shown = min(erasure.FinishedAt, latest), min(erasure.Shown, latest)
 		return marshal(&erasure)
 	})
 }

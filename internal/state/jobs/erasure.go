@@ -65,6 +65,9 @@ func (s *State) finishErasures(table string, env Env) {
 		}
 		erasure = proto.CloneOf(erasure)
 		erasure.Finished, erasure.FinishedAt, erasure.Tombstones = env.At.Index, max(env.Clock.Wall, env.Clock.Now), s.tombstones.end
+		if s.sweep.Shown > erasure.FinishedAt {
+			erasure.Shown = s.sweep.Shown
+		}
 		s.erased.pushMessage(erasure, maxErased)
 		return true
 	})

@@ -31,7 +31,10 @@ func (v *View) Sweep() *logpb.Sweep { return v.sweep }
 func (s *State) restartSweep(held bool, prefixes []string) {
 	widened := len(prefixes) > len(s.sweep.Prefixes)
 	passes := without(s.sweep.Passes, func(pass *logpb.Sweep_Pass) bool { return widened || held && pass.Condemned > s.Collected() })
-	s.sweep = &logpb.Sweep{Held: held, Prefixes: prefixes, Founded: s.sweep.Founded, Condemned: s.sweep.Condemned, Passes: passes}
+	s.sweep = &logpb.Sweep{
+		Held: held, Prefixes: prefixes, Passes: passes,
+		Founded: s.sweep.Founded, Condemned: s.sweep.Condemned, Shown: s.sweep.Shown, SetBack: s.sweep.SetBack,
+	}
 }
 
 func (s *State) holdSweep(held bool) { s.restartSweep(held, s.sweep.Prefixes) }

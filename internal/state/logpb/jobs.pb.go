@@ -1142,9 +1142,11 @@ type Erasure struct {
 	// The ordered table comes first.
 	Parts []*Erasure_Part `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Once no live file counts its rows: the index and time, and the number of the next tombstone.
-	Finished      uint64 `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
-	FinishedAt    int64  `protobuf:"varint,5,opt,name=finished_at,json=finishedAt,proto3" json:"finished_at,omitempty"`
-	Tombstones    uint64 `protobuf:"varint,6,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Finished   uint64 `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
+	FinishedAt int64  `protobuf:"varint,5,opt,name=finished_at,json=finishedAt,proto3" json:"finished_at,omitempty"`
+	Tombstones uint64 `protobuf:"varint,6,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// From level 4: the time that the writers' clocks had shown before, if that is later than finished_at.
+	Shown         int64 `protobuf:"varint,7,opt,name=shown,proto3" json:"shown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1217,6 +1219,13 @@ func (x *Erasure) GetFinishedAt() int64 {
 func (x *Erasure) GetTombstones() uint64 {
 	if x != nil {
 		return x.Tombstones
+	}
+	return 0
+}
+
+func (x *Erasure) GetShown() int64 {
+	if x != nil {
+		return x.Shown
 	}
 	return 0
 }
@@ -2172,7 +2181,10 @@ type Sweep struct {
 	// The number after that of the last orphan's tombstone.
 	Condemned uint64 `protobuf:"varint,42,opt,name=condemned,proto3" json:"condemned,omitempty"`
 	// The passes that have ended, oldest first: the last whose orphans are deleted, and those after it.
-	Passes        []*Sweep_Pass `protobuf:"bytes,43,rep,name=passes,proto3" json:"passes,omitempty"`
+	Passes []*Sweep_Pass `protobuf:"bytes,43,rep,name=passes,proto3" json:"passes,omitempty"`
+	// From level 4: the latest time from which the writers' clocks have been set back, and the index at which they last were.
+	Shown         int64  `protobuf:"varint,44,opt,name=shown,proto3" json:"shown,omitempty"`
+	SetBack       uint64 `protobuf:"varint,45,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2261,6 +2273,20 @@ func (x *Sweep) GetPasses() []*Sweep_Pass {
 		return x.Passes
 	}
 	return nil
+}
+
+func (x *Sweep) GetShown() int64 {
+	if x != nil {
+		return x.Shown
+	}
+	return 0
+}
+
+func (x *Sweep) GetSetBack() uint64 {
+	if x != nil {
+		return x.SetBack
+	}
+	return 0
 }
 
 // JobsState is the first part of a snapshot. The chunks of its queues follow, in the same order.
@@ -3671,7 +3697,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x0fCUT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCUT_WIDEN\x10\x01\x12\f\n" +
 	"\bCUT_KEEP\x10\x02B\b\n" +
-	"\x06_shard\"\xee\x02\n" +
+	"\x06_shard\"\x84\x03\n" +
 	"\aErasure\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x121\n" +
 	"\x06delete\x18\x02 \x01(\v2\x19.keelson.log.v1.RowDeleteR\x06delete\x122\n" +
@@ -3681,7 +3707,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"finishedAt\x12\x1e\n" +
 	"\n" +
 	"tombstones\x18\x06 \x01(\x04R\n" +
-	"tombstones\x1a\x88\x01\n" +
+	"tombstones\x12\x14\n" +
+	"\x05shown\x18\a \x01(\x03R\x05shown\x1a\x88\x01\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06remade\x18\x02 \x01(\bR\x06remade\x12\x12\n" +
@@ -3806,7 +3833,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"LastIntent\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa9\x02\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xda\x02\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04held\x18\x01 \x01(\bR\x04held\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -3815,7 +3842,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bprefixes\x18( \x03(\tR\bprefixes\x12\x18\n" +
 	"\ahorizon\x18) \x01(\x03R\ahorizon\x12\x1c\n" +
 	"\tcondemned\x18* \x01(\x04R\tcondemned\x122\n" +
-	"\x06passes\x18+ \x03(\v2\x1a.keelson.log.v1.Sweep.PassR\x06passes\x1a>\n" +
+	"\x06passes\x18+ \x03(\v2\x1a.keelson.log.v1.Sweep.PassR\x06passes\x12\x14\n" +
+	"\x05shown\x18, \x01(\x03R\x05shown\x12\x19\n" +
+	"\bset_back\x18- \x01(\x04R\asetBack\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
 	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xce\x06\n" +
