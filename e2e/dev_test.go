@@ -61,7 +61,11 @@ func devPorts(t *testing.T) string {
 }
 
 func startDev(t *testing.T, dir string, flags ...string) *dev {
-	d := &dev{Cmd: exec.CommandContext(t.Context(), os.Args[0], append([]string{"dev", "--dir", dir}, flags...)...)}
+	return startDevOf(t, os.Args[0], dir, flags...)
+}
+
+func startDevOf(t *testing.T, program, dir string, flags ...string) *dev {
+	d := &dev{Cmd: exec.CommandContext(t.Context(), program, append([]string{"dev", "--dir", dir}, flags...)...)}
 	d.Stdout, d.Stderr = t.Output(), t.Output()
 	d.Cancel = func() error { return d.Process.Signal(syscall.SIGTERM) }
 	file := filepath.Join(dir, "cluster.json")
@@ -105,9 +109,29 @@ func (d *dev) awaitPortsClosed(t *testing.T) {
 	})
 }
 
-// The totals are worked out here, from the fleet's readings, and not taken from what dev prints.
+func (d *dev) stop(t *testing.T) {
+	t.Helper()
+	if err := errors.Join(d.Process.Signal(os.Interrupt), d.Wait()); err != nil {
+		t.Fatal(err)
+	}
+	d.awaitPortsClosed(t)
+}
+
 func TestDevDoesTheMainJob(t *testing.T) {
-	d := startDev(t, t.TempDir(), "--port", devPorts(t))
+	startDev(t, t.TempDir(), "--port", devPorts(t)).checkTotals(t)
+}
+
+func TestDevKeepsTheTotalsOfTheLastRelease(t *testing.T) {
+	dir, releases := t.TempDir(), localtest.Releases()
+	startDevOf(t, releases[len(releases)-1].Program(t), dir, "--port", devPorts(t)).stop(t)
+	d := startDev(t, dir)
+	d.checkTotals(t)
+	d.keelson(t, "upgrade", "finish", "--yes").expect(t, 0)
+	d.checkTotals(t)
+}
+
+// checkTotals works them out from the fleet's readings, and does not take them from what dev prints.
+func (d *dev) checkTotals(t *testing.T) {
 	c, err := client.New(client.Config{URLs: []string{d.Nodes[3].URL}})
 	if err != nil {
 		t.Fatal(err)
@@ -135,12 +159,14 @@ func TestDevDoesTheMainJob(t *testing.T) {
 		if rows := query(&api.QueryRequest{Table: table, Tags: map[string]string{"turbine": turbines.Turbine(erased)}}).Rows; len(rows) > 0 {
 			t.Errorf("%s holds %v of the erased turbine", table, rows)
 		}
-		rows := query(&api.QueryRequest{Table: table, MaxTime: api.TimeOf(from.Add(past).UnixNano() - 1)}).Rows
-		switch {
+		answer := query(&api.QueryRequest{Table: table, MaxTime: api.TimeOf(from.Add(past).UnixNano() - 1)})
+		switch rows := answer.Rows; {
 		case table == "turbines" && rows[0].Time.AsTime().Before(from.Add(4*time.Minute)):
 			t.Errorf("retention has left raw data from %v", rows[0].Time.AsTime())
 		case table != "turbines" && (rows[0].Count != want.Count || rows[0].Sum != want.Sum):
 			t.Errorf("%s holds %v, want %v", table, rows[0], &want)
+		case table != "turbines" && answer.WholeUntil.AsTime().Before(from.Add(past)):
+			t.Errorf("%s is whole only until %v", table, answer.WholeUntil.AsTime())
 		}
 	}
 }
@@ -176,10 +202,7 @@ func TestDevRunsASampleAndResumes(t *testing.T) {
 	_, _ = again.Process.Kill(), again.Wait()
 
 	d.keelson(t, "policy", "retention", "turbines", "3d").expect(t, 0)
-	if err := errors.Join(d.Process.Signal(os.Interrupt), d.Wait()); err != nil {
-		t.Fatal(err)
-	}
-	d.awaitPortsClosed(t)
+	d.stop(t)
 
 	resumed := startDev(t, dir)
 	if len(resumed.Nodes) != len(d.Nodes) || resumed.Bucket.URL != d.Bucket.URL {
