@@ -38,7 +38,7 @@ type QueryRequest struct {
 	Exact bool `protobuf:"varint,10,opt,name=exact,proto3" json:"exact,omitempty"`
 	// Series that differ in one of these tags get rows of their own.
 	GroupBy []string `protobuf:"bytes,11,rep,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
-	// The caller takes doubles where a rollup's window from below level 3 may have rounded integers. Without this, such an answer is refused.
+	// The caller takes doubles where a rollup's window from below level 3 may have rounded integers, and a mean that its strings have put outside its bounds. Without this, such an answer is refused.
 	Rounded       bool `protobuf:"varint,12,opt,name=rounded,proto3" json:"rounded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -70,7 +70,7 @@ type answerGroup struct {
 type answerRow struct {
 	step     model.Span
 	earliest int64
-	// old is set if it counts a window that may have rounded its integers.
+	// old is set if it counts a window that may have rounded its integers, and counted strings as numbers.
 	old bool
 	points.Summary
 	// next followed it last time, and is tried before the map.
@@ -218,6 +218,9 @@ func (a *aggregate) answer(exact, rounded bool) (rows []*api.Row, err error) {
 			case doubtful && !rounded:
 				return nil, model.Refuse(Inexact, "the row at %s counts windows from before an upgrade, which may have rounded integers of 2^53 or more: "+
 					"set rounded (--rounded) to take it as doubles", formatTime(start))
+			case s.old && s.HidesTexts() && !rounded:
+				return nil, model.Refuse(Inexact, "the row at %s counts windows from before an upgrade, which did not record how many of their points are strings: "+
+					"set rounded (--rounded) to take it with those as zeros in its mean", formatTime(start))
 			case doubtful:
 				sum, least, most = nil, nil, nil
 			case !exact && (sum != nil || least != nil || most != nil):

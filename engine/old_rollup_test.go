@@ -56,6 +56,31 @@ func TestOnlyWhatAnOldWindowMayHaveRoundedIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnOldWindowWhoseStringsPullItsMeanOutOfItsBoundsIsRefused(t *testing.T) {
+	for values, refused := range map[string]bool{
+		`229 231 "error"`: true, `-5 "off"`: true, `7i 7i 7i "off"`: true,
+		`229 231`: false, `"on" "off"`: false, `0.1 0.1 0.1`: false, `5e-324 5e-324 1e-323`: false, `1e308 1e308`: false,
+	} {
+		n := newFakeNode()
+		n.level = 2
+		for i, value := range strings.Fields(values) {
+			n.mustWrite(t, fmt.Sprintf("m f=%s %d", value, i))
+		}
+		n.mustRollUp(t, model.RollupTask{Table: "m", Into: "old", Window: 10, Span: model.AllTime()})
+		n.level, n.policy.RoundedUntil = placeLevel, 10
+		n.mustRollUp(t, model.RollupTask{Table: "old", Into: "above", Window: 20, Span: model.AllTime()})
+		n.mustRollUp(t, model.RollupTask{Table: "m", Into: "new", Window: 10, Span: model.AllTime()})
+		for table, want := range map[string]bool{"m": false, "new": false, "old": refused, "above": refused} {
+			if _, err := n.query(&api.QueryRequest{Table: table, Field: "f"}); (err != nil) != want || want && api.RefusalIn(err).Reason != Inexact {
+				t.Errorf("%s in %s: %v", values, table, err)
+			}
+			if rows, err := n.query(&api.QueryRequest{Table: table, Field: "f", Rounded: true}); err != nil || int(rows[0].Count) != len(strings.Fields(values)) {
+				t.Errorf("%s in %s, rounded: %v and %v", values, table, rows, err)
+			}
+		}
+	}
+}
+
 // Nothing in its file tells such a string from a zero: see journal/no-fix.md.
 func TestARollupFromBelowLevel3CountsTheStringsAmongNumbers(t *testing.T) {
 	n := newFakeNode()

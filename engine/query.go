@@ -14,7 +14,7 @@ import (
 )
 
 // Inexact says that the answer has an integer that no double holds, and the query did not ask for exact ones,
-// or that it may have a rounded one, and the query did not allow that.
+// or that an old window has made it imprecise, and the query did not allow that.
 const Inexact model.Reason = "inexact"
 
 // maxGroupBy is the most tags that a query may group by.

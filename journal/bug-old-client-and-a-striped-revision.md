@@ -13,4 +13,8 @@
 | Spell the stripe out as tags | The catalog does not know the tag's values. |
 | Never leave such a delete pending | Every late point would make its whole window again, which is what stripes are there to avoid. |
 
+The last idea was to make both clients wait for a state with no such delete, and refuse them if none came. That was measured on processes, with 200 series, 30 windows and uploads of 50 ms.
+At 1, 5 and 20 late points a second, 8%, 40% and 81% of the listings had one, and the longest wait for a clean one rose from 0.1 to 3.8 s. So on a busy table the last release's programs, which are right,
+would be refused for the sake of older ones.
+
 So it is a break, which the changelog of the third release failed to list, and now does: build such a program again.

@@ -13,7 +13,10 @@ has been below level 3. A row is refused as `inexact` if it counts an earlier wi
 
 **Cost.** Level 4. Right floats of 2^53 to 2^64 from before the finish need `rounded` too, as do sums of whole floats that get so far. That holds also for a cluster that was restored at level 3, which forgets where it began.
 
-**Not fixed.** Strings among numbers leave the same bytes as zeros would.
+**A second fix.** Strings among numbers are in the count and not in the bounds. So `229`, `231` and `"error"` gave a mean of 153 beside a minimum of 229. No numbers can do that, so such a row is
+refused in the same way, and no right one is. What is still passed off is off by less than the spread of its values.
+
+**Not fixed.** Strings that leave the mean within the bounds leave the same bytes as some numbers would.
 
 | Tried | Why it fails |
 |---|---|
@@ -21,5 +24,5 @@ has been below level 3. A row is refused as `inexact` if it counts an earlier wi
 | Refuse every old window that may hide a string (argued) | That is nearly each one with three points or more. |
 | Stop `wholeUntil` there (argued) | The window does count every point. |
 
-**Tests.** `TestARollupFromBelowLevel3DoesNotPassOffStringsAsZeros`, `TestARollupFromBelowLevel3DoesNotPassOffARoundedInteger`, `TestOnlyWhatAnOldWindowMayHaveRoundedIsRefused` and
+**Tests.** `TestARollupFromBelowLevel3DoesNotPassOffStringsAsZeros`, `TestARollupFromBelowLevel3DoesNotPassOffARoundedInteger`, `TestOnlyWhatAnOldWindowMayHaveRoundedIsRefused`, `TestAnOldWindowWhoseStringsPullItsMeanOutOfItsBoundsIsRefused` and
 `TestTheFinishRecordsThatOldWindowsMayBeRounded`. `TestARollupFromBelowLevel3CountsTheStringsAmongNumbers` is expected to fail.

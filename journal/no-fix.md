@@ -55,11 +55,16 @@ A leader of the first release writes no ledger, and nothing that a later build d
 ## What an old level did not record
 
 At level 2, `9007199254740993i` and the float `9007199254740992` give the same rollup file. So do the points `-1`, `1` and `"on"`, and the
-points `-1`, `1` and `0`. Once the raw rows have gone, neither answer can be put right. The first pair is rare, so both are refused until the caller says that doubles will do. The second is most windows.
+points `-1`, `1` and `0`. Once the raw rows have gone, neither answer can be put right. The first pair is rare, so both are refused until the caller says that doubles will do. The second is most windows, so only those are refused whose mean is outside their bounds.
 
 Below level 3 a delete left frozen windows as they were, and said so. One user sent it to erase a series. Another gave too wide a range, read that the rollup "never changes again" there,
 and has relied on it since. A third cleared the rollup first, to free raw rows and keep it. The order is the same, with or without tags.
-The finish must take the first one's windows, and would lose the others' only record. So it keeps them, and does not call them whole.
+The finish must take the first one's windows, and would lose the others' only record. So it keeps them, and does not call them whole. To refuse queries there would take that record from the others just the same.
+
+## The second release's client and a revision by stripes
+
+The Go clients of the second and third releases send the same listing request. The third knows more fields and checks the old ones alike, so every answer that it takes, the second takes too.
+An answer with a revision by stripes is thus misread by the second, or refused to both. Holding the answer back until no such revision is pending [can take any time](bug-old-client-and-a-striped-revision.md).
 
 ## A hang-up that a proxy hides
 

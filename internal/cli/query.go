@@ -17,7 +17,7 @@ type queryCommand struct {
 	Field   string         `arg:"" help:"The field to aggregate."`
 	Every   *time.Duration `placeholder:"DURATION" help:"One row for each window of this length, in place of one in all."`
 	GroupBy []string       `placeholder:"TAG" help:"Rows of their own for each value of these tags."`
-	Rounded bool           `help:"Take doubles where a rollup's old windows may have rounded integers of 2^53 or more."`
+	Rounded bool           `help:"Take a rollup's old windows though they may have rounded integers of 2^53 or more, or count strings as numbers."`
 	tagFlags
 	readFlags
 	remote

@@ -203,6 +203,13 @@ func (s *Summary) MayBeRounded() bool {
 	return s.Integers+s.Texts != s.Count && (isLong(s.Min) || isLong(s.Max) || mayBeInteger(s.Min) && mayBeInteger(s.Max) && reach >= ExactBelow)
 }
 
+// HidesTexts reports whether the mean is outside the bounds, which shows that some of the supposed numbers were strings.
+func (s *Summary) HidesTexts() bool {
+	const rounding = 1e-6 // of a plain sum of billions
+	mean, slack := s.Total()/float64(s.Count-s.Texts), rounding*max(-s.Min, s.Max)
+	return !math.IsInf(mean, 0) && (mean < s.Min-slack || mean > s.Max+slack)
+}
+
 func (s *Summary) restOfSum() float64 {
 	if s.Integers+s.Texts != s.Count {
 		return 0
