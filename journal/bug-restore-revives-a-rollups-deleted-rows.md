@@ -16,4 +16,4 @@ Another rollup of the same rows freezes first, and keeps them.
 **Cost.** Until then those lack the series. The restore names the rollup.
 
 **Test.** `TestARestoreRepeatsADeleteFromARollupWhoseRawRowsAreBack`, whose last case had demanded that the delete be only named; `restore-repeats-a-delete-in-a-window-yet-to-be-made.txt`; `TestManyRestores`;
-`TestARepeatedDeleteSparesAnotherRollupThatIsYetToBeMade`, `TestRollupsOutliveTheirRawRowsThroughARestore`.
+`TestARepeatedDeleteSparesAnotherRollupThatIsYetToBeMade`, `TestRollupsOutliveTheirRawRowsThroughARestore`. `TestARepeatedDeleteSparesAnotherRollupBeforeTakeBack` is expected to fail: it is the first form of that test, which runs no `take-back`.

@@ -122,16 +122,20 @@ func (s *State) admitWindows(r *Tier, files []model.File) error {
 	if r == nil || files[0].Shard != model.RollupShard {
 		return model.Refuse(model.Precondition, "table %q holds another kind of rows than it did", files[0].Table)
 	}
-	span := r.align(HullOf(files))
+	return s.CheckWindows(r, r.align(HullOf(files)))
+}
+
+// CheckWindows refuses to let some windows of a rollup be taken back.
+func (v *View) CheckWindows(r *Tier, span model.Span) error {
 	switch counted, _ := r.counted(span); {
 	case counted != span:
 		return model.Refuse(model.Precondition, "rollup %q starts after the windows %s", r.Into, formatSpan(span))
-	case !s.Table(s.Root(r.Into)).untouched.covers(span):
+	case !v.Table(v.Root(r.Into)).untouched.covers(span):
 		return model.Refuse(model.Precondition, "the windows %s of rollup %q may count points that were written since the restore", formatSpan(span), r.Into)
-	case len(s.Table(r.Into).Deletes) >= maxPending:
+	case len(v.Table(r.Into).Deletes) >= maxPending:
 		return model.Refuse(model.Overloaded, "table %q has %d pending deletes and revisions, which is the limit", r.Into, maxPending)
 	}
-	for below := range s.chain(r.Into) {
+	for below := range v.chain(r.Into) {
 		if below.owes(span) {
 			return model.Refuse(model.Precondition, "rollup %q has yet to make windows again after a delete or a loss; repeat this once it has", below.Into)
 		}

@@ -47,6 +47,16 @@ func TestBelowLevel4ADeleteThatRacesTakeBackOutlivesItsNode(t *testing.T) {
 	known.Bug(t, wrongIf(slices.Contains(h.shown(), 1), "the deleted row is back"))
 }
 
+// See journal/bug-restore-revives-a-rollups-deleted-rows.md.
+func TestARepeatedDeleteSparesAnotherRollupBeforeTakeBack(t *testing.T) {
+	h := deletedBeside(t)
+	if until, _ := h.State.View().Jobs().WholeUntil("beside", firstHour, h.Log.Now.UnixNano()); until > firstHour.Max {
+		t.Error("the other rollup is called whole")
+	}
+	_, made := h.State.View().Catalog().Extent("beside")
+	known.Bug(t, wrongIf(!made && len(h.shown()) == 0, "the other rollup has no rows left to be made from"))
+}
+
 // See journal/bug-take-back-leaves-a-rollups-windows.md.
 func TestARollupsWindowIsTakenBackBesideALaterPoint(t *testing.T) {
 	h := outlived(t)

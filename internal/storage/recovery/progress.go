@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -14,7 +16,11 @@ import (
 
 // progress holds a mark for each object of the agenda, and is kept beside the report. By a later run, the rows that were
 // taken back may have expired and their objects gone, which must not count as rows that were left.
-type progress []byte
+type progress struct {
+	Marks []byte `json:"marks"`
+	// Doubts holds, by key, what was said of the objects that were taken back. That run may have ended before anybody read it.
+	Doubts map[string]string `json:"doubts"`
+}
 
 // The marks. A higher one replaces a lower.
 const (
@@ -56,7 +62,7 @@ func (o Object) stage() int {
 }
 
 // notBack returns where the restored cluster may lack rows of the latest state's files, by the marks of the agenda.
-func (r *Report) notBack(objects []Object, marks progress) (ranges []Range) {
+func (r *Report) notBack(objects []Object, marks []byte) (ranges []Range) {
 	for i, o := range objects {
 		if o.Holds != nil && marks[i] < hadNothing {
 			ranges = append(ranges, *o.Holds)
@@ -71,31 +77,33 @@ func (r *Report) notBack(objects []Object, marks progress) (ranges []Range) {
 func progressKey(report *Report) string { return ReportKey(report.Start.Epoch) + ".taken" }
 
 // readProgress takes an object that is absent, or is none of Keelson's, for no progress.
-func readProgress(ctx context.Context, store bucket.Store, report *Report, objects int) (p progress, etag string, err error) {
-	p, etag, err = store.Get(ctx, progressKey(report))
+func readProgress(ctx context.Context, store bucket.Store, report *Report, objects int) (p progress, etag string, _ error) {
+	body, etag, err := store.Get(ctx, progressKey(report))
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-		return nil, "", fmt.Errorf("read %s: %w", progressKey(report), err)
+		return p, "", fmt.Errorf("read %s: %w", progressKey(report), err)
 	}
-	if len(p) != objects || slices.ContainsFunc(p, func(mark byte) bool { return mark < unvisited || mark > tookAll }) {
-		return bytes.Repeat([]byte{unvisited}, objects), etag, nil
+	if json.Unmarshal(body, &p) != nil || p.Doubts == nil || len(p.Marks) != objects ||
+		slices.ContainsFunc(p.Marks, func(mark byte) bool { return mark < unvisited || mark > tookAll }) {
+		p = progress{bytes.Repeat([]byte{unvisited}, objects), map[string]string{}}
 	}
-	return slices.Clone(p), etag, nil
+	return p, etag, nil
 }
 
-// save joins the marks with those of any other run.
+// save joins the progress with that of any other run.
 func (p progress) save(ctx context.Context, store bucket.Store, report *Report) (err error) {
 	for range copyAttempts {
-		stored, etag, unread := readProgress(ctx, store, report, len(p))
+		stored, etag, unread := readProgress(ctx, store, report, len(p.Marks))
 		if unread != nil {
 			return unread
 		}
-		for i := range p {
-			p[i] = max(p[i], stored[i])
+		for i := range p.Marks {
+			p.Marks[i] = max(p.Marks[i], stored.Marks[i])
 		}
-		if bytes.Equal(p, stored) {
+		if maps.Copy(p.Doubts, stored.Doubts); bytes.Equal(p.Marks, stored.Marks) && len(p.Doubts) == len(stored.Doubts) {
 			return nil
 		}
-		if _, err = bucket.Replace(ctx, store, progressKey(report), slices.Clone(p), etag); err == nil {
+		body, _ := json.Marshal(p) // Bytes and strings always encode.
+		if _, err = bucket.Replace(ctx, store, progressKey(report), body, etag); err == nil {
 			return nil
 		} else if !errors.Is(err, bucket.ErrPrecondition) {
 			break
@@ -119,7 +127,7 @@ func Untaken(ctx context.Context, store bucket.Store, view *state.View) (untaken
 	}
 	objects := report.agenda()
 	p, _, err := readProgress(ctx, store, report, len(objects))
-	for i, mark := range p {
+	for i, mark := range p.Marks {
 		if mark == leftRows || mark == tookSome || mark == unvisited && objects[i].Fate != NeverSaved {
 			untaken++
 		}

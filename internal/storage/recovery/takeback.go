@@ -71,7 +71,7 @@ func TakeBack(ctx context.Context, host Host, store bucket.Store, from uint64, d
 		return taken, err
 	}
 	objects, at := t.report.agenda(), from
-	marks, _, err := readProgress(ctx, store, t.report, len(objects))
+	done, _, err := readProgress(ctx, store, t.report, len(objects))
 	if err != nil {
 		return taken, err
 	}
@@ -87,9 +87,9 @@ func TakeBack(ctx context.Context, host Host, store bucket.Store, from uint64, d
 				lot = lot[:next]
 			}
 			if lot[0].stage() > 1 {
-				t.notBack = t.report.notBack(objects, marks)
+				t.notBack = t.report.notBack(objects, done.Marks)
 			}
-			at, err = at+uint64(len(lot)), t.takeAll(ctx, lot, marks[at:], &taken)
+			at, err = at+uint64(len(lot)), t.takeAll(ctx, lot, progress{done.Marks[at:], done.Doubts}, &taken)
 		} else {
 			rest := t.report.Condemned[at-uint64(len(objects)):]
 			lot := rest[:min(len(rest), askWidth)]
@@ -99,7 +99,7 @@ func TakeBack(ctx context.Context, host Host, store bucket.Store, from uint64, d
 	if dryRun {
 		return taken, err
 	}
-	if err = cmp.Or(err, marks.save(ctx, store, t.report)); err == nil && taken.Next == 0 && t.report.Doubted && !slices.Contains(marks, unvisited) {
+	if err = cmp.Or(err, done.save(ctx, store, t.report)); err == nil && taken.Next == 0 && t.report.Doubted && !slices.Contains(done.Marks, unvisited) {
 		err = t.order(ctx, &logpb.Order{Action: &logpb.Order_TookBack{TookBack: true}})
 	}
 	return taken, err
@@ -168,7 +168,8 @@ func newTaker(ctx context.Context, host Host, store bucket.Store, dryRun bool) (
 }
 
 // takeAll takes objects at once, and marks them.
-func (t *taker) takeAll(ctx context.Context, lot []Object, marks progress, taken *Taken) error {
+func (t *taker) takeAll(ctx context.Context, lot []Object, done progress, taken *Taken) error {
+	marks := done.Marks
 	now, err := t.look(ctx)
 	if err != nil {
 		return err
@@ -202,8 +203,8 @@ func (t *taker) takeAll(ctx context.Context, lot []Object, marks progress, taken
 		if o.taken || marks[i] == tookSome || marks[i] == tookAll {
 			taken.Objects, taken.Rows = taken.Objects+1, taken.Rows+o.rows
 		}
-		if o.doubt != "" {
-			taken.Doubts = append(taken.Doubts, Finding{lot[i].Key, o.doubt})
+		if doubt := cmp.Or(o.doubt, done.Doubts[lot[i].Key]); doubt != "" {
+			taken.Doubts, done.Doubts[lot[i].Key] = append(taken.Doubts, Finding{lot[i].Key, doubt}), doubt
 		}
 		if o.left != "" {
 			if taken.Left = append(taken.Left, Finding{lot[i].Key, o.left}); !o.safe {

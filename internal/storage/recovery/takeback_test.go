@@ -385,3 +385,14 @@ func TestAMergeHeedsADeleteAfterItsLastRowWhateverItsIDSays(t *testing.T) {
 		t.Errorf("the table shows %v, after %+v", h.shown(), taken)
 	}
 }
+
+func TestTakingBackAgainNamesTheSameDoubts(t *testing.T) {
+	r := newRuinAt(t, level.Three)
+	backup := r.backUp(t)
+	r.leaveReceipt(t, r.erase(t, "wind", firstHour))
+	r.save(t, firstHour)
+	h := r.restore(t, backup)
+	if first, again := h.takeBack(t).Doubts, h.takeBack(t).Doubts; len(first) != 1 || !slices.Equal(first, again) {
+		t.Errorf("it names %v, and then %v", first, again)
+	}
+}

@@ -78,3 +78,23 @@ func TestAnUndoOfADeleteFromARollupOutlastsALaterBackup(t *testing.T) {
 	after := r.backUp(t)
 	r.undo(t, before, index).restore(t, after).tookBack(t, "hours")
 }
+
+func TestAnUndoKeepsNoOtherSeriesOfARollupFromBeingTakenBack(t *testing.T) {
+	second := model.Span{Min: hour, Max: 2*hour - 1}
+	r := newRuin(t)
+	r.save(t, second)
+	restored := r.rollUp(t, "hours", second)
+	before := r.backUp(t)
+	r.outlive(t)
+	rows := &logpb.RowDelete{Id: r.ID().Bytes(), MaxTime: second.Max, Tags: []*logpb.RowDelete_Tag{{Name: "turbine", Value: "oops"}}}
+	index := r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Delete{Delete: rows}})
+	h := r.undo(t, before, index).restore(t, nil)
+	if taken := h.takeBack(t); h.counted("hours") != 1 || len(taken.Left) != 1 || h.isWhole(firstHour) {
+		t.Errorf("got %+v, and the hour is counted %d times", taken, h.counted("hours"))
+	}
+	for file := range h.State.View().Files(model.Selection{Table: "hours", Span: second}) {
+		if file.Key != restored.Key || len(file.PendingDeletes) > 0 {
+			t.Errorf("the restored window, which has the series, has given way: %+v", file)
+		}
+	}
+}

@@ -147,7 +147,7 @@ func (t *taker) takeWindows(ctx context.Context, now present, o Object) (result 
 		following := append(now.following(o, slices.Concat(t.notBack, now.lostBelow(o.Windows, t.report))), t.superseded(now, o)...)
 		spans, result = withoutAll(spans, following...), outcome{lacking: []Range{*o.Holds}}
 		if len(withoutAll([]model.Span{o.Holds.span()}, slices.Concat(withoutAll(spans, short...), following)...)) > 0 {
-			result.left = "it is a rollup's, and of its windows only those are taken back that were whole and final, that cannot be made again, and that no later write or delete has changed"
+			result.left = "it is a rollup's, and of its windows only those are taken back that were whole and final, that cannot be made again, and that no later write or delete has changed; one may lack the series of a delete that cuts it or was undone"
 		}
 		for i := 0; i < len(spans) && err == nil; i++ {
 			var rows uint64
@@ -180,6 +180,9 @@ func (t *taker) replace(ctx context.Context, now present, files []model.File, sp
 			change.Add, rows = append(change.Add, copies...), rows+copied
 		}
 	}
+	if work := now.view.Jobs(); t.dryRun && rows > 0 {
+		return rows, work.CheckWindows(work.Table(files[0].Table).Rollup, span)
+	}
 	if len(change.Add) == 0 {
 		return rows, nil
 	}
@@ -192,7 +195,7 @@ func (t *taker) replace(ctx context.Context, now present, files []model.File, sp
 }
 
 // prepareWindows hides what has been deleted of a set's files, and returns the windows that are to be taken back.
-// Those in short lack all of the series of a delete that cuts them.
+// Those in short lack the series of a delete that cuts them, or that has been undone.
 func (p present) prepareWindows(o Object, report *Report) (files []model.File, spans, short []model.Span) {
 	w, now := o.Windows, p.view.Jobs()
 	if !p.hasRollupOf(w) {
@@ -202,9 +205,15 @@ func (p present) prepareWindows(o Object, report *Report) (files []model.File, s
 	if cutoff := now.Policy(w.table(), p.view, jobs.Clock(p.view.Clock())).Cutoff; cutoff > o.Holds.span().Min {
 		spans = withoutAll(spans, w.touched(jobs.Through(cutoff-1)))
 	}
-	for _, d := range report.Deletes { // The files lack the rows that are wanted back.
+	// Whatever the cluster has in such windows may be of that series, and must stay.
+	lackSeries := func(windows model.Span) {
+		if windows.Overlaps(o.Holds.span()) {
+			short, spans = append(short, windows), withoutAll(spans, p.filled(w, jobs.Clip(windows, o.Holds.span()))...)
+		}
+	}
+	for _, d := range report.Deletes {
 		if span, reaches := w.spanOf(&d); reaches && d.NotApplied == undone && d.Index <= o.Seen && !slices.Contains(w.Spared, d.ID) {
-			spans = withoutAll(spans, w.touched(span))
+			lackSeries(w.touched(span))
 		}
 	}
 	files = slices.Clone(w.Files)
@@ -222,9 +231,7 @@ func (p present) prepareWindows(o Object, report *Report) (files []model.File, s
 			cuts = without(w.touched(span), whole)
 		}
 		for _, cut := range cuts {
-			if short = append(short, cut); p.hasRows(w, cut) { // Those may be of the delete's series, and must stay.
-				spans = withoutAll(spans, cut)
-			}
+			lackSeries(cut)
 		}
 		for i := range files {
 			files[i].PendingDeletes = append(slices.Clip(files[i].PendingDeletes), model.Delete{ID: d.id(), Index: d.Index, Span: w.touched(span), Tags: d.Tags})
@@ -233,14 +240,14 @@ func (p present) prepareWindows(o Object, report *Report) (files []model.File, s
 	return files, spans, short
 }
 
-// hasRows reports whether a set's table, or one below it, has a file in some windows.
-func (p present) hasRows(w *Windows, windows model.Span) bool {
-	return slices.ContainsFunc(append([]string{w.table()}, w.Below...), func(table string) bool {
-		for range p.view.Files(model.Selection{Table: table, Span: windows}) {
-			return true
+// filled returns those of some windows that the files of a set's table, or of one below it, reach into.
+func (p present) filled(w *Windows, windows model.Span) (spans []model.Span) {
+	for _, table := range append([]string{w.table()}, w.Below...) {
+		for file := range p.view.Files(model.Selection{Table: table, Span: windows}) {
+			spans = append(spans, jobs.Clip(w.touched(file.Span), windows))
 		}
-		return false
-	})
+	}
+	return spans
 }
 
 // hasRollupOf reports whether a set's table is made as it was.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -225,7 +226,8 @@ func TestAWindowThatIsTakenBackUndoesNothingThatOvertakesIt(t *testing.T) {
 	}
 }
 
-func TestARepeatedDeleteSparesAnotherRollupThatIsYetToBeMade(t *testing.T) {
+// deletedBeside restores a backup from before two rollups were made, and one of them was deleted from.
+func deletedBeside(t *testing.T) *host {
 	r := newRuin(t)
 	raw := r.save(t, firstHour)
 	r.setRollup(t, "beside")
@@ -235,7 +237,11 @@ func TestARepeatedDeleteSparesAnotherRollupThatIsYetToBeMade(t *testing.T) {
 	r.expire(t, raw)
 	r.erase(t, "hours", firstHour)
 	r.checkpoint(t)
-	h := r.restore(t, backup)
+	return r.restore(t, backup)
+}
+
+func TestARepeatedDeleteSparesAnotherRollupThatIsYetToBeMade(t *testing.T) {
+	h := deletedBeside(t)
 	h.setRollup(t, "hours")
 	if h.takeBack(t); h.counted("beside") != 1 || h.counted("hours") != 0 {
 		t.Errorf("the other rollup counts the hour %d times, and the delete's %d", h.counted("beside"), h.counted("hours"))
@@ -318,5 +324,17 @@ func TestTheRollupOfATableThatTheBackupLacksIsNotWholeUntilTakeBack(t *testing.T
 	h := r.restore(t, backup)
 	if h.setRollup(t, "hours"); h.isWhole(firstHour) {
 		t.Error("the hour is whole without its points")
+	}
+}
+
+func TestADryRunNamesTheWindowsThatTheLogWouldRefuse(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	r.outlive(t)
+	r.checkpoint(t)
+	h := r.restore(t, backup)
+	h.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "hours", Window: hour, From: new(hour)}}})
+	if dry, left := must(recovery.TakeBack(t.Context(), h, h.store, 0, true)).Left, h.takeBack(t).Left; len(left) != 1 || !slices.Equal(dry, left) {
+		t.Errorf("the dry run leaves %v, and the real one %v", dry, left)
 	}
 }
