@@ -73,6 +73,14 @@ A second reader found that the fixes had loosened the model. Each excuse now all
 
 That found [one loss](bug-repeated-drop-widens-too-much.md).
 
+## The third release's faults, put back
+
+Of its 17 faults in rollups and guards, the model at first had no plant for seven. Four needed a new rule: a guard counts every point that is past the retention; no reopen is taken under a tier that
+would drop the load; a cleared rollup keeps what an old delete of all series spared; and no window that has yet to end is closed to writes.
+
+Thirteen plants now stand for 16 of the 17, and each was found: seven by random histories within 120 seeds, and six by a history in `testdata/`. The last, a delete by tag through a reader with another
+executor, needs two nodes, and has [tests of its own](bug-tagged-delete-through-a-stock-reader.md).
+
 ## Wrong guesses
 
 - One `wholeUntil` a table was not enough. It stops at the first window that lacks points for good, and then nothing later is judged. The player asks again beyond each.
@@ -83,4 +91,4 @@ That found [one loss](bug-repeated-drop-widens-too-much.md).
 
 ## Out of its reach
 
-Limits of size and memory, types other than floats, the bucket's manners, checkpoints, watches, the guard, and the sweep's ownership. Each has tests of its own.
+Limits of size and memory, types other than floats, the bucket's manners, checkpoints, watches, when a guard asks, and the sweep's ownership. Each has tests of its own.

@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -107,9 +108,32 @@ func (p *player) setRollup(w words) error {
 }
 
 func (p *player) setRetention(w words) error {
+	if err := p.checkGuard(w[0], w.time(1)); err != nil {
+		return err
+	}
 	err := p.order("SetRetention", fields{"table": w[0], "keep": seconds(w.time(1))})
 	if err == nil {
 		p.model.SetRetention(w[0], w.time(1))
+	}
+	return err
+}
+
+// checkGuard has the dry run of a retention count every point of a raw table that is past it, however long a rollup holds that back.
+func (p *player) checkGuard(table string, keep time.Duration) error {
+	cutoff := p.now() - keep
+	var answer struct {
+		Impact struct {
+			Rows int `json:",string"`
+		}
+	}
+	err := p.node.call("MaintenanceService/SetRetention", fields{"table": table, "keep": seconds(keep), "dryRun": true}, &answer)
+	if err != nil || p.model.Window(table) > 0 {
+		return err
+	}
+	sight, err := p.look(table)
+	past := slices.DeleteFunc(sight.Points, func(point meaning.Point) bool { return point.Time >= cutoff })
+	if err == nil && len(past) > answer.Impact.Rows {
+		err = fmt.Errorf("the guard of %s counts %d rows, and the retention will take %v", table, answer.Impact.Rows, past)
 	}
 	return err
 }
@@ -132,10 +156,11 @@ func (p *player) switchPolicy(method string, to meaning.Status) func(words) erro
 }
 
 func (p *player) reopen(w words) error {
+	destructiveTime := time.Unix(0, p.cluster.replica.View().Clock().Now).Sub(p.start)
 	if err := p.order("Reopen", p.over(w[0], w.span())); err != nil {
 		return err
 	}
-	return p.model.Reopen(w[0], w.span())
+	return p.model.Reopen(w[0], w.span(), destructiveTime)
 }
 
 func (p *player) vouch(w words) error {

@@ -165,4 +165,21 @@ var plants = []plant{
 	{"a tier above a kept window is called erased", "said to be erased", []edit{
 		{"internal/server/erasures.go", "r != nil && slices.Contains(kept, r.Source)", "r != nil && false"},
 	}},
+	{"a guard rounds its cutoff down to a window", "the guard of", []edit{
+		{"internal/server/impact.go", "	impact, err := s.measure(ctx, view, order.Table,",
+			"for r := range view.Jobs().RollupsOf(order.Table) {\npast.Max = jobs.Window(past.Max+1, r.Window).Min - 1\n}\nimpact, err := s.measure(ctx, view, order.Table,"},
+	}},
+	{"a reopen is taken under a tier that drops the load", "would drop what is loaded", []edit{
+		{jobs + "reopen.go", "v.Table(r.Source).cutoff(clock.Now); span.Min < cutoff {", "v.Table(r.Source).cutoff(clock.Now); false {"},
+	}},
+	{"the raise wipes a cleared rollup whose source was emptied", shrunk, []edit{
+		{jobs + "raise4.go", "m.eachTier(m.keepOldRows)\n\tm.eachTier(m.keepUnreached)", ""},
+	}},
+	{"the raise takes an empty raw table for a rollup", shrunk + "|which it could count", []edit{
+		{jobs + "raise4.go", "m.eachTier(m.unlinkGuess)", ""},
+	}},
+	{"the raise leaves the present window frozen", "which it could count|never counts", []edit{
+		{jobs + "raise4.go", " m.thawEmpty,", ""},
+		{jobs + "tier.go", "(v.trusting || r.sealed.overlaps(span))", "true"},
+	}},
 }

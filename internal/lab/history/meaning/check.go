@@ -29,6 +29,7 @@ func (m *Model) Observe(name string, sight Sight, now Time) error {
 	if t.raw() {
 		sight.Whole = []Span{{Always, Never}}
 	}
+	m.latest = max(m.latest, now+max(0, m.skew))
 	m.excuseCleared(t)
 	for _, p := range sight.Points {
 		if _, told := t.points[p]; !told {
@@ -75,6 +76,8 @@ func (t *table) judge(p Point, before map[Point]standing, sight Sight, now Time)
 	switch {
 	case after.shown && !t.raw() && row.To <= t.From:
 		return after, fmt.Sprintf("counts %v, which is before its start", p)
+	case was.duty == stale && was.cause == spared && was.shown && !after.shown && !due:
+		return after, fmt.Sprintf("has lost %v, which was %s", p, spared)
 	case was.duty == free, was.duty == stale:
 	case was.duty == barred && after.shown:
 		return standing{duty: free, shown: true}, fmt.Sprintf("shows %v, which was %s", p, was.cause)

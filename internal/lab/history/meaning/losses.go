@@ -165,6 +165,11 @@ func (m *Model) Raise(to Rules, now Time) {
 			t.lost = append(t.lost, t.hull())
 		}
 		t.missed, t.dropped = max(t.missed, min(t.unsure, m.reached(t))), false
+		t.change(func(p Point, s *standing) {
+			if s.duty == stale && s.cause == deleted && slices.ContainsFunc(t.spared, p.instant().overlaps) {
+				s.cause = spared
+			}
+		})
 	}
 }
 

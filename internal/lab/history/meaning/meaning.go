@@ -135,6 +135,8 @@ type table struct {
 	dropped bool
 	// sealed holds the spans in which a restore has frozen the rollup, to repeat a delete.
 	sealed []Span
+	// spared holds the spans that were deleted below it, in all series and under Lenient rules, since it was cleared.
+	spared []Span
 }
 
 func (t *table) raw() bool { return t.Window == 0 }
@@ -179,6 +181,8 @@ type Model struct {
 	// now is the time of the last sight, and skew how far the writers' clocks are from it.
 	now  Time
 	skew time.Duration
+	// latest is the furthest that those clocks have been. No window that ends after it has a row.
+	latest Time
 }
 
 // Rules says what a cluster is held to. Those of a released level are fixed for ever, with their faults.
@@ -212,7 +216,7 @@ func (m *Model) Clone() *Model {
 	for name, t := range m.tables {
 		copied := *t
 		copied.points, copied.lost, copied.sealed, copied.cuts = maps.Clone(t.points), slices.Clone(t.lost), slices.Clone(t.sealed), slices.Clone(t.cuts)
-		copied.took = slices.Clone(t.took)
+		copied.took, copied.spared = slices.Clone(t.took), slices.Clone(t.spared)
 		clone.tables[name] = &copied
 	}
 	return clone

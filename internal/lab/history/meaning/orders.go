@@ -18,6 +18,8 @@ const (
 	reopened    = "given up by a reopen"
 	// An old level's delete does not reach a cleared rollup, which drops the point only if it counts the window again.
 	deletedEarly = "deleted at an old level"
+	// If it was of all series, it was a way to free raw rows and keep their rollup. So the point must stay there.
+	spared = "deleted below a cleared rollup at an old level"
 )
 
 // Write saves a point. Every rollup above owes it from then on, whatever its status.
@@ -106,6 +108,9 @@ func (m *Model) Delete(name string, span Span, picks func(series string) bool) {
 			if m.halted(above, Cleared) { // The raise freezes it there, lest it shrink when it is set again.
 				above.sealed = append(above.sealed, span)
 			}
+			if above.filling == Cleared && picks("") {
+				above.spared = append(above.spared, span)
+			}
 		}
 	}
 	m.withdraw(t, deleted, func(p Point) bool { return span.holds(p.Time) && picks(p.Series) }, atOnce)
@@ -171,7 +176,7 @@ func (m *Model) SetRollup(into string, r Rollup) error {
 	if t.filling == Cleared && m.vacant(t) {
 		t.adrift = adrift
 	}
-	t.Delay, t.filling, t.ordered = r.Delay, status, t.ordered+1
+	t.Delay, t.filling, t.ordered, t.spared = r.Delay, status, t.ordered+1, nil
 	for _, above := range m.upward(t) {
 		if m.rules == Trusting && slices.ContainsFunc(m.downward(above)[1:], func(below *table) bool { return below.keep > 0 }) {
 			above.unsure = max(above.unsure, m.now+max(0, m.skew)+1)
@@ -238,10 +243,16 @@ func (m *Model) ClearRollupsOf(name string) {
 	}
 }
 
-// Reopen gives up what the rollups above a table count in a span and could not count again.
-func (m *Model) Reopen(name string, span Span) error {
+// Reopen gives up what the rollups above a table count in a span and could not count again. As of the time that
+// retention goes by, each table on the way up must keep what is then loaded.
+func (m *Model) Reopen(name string, span Span, now Time) error {
 	if t := m.table(name); !t.raw() && !m.forgettable(t) {
 		return fmt.Errorf("%s was reopened, though it is a rollup and nothing can be loaded into it", name)
+	}
+	for _, above := range m.upward(m.table(name))[1:] {
+		if source := m.source(above); !m.halted(above, Cleared) && source.row(span.From).To <= source.cutoff(now) {
+			return fmt.Errorf("%s was reopened, though %s would drop what is loaded", name, source.name)
+		}
 	}
 	m.table(name).change(func(p Point, s *standing) {
 		if (s.cause == expired || s.cause == lost) && span.holds(p.Time) {
@@ -271,7 +282,8 @@ func (m *Model) Reopen(name string, span Span) error {
 func (m *Model) MustTakeWrite(name string, p Point, now Time) bool {
 	t := m.table(name)
 	protects := func(above *table) bool {
-		return above.hull().overlaps(above.row(p.Time)) || slices.ContainsFunc(above.sealed, above.row(p.Time).overlaps)
+		row := above.row(p.Time)
+		return above.hull().overlaps(row) && row.To <= max(m.latest, now+max(0, m.skew)) || slices.ContainsFunc(above.sealed, row.overlaps)
 	}
 	open := !m.worn(t, p.instant()) || m.rules == Full && !slices.ContainsFunc(m.upward(t)[1:], protects)
 	return t.raw() && m.rules != Lenient && p.Time >= now-m.keptFor(t) && open
