@@ -34,11 +34,14 @@ with footers as (
 chunks as (
     select file_name as path, column_id + 1 as position, type, bool_or(stats_null_count is distinct from row_group_num_rows) as filled
     from parquet_metadata(getvariable('paths')) group by all)
-select path, footer, position, type, filled, case
+select path, footer, position, type, filled, columns[position].role as role, case
     when columns is null or columns[position].role = 'cells' then error(path || ' is not an ordinary table of points')
     when columns[position].role in ('time', 'version', 'tag') then columns[position].role else 'field' end as kind,
     columns[position].name || if(columns[position].role similar to '(count|sum|min|max|strings|integers)(_.*)?', '_' || columns[position].role, '') as name
 from chunks left join footers using (path);
+
+-- A rollup keeps a bound that no double holds in a column of its own. It counts for F_min or F_max too.
+insert into stored select * replace (regexp_replace(name, '_[a-z]+$', '') as name) from stored where role similar to '(min|max)_.*';
 
 -- DuckDB's names ignore case. Tags and fields that it would mix up, or take for this script's, are numbered: "kW::1", "kw::2".
 create table labels as

@@ -158,3 +158,21 @@ func TestTheDocumentedScriptReadsAFieldWhateverItsColumnIsCalled(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDocumentedScriptFindsARollupsBoundsThatNoDoubleHolds(t *testing.T) {
+	need.Program(t, "duckdb")
+	for values, want := range map[string]string{
+		"0i 1799244000123456789i":                        "0,1799244000123456789",
+		"-9223372036854775807i 5i 18446744073709551615u": "-9223372036854775807,18446744073709551615",
+		"9007199254740993i":                              "9007199254740993,9007199254740993",
+	} {
+		n := newFakeNode()
+		for i, value := range strings.Fields(values) {
+			n.mustWrite(t, fmt.Sprintf("m,site=a,turbine=t1 at=%s %d", value, 5000*i))
+		}
+		n.mustRollUp(t, model.RollupTask{Table: "m", Into: "r", Window: 5000, Span: model.AllTime()})
+		if got := askDuckDB(t, n, "r", fmt.Sprintf("select (min(at_min)::double, max(at_max)::double) = (%s)::struct(a double, b double) from visible", want)); got != "true\n" {
+			t.Errorf("%s: the bounds are %s", values, askDuckDB(t, n, "r", "select min(at_min), max(at_max) from visible"))
+		}
+	}
+}
