@@ -43,7 +43,7 @@ func (l *DeleteLists) Share(f *File) int {
 	for i := range f.PendingDeletes {
 		hash = hash*1_000_003 + f.PendingDeletes[i].Index
 	}
-	if known := l.byHash[hash]; slices.EqualFunc(known, f.PendingDeletes, func(a, b Delete) bool { return a.ID == b.ID }) {
+	if known := l.byHash[hash]; slices.EqualFunc(known, f.PendingDeletes, sameDelete) {
 		f.PendingDeletes = known
 		return 0
 	}
@@ -55,5 +55,8 @@ func (l *DeleteLists) Share(f *File) int {
 	f.PendingDeletes = l.byHash[hash]
 	return len(f.PendingDeletes)
 }
+
+// sameDelete does not go by the id alone, since one order or job may hide several spans under its id.
+func sameDelete(a, b Delete) bool { return a.ID == b.ID && a.Index == b.Index && a.Span == b.Span }
 
 const maxHeldDeletes = 1 << 16

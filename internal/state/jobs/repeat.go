@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"encoding/binary"
 	"iter"
 	"slices"
 	"time"
@@ -100,7 +101,11 @@ func (s *State) widen(r *Tier, d *logpb.RowDelete, span model.Span, env Env) {
 	for _, cut := range cuts {
 		if cut.Overlaps(span) {
 			cut = Clip(cut, span)
-			s.hide(r.Into, &logpb.RowDelete{Id: d.Id, MinTime: cut.Min, MaxTime: cut.Max, Tags: tags, Revision: true, Erases: true}, env)
+			// The third release's client takes two pending deletes of one index and id for the same.
+			id := slices.Clone(d.Id)
+			tail := id[len(id)-4:]
+			binary.BigEndian.PutUint32(tail, binary.BigEndian.Uint32(tail)+uint32(len(s.Table(r.Into).Deletes)))
+			s.hide(r.Into, &logpb.RowDelete{Id: id, MinTime: cut.Min, MaxTime: cut.Max, Tags: tags, Revision: true, Erases: true}, env)
 		}
 	}
 }
