@@ -6,12 +6,14 @@
 
 **Cause.** The share was of the rows that the files state. Those include each copy of a point until it is merged, and the rows that a pending delete or an expiry hides.
 
-**Fix.** The catalog gives a floor: the rows of files that do not overlap, and of which no span is hidden. If a change is large beside that, and small beside the stated rows, the executor counts the distinct ones. If it cannot in time, the guard asks.
+**Fix.** The catalog gives a floor: the rows of files that do not overlap, and of which nothing is hidden. If a change is large beside that, and small beside the stated rows, the executor counts the distinct ones. If it cannot in time, the guard asks.
 
 A second reader found that the first fix missed rollups, where a delete is judged by the rows that it matches: one of all that a rollup still showed was called small.
 
-**Weighed.** The floor alone would stop small deletes in every table that several writers fill side by side. The floor trusts a file behind a pending delete by tag: those are many during a batch of erasures, and hide rows on both sides of the share.
+**Weighed.** The floor alone would stop small deletes in every table that several writers fill side by side.
 
-**Cost.** Such a dry run reads the table's series and times, for up to 10 s. Above 262,144 rows the count is an estimate.
+**The wrong guess** was that the floor could trust a file behind a pending delete by tag, as that hides rows on both sides of the share. A tester deleted 2 million recent rows by tag, and a retention then took 100 of the other 105 unasked.
+
+**Cost.** Such a dry run reads the table's series and times, for up to 10 s. While a wide delete is pending on a table too large for that, it asks about any change. Above 262,144 rows the count is an estimate.
 
 **Tests.** `TestTheGuardCountsNoRowThatIsOverwrittenOrHidden`, `TestTheGuardCountsNoHiddenRowOfARollup`, `TestARowThatWasWrittenTwiceIsCountedOnce` and `TestManyRowsAreCountedFromASample`.

@@ -15,7 +15,7 @@ type floor struct {
 }
 
 func (f *floor) add(file *model.File) {
-	if len(file.Expired) > 0 || slices.ContainsFunc(file.PendingDeletes, func(d model.Delete) bool { return len(d.Tags) == 0 }) {
+	if len(file.Expired)+len(file.PendingDeletes) > 0 {
 		return // All of its rows may be hidden.
 	}
 	f.open = slices.DeleteFunc(f.open, func(chosen model.File) bool { return chosen.Span.Max < file.Span.Min })

@@ -47,28 +47,29 @@ func (s maintenanceService) rehearseDelete(ctx context.Context, view *state.View
 	measuring.SetLimit(maxSearches)
 	for i, reach := range reaches {
 		measuring.Go(func() (err error) {
-			if impacts[i], err = s.measureReach(ctx, view, reach); err != nil {
-				return err
+			if impacts[i], err = s.measureReach(ctx, view, reach); err == nil {
+				impacts[i].Match = s.search(ctx, view, reach, jobs.Preview(d).Tags, impacts[i])
 			}
-			impacts[i].Match = s.search(ctx, view, reach, jobs.Preview(d).Tags, impacts[i])
-			if i > 0 && impacts[i].Match.GetComplete() { // A rollup has few files, so the least delete touches much of it.
-				s.weighMatch(ctx, view, impacts[i])
-			}
-			return nil
+			return err
 		})
 	}
 	if err := measuring.Wait(); err != nil {
 		return nil, err
 	}
-	impacts[0].Large = slices.ContainsFunc(impacts, (*api.Impact).GetLarge)
+	for _, rollup := range impacts[1:] {
+		// A rollup has few files, so the least delete touches much of it.
+		if rollup.Match.GetComplete() {
+			if rollup.Large = isMuch(rollup.Match.Rows, rollup.TableRows); !rollup.Large && !impacts[0].Large {
+				s.reweighMatch(ctx, view, rollup)
+			}
+		}
+		impacts[0].Large = impacts[0].Large || rollup.Large
+	}
 	return impacts, nil
 }
 
-// weighMatch judges a delete by the rows that it matches, beside those that the table shows.
-func (s maintenanceService) weighMatch(ctx context.Context, view *state.View, i *api.Impact) {
-	if i.Large = isMuch(i.Match.Rows, i.TableRows); i.Large {
-		return
-	}
+// reweighMatch sets the rows that a delete matches against those that the table shows, which may be fewer than its files state.
+func (s maintenanceService) reweighMatch(ctx context.Context, view *state.View, i *api.Impact) {
 	all := view.Files(model.Selection{Table: i.Table, Span: model.AllTime()})
 	var least floor
 	for file := range all {

@@ -21,6 +21,7 @@ func TestTheGuardCountsNoRowThatIsOverwrittenOrHidden(t *testing.T) {
 	}{
 		"overwritten":  {repeat(15, func(int) string { return "write raw a@-1s b@-1s" }), true},
 		"hidden":       {distinct + "write raw b@-2s\nhold\ndelete raw -899ms 0s\ndelete raw -1s -901ms", true},
+		"of a series":  {repeat(30, func(i int) string { return fmt.Sprintf("write raw c@%dms", -100-i) }) + "hold\ndelete raw -1h 0s turbine=c", true},
 		"side by side": {distinct, false},
 	} {
 		afterPlaying(t, "write raw a@-2h b@-2h\n"+c.history, func(p *player) {
