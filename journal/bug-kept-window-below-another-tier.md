@@ -9,6 +9,8 @@
 **Fix.** Replies, dry runs and `job deletes` name every tier that is made from a kept one. That is derived when it is read, so it holds at level 3 and for past
 deletes. The model no longer skips all rollups once any is kept.
 
+The model of points later found, at seed 7111193, that a rollup which was set after the delete was still left out. It is now named too.
+
 **Cost.** A tier above that has no row in that window is named too.
 
-**Test.** `testdata/kept-below-another-tier.txt`.
+**Test.** `testdata/kept-below-another-tier.txt` and `testdata/later-tier-above-a-kept-window.txt`.

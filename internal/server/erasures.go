@@ -59,11 +59,21 @@ func findErasure(work *jobs.View, index uint64) *logpb.Erasure {
 }
 
 // keptBy names the tables that go on counting some of a delete's rows: those that were left as they are, and
-// those that are made from one. Each part comes after that of its source.
+// those that are made from one, even by a rollup that was set later.
 func keptBy(work *jobs.View, parts []*logpb.Erasure_Part) (kept []string) {
+	var keep func(table string)
+	keep = func(table string) {
+		if slices.Contains(kept, table) {
+			return
+		}
+		kept = append(kept, table)
+		for above := range work.RollupsOf(table) {
+			keep(above.Into)
+		}
+	}
 	for _, part := range parts {
-		if r := work.Table(part.Table).Rollup; part.Kept || r != nil && slices.Contains(kept, r.Source) {
-			kept = append(kept, part.Table)
+		if part.Kept {
+			keep(part.Table)
 		}
 	}
 	return kept
@@ -79,6 +89,11 @@ func deletionOf(view *state.View, erasure *logpb.Erasure) *api.Deletion {
 			removal.Rows, removal.Files, removal.Bytes = pending.Rows, pending.Files, pending.Bytes
 		}
 		out.Tables = append(out.Tables, removal)
+	}
+	for _, table := range kept {
+		if !slices.ContainsFunc(erasure.Parts, func(part *logpb.Erasure_Part) bool { return part.Table == table }) {
+			out.Tables = append(out.Tables, &api.Removal{Table: table, Kept: true})
+		}
 	}
 	if erasure.Finished == 0 {
 		table := work.WaitsFor(erasure)

@@ -163,7 +163,7 @@ var plants = []plant{
 		{jobs + "repeat.go", "if blind || d.Shard != nil {", "if true {"},
 	}},
 	{"a tier above a kept window is called erased", "said to be erased", []edit{
-		{"internal/server/erasures.go", "r != nil && slices.Contains(kept, r.Source)", "r != nil && false"},
+		{"internal/server/erasures.go", "keep(above.Into)", "_ = above"},
 	}},
 	{"a guard rounds its cutoff down to a window", "the guard of", []edit{
 		{"internal/server/impact.go", "	impact, err := s.measure(ctx, view, order.Table,",
