@@ -147,7 +147,10 @@ func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
 	case i < 0:
 		return fmt.Errorf("the restore forgot a delete from %s", e.table)
 	case report.Deletes[i].NotApplied != "":
-		p.note("%s", report.Deletes[i].NotApplied)
+		d := report.Deletes[i]
+		if p.note("%s", d.NotApplied); d.TookBelow {
+			p.model.DeleteBelow(e.table, d.Below, d.Beside, e.windows(d.Window), e.picks)
+		}
 		if !e.drops { // A drop is repeated in full or not at all.
 			p.model.Doubt(e.table, e.span, e.picks)
 		}

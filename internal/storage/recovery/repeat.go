@@ -110,14 +110,34 @@ func (s repeater) deleteFromRollup(d *Delete) error {
 	if restored.Table(d.Table).Grain == d.Window && restored.Root(d.Table) == d.root() && s.obey(d.order(d.Cut)) == nil {
 		return nil
 	}
-	windows := d.windows(d.Window)
-	if windows.Min > windows.Max {
+	if windows := d.windows(d.Window); windows.Min <= windows.Max {
+		rows := d.rows(windows, nil)
+		rows.Cut, rows.Opaque = cmp.Or(d.Cut, logpb.RowDelete_CUT_KEEP), d.Opaque
+		if err := s.DeleteBelow(deleteOrder(d, d.root(), rows), d.Table, d.Below); err != nil {
+			return err
+		}
+		d.TookBelow = true
+	}
+	return s.checkCuts(d)
+}
+
+// checkCuts names the windows that a delete on a rollup could cut only because their rows had gone, if those are back.
+func (s repeater) checkCuts(d *Delete) error {
+	if d.Cut != logpb.RowDelete_CUT_UNSPECIFIED {
 		return nil
 	}
-	rows := d.rows(windows, nil)
-	rows.Cut, rows.Opaque = cmp.Or(d.Cut, logpb.RowDelete_CUT_KEEP), d.Opaque
-	d.TookBelow = true
-	return s.DeleteBelow(deleteOrder(d, d.root(), rows), d.Table, d.Below)
+	for _, end := range []int64{d.span().Min, d.span().Max} {
+		window := jobs.WholeWindows(model.Span{Min: end, Max: end}, d.Window, true)
+		if d.span().Covers(window) {
+			continue
+		}
+		for _, table := range append([]string{d.Table}, d.Below...) {
+			for range s.View().Files(model.Selection{Table: table, Span: window}) {
+				return fmt.Errorf("it cuts the window at %s, whose rows had gone and are back in %q", jobs.FormatTime(window.Min), table)
+			}
+		}
+	}
+	return nil
 }
 
 // dropEarly does below level 3 what a drop does. There, no delete reaches a cleared rollup.
