@@ -144,6 +144,9 @@ func (m *Meter) luck() time.Duration {
 	return luckyFirstCalls * call
 }
 
+// UsualCall returns the mean time of the calls to the bucket that have lately succeeded, up to timers.SlowBucket.
+func (m *Meter) UsualCall() time.Duration { return m.usualCall }
+
 // BucketFails reports whether the last call to the bucket failed.
 func (m *Meter) BucketFails() bool { return m.failures > 0 }
 

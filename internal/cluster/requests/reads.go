@@ -70,10 +70,10 @@ func (r *Reads) Confirmed(seq uint64, at model.Position, fresh func(index uint64
 	}
 }
 
-// Expire refuses the reads that have waited too long for a majority.
-func (r *Reads) Expire(now time.Duration) {
-	for len(r.waiting) > 0 && now-r.waiting[0].since >= timers.NoLeader {
-		r.pop().done(model.Position{}, ErrNoMajority)
+// Expire refuses the reads that were taken by the given time.
+func (r *Reads) Expire(by time.Duration, cause error) {
+	for len(r.waiting) > 0 && r.waiting[0].since <= by {
+		r.pop().done(model.Position{}, cause)
 	}
 }
 

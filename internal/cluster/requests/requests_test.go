@@ -104,6 +104,6 @@ func TestAReadIsServedOnlyByARoundThatBeganAfterIt(t *testing.T) {
 		t.Fatalf("the rounds vouched for %v", fresh)
 	}
 	r.Add(2*time.Second, got.done("b"))
-	r.Expire(2*time.Second + timers.NoLeader)
+	r.Expire(2*time.Second, ErrNoMajority)
 	got.expect(t, "b refused")
 }

@@ -385,3 +385,37 @@ func TestALeadersShortPauseTurnsNoRefusalIntoDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestReadsAreConfirmedThroughASlowBucket(t *testing.T) {
+	t.Parallel()
+	for _, n := range []int{1, 3} {
+		for _, latency := range []time.Duration{800 * ms, 1200 * ms, 1800 * ms} {
+			t.Run(fmt.Sprint(n, " at ", latency), func(t *testing.T) {
+				s, _, followers := start(t, sim.Config{Writers: n, Readers: 1})
+				if n > 1 {
+					followers[0].Crash()
+				}
+				all(s, func(n *sim.Node) { n.BucketLatency = latency })
+				s.Run(20 * time.Second)
+				for i := range 10 {
+					for _, n := range s.Select((*sim.Node).Up) {
+						s.Confirm(n).Succeeds(3*latency + 500*ms)
+					}
+					s.Run(time.Duration(i) * 130 * ms)
+				}
+			})
+		}
+	}
+}
+
+func TestAReadIsRefusedInTimeWhenTheBucketOfABareMajorityHangs(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	f[0].Crash()
+	s.Run(3 * time.Second)
+	all(s, func(n *sim.Node) { n.BucketLatency = time.Hour })
+	for range 5 {
+		asked := s.Now()
+		s.Confirm(leader).IsRefused(model.NoMajority)
+		atMost(t, "the time to a refusal", s.Now()-asked, 2*time.Second)
+	}
+}

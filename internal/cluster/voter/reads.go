@@ -7,8 +7,15 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/model"
 )
+
+// callsPerRead is thrice the calls to the bucket that a read may wait for: the look that is under way, and its own.
+const callsPerRead = 6
+
+var errNoLook = model.Refuse(model.NoMajority, "only a bare majority of the writers is up, and the bucket, which must then confirm each read, has not answered in time")
 
 // mayConfirmReads guards against the library's shortcut for a sole voter, which answers with the
 // commit index before that is known to be current.
@@ -24,6 +31,23 @@ func (c *Core) startRead() {
 		// The boot makes the context unique across restarts, so no old answer can serve a new read.
 		c.raft.ReadIndex(binary.BigEndian.AppendUint64(bootBytes(c.Boot), seq))
 	}
+}
+
+// expireReads allows for a read's way to the leader, that one's heartbeats, and in a bare majority the ledger.
+func (c *Core) expireReads() {
+	if c.reads.Len() == 0 {
+		return
+	}
+	patience, cause := timers.NoLeader, requests.ErrNoMajority
+	if (c.leading != nil || c.leader() != nil) && c.quorums.Quorum(c.live) && !c.quorums.Strong(c.live) {
+		if cause = errNoLook; c.hasBucket() {
+			patience = max(patience, callsPerRead*c.Lead.UsualCall())
+		}
+	}
+	if c.refusal() == nil {
+		patience += 2 * c.Lead.RoundTrip()
+	}
+	c.reads.Expire(c.awake-patience, cause)
 }
 
 // answeredHeartbeat counts an answer toward the reads' evidence. The library numbers the heartbeats that confirm reads.

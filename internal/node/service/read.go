@@ -2,8 +2,10 @@ package service
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/model"
@@ -27,9 +29,9 @@ func (s *Service) Read(ctx context.Context, fresh model.Freshness) (*state.View,
 		return nil, model.Read{}, err
 	}
 	view, read := s.labeled()
-	if fresh.Linearizable || tooStale(read, fresh) || s.consensus.Status().Leading {
+	if needed := fresh.Linearizable || tooStale(read, fresh); needed || s.consensus.Status().Leading {
 		asked := time.Now()
-		err := s.confirm(ctx)
+		err := s.confirm(ctx, needed)
 		if err != nil && fresh.Linearizable {
 			return nil, model.Read{}, err
 		}
@@ -94,14 +96,31 @@ func tooStale(read model.Read, fresh model.Freshness) bool {
 }
 
 // confirm returns nil once the replica holds every change saved before the call.
-func (s *Service) confirm(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
-	defer cancel()
-	index, err := s.consensus.ReadIndex(ctx)
+func (s *Service) confirm(ctx context.Context, needed bool) error {
+	index, err := s.readIndex(ctx, needed)
 	if err != nil {
 		return model.Refuse(model.NoMajority, "no majority of writers confirmed the read: %v", err)
 	}
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
 	return s.awaitIndex(ctx, index)
+}
+
+// readIndex outlasts confirmTimeout only for a read that would otherwise be refused, and only under a leader.
+// That one may be waiting for a slow bucket, and refuses the read itself if there is no hope.
+func (s *Service) readIndex(ctx context.Context, needed bool) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, timers.LongAnswer)
+	defer cancel()
+	defer time.AfterFunc(confirmTimeout, func() {
+		if !needed || s.consensus.Status().Leader == "" {
+			cancel()
+		}
+	}).Stop()
+	index, err := s.consensus.ReadIndex(ctx)
+	if errors.Is(err, context.Canceled) {
+		err = errors.New("no answer came in time")
+	}
+	return index, err
 }
 
 func (s *Service) awaitIndex(ctx context.Context, index uint64) error {
