@@ -108,6 +108,22 @@ func (p *deletePlan) checkNoneBelow(r *Tier, span model.Span) error {
 	return nil
 }
 
+// checkTakenBack is checkNoneBelow for the raw rows that take-back may yet add. It would have to leave them out, lest
+// they undo the delete. That costs nothing only where they are past their retention, or the windows are frozen.
+func (v *View) checkTakenBack(table string, span model.Span, clock Clock) error {
+	r, root := v.Table(table).Rollup, v.Table(v.Root(table))
+	if r == nil || v.restoring {
+		return nil
+	}
+	for awaited := range root.unchecked.spans(r.align(span)) {
+		if awaited.Max >= root.cutoff(clock.latest()) && !r.allFrozen(r.align(awaited)) {
+			return model.Refuse(model.Precondition, "table %q is rolled up from %q, which may get rows back there; run take-back first, or delete from %[2]q, which reaches every rollup above it",
+				table, root.Name)
+		}
+	}
+	return nil
+}
+
 // climb reaches the rollups of a table. A rollup's rows mix the shards, and may have lost their tags,
 // so not every delete can be applied to them directly.
 func (p *deletePlan) climb(table string, span model.Span, direct bool) error {

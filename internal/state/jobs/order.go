@@ -141,6 +141,9 @@ func (v *View) plan(order *logpb.Order, files Lister, clock Clock) (plan, error)
 		return v.planChange(order, action.Resume, func(p *logpb.Policy) *logpb.Policy { return paused(p, false) })
 	case *logpb.Order_Delete:
 		reaches, err := v.planDelete(order.Table, action.Delete, files)
+		if err == nil {
+			err = v.checkTakenBack(order.Table, SpanOf(action.Delete), clock)
+		}
 		return plan{reaches, func(s *State, env Env) { s.erase(action.Delete, reaches, env) }}, err
 	case *logpb.Order_Reopen:
 		return v.planReopen(order.Table, SpanOf(action.Reopen), files, clock)

@@ -51,6 +51,8 @@ type Delete struct {
 	obeyed bool
 	// moved is set if a state remembers it at the index and time of a repeat. Only the reports then have its own.
 	moved bool
+	// blind is set if it came on a rollup after the restore, when raw rows that would have had it refused were yet to be taken back.
+	blind bool
 }
 
 // deleteIn returns the delete or the drop that an order is.

@@ -85,6 +85,9 @@ func (p present) hideDeleted(file *model.File, o Object, described model.File) (
 		if o.Fate != Listed && !isMerge(described) && !d.Time.After(file.ID.Timestamp()) {
 			doubts = append(doubts, fmt.Sprintf("the delete at index %d came within a second of its write, and counts as the later", d.Index))
 		}
+		if d.Table != file.Table && d.blind {
+			doubts = append(doubts, fmt.Sprintf("its rows under the delete at index %d on %q are left out, or they would undo it", d.Index, d.Table))
+		}
 		if d.Table != file.Table && len(d.Beside) > 0 {
 			doubts = append(doubts, fmt.Sprintf("%q lack what the delete at index %d took from %q", d.Beside, d.Index, d.Table))
 		}

@@ -290,6 +290,7 @@ func (t *taker) look(ctx context.Context) (present, error) {
 					tiers = chainsOf(view)
 				}
 				tiers.lower(&d)
+				d.blind = true
 			}
 		}
 		deletes, found[d.id()] = append(deletes, d), true

@@ -214,7 +214,7 @@ func TestAMergeThatIsTakenBackIsCountedOnBothSidesOfAFrozenWindow(t *testing.T) 
 func TestAWindowThatIsTakenBackUndoesNothingThatOvertakesIt(t *testing.T) {
 	for name, overtake := range map[string]func(*host){
 		"a write":            func(h *host) { h.save(t, firstHour) },
-		"a delete":           func(h *host) { h.erase(t, "hours", firstHour) },
+		"a delete":           func(h *host) { h.retain(t, "wind", hour); h.erase(t, "hours", firstHour) },
 		"a delete below":     func(h *host) { h.erase(t, "wind", firstHour) },
 		"a delete of a part": func(h *host) { h.erase(t, "wind", model.Span{Min: 1, Max: 1}) },
 	} {
