@@ -31,11 +31,12 @@ func (w *writer) LookAtLedger(term uint64) {
 }
 
 // readRecords tells the Core, once, what the bucket knows to have been saved.
-func (w *writer) readRecords(ctx context.Context) error {
+func (w *writer) readRecords(ctx context.Context, last model.Position) error {
 	// The first tries come quickly, so that a bucket which is down is known to be by timers.LastAnswer.
 	for pause := timers.Retry / 2; ; pause = min(pause*5/4, timers.Witness) {
 		result, err := w.runErrand(ctx, errand{})
-		for err == nil && w.alone() && !w.tenured.Load() && w.cfg.Runtime.Sleep(ctx, timers.Tick) == nil {
+		mayLead := func() bool { return !trust.Newer(result.Records.Saved(), last) && !w.lacksSaved.Load() }
+		for err == nil && w.alone() && !w.tenured.Load() && mayLead() && w.cfg.Runtime.Sleep(ctx, timers.Tick) == nil {
 			continue // The records would clear it to take part.
 		}
 		if w.recordsRead.Store(err == nil); err == nil { // Whoever read them has seen the claim.
@@ -111,10 +112,13 @@ func (w *writer) raiseWitness(ctx context.Context, keeper *discovery.Tenure) err
 			w.witnessed.Store(keeper.Stored())
 		}
 	}()
-	if w.alone() {
-		return keeper.Renew(ctx, w.witnessable(), w.cfg.Runtime.Now())
+	switch {
+	case !w.alone():
+		return keeper.Raise(ctx, w.witnessable())
+	case w.lacksSaved.Load():
+		return keeper.Watch(ctx, w.cfg.Runtime.Now())
 	}
-	return keeper.Raise(ctx, w.witnessable())
+	return keeper.Renew(ctx, w.witnessable(), w.cfg.Runtime.Now())
 }
 
 // witnessable is nothing until the records have been read. Writers that went on from old disks while

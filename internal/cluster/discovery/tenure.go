@@ -41,6 +41,16 @@ func (t *Tenure) Renew(ctx context.Context, progress Progress, now time.Time) er
 	return t.raise(ctx, progress, func(other Witness) (bool, error) { return t.mayReplace(other, now) })
 }
 
+// Watch is Renew for a process that lacks saved changes. That one can never lead, so it leaves the lease to one that
+// holds them, and stops once that shows itself.
+func (t *Tenure) Watch(ctx context.Context, now time.Time) error {
+	stored, _, err := readOwn[Witness](ctx, t.store, witnessKey(t.own.Writer))
+	if err == nil && stored.Cluster == t.own.Cluster && stored.Boot != t.own.Boot {
+		_, err = t.mayReplace(stored, now)
+	}
+	return err
+}
+
 func (t *Tenure) mayReplace(other Witness, now time.Time) (bool, error) {
 	switch {
 	case t.written && other.Term < t.own.Term: // A successor keeps what was witnessed, so this is an old version, put back.

@@ -106,6 +106,9 @@ func (c *Core) floor() model.Position {
 	return trust.Newest(trust.Newest(c.restart.Floor(), c.restart.Records().Saved()), c.history.shown)
 }
 
+// LacksSaved reports whether the log is known to lack an entry that was saved.
+func (c *Core) LacksSaved() bool { return trust.Newer(c.floor(), c.last) }
+
 // takesPartWith reports whether Raft may hear from a peer. It must have answered first, so that its
 // history, and what it saw this node acknowledge, have been checked.
 func (c *Core) takesPartWith(p *peer) bool { return c.restart.Cleared() && p.answer(c.Boot) != nil }

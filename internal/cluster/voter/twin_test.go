@@ -106,3 +106,22 @@ func TestACopyOfASoleWriterThatIsCutOffFromTheBucketCostsNoChange(t *testing.T) 
 		})
 	}
 }
+
+func TestAnOldCopyOfASoleWriterDoesNotKeepItOut(t *testing.T) {
+	for name, age := range map[string]time.Duration{"behind the witness": 3 * time.Second, "behind the ledger alone": 0} {
+		t.Run(name, func(t *testing.T) {
+			s, original, _ := start(t, writers(1))
+			s.Run(timers.Witness + timers.Retry)
+			twin := twinOf(s, original)
+			sever(s, original, twin)
+			s.Commit(original).Succeeds(time.Second)
+			s.Run(age)
+			original.Pause()
+			twin.Start()
+			s.Run(6 * time.Second)
+			original.Resume()
+			s.Await("the copy stops", 10*time.Second, func() bool { return !twin.Up() })
+			s.Commit(original).Succeeds(time.Second)
+		})
+	}
+}
