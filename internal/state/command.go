@@ -46,7 +46,7 @@ func EncodeCommit(change model.Change) ([]byte, error) {
 }
 
 // EncodeTakeBack is EncodeCommit for rows that a history which a restore has ended had saved. If the change has
-// an AsOf, a frozen window does not refuse them: it is too late to tell their client, so it lacks them.
+// an AsOf, neither a raw table's retention nor a frozen window refuses them: it is too late to tell their client.
 func EncodeTakeBack(change model.Change) ([]byte, error) {
 	if err := change.Validate(); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing/synctest"
@@ -100,10 +101,29 @@ func (p *player) settle(w words) error {
 		if err := p.observe(); err != nil {
 			return err
 		}
-		if err := p.undone(began); err == nil || p.now() > began+patience {
+		err := p.undone(began)
+		if err == nil {
+			err = p.releaseForRetention(began)
+		}
+		if err == nil || p.now() > began+patience {
 			return err
 		}
 	}
+}
+
+// releaseForRetention does what the status asks of a person, if nothing is left to do but an expiry that waits for
+// take-back. It returns that work, which is then due.
+func (p *player) releaseForRetention(by meaning.Time) error {
+	awaiting := p.model
+	p.model = awaiting.Clone()
+	p.model.AwaitTakeBack(meaning.Span{})
+	waits := p.undone(by)
+	if waits == nil {
+		p.model = awaiting
+		return nil
+	}
+	p.note("released the sweep")
+	return errors.Join(waits, p.order("ReleaseSweep", fields{}))
 }
 
 // retryParked does what the status asks of a person, once the cause has gone.

@@ -383,7 +383,7 @@ func (o *operator) release() error {
 	}
 	o.say("release")
 	o.releasedAt = len(o.events) + 1
-	return errors.Join(err, o.order("ConfirmClock", fields{"time": o.instant(o.now())}), o.order("ReleaseSweep", fields{}))
+	return errors.Join(err, o.confirmClock(), o.order("ReleaseSweep", fields{}))
 }
 
 // judge waits until the sweep has had its time.

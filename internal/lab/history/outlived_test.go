@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -16,11 +17,20 @@ import (
 )
 
 // In these histories the raw rows expire and their objects go, and a backup from some time before is restored.
-func TestRollupsOutliveTheirRawRowsThroughARestore(t *testing.T) { searchOutlived(t, 1) }
+func TestRollupsOutliveTheirRawRowsThroughARestore(t *testing.T) {
+	searchOutlived(t, func(o *operator) error { return o.outlive(1) })
+}
 
-func TestRollupsOutliveTheirRawRowsThroughThreeRestores(t *testing.T) { searchOutlived(t, 3) }
+func TestRollupsOutliveTheirRawRowsThroughThreeRestores(t *testing.T) {
+	searchOutlived(t, func(o *operator) error { return o.outlive(3) })
+}
 
-func searchOutlived(t *testing.T, restores int) {
+// In these the rows pass a retention while the cluster is down, and the clock is confirmed before they are taken back.
+func TestRollupsCountWhatExpiresBeforeItIsTakenBack(t *testing.T) {
+	searchOutlived(t, (*operator).expireMeanwhile)
+}
+
+func searchOutlived(t *testing.T, live func(*operator) error) {
 	for seed := *first; seed < *first+*restoreSeeds/10; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -30,7 +40,7 @@ func searchOutlived(t *testing.T, restores int) {
 				o.node.stop()
 				o.cluster.setGrace(time.Second)
 				o.startNode()
-				if err := o.outlive(restores); err != nil {
+				if err := live(o); err != nil {
 					t.Errorf("%v\n%s", err, strings.Join(o.Trace, "\n"))
 				}
 				o.node.stop()
@@ -46,14 +56,59 @@ var outlivers = []struct {
 	window     time.Duration
 }{{wind, "fine", 2 * time.Second}, {"fine", "coarse", window}, {wind, "beside", window}}
 
-func (o *operator) outlive(restores int) error {
-	want := map[string]map[reading]int{"fine": {}, "coarse": {}, "beside": {}}
-	rollUp := func() (err error) {
-		for i := 0; i < len(outlivers) && err == nil; i++ {
-			err = o.order("SetRollup", fields{"table": outlivers[i].from, "into": outlivers[i].into, "window": seconds(outlivers[i].window)})
-		}
+func (o *operator) setOutlivers() (err error) {
+	for i := 0; i < len(outlivers) && err == nil; i++ {
+		err = o.order("SetRollup", fields{"table": outlivers[i].from, "into": outlivers[i].into, "window": seconds(outlivers[i].window)})
+	}
+	return err
+}
+
+func (o *operator) confirmClock() error {
+	return o.order("ConfirmClock", fields{"time": o.instant(o.now())})
+}
+
+func wait() error { time.Sleep(time.Minute); return nil }
+
+func (o *operator) expireMeanwhile() error {
+	want := map[reading]int{}
+	write := func() error {
+		values, lines := o.drawWrite()
+		maps.Copy(want, values)
+		return o.send(values, lines)
+	}
+	expiring := oneOf(o.rand, []string{wind}, []string{"fine"}, []string{wind, "fine"})
+	steps := []func() error{o.setOutlivers}
+	for _, table := range expiring {
+		steps = append(steps, func() error {
+			return o.order("SetRetention", fields{"table": table, "keep": seconds(time.Hour - origin)})
+		})
+	}
+	steps = append(steps, write, oneOf(o.rand, wait, write), o.backUp)
+	for range 30 {
+		steps = append(steps, oneOf(o.rand, write, write, write, write, o.pause))
+	}
+	restore := func() error {
+		o.node.stop()
+		time.Sleep(2 * time.Hour)
+		_, err := o.restoreCluster(o.backup, nil)
+		o.startNode()
 		return err
 	}
+	if err := inTurn(append(steps, restore, o.confirmClock, wait, o.takeAllBack, wait)...); err != nil {
+		return err
+	}
+	for _, turbine := range turbines {
+		err := errors.Join(o.compareSums("coarse", turbine, window, want), o.compareSums("beside", turbine, window, want), o.compareSums(expiring[0], turbine, window, nil))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *operator) outlive(restores int) error {
+	want := map[string]map[reading]int{"fine": {}, "coarse": {}, "beside": {}}
+	rollUp, confirm := o.setOutlivers, o.confirmClock
 	write := func() error {
 		values, lines := o.drawWrite()
 		for _, points := range want {
@@ -61,7 +116,6 @@ func (o *operator) outlive(restores int) error {
 		}
 		return o.send(values, lines)
 	}
-	wait := func() error { time.Sleep(time.Minute); return nil }
 	retain := func() error { return o.order("SetRetention", fields{"table": wind, "keep": "600s"}) }
 	erase := func(table string, reached ...string) func() error {
 		return func() error {
@@ -90,7 +144,6 @@ func (o *operator) outlive(restores int) error {
 		o.startNode()
 		return err
 	}
-	confirm := func() error { return o.order("ConfirmClock", fields{"time": o.instant(o.now())}) }
 	steps := []func() error{write, rollUp, write, wait, write, write, wait, retain, wait, anyErase(), wait}
 	steps = slices.Insert(steps, 1+o.rand.IntN(7), o.backUp)
 	for range restores - 1 {

@@ -73,6 +73,7 @@ func (p *player) restore(w words) error {
 	lost := meaning.Span{From: from.taken, To: p.now() - time.Second}
 	if err == nil && report.Doubted { // Nothing here takes the objects back, and they may hold late points.
 		lost.From = meaning.Always / 2
+		from.model.AwaitTakeBack(meaning.Span{From: meaning.Always, To: p.now() + max(0, p.skew) + 1})
 	}
 	from.model.Forget(p.model, lost, from.lag)
 	if err == nil {

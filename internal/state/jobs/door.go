@@ -43,7 +43,7 @@ func (s *State) admit(add, _ []model.File, env Env) error {
 			continue
 		}
 		for i := range files {
-			if cutoff := t.cutoff(env.Clock.Now); files[i].Span.Max < cutoff {
+			if cutoff := t.cutoff(env.Clock.Now); files[i].Span.Max < cutoff && (!env.TakenBack || t.Rollup != nil) {
 				return model.Refuse(model.Precondition, "file %s has already expired: it ends at %s, and table %q keeps nothing before %s",
 					files[i].ID, FormatTime(files[i].Span.Max), name, FormatTime(cutoff))
 			}

@@ -82,11 +82,18 @@ func (v *View) ExpirableSpans(t *Table, now int64) iter.Seq[model.Span] {
 	}
 }
 
-// currentSpans yields, in order, the spans that a table's retention is past, and in which no holder is dirty.
+// currentSpans yields, in order, the spans that a table's retention is past, and in which no holder is dirty or
+// awaits take-back.
 func (v *View) currentSpans(t *Table, now int64) iter.Seq[model.Span] {
 	return func(yield func(model.Span) bool) {
-		if t.Retention != nil {
-			yieldCurrent(v.holders(t), v.Past(t, t.Retention, now), v.ExpiryGrain(t), yield)
+		if t.Retention == nil {
+			return
+		}
+		holders, grain := v.holders(t), v.ExpiryGrain(t)
+		for span := range v.awaited(t).gaps(v.Past(t, t.Retention, now), grain) {
+			if !yieldCurrent(holders, span, grain, yield) {
+				return
+			}
 		}
 	}
 }

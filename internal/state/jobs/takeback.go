@@ -36,11 +36,21 @@ func (s *State) markUnchecked(table string) {
 	}
 }
 
+// awaited returns where a table's rollups may yet get points from take-back. Retention waits there, since an expiry
+// would freeze their windows without those points.
+func (v *View) awaited(t *Table) *timeline {
+	for range v.fed(t.Name) {
+		return &v.Table(v.Root(t.Name)).unchecked
+	}
+	return &blank.unchecked
+}
+
 // endCheck doubts for good what is still unchecked, unless take-back has accounted for it.
 func (s *State) endCheck(accounted bool) {
-	if accounted {
-		s.uncheckedUntil = 0
+	if !accounted {
+		s.untracedUntil = max(s.untracedUntil, s.uncheckedUntil)
 	}
+	s.uncheckedUntil = 0
 	for _, t := range s.SortedTables() {
 		for _, unchecked := range slices.Collect(t.unchecked.spans(model.AllTime())) {
 			if s.edit(t.Name).unchecked.cut(unchecked); !accounted {

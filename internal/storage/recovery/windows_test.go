@@ -211,6 +211,23 @@ func TestAMergeThatIsTakenBackIsCountedOnBothSidesOfAFrozenWindow(t *testing.T) 
 	}
 }
 
+func TestRowsThatHavePassedTheRetentionSinceAreTakenBackForTheirRollup(t *testing.T) {
+	for _, rolledUp := range []bool{true, false} {
+		r := newRuin(t)
+		if rolledUp {
+			r.setRollup(t, "hours")
+		}
+		backup := r.backUp(t)
+		r.save(t, firstHour)
+		r.checkpoint(t)
+		h := r.restore(t, backup)
+		h.retain(t, "wind", hour)
+		if taken := h.takeBack(t); (len(h.shown()) > 0) != rolledUp || (len(taken.Left) == 0) != rolledUp {
+			t.Errorf("with a rollup: %v; the table shows %v after %+v", rolledUp, h.shown(), taken)
+		}
+	}
+}
+
 func TestAWindowThatIsTakenBackUndoesNothingThatOvertakesIt(t *testing.T) {
 	for name, overtake := range map[string]func(*host){
 		"a write":            func(h *host) { h.save(t, firstHour) },

@@ -105,7 +105,7 @@ func (t *table) judge(p Point, before map[Point]standing, sight Sight, now Time)
 }
 
 // Settled returns the work on a table that was due by a time and has not been done, unless something
-// that an operator can see holds it back: a pause, a clear or a foreign file.
+// that an operator can see holds it back: a pause, a clear, a foreign file or the sweep's hold.
 func (m *Model) Settled(name string, sight Sight, by Time) error {
 	t := m.table(name)
 	if m.rules == Lenient || m.blocked(t) {
@@ -118,13 +118,22 @@ func (m *Model) Settled(name string, sight Sight, by Time) error {
 			return fmt.Errorf("%s never counts %v", name, p)
 		case row.To <= counted && s.duty == outdated && s.shown:
 			return fmt.Errorf("%s never stops counting %v, which was %s", name, p, s.cause)
-		case row.To <= dropped && s.shown:
+		case row.To <= dropped && s.shown && !m.awaitsTakeBack(t, p):
 			return fmt.Errorf("%s never drops %v, which is past its retention", name, p)
 		case row.To <= counted && s.duty == owed && !sight.whole(row) && !m.mayLack(t, row):
 			return fmt.Errorf("%s never says that it is whole at %v", name, row.From)
 		}
 	}
 	return nil
+}
+
+// AwaitTakeBack follows a restore that has left objects at a time. The zero Span follows the release of the sweep.
+func (m *Model) AwaitTakeBack(past Span) { m.unchecked = past }
+
+// awaitsTakeBack reports whether a point's expiry would freeze a window to which take-back may yet add.
+func (m *Model) awaitsTakeBack(t *table, p Point) bool {
+	standing := slices.ContainsFunc(m.upward(t), func(above *table) bool { return above.Source == t.name && above.filling != Cleared })
+	return standing && m.unchecked != Span{} && m.unchecked.overlaps(WindowOf(p.Time, widest(m.upward(t))))
 }
 
 // blocked reports whether a table's family holds a foreign file.

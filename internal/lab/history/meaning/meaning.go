@@ -178,6 +178,8 @@ type Model struct {
 	rules  Rules
 	// doubted holds the times that restores have gone back over.
 	doubted []Span
+	// unchecked is where take-back may yet add points. It is empty unless a restore has left objects, and the sweep is still held.
+	unchecked Span
 	// now is the time of the last sight, and skew how far the writers' clocks are from it.
 	now  Time
 	skew time.Duration
