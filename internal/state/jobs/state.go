@@ -122,7 +122,7 @@ type View struct {
 	trusting bool
 	// uncheckedUntil is zero unless a restore has left objects that take-back has not been through.
 	uncheckedUntil int64
-	// untracedUntil is zero unless the raise to level 4 found that a table may have lost rows without a trace.
+	// untracedUntil is zero unless any table may have lost rows without a trace: below level 4, or in a restore with no take-back.
 	untracedUntil int64
 	// roundedUntil is as in model.Policy.
 	roundedUntil int64

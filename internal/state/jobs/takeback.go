@@ -82,13 +82,13 @@ func (v *View) Disowned(later *View) iter.Seq2[string, model.Span] {
 func (s *State) Doubt(table string, span model.Span) { s.doubt(table, span) }
 
 // Settled returns the windows of a span in which a rollup counts every point, and has done with its raw rows: those have
-// gone, or with dropped are about to. It has none whose rows a delete could not tell by their tags.
-func (v *View) Settled(r *Tier, span model.Span, dropped bool) []model.Span {
+// gone, or with ended it reads them no more. It has none whose rows a delete could not tell by their tags.
+func (v *View) Settled(r *Tier, span model.Span, ended bool) []model.Span {
 	if r.untagged {
 		return nil
 	}
 	done := timelineOf(r.frozen.spans(span))
-	if done.addAll(v.Table(v.Root(r.Into)).expired.spans(span)); dropped {
+	if done.addAll(v.Table(v.Root(r.Into)).expired.spans(span)); ended {
 		done.add(span)
 	}
 	unfit := timelineOf(done.gaps(span, 1))

@@ -42,7 +42,13 @@ func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error
 	file, err := t.describer.Describe(ctx, reader, o.Key, o.Bytes)
 	err = reader.blame(ctx, err)
 	ofRollup := slices.ContainsFunc(t.tables[path.Dir(o.Key)], func(table string) bool { return now.view.Jobs().Table(table).Rollup != nil })
-	if isRefusal(err) && (o.Fate == Replaced || o.Fate != Listed && ofRollup && !t.mayOutlive(now, o, file)) {
+	switch { // A rollup's object is named only if it may be the only record of its rows.
+	case !isRefusal(err):
+	case o.Fate == Replaced:
+		if !t.wasUndone(file) || !t.mayOutlive(now, file) {
+			return outcome{}, nil
+		}
+	case o.Fate != Listed && ofRollup && (!o.Sole || !t.mayOutlive(now, file)):
 		return outcome{}, nil
 	}
 	var result outcome
@@ -74,9 +80,17 @@ func isLasting(err error) bool { return isRefusal(err) || errors.Is(err, model.E
 
 // mayOutlive reports whether the raw rows of a rollup's object may have been deleted before the restore. The
 // operator may have repeated a retention that no state knew of.
-func (t *taker) mayOutlive(now present, o Object, file model.File) bool {
+func (t *taker) mayOutlive(now present, file model.File) bool {
 	retention := now.view.Jobs().Table(now.view.Jobs().Root(file.Table)).Retention
-	return o.Sole && (meets(t.report.Outliving, file) || retention != nil && file.Span.Min < jobs.Cutoff(retention, t.report.Start.Time.UnixNano()))
+	return meets(t.report.Outliving, file) || retention != nil && file.Span.Min < jobs.Cutoff(retention, t.report.Start.Time.UnixNano())
+}
+
+// wasUndone reports whether a delete that is undone had reached a rollup's file.
+func (t *taker) wasUndone(file model.File) bool {
+	return slices.ContainsFunc(t.report.Deletes, func(d Delete) bool {
+		return d.NotApplied == undone && (d.Table == file.Table || slices.Contains(d.Above, file.Table)) &&
+			jobs.WholeWindows(d.span(), t.report.Rollups[file.Table].Window, true).Overlaps(file.Span)
+	})
 }
 
 func isRefusal(err error) bool {

@@ -100,7 +100,7 @@ func (j judge) findExpired() {
 			for span := range table.ExpiredAfter(j.Source.Index) {
 				j.Returning = append(j.Returning, rangeOf(table.Name, span))
 			}
-		} else if j.past.dropsLater(latest.Root(table.Name)) {
+		} else if j.past.endsRollup(table.Name) {
 			j.Outliving = append(j.Outliving, rangeOf(table.Name, model.AllTime()))
 		} else if retention := latest.Table(latest.Root(table.Name)).Retention; j.thinned && retention != nil {
 			j.Outliving = append(j.Outliving, rangeOf(table.Name, jobs.Through(jobs.Cutoff(retention, j.past.ended.UnixNano()))))

@@ -66,3 +66,10 @@ func TestARollupsWindowIsTakenBackBesideALaterPoint(t *testing.T) {
 	}
 	known.Bug(t, wrongIf(h.counted("hours") == 0, "the only record of the hour is left"))
 }
+
+// See journal/bug-undo-leaves-windows-unnamed.md.
+func TestAnUndoBringsBackAWindowThatIsNewerThanTheBackup(t *testing.T) {
+	h := undoneDrop(t)
+	h.takeBack(t)
+	known.Bug(t, wrongIf(h.counted("hours") == 0, "the only record of the hour is left"))
+}

@@ -131,6 +131,15 @@ func (p *past) dropsLater(table string) bool {
 	})
 }
 
+// endsRollup reports whether the lost history has stopped making the rollup that fills a table, since the source.
+func (p *past) endsRollup(table string) bool {
+	rollup, restored := p.latest.Jobs().Table(table).Rollup, p.source.Jobs().Table(table).Rollup
+	cleared := rollup.Cleared && (restored == nil || !restored.Cleared || restored.Index != rollup.Index)
+	return cleared || p.dropsLater(p.latest.Jobs().Root(table)) || slices.ContainsFunc(p.receipts, func(order *logpb.Order) bool {
+		return order.GetClear() == jobs.Rollup && order.Table == rollup.Source && cmp.Or(order.Into, table) == table && order.Index > p.whole.Index
+	})
+}
+
 // standingHolds returns those that had not ended by the latest state.
 func (p *past) standingHolds() []*logpb.Hold {
 	holds, clock := p.newerHolds(), jobs.Clock(p.latest.Clock())

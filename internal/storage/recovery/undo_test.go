@@ -98,3 +98,22 @@ func TestAnUndoKeepsNoOtherSeriesOfARollupFromBeingTakenBack(t *testing.T) {
 		}
 	}
 }
+
+// undoneDrop restores a backup from before an hour of which only the rollup was left, and undoes the drop of that.
+func undoneDrop(t *testing.T) *host {
+	r := newRuin(t)
+	r.setRollup(t, "hours")
+	before := r.backUp(t)
+	sums := r.outlive(t)
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
+	index := r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}})
+	r.purge(t, index, sums)
+	return r.undo(t, before, index).restore(t, nil)
+}
+
+func TestAWindowThatAnUndoCannotBringBackIsNamed(t *testing.T) {
+	h := undoneDrop(t)
+	if taken := h.takeBack(t); h.counted("hours") == 0 && (len(taken.Left) != 1 || h.untaken(t) != 1) {
+		t.Errorf("got %+v, and %d objects stand in the way of the sweep", taken, h.untaken(t))
+	}
+}

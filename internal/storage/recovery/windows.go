@@ -75,7 +75,7 @@ func (j judge) findWindows() {
 func (j judge) join(w *Windows, hull model.Span, carried []Range) {
 	latest := j.past.latest.Jobs()
 	rollup := latest.Table(w.table()).Rollup
-	w.Settled, w.Frozen = latest.Settled(rollup, hull, j.past.dropsLater(w.root())), rollup.Frozen(hull)
+	w.Settled, w.Frozen = latest.Settled(rollup, hull, j.past.endsRollup(w.table())), rollup.Frozen(hull)
 	if len(w.Settled) == 0 && len(w.Below) == 1 && !meets(carried, model.File{Table: w.table(), Span: hull}) ||
 		slices.ContainsFunc(w.Files, func(f model.File) bool { return f.Shard != model.RollupShard }) {
 		return
@@ -142,6 +142,9 @@ func (t *taker) superseded(now present, o Object) (spans []model.Span) {
 // takeWindows returns an error only if it is worth trying again. The last seconds of the lost history may have
 // changed any window, so none is called whole until an operator vouches for it.
 func (t *taker) takeWindows(ctx context.Context, now present, o Object) (result outcome, err error) {
+	if !now.hasRollupOf(o.Windows) {
+		return outcome{left: "it is a rollup's, which must first be set again as it was", lacking: []Range{*o.Holds}}, nil
+	}
 	for range copyAttempts {
 		files, spans, short := now.prepareWindows(o, t.report)
 		following := append(now.following(o, slices.Concat(t.notBack, now.lostBelow(o.Windows, t.report))), t.superseded(now, o)...)
@@ -298,6 +301,9 @@ func (p present) lostBelow(w *Windows, report *Report) (ranges []Range) {
 // nothing to a delete on another rollup. None was frozen, since nothing shows whether all raw rows of such a one are back.
 func (p present) remade(o Object, report *Report) (spans []model.Span) {
 	w := o.Windows
+	if p.view.Jobs().Table(w.table()).Rollup.Cleared {
+		return nil
+	}
 	root := p.view.Jobs().Table(w.root())
 	for file := range p.view.Files(model.Selection{Table: w.root(), Span: o.Holds.span()}) {
 		if !root.HidesAll(&file) {

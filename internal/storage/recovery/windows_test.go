@@ -355,3 +355,38 @@ func TestADryRunNamesTheWindowsThatTheLogWouldRefuse(t *testing.T) {
 		t.Errorf("the dry run leaves %v, and the real one %v", dry, left)
 	}
 }
+
+func TestARollupThatWasClearedSinceTheBackupIsTakenBack(t *testing.T) {
+	clearRollup := func() *logpb.Order {
+		return &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Rollup}}
+	}
+	for _, inCheckpoint := range []bool{true, false} {
+		r := newRuin(t)
+		r.save(t, model.Span{Min: hour, Max: hour})
+		r.rollUp(t, "hours", model.Span{Min: hour, Max: 2*hour - 1})
+		backup := r.backUp(t)
+		r.save(t, firstHour)
+		r.rollUp(t, "hours", firstHour)
+		r.checkpoint(t)
+		if r.leaveReceipt(t, r.order(t, clearRollup())); inCheckpoint {
+			r.checkpoint(t)
+		}
+		h := r.restore(t, backup)
+		h.order(t, clearRollup())
+		h.tookBack(t, "hours")
+	}
+}
+
+// A cleared rollup that has no rows is forgotten.
+func TestTheWindowsOfAClearedRollupThatTheBackupLacksAreNamed(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	r.save(t, firstHour)
+	r.rollUp(t, "hours", firstHour)
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
+	r.checkpoint(t)
+	h := r.restore(t, backup)
+	if taken := h.takeBack(t); len(taken.Left) != 1 || h.untaken(t) != 1 {
+		t.Errorf("got %+v, and %d objects stand in the way of the sweep", taken, h.untaken(t))
+	}
+}
