@@ -77,13 +77,14 @@ func (o *operator) expireMeanwhile() error {
 		return o.send(values, lines)
 	}
 	expiring := oneOf(o.rand, []string{wind}, []string{"fine"}, []string{wind, "fine"})
-	steps := []func() error{o.setOutlivers}
+	policies := []func() error{o.setOutlivers}
 	for _, table := range expiring {
-		steps = append(steps, func() error {
+		policies = append(policies, func() error {
 			return o.order("SetRetention", fields{"table": table, "keep": seconds(time.Hour - origin)})
 		})
 	}
-	steps = append(steps, write, oneOf(o.rand, wait, write), o.backUp)
+	steps := slices.Concat(policies, []func() error{write, oneOf(o.rand, wait, write)})
+	steps = slices.Insert(steps, oneOf(o.rand, 0, len(steps), len(steps)), o.backUp)
 	for range 30 {
 		steps = append(steps, oneOf(o.rand, write, write, write, write, o.pause))
 	}
@@ -94,7 +95,10 @@ func (o *operator) expireMeanwhile() error {
 		o.startNode()
 		return err
 	}
-	if err := inTurn(append(steps, restore, o.confirmClock, wait, o.takeAllBack, wait)...); err != nil {
+	takeBack := func() error {
+		return o.takeBackWith(racing{o.cluster.store, func() { time.Sleep(3 * time.Second) }}) // Maintenance runs between the copies.
+	}
+	if err := inTurn(slices.Concat(steps, []func() error{restore}, policies, []func() error{o.confirmClock, wait, takeBack, wait})...); err != nil {
 		return err
 	}
 	for _, turbine := range turbines {

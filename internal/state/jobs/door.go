@@ -133,6 +133,9 @@ func (s *State) record(add, remove []model.File, env Env) {
 		s.noteTouched(remove)
 	}
 	for name, files := range byTable(add) {
+		if env.TakenBack {
+			s.awaitTakeBack(s.Root(name))
+		}
 		if r := s.Table(name).Rollup; r != nil && env.TakenBack {
 			s.replaceWindows(r, files, env)
 			continue

@@ -38,7 +38,7 @@ func (t *Table) proto() *logpb.TableRecord {
 	stored := &logpb.TableRecord{
 		Name: t.Name, Retention: t.Retention, Deletes: t.records(), Expired: t.expired.proto(),
 		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin, Progress: t.progress[:], Gone: t.gone.proto(), Dropped: t.dropped,
-		Unchecked: t.unchecked.proto(), Untouched: t.untouched.proto(),
+		Unchecked: t.unchecked.proto(), Untouched: t.untouched.proto(), AwaitsTakeBack: t.awaitsTakeBack,
 	}
 	if r := t.Rollup; r != nil {
 		stored.Rollup = &logpb.RollupRecord{
@@ -92,7 +92,7 @@ func (t *Table) load(stored *logpb.TableRecord) {
 	t.gone.load(stored.Gone)
 	t.unchecked.load(stored.Unchecked)
 	t.untouched.load(stored.Untouched)
-	t.dropped = stored.Dropped
+	t.dropped, t.awaitsTakeBack = stored.Dropped, stored.AwaitsTakeBack
 	copy(t.progress[:], stored.Progress)
 	if r := stored.Rollup; r != nil {
 		t.Rollup, t.Grain = &Tier{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, untagged: r.Untagged}, time.Duration(r.Policy.GetWindow())

@@ -31,7 +31,9 @@ type Table struct {
 	dropped bool
 	// unchecked and untouched are a raw table's, after a restore. See takeback.go.
 	unchecked, untouched timeline
-	progress             progress
+	// awaitsTakeBack is set if the table was restored, or has got rows from take-back, and that has not ended.
+	awaitsTakeBack bool
+	progress       progress
 }
 
 // blank stands for every table that maintenance knows nothing about.

@@ -26,6 +26,15 @@ func (s *State) AwaitCheck(env Env) {
 	s.uncheckedUntil = env.Clock.latest()
 	for _, t := range s.SortedTables() {
 		s.markUnchecked(t.Name)
+		s.awaitTakeBack(t.Name)
+	}
+}
+
+// awaitTakeBack has retention wait where a table is unchecked. One that is new since the restore has no reason to, until
+// take-back adds to it.
+func (s *State) awaitTakeBack(table string) {
+	if t := s.Table(table); t.unchecked.len() > 0 && !t.awaitsTakeBack {
+		s.edit(table).awaitsTakeBack = true
 	}
 }
 
@@ -39,8 +48,10 @@ func (s *State) markUnchecked(table string) {
 // awaited returns where a table's rollups may yet get points from take-back. Retention waits there, since an expiry
 // would freeze their windows without those points.
 func (v *View) awaited(t *Table) *timeline {
-	for range v.fed(t.Name) {
-		return &v.Table(v.Root(t.Name)).unchecked
+	if root := v.Table(v.Root(t.Name)); root.awaitsTakeBack {
+		for range v.fed(t.Name) {
+			return &root.unchecked
+		}
 	}
 	return &blank.unchecked
 }
@@ -52,6 +63,9 @@ func (s *State) endCheck(accounted bool) {
 	}
 	s.uncheckedUntil = 0
 	for _, t := range s.SortedTables() {
+		if t.awaitsTakeBack {
+			s.edit(t.Name).awaitsTakeBack = false
+		}
 		for _, unchecked := range slices.Collect(t.unchecked.spans(model.AllTime())) {
 			if s.edit(t.Name).unchecked.cut(unchecked); !accounted {
 				s.doubt(t.Name, unchecked)

@@ -2541,9 +2541,11 @@ type TableRecord struct {
 	// Where the objects that a restore has left may hold points of a raw table.
 	Unchecked []*Stretch `protobuf:"bytes,55,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// The time before any that a client has changed since the restore, if windows of its rollups can be taken back.
-	Untouched     []*Stretch `protobuf:"bytes,56,rep,name=untouched,proto3" json:"untouched,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Untouched []*Stretch `protobuf:"bytes,56,rep,name=untouched,proto3" json:"untouched,omitempty"`
+	// Retention waits where the table is unchecked.
+	AwaitsTakeBack bool `protobuf:"varint,57,opt,name=awaits_take_back,json=awaitsTakeBack,proto3" json:"awaits_take_back,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TableRecord) Reset() {
@@ -2665,6 +2667,13 @@ func (x *TableRecord) GetUntouched() []*Stretch {
 		return x.Untouched
 	}
 	return nil
+}
+
+func (x *TableRecord) GetAwaitsTakeBack() bool {
+	if x != nil {
+		return x.AwaitsTakeBack
+	}
+	return false
 }
 
 // RollupRecord is kept by the rollup's target.
@@ -3874,7 +3883,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\x97\x04\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xc1\x04\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -3889,7 +3898,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04gone\x182 \x03(\v2\x17.keelson.log.v1.StretchR\x04gone\x12\x18\n" +
 	"\adropped\x183 \x01(\bR\adropped\x125\n" +
 	"\tunchecked\x187 \x03(\v2\x17.keelson.log.v1.StretchR\tunchecked\x125\n" +
-	"\tuntouched\x188 \x03(\v2\x17.keelson.log.v1.StretchR\tuntouched\"\xdb\x03\n" +
+	"\tuntouched\x188 \x03(\v2\x17.keelson.log.v1.StretchR\tuntouched\x12(\n" +
+	"\x10awaits_take_back\x189 \x01(\bR\x0eawaitsTakeBack\"\xdb\x03\n" +
 	"\fRollupRecord\x12.\n" +
 	"\x06policy\x18\x01 \x01(\v2\x16.keelson.log.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +

@@ -390,3 +390,25 @@ func TestTheWindowsOfAClearedRollupThatTheBackupLacksAreNamed(t *testing.T) {
 		t.Errorf("got %+v, and %d objects stand in the way of the sweep", taken, h.untaken(t))
 	}
 }
+
+func TestTheRetentionOfANewTableWaitsFromTheFirstObjectThatIsTakenBackToTheLast(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	r.save(t, firstHour)
+	r.save(t, firstHour)
+	h := r.restore(t, backup)
+	h.setRollup(t, "hours")
+	h.retain(t, "wind", hour)
+	mayExpire := func() bool {
+		work := h.State.View().Jobs()
+		return slices.ContainsFunc(slices.Collect(work.ExpirableSpans(work.Table("wind"), h.Log.Now.UnixNano())), firstHour.Overlaps)
+	}
+	before := mayExpire()
+	must(recovery.TakeBack(t.Context(), h, h.store, 1, false))
+	h.land(t, "hours", firstHour)
+	between := mayExpire()
+	h.takeBack(t)
+	if h.land(t, "hours", firstHour); !before || between || !mayExpire() {
+		t.Errorf("the hour may expire before take-back: %v; during it: %v; after it: %v", before, between, mayExpire())
+	}
+}

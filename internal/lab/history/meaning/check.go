@@ -127,13 +127,18 @@ func (m *Model) Settled(name string, sight Sight, by Time) error {
 	return nil
 }
 
-// AwaitTakeBack follows a restore that has left objects at a time. The zero Span follows the release of the sweep.
-func (m *Model) AwaitTakeBack(past Span) { m.unchecked = past }
+// AwaitTakeBack follows a restore that has left objects. With the zero Span it follows the release of the sweep.
+func (m *Model) AwaitTakeBack(past Span) {
+	for _, t := range m.tables {
+		t.unchecked = past
+	}
+}
 
 // awaitsTakeBack reports whether a point's expiry would freeze a window to which take-back may yet add.
 func (m *Model) awaitsTakeBack(t *table, p Point) bool {
 	standing := slices.ContainsFunc(m.upward(t), func(above *table) bool { return above.Source == t.name && above.filling != Cleared })
-	return standing && m.unchecked != Span{} && m.unchecked.overlaps(WindowOf(p.Time, widest(m.upward(t))))
+	unchecked := m.root(t).unchecked
+	return standing && unchecked != Span{} && unchecked.overlaps(WindowOf(p.Time, widest(m.upward(t))))
 }
 
 // blocked reports whether a table's family holds a foreign file.

@@ -135,6 +135,8 @@ type table struct {
 	dropped bool
 	// sealed holds the spans in which a restore has frozen the rollup, to repeat a delete.
 	sealed []Span
+	// unchecked is where take-back may yet add points to a table that was restored. It is empty once the sweep is released.
+	unchecked Span
 	// spared holds the spans that were deleted below it, in all series and under Lenient rules, since it was cleared.
 	spared []Span
 }
@@ -178,8 +180,6 @@ type Model struct {
 	rules  Rules
 	// doubted holds the times that restores have gone back over.
 	doubted []Span
-	// unchecked is where take-back may yet add points. It is empty unless a restore has left objects, and the sweep is still held.
-	unchecked Span
 	// now is the time of the last sight, and skew how far the writers' clocks are from it.
 	now  Time
 	skew time.Duration
