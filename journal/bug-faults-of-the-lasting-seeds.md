@@ -54,3 +54,9 @@ The third needs 3.1 s for its first rollup, with syncs of 0.4 s. Two cuts were w
 
 - A dead disk gives way to any live one. Disks that all turn slow at once would then move the lead.
 - A voter's acknowledgement of a longer batch is held until all of it has evidence, which can delay a commit by a sync. It could be released up to the proven index, but that is the code on which P1 rests.
+
+## A faulty leader on a slow bucket
+
+A second sweep, of the 1,500 lasting seeds from 910,000,000 at 5a8cfa5, had one failure: a rollup took 10.1 s. A bare majority had a bucket that took nearly half a second a call, and its leader could not read.
+Aimed at, that case takes 7.5 to 11.5 s, and up to 15.5 s if the leader's writes are denied. Each commit is then a write of the ledger, so even a sound rollup takes over 3 s.
+The failure and its record, the two trials, the election, the seals and the second attempt are over twenty calls in series, and no single one is a large part. It stays open: `TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket`.

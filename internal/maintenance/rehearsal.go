@@ -107,6 +107,9 @@ func (r *rehearsal) round(ctx context.Context, job *logpb.Job) (got tally) {
 			got.succeeded++
 		case errors.Is(err, errStalled):
 			got.failed, got.err = got.failed+silentRun, err
+		case errors.Is(err, bucket.ErrDenied):
+			got.denied++
+			fallthrough
 		default:
 			got.failed, got.err = got.failed+1, cmp.Or(got.err, err)
 		}

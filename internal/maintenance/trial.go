@@ -137,7 +137,7 @@ func (w *Runner) Trial(ctx context.Context) (lead.Pass, error) {
 	return lead.Pass{}, nil
 }
 
-// try fails once a run is silent, or the runs that fail are ahead by a round. With nothing to try, it counts nothing.
+// try fails once a run is silent or denied, or the runs that fail are ahead by a round. With nothing to try, it counts nothing.
 func (w *Runner) try(ctx context.Context, u undone) (got tally, took time.Duration) {
 	r := w.newRehearsal()
 	if u.job == nil {
@@ -149,7 +149,7 @@ func (w *Runner) try(ctx context.Context, u undone) (got tally, took time.Durati
 	}
 	for began, runs := r.Runtime.Now(), width; !r.gated || got.succeeded < passingRuns && (got.failed > 0 || took < slowRound); runs += width {
 		got, took = got.plus(r.round(ctx, u.job)), r.Runtime.Now().Sub(began)
-		if runs >= 2*got.succeeded+width || !r.gated && runs >= passingRuns || errors.Is(got.err, errStalled) || errors.Is(got.err, bucket.ErrUnfit) {
+		if runs >= 2*got.succeeded+width || !r.gated && runs >= passingRuns || got.denied > 0 || errors.Is(got.err, errStalled) || errors.Is(got.err, bucket.ErrUnfit) {
 			return got, took
 		}
 	}
@@ -189,7 +189,8 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 				leading.abandonStalled(work[i].job)
 			}
 			return true, nil
-		case own.share() < theirs.share() && own.fit()+theirs.fit()-own.plus(theirs).fit() >= beyondLuck:
+		// A pass has no denials, so those are weighed by themselves too. Among failures by chance they would take long to show.
+		case own.worseThan(theirs), tally{succeeded: own.succeeded, failed: own.denied}.worseThan(tally{succeeded: theirs.succeeded}):
 			return false, nil
 		case r.Runtime.Sleep(ctx, failedRunPause) != nil:
 			return true, nil
@@ -222,15 +223,22 @@ func (r *rehearsal) weightedRound(ctx context.Context, job *logpb.Job, pass lead
 // tally is how some runs went. One that needed second attempts counts as a failure too.
 type tally struct {
 	succeeded, failed int
+	// denied counts the failures for lack of a right.
+	denied int
 	// err is the last.
 	err error
 }
 
 func (t tally) plus(u tally) tally {
-	return tally{t.succeeded + u.succeeded, t.failed + u.failed, cmp.Or(u.err, t.err)}
+	return tally{t.succeeded + u.succeeded, t.failed + u.failed, t.denied + u.denied, cmp.Or(u.err, t.err)}
 }
 
 func (t tally) share() float64 { return float64(t.succeeded) / float64(max(1, t.succeeded+t.failed)) }
+
+// worseThan reports whether t is so much worse than u that luck cannot explain it.
+func (t tally) worseThan(u tally) bool {
+	return t.share() < u.share() && t.fit()+u.fit()-t.plus(u).fit() >= beyondLuck
+}
 
 // fit is the logarithm of how likely the runs are, had each the chance that explains them best. What two
 // tallies lose by sharing one chance is the evidence that their writers differ.

@@ -204,6 +204,24 @@ func TestReadsThatAreThrottledForTheLeaderAloneMoveTheLead(t *testing.T) {
 	})
 }
 
+func TestDenialsThatStrikeEveryWriterByChanceMoveNothing(t *testing.T) {
+	need.Long(t)
+	for _, share := range []float64{0.1, 0.3, 0.6} {
+		t.Run(fmt.Sprint(share), func(t *testing.T) {
+			scenario(t, func(c *cluster) {
+				erratic := onBucket(sometimes(share, bucket.ErrDenied))
+				c.rollUp("raw", "sums", time.Second)
+				w, _ := c.newWriters(erratic, erratic, erratic)
+				for range 60 {
+					c.write("raw", point(time.Since(epoch), "a", 1))
+					time.Sleep(5 * time.Second)
+				}
+				c.equal("moves", w.moved(), 0)
+			})
+		})
+	}
+}
+
 func TestAFaultOfAllWritersMovesNothing(t *testing.T) {
 	need.Long(t)
 	deleted := work{func(c *cluster) {

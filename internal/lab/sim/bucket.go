@@ -17,7 +17,7 @@ const bucketTimeout = 10 * time.Second
 
 var (
 	errConnection = errors.New("the connection to the bucket failed")
-	errDenied     = errors.New("access is denied")
+	errDenied     = bucket.ErrDenied
 )
 
 // bucketClient is one process's way to the bucket. A request that has been sent arrives whether or

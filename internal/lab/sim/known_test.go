@@ -41,3 +41,13 @@ func failTwoLeaders(t *testing.T, seed uint64) (late error) {
 	}
 	return late
 }
+
+// Each commit of a bare majority is a call to the bucket. With the trials and the takeover, over twenty are in series.
+func TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket(t *testing.T) {
+	need.Long(t)
+	var late error
+	if gap := rollupGapBehind(t, 0, func(n *Node) { n.BucketLatency = 500 * time.Millisecond }, denySums); gap > leadWithin {
+		late = fmt.Errorf("a rollup was due for %v", gap)
+	}
+	known.Race(t, late)
+}

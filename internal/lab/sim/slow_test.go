@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -193,5 +194,32 @@ func TestADeposedLeaderCallsNoMemberRemovedThatItHasNeverSeen(t *testing.T) {
 	removal := s.Ask(old, &peerpb.Op{Remove: joined.ID()})
 	if old.Resume(); removal.Wait().Err == nil {
 		t.Fatal("it said that the writer is gone")
+	}
+}
+
+// rollupGapBehind gives a bare majority a hardship and its leader a fault, and returns how long a rollup was due.
+func rollupGapBehind(t *testing.T, seed uint64, hardship, fault func(*Node)) time.Duration {
+	s := Start(t, Config{Writers: 3, Seed: seed})
+	chores := &scenario{Cluster: s.Cluster}
+	chores.setPolicies()
+	s.Await("the policies are set", leadWithin, func() bool { return chores.ruled })
+	leader, followers := s.Writers()
+	followers[0].Pause()
+	chores.onAll(hardship)
+	fault(leader)
+	return chores.keepBusy(followers[:1], 20*time.Second).rollupGap
+}
+
+func denySums(n *Node) { n.denied = sumsOf(keptTable) }
+
+func TestAThrottlingOfAllDoesNotHideThatTheLeaderIsDenied(t *testing.T) {
+	need.Long(t)
+	var gaps []time.Duration
+	for seed := range uint64(9) {
+		gaps = append(gaps, rollupGapBehind(t, seed, func(n *Node) { n.BucketThrottle = 0.3 }, denySums))
+	}
+	const handover, rollup = 5 * time.Second, time.Second
+	if slices.Sort(gaps); gaps[len(gaps)/2] > handover+rollup { // Throttling delays single runs by chance.
+		t.Errorf("rollups were due for %v", gaps)
 	}
 }
