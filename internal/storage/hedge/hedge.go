@@ -45,7 +45,7 @@ func (s Store) Trying(times int) Store {
 }
 
 // Steady returns the same Store, but one whose copies of a request come at least this often, unless the
-// store is known to be slower or silent.
+// store is known to be slower or silent. One late answer does not show that.
 func (s Store) Steady(interval time.Duration) Store {
 	s.steady = interval
 	return s
@@ -54,13 +54,16 @@ func (s Store) Steady(interval time.Duration) Store {
 // gauge follows how long one kind of call takes.
 type gauge struct {
 	leastLimit, mostLimit time.Duration
-	usual                 machine.Usual
+	// lasting is usual without the answers that were slower than the one before them, which took last.
+	usual, lasting machine.Usual
+	last           atomic.Int64
 	// expired is the limit that the last call ran into, or zero.
 	expired atomic.Int64
 }
 
 func (g *gauge) answered(took time.Duration) {
 	g.usual.Observe(took)
+	g.lasting.Observe(min(took, time.Duration(g.last.Swap(int64(took)))))
 	g.expired.Store(0)
 }
 
@@ -82,7 +85,8 @@ func call[T any](ctx context.Context, s Store, g *gauge, request func(context.Co
 	defer cancel()
 	hedging := machine.Hedging{Delay: delay, MaxDelay: timers.MaxHedge, Tries: s.tries, Settles: settles}
 	if s.steady > 0 && g.expired.Load() == 0 {
-		hedging.MaxDelay = max(delay, s.steady)
+		hedging.MaxDelay = max(2*g.lasting.Time(), s.steady)
+		hedging.Delay = min(delay, hedging.MaxDelay)
 	}
 	result, err := machine.Hedge(limited, s.runtime, hedging, func(ctx context.Context, _ int) (T, error) {
 		began := s.runtime.Now()

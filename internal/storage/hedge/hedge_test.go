@@ -90,3 +90,30 @@ func TestAStoreThatIsAlwaysSlowIsHeardAndThenGetsNoCopies(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAStoreThatStaysSlowDelaysASteadyCopy(t *testing.T) {
+	const interval, late = 250 * time.Millisecond, 1200 * time.Millisecond
+	for lateAnswers, want := range map[int]time.Duration{1: interval, 2: 2 * late} {
+		synctest.Test(t, func(t *testing.T) {
+			var lost atomic.Int32 // the number of the request that is lost. Those before it are late, and those after it quick.
+			s := &store{answer: func(n int32) (time.Duration, error) {
+				switch lost.Load() {
+				case 0:
+					return late, nil
+				case n:
+					return time.Hour, nil
+				}
+				return 0, nil
+			}}
+			steady := hedge.New(machine.System(), s).Steady(interval)
+			for range lateAnswers {
+				_, _ = steady.Create(t.Context(), "key", nil)
+			}
+			lost.Store(s.requests.Load() + 1)
+			began := time.Now()
+			if _, err := steady.Create(t.Context(), "key", nil); err != nil || time.Since(began) != want {
+				t.Errorf("after %d late answers, a lost request cost %v, want %v: %v", lateAnswers, time.Since(began), want, err)
+			}
+		})
+	}
+}
