@@ -151,7 +151,7 @@ func (c cluster) send(ctx context.Context, method, url, contentType string, body
 		return 0, "", err
 	}
 	request.Header.Set("Content-Type", contentType)
-	response, err := c.HTTP.Do(request)
+	response, err := outwaiting{c.HTTP}.Do(request)
 	if err != nil {
 		return 0, "", err
 	}

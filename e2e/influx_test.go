@@ -23,7 +23,9 @@ func TestInfluxDBsClientLosesNoGoodPoint(t *testing.T) {
 	c := start(t, local.Config{Writers: 1, Readers: 1, TLS: true})
 	c.keelson("policy", "retention", "wind", "30d", "--yes")
 	reader, token := c.Nodes(model.Reader)[0], c.issue("token", "gateway", "--right", "ingest")
-	gateway := influxdb.NewClientWithOptions(reader.URL(), token, influxdb.DefaultOptions().SetTLSConfig(c.outsider()).SetUseGZip(true))
+	options := influxdb.DefaultOptions().SetTLSConfig(c.outsider()).SetUseGZip(true)
+	options.HTTPOptions().SetHTTPDoer(outwaiting{options.HTTPClient()})
+	gateway := influxdb.NewClientWithOptions(reader.URL(), token, options)
 	defer gateway.Close()
 
 	// The batching writer is the one that never sends a batch again. It is aimed at a reader.

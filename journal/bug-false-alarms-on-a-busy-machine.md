@@ -8,3 +8,8 @@
 | `TestCountsHoldIfACompactorDiesAfterItsUpload`: "the second compactor did not take over" | A copy of the killed compactor's upload reached the proxy 2 s after its death, and was taken for the successor's. | The test waits for the second compactor's own upload. |
 | `TestTransferMovesTheLeadOnlyToAWriter`, 2 runs in 180 | The transfer succeeded, and a starved process then lost that term. The test looked at the last term. | It looks at the term that the answer names. `TestTheLeadStaysWhereATransferHasPutIt` checks in the simulator that the term lasts. |
 | `TestAnEarlyCopyOfTheFounderMakesNoSecondFirstState`, 2 runs in 8 | It polled for a message that lasts a few milliseconds, since [a sole writer uses the ledger](bug-sole-writer-runs-twice.md). | It waits for the state in which the writer stays, so it also looks later for a second first state. |
+| Two tests in `e2e` got 429, "this writer is overloaded" | A writer that is short of CPU sheds ingest, and the tests took that for their write's answer. | Their clients send a write that was shed again, as the 429 asks. |
+
+**Not changed.** With the test's own process stalled for 2 s, `TestOneBadLinkCausesNoElection` lost a term because the leader's only other follower was silent for over 750 ms, and
+`TestSlowDisksOnEveryWriterShedNoIngest` lost 5 writes of 31. With over two clusters to a core beside four busy threads, `TestTheLeadStaysPutWhenEveryWriterIsSick` saw the lead move as `sick: cpu` in 10 runs of 30.
+Those are faults that the tests do not mean to inject. With one cluster to a core, which is what CI has, its case of slow disks passed 16 runs of 16.
