@@ -125,7 +125,9 @@ func (m *Model) Choose(name string, span Span, picks func(series string) bool, w
 			row := t.row(p.Time)
 			below := m.source(t)
 			cut := row.overlaps(span) && !span.covers(row) && (t == from || m.halted(t, Cleared) || m.worn(t, row))
-			if picks(p.Series) && (cut && widen != span.holds(p.Time) && (s.duty != barred || s.shown) || t != from && s.duty != barred && below.points[p].loose()) {
+			// Only a restore repeats such a delete on a rollup that has yet to count the rows below it.
+			coming := t == from && slices.ContainsFunc(m.downward(t)[1:], func(source *table) bool { return source.points[p].shown })
+			if picks(p.Series) && (cut && widen != span.holds(p.Time) && (s.duty != barred || s.shown || coming && !widen) || t != from && s.duty != barred && below.points[p].loose()) {
 				s.duty = free
 			}
 		})
