@@ -167,7 +167,8 @@ func (p picker) ended(slot []model.File, width, since time.Duration) bool {
 	return points.WindowEnd(slot[0].Span.Min, width) < p.Now.Add(-since).UnixNano()
 }
 
-func (p picker) age(file model.File) time.Duration { return p.Now.Sub(file.ID.Timestamp()) }
+// age takes a file that is dated ahead for as old, since the clocks that dated it have been set back.
+func (p picker) age(file model.File) time.Duration { return p.Now.Sub(file.ID.Timestamp()).Abs() }
 
 // worthMerging returns the first files that fit one merge, less any that dwarf the rest, unless that leaves
 // no two. Otherwise a trickle of late data would rewrite a large file once for each arrival.

@@ -33,6 +33,7 @@ func TestPickMerge(t *testing.T) {
 		"slot still filling":       {9 * second, 0, []model.File{live(second), live(2 * second)}, 0},
 		"slot ended and quiet":     {12 * second, 0, []model.File{live(second), live(9 * second), live(11 * second)}, 2},
 		"slot ended, not quiet":    {12 * second, 0, []model.File{live(second), file(2*second, 11*second, 1000)}, 0},
+		"one from a fast clock":    {12 * second, 0, []model.File{live(second), file(2*second, time.Hour, 1000)}, 2},
 		"several, quiet":           {5 * second, 0, slices.Repeat([]model.File{live(second)}, severalFiles), severalFiles},
 		"crowded, never quiet":     {second, 0, slices.Repeat([]model.File{live(second)}, 2*mergeFiles), mergeFiles},
 		"wider slot ended":         {time.Minute, 0, []model.File{live(second), live(31 * second)}, 2},

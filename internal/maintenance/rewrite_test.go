@@ -165,6 +165,25 @@ func TestRowsOfAWideFileDoNotOutstayTheirRetention(t *testing.T) {
 	})
 }
 
+func TestAWideFileThatFastClocksDatedIsTrimmed(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		var rows []row
+		for h := -48 * time.Hour; h < 0; h += 30 * time.Minute {
+			rows = append(rows, point(h+time.Second, "a", 1))
+		}
+		c.write("raw", rows...)
+		c.retain("raw", 20*time.Hour)
+		c.locked(func() { c.skew = 1000 * time.Hour })
+		time.Sleep(time.Second)
+		c.elect(using(streamingToy{}))
+		stored := func() uint64 { return c.files("raw")[0].Rows }
+		c.until("the old rows are gone from the file", 5*time.Second, func() bool { return stored() == 40 })
+		c.locked(func() { c.skew = 0 })
+		time.Sleep(2 * time.Hour)
+		c.equal("it has been trimmed again", stored() < 40, true)
+	})
+}
+
 func TestAFileThatSoonExpiresWholeIsNotCopied(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.write("raw", point(-10*time.Minute, "a", 1), point(-5*time.Minute, "a", 2), point(0, "a", 4))

@@ -135,7 +135,7 @@ func firstShown(file *model.File, span model.Span) (instant int64, found bool) {
 // output is left alone, or one whose span is wider than its rows would be copied again and again.
 func (e *expiryTurn) isWide(file *model.File) bool {
 	slack := trimAfter(e.keep)
-	fresh := file.AsOf != 0 && e.view.Clock().Wall-file.ID.Timestamp().UnixNano() < slack
+	fresh := file.AsOf != 0 && e.view.Clock().Present().Sub(file.ID.Timestamp()).Abs() < time.Duration(slack) // Fast clocks may have dated it.
 	return len(file.Expired) > 0 && file.Expired[0].Min < e.cutoff-slack && file.Span.Max > e.cutoff+slack && !fresh && e.owns(*file)
 }
 
