@@ -3,11 +3,11 @@ package node
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/cluster/voter"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 )
 
@@ -24,7 +24,7 @@ type bootTime struct {
 // time only waits for an operator after the next outage, so no error here stops the node.
 func (n *Node) keepBootTime(ctx context.Context) error {
 	var known bootTime
-	if data, err := disk.ReadFile(n.dir.files, n.dir.join(bootFile)); err != nil || json.Unmarshal(data, &known) != nil {
+	if data, err := disk.ReadFile(n.dir.files, n.dir.join(bootFile)); err != nil || bucket.UnmarshalRecord(data, &known) != nil {
 		known = bootTime{}
 	}
 	for n.cfg.Runtime.Sleep(ctx, time.Second) == nil {
@@ -36,7 +36,7 @@ func (n *Node) keepBootTime(ctx context.Context) error {
 		}
 		if began := view.Clock().Now - int64(up); boot != known.Boot || began > known.Began+int64(timers.Clock/2) {
 			known = bootTime{boot, began}
-			data, _ := json.Marshal(known) // A string and a number cannot fail.
+			data, _ := bucket.MarshalRecord(known) // A string and a number cannot fail.
 			_ = disk.WriteFile(n.dir.files, n.dir.join(bootFile), bytes.NewReader(data))
 		}
 		reached := known.Began + int64(up)
