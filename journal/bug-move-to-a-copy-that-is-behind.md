@@ -20,3 +20,6 @@ for good. An index now counts only if it is past the end of the log with which t
 **Cost.** One small synced write every 10 s on each writer.
 
 **Tests.** `TestNoWriterStartsOnACopyThatIsBehind`. `TestAWriterThatAMoveLeftOnTheOldStoreTalksToNobody` now waits for that witness, and failed 4 of 4 runs without the rule.
+
+**A second fix.** A tester (a model) suspected a store that is slow at the start. If the copy gave no answer in the first 2 s, the writers started without the comparison, and then overwrote the witnesses.
+A writer now makes it before it first writes its witness there, and exits then. Such a run does not record the new place; the next start that reaches it does. `TestNoWriterGoesOnOnACopyThatIsBehindAndAnswersLate` shows it.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 
 // recordInterval bounds how much older than a crash a copy can be, and still pass. A stop records at once.
 const recordInterval = 10 * time.Second
+
+var errOlderCopy = errors.New("an older copy")
 
 // keepRecord keeps the identity's Witnessed up with the witness.
 func (w *writer) keepRecord(ctx context.Context) error {
@@ -40,16 +43,23 @@ func (w *writer) witnessStop(ctx context.Context, keeper *discovery.Tenure) {
 }
 
 // checkNotBehind refuses a new place that lacks what this directory has written to its bucket. It would lack
-// saved files too, and new ones would be split between the two. A store that does not answer proves nothing.
-func (n *Node) checkNotBehind(ctx context.Context, id identity) error {
-	if id.Witnessed == 0 || id.Bucket == "" {
+// saved files too, and new ones would be split between the two. A store that does not answer proves nothing, and
+// is asked again before the witness is written, which would erase the proof.
+func (n *Node) checkNotBehind(ctx context.Context) error {
+	id := n.moved.Load()
+	if id == nil {
 		return nil
 	}
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, tracesTimeout)
 	defer cancel()
-	if witness, err := discovery.ReadWitness(ctx, n.records, id.ID); err == nil && witness.Commit.Index < id.Witnessed {
-		return fmt.Errorf("%v is an older copy of %s: it knows this writer up to index %d, and not %d. "+
-			"Correct the bucket, or copy it again with every node stopped", n.cfg.Place, id.Bucket, witness.Commit.Index, id.Witnessed)
+	witness, err := discovery.ReadWitness(ctx, n.records, id.ID)
+	if err != nil {
+		return err
 	}
+	if witness.Commit.Index < id.Witnessed {
+		return fmt.Errorf("%v is %w of %s: it knows this writer up to index %d, and not %d. "+
+			"Correct the bucket, or copy it again with every node stopped", n.cfg.Place, errOlderCopy, id.Bucket, witness.Commit.Index, id.Witnessed)
+	}
+	n.moved.Store(nil)
 	return nil
 }

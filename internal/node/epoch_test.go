@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -194,6 +195,29 @@ func TestNoWriterStartsOnACopyFromJustBeforeItsStop(t *testing.T) {
 	c.checkSaved()
 	c.stopAll()
 	c.checkRefused(early)
+}
+
+func TestNoWriterGoesOnOnACopyThatIsBehindAndAnswersLate(t *testing.T) {
+	need.Long(t)
+	c := newSettledCluster(t)
+	early := c.copyBucket()
+	c.save("w1")
+	c.checkSaved()
+	c.stopAll()
+	early.sockets = c.sockets
+	early.bucket.down.Store(true)
+	early.startWriters(threeWriters...)
+	early.awaitReady()
+	early.bucket.down.Store(false)
+	for name, n := range early.nodes {
+		early.await(name+" stops", func() bool { return len(n.ended) > 0 })
+		if err := <-n.ended; err == nil || !strings.Contains(err.Error(), "older copy") {
+			t.Errorf("%s ended with %v", name, err)
+		}
+	}
+	early.stopAll()
+	c.startWriters(threeWriters...)
+	c.checkSaved()
 }
 
 // checkRefused starts the writers on an older copy of the bucket, and then on their own.

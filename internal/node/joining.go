@@ -38,6 +38,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 		return id, false, err
 	}
 	n.unconfirmed.Store(nil)
+	n.moved.Store(nil)
 	if id.Epoch != 0 {
 		if id.Role == model.Writer {
 			n.unconfirmed.Store(new(id))
@@ -69,12 +70,17 @@ func (n *Node) resume(ctx context.Context, id identity) error {
 	if moved {
 		patience = movedClaimPatience
 	}
+	if moved && id.Bucket != "" && id.Witnessed != 0 {
+		n.moved.Store(&id)
+	}
 	attempts, cancel := n.cfg.Runtime.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
 		reached, err := n.checkClaim(attempts, id)
-		if moved && reached && err == nil {
-			err = n.checkNotBehind(ctx, id)
+		if reached && err == nil {
+			if behind := n.checkNotBehind(ctx); errors.Is(behind, errOlderCopy) {
+				return behind
+			}
 		}
 		if reached || !moved || n.cfg.Runtime.Sleep(attempts, claimRetry) != nil {
 			n.doubtBucket(moved && reached)

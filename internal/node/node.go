@@ -45,6 +45,8 @@ type Node struct {
 	apart   atomic.Pointer[string]
 	// unconfirmed is the identity of a writer that has started without a sight of its claim, or nil.
 	unconfirmed atomic.Pointer[identity]
+	// moved is the identity of a writer that has yet to compare a new place with what it has witnessed, or nil.
+	moved atomic.Pointer[identity]
 	// The one for the node's role is set, except while the node starts or starts over.
 	writer atomic.Pointer[writer]
 	reader atomic.Pointer[reader]

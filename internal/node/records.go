@@ -66,7 +66,7 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped f
 		case began.Sub(wrote) >= timers.Witness:
 			if err = w.raiseWitness(ctx, &keeper); err == nil {
 				wrote = w.cfg.Runtime.Now()
-			} else if errors.Is(err, discovery.ErrTwin) {
+			} else if errors.Is(err, discovery.ErrTwin) || errors.Is(err, errOlderCopy) {
 				return err
 			}
 		case w.chores.Load().Doubted:
@@ -105,6 +105,9 @@ func (w *writer) keepWitness(ctx context.Context, last model.Position, stopped f
 func (w *writer) alone() bool { return len(w.cfg.Replica.Roster().Writers()) == 1 }
 
 func (w *writer) raiseWitness(ctx context.Context, keeper *discovery.Tenure) error {
+	if err := w.node.checkNotBehind(ctx); err != nil {
+		return err
+	}
 	defer func() {
 		w.tenured.Store(keeper.Held())
 		// A witness that only catches up with the disk shows no new work in this bucket, so a copy lacks nothing by it.
