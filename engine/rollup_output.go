@@ -19,6 +19,10 @@ const (
 	// A part of so many cells takes about 4 MB, and is uploaded in about as long as one round trip.
 	cellsPerPart  = 1 << 20
 	cellsPerGroup = 1 << 18
+	// An output holds about 600 bytes for each column of each row group until it ends. So a wide one has fewer
+	// parts and larger groups, in which a column has about cellsPerChunk.
+	cellsPerChunk     = 1 << 10
+	mostCellsPerGroup = 1 << 22
 )
 
 // rollupOutput writes a rollup's rows in as many parts as is quickest, and the task allows.
@@ -29,6 +33,8 @@ type rollupOutput struct {
 	exact    bool
 
 	parts []*output
+	// groupCells is about how many cells a row group takes.
+	groupCells uint64
 	// partOf is by stripe. It is used if there are several parts and a stripe tag.
 	partOf [model.StripeCount]int
 }
@@ -44,8 +50,7 @@ func (o *rollupOutput) write(ctx context.Context, result *tally.Result, further 
 	}
 	if o.parts == nil {
 		maps.Copy(result.Schema, further)
-		slots, fields := share.Splits()
-		if err := o.begin(result.Schema, uint64(len(result.Slots))<<slots, result.Cells<<(slots+fields)); err != nil {
+		if err := o.begin(result, share); err != nil {
 			return err
 		}
 	}
@@ -56,13 +61,18 @@ func (o *rollupOutput) write(ctx context.Context, result *tally.Result, further 
 	return writes.Wait()
 }
 
-func (o *rollupOutput) begin(schema parquetfile.Schema, rows, cells uint64) error {
-	schema, err := o.executor.fit(schema, rows, cells)
+// begin takes the first share to be like the others.
+func (o *rollupOutput) begin(first *tally.Result, share tally.Share) error {
+	slots, fields := share.Splits()
+	cells := first.Cells << (slots + fields)
+	schema, err := o.executor.fit(first.Schema, uint64(len(first.Slots))<<slots, cells)
 	if err != nil {
 		return err
 	}
+	worthwhile := min(cellsPerChunk*uint64(len(schema)), mostCellsPerGroup)
+	o.groupCells = max(worthwhile, cellsPerGroup)
 	stripes := o.task.Stripes.Bits()
-	count := min(max(o.task.Budget.Files, 1), bits.OnesCount64(stripes), int(1+cells/cellsPerPart), schema.MostAtOnce())
+	count := min(max(o.task.Budget.Files, 1), bits.OnesCount64(stripes), int(1+cells/cellsPerPart), int(max(1, first.Cells/worthwhile)), schema.MostAtOnce())
 	for range count {
 		file, err := parquetfile.NewWriter(o.task.Into, schema)
 		if err != nil {
@@ -99,7 +109,7 @@ func (o *rollupOutput) shareOut(result *tally.Result) [][]uint32 {
 
 // writePart encodes a row group on each core at a time.
 func (o *rollupOutput) writePart(ctx context.Context, part *output, result *tally.Result, slots []uint32) error {
-	rows := max(1, int(cellsPerGroup*uint64(len(result.Slots))/result.Cells))
+	rows := max(1, int(o.groupCells*uint64(len(result.Slots))/result.Cells))
 	for wave := range slices.Chunk(slices.Collect(slices.Chunk(slots, rows)), cap(o.executor.summing)) {
 		var encodings errgroup.Group
 		groups := make([][]parquetfile.Encoded, len(wave))
