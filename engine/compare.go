@@ -14,10 +14,10 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// The memory of comparisons. Two that fill their piles leave room for small ones.
 const (
-	allComparisonsBytes  = 2 << 30
-	largeComparisonBytes = 3 * rewriteBytes
+	// allComparisonsBytes leaves room for small ones beside two that fill their piles.
+	allComparisonsBytes = 2 << 30
+	leastPileBytes      = 16 << 20
 )
 
 // Compare merges the inputs again, but only as far as a digest, and takes the outputs' as they are stored. So
@@ -26,16 +26,11 @@ func (e *executor) Compare(ctx context.Context, objects model.Objects, inputs, o
 	seed := maphash.MakeSeed()
 	merged, stored := &digest{seed: seed}, &digest{seed: seed}
 	r := e.newRewrite(objects, inputs, model.Budget{})
-	files := slices.Concat(inputs, outputs)
-	r.reader.Objects = newTails(objects, files)
-	memory, err := comparisonBytes(ctx, r.reader, files)
-	if err == nil {
-		err = e.comparing.Acquire(ctx, memory)
-	}
+	release, err := e.reserveComparison(ctx, r, slices.Concat(inputs, outputs))
 	if err != nil {
 		return err
 	}
-	defer e.comparing.Release(memory)
+	defer release()
 	if err := r.copyTo(ctx, merged); err != nil {
 		return err
 	}
@@ -48,14 +43,23 @@ func (e *executor) Compare(ctx context.Context, objects model.Objects, inputs, o
 	return nil
 }
 
-// comparisonBytes goes by the footers, since neither a file's size nor its rows bound what it decodes to.
-func comparisonBytes(ctx context.Context, reader reading.Reader, files []model.File) (int64, error) {
+// reserveComparison goes by the footers, since neither a file's size nor its rows bound what it decodes to. Series
+// that are spelled out take more than those say, so it holds the rewrite's pile to what it has reserved.
+func (e *executor) reserveComparison(ctx context.Context, r *rewrite, files []model.File) (release func(), err error) {
 	var decoded float64
 	request := everyRowOf(files)
-	request.Opened = func(footer *parquetfile.Reader) { decoded += footer.DecodedBytes() }
 	request.Wants = func(int, int) bool { return false }
-	err := reader.Each(ctx, request, nil)
-	return int64(min(2*decoded, largeComparisonBytes)), err // A pile has a sorted copy.
+	request.Opened = func(footer *parquetfile.Reader) {
+		all, _ := footer.DecodedBytes()
+		decoded += all
+	}
+	r.reader.Objects = newTails(r.reader.Objects, files)
+	if err := r.reader.Each(ctx, request, nil); err != nil {
+		return nil, err
+	}
+	r.memory = int(min(max(decoded, leastPileBytes), float64(r.memory)))
+	memory := int64(rowCopies * r.memory)
+	return func() { e.comparing.Release(memory) }, e.comparing.Acquire(ctx, memory)
 }
 
 func everyRowOf(files []model.File) reading.Request {

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -64,18 +65,13 @@ func TestNoForgedMergeComparesEqual(t *testing.T) {
 func TestAComparisonWaitsForRoomForWhatItsFilesDecodeTo(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const free = 1 << 20
+		const free = rowCopies * leastPileBytes
 		n := newFakeNode()
-		var flags strings.Builder
-		fields, _, _ := strings.Cut(names(0, "f"), ",n0_200=")
-		for at := range 1000 {
-			fmt.Fprintf(&flags, "flags %s %d\n", fields, at)
-		}
-		n.mustWrite(t, flags.String()+"few f=1 1")
+		writeFlags(t, n, 5000)
 		compare := func(table string) error {
 			inputs := n.filesOf(table, model.AllTime())
 			output, err := n.executor.Rewrite(t.Context(), n, inputs)
-			if err != nil || bytesOf(inputs) > free/8 {
+			if err != nil || bytesOf(inputs) > 1<<19 {
 				t.Fatalf("%d bytes: %v", bytesOf(inputs), err)
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -86,9 +82,42 @@ func TestAComparisonWaitsForRoomForWhatItsFilesDecodeTo(t *testing.T) {
 			t.Fatalf("with room it fails, or keeps it: %v", err)
 		}
 		if ofFlags, ofFew := compare("flags"), compare("few"); !errors.Is(ofFlags, context.DeadlineExceeded) || ofFew != nil {
-			t.Errorf("with little room, 200,000 flags: %v; one point: %v", ofFlags, ofFew)
+			t.Errorf("with little room, a million flags: %v; one point: %v", ofFlags, ofFew)
 		}
 	})
+}
+
+func TestAComparisonOfLongSeriesKeepsToItsReservation(t *testing.T) {
+	need.Long(t)
+	n, long := newFakeNode(), strings.Repeat("x", 1300)
+	n.mustWrite(t, "m,"+names(0, "1")+" f=1 0")
+	for first := 0; first < 40_000; first += 2000 {
+		var lines strings.Builder
+		for i := first; i < first+2000; i++ {
+			fmt.Fprintf(&lines, "m,a=%s%d,b=%s%d,c=%s%d f=1 %d\n", long, i%40, long, i/40%40, long, i/1600, i)
+		}
+		n.mustWrite(t, lines.String())
+	}
+	r := n.executor.newRewrite(n, n.files, model.Budget{})
+	release, err := n.executor.reserveComparison(t.Context(), r, n.files)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	piles := &largestPile{}
+	if err := r.copyTo(t.Context(), piles); err != nil || piles.cells != 40_000+1 || n.executor.comparing.TryAcquire(allComparisonsBytes-int64(piles.bytes)) {
+		t.Errorf("a pile of %d bytes was not reserved, or %d points are too few: %v", piles.bytes, piles.cells, err)
+	}
+}
+
+type largestPile struct {
+	digest
+	bytes int
+}
+
+func (l *largestPile) orderOf(pile *points.Pile, within model.Span) points.Order {
+	l.bytes, l.seed = max(l.bytes, pile.Size()), seriesSeed
+	return l.digest.orderOf(pile, within)
 }
 
 func TestRowsOutsideTheBoundsOfTheirFooterAreFound(t *testing.T) {

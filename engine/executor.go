@@ -27,12 +27,12 @@ type executor struct {
 	// cores are for rewrites, and summing for rollups.
 	cores, summing cores
 	rewriteBytes   int64
-	// comparing is the memory of all comparisons.
-	comparing *semaphore.Weighted
+	// comparing is the memory of all comparisons, and copying that of the row groups which rewrites hold.
+	comparing, copying *semaphore.Weighted
 }
 
 func newExecutor(c catalog) *executor {
-	return &executor{c, quarterOfCores(), halfOfCores(), rewriteBytes, semaphore.NewWeighted(allComparisonsBytes)}
+	return &executor{c, quarterOfCores(), halfOfCores(), rewriteBytes, semaphore.NewWeighted(allComparisonsBytes), semaphore.NewWeighted(allGroupsBytes)}
 }
 
 func (*executor) Owns(file model.File) bool { return owns(file) }

@@ -298,6 +298,58 @@ func TestAQueryIsChargedForEachDifferentListOfDeletes(t *testing.T) {
 	}
 }
 
+// writeFlags gives each device 200 booleans, which take next to nothing until they are decoded. The table "few" gets one point.
+func writeFlags(t *testing.T, n *fakeNode, devices int) {
+	var lines strings.Builder
+	fields, _, _ := strings.Cut(names(0, "f"), ",n0_200=")
+	for device := range devices {
+		fmt.Fprintf(&lines, "flags,device=%d %s 5\n", device, fields)
+	}
+	n.mustWrite(t, lines.String()+"few f=1 1")
+}
+
+func TestARewriteWaitsForRoomForItsLargestRowGroup(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		writeFlags(t, n, 1000)
+		rewrite := func(table string) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err := n.executor.Rewrite(ctx, n, n.filesOf(table, model.AllTime()))
+			return err
+		}
+		if err := rewrite("flags"); err != nil || !n.executor.copying.TryAcquire(allGroupsBytes-1<<20) {
+			t.Fatalf("with room it fails, or keeps it: %v", err)
+		}
+		if ofFlags, ofFew := rewrite("flags"), rewrite("few"); !errors.Is(ofFlags, context.DeadlineExceeded) || ofFew != nil {
+			t.Errorf("with little room, 200,000 flags: %v; one point: %v", ofFlags, ofFew)
+		}
+	})
+}
+
+func TestAWideRollupInSharesHasFewRowGroups(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	const devices = 8000
+	n := newFakeNode()
+	writeFlags(t, n, devices)
+	task := hourly("flags", "hourly", 16<<20)
+	task.Inputs, task.Budget.Files = n.filesOf("flags", model.AllTime()), 16
+	var sink model.Outputs
+	if err := n.executor.StreamRollup(t.Context(), n, task, &sink); err != nil {
+		t.Fatal(err)
+	}
+	for _, output := range sink.All() {
+		n.land("hourly", output, nil)
+	}
+	groups := 0
+	n.eachGroup(t, "hourly", func(*points.Vectors) { groups++ })
+	if got := n.total(t, "hourly", "n0_7"); got.Count != devices || groups > devices/400 {
+		t.Errorf("%d row groups hold %v", groups, got)
+	}
+}
+
 // hollow is an object of zeros, which says that nearly all of it is its footer.
 type hollow struct{ size, longest int64 }
 

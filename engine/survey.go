@@ -16,6 +16,8 @@ type survey struct {
 	schema      parquetfile.Schema
 	rows, cells uint64
 	account     model.Rewritten
+	// largestGroup is in bytes, as it decodes.
+	largestGroup float64
 }
 
 // surveyOf reads the footers, and the tags and times of the files in which something may be hidden.
@@ -32,6 +34,8 @@ func surveyOf(ctx context.Context, reader reading.Reader, files []model.File) (s
 	request.Opened = func(file *parquetfile.Reader) {
 		s.schema.Grow(func() { s.schema.Include(file) })
 		s.rows, s.cells = s.rows+file.Rows(), s.cells+file.Cells()
+		_, largest := file.DecodedBytes()
+		s.largestGroup = max(s.largestGroup, largest)
 	}
 	err := reader.Each(ctx, request, func(g *reading.Group) error {
 		s.countHidden(g, &files[g.File], hiders[g.File])

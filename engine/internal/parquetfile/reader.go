@@ -68,10 +68,12 @@ func (r *Reader) Cells() (cells uint64) {
 	return cells
 }
 
-// DecodedBytes estimates the memory of all of the file's rows. That can be thousands of times its size.
-func (r *Reader) DecodedBytes() (bytes float64) {
+// DecodedBytes estimates the memory of all of the file's rows, and of its largest row group. That can be thousands
+// of times its size.
+func (r *Reader) DecodedBytes() (all, largest float64) {
 	const cellBytes, entryBytes, perPackedByte = 12, 4, 16
 	for _, group := range r.groups {
+		var bytes float64
 		for i, c := range group.chunks {
 			unpacked := float64(max(c.unpacked, 0))
 			switch column := r.columns[i]; {
@@ -83,8 +85,9 @@ func (r *Reader) DecodedBytes() (bytes float64) {
 				bytes += unpacked + cellBytes*float64(max(c.values, 0))
 			}
 		}
+		all, largest = all+bytes, max(largest, bytes)
 	}
-	return bytes
+	return all, largest
 }
 
 // Table returns the table that the file was written for, or nothing if it does not say.
