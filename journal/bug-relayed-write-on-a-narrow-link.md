@@ -15,6 +15,6 @@ The limits on silence are as they were. All writes now pass on both links.
 **Cost.** A large body has more frames, which was not measured. A node that keeps sending but hears nothing, as behind a proxy that drops one direction, is left after a minute.
 
 **Still open.** Below about 0.1 Mbit/s one frame takes longer than a frozen node may be silent, and HTTP/2 has no smaller limit. A node of an earlier release still takes large frames.
-`TestABodyPassesALinkThatNeedsSecondsForOneFrame` shows the first.
+`TestABodyPassesALinkThatNeedsSecondsForOneFrame` shows the first. Sending frames of 4 KiB would only move the bound, and cost every large body four times the writes. Signs of life while a frame arrives would need a new exchange between nodes. Neither was built.
 
 **Tests.** `TestAPingThatQueuesBehindABodyCutsNoConnection`, `TestANodeThatFreezesDuringALongBodyIsLeftWithinTwoSeconds`, `TestANodeAsksForFramesThatANarrowLinkSoonCarries`.

@@ -82,6 +82,11 @@ the proxy hid that, and C is its correction. The bytes are the same. Only a refu
 A program with the ingest right adds its first file to a table of its own. Or it adds the same file, by the same request, to a table that points are yet to come to. It must be taken in the first history. In both, points may follow, and a query
 cannot leave out the file's rows without giving part of an answer. Refusing the points would shut out their clients just the same. Now they are saved, and the query fails aloud until the file is removed.
 
+## A key that nobody can seal
+
+Only an object at a key makes the bucket refuse an upload to it. A new leader finds an old job's key denied to every writer that answers. In one history the old leader is dead. In the other it is paused, and the denial is lifted
+or never applied to it, so its upload is taken when it wakes. P3 says that this cannot follow the new term's first swap of the head, and no job lands without one. A head for each table would narrow P3 to that table, and not keep it.
+
 ## Ids after a gap that nobody lived through
 
 All clocks are a day ahead of the log. Either the machines were down for a day, or the clocks are wrong and will be put right. A writer that forgets an id must refuse all ids of its time for good. In the second history that time comes again,

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 const healthCheck = "/grpc.health.v1.Health/Check"
@@ -68,6 +69,17 @@ func TestLargeHeadersAreChargedUntilTheAnswerIsTaken(t *testing.T) {
 	r.door.headers.held.Add(maxHeldHeaderBytes)
 	r.stall(api.CatalogServiceListTablesProcedure, "", 300)()
 	r.expect(http.DefaultClient, r.request(api.CatalogServiceListTablesProcedure, strings.NewReader("{}")), http.StatusOK)
+}
+
+func TestUnfinishedHeadersOverHTTP1AreCharged(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	r.door.headers.held.Add(maxHeldHeaderBytes)
+	conn := r.dial()
+	fmt.Fprint(conn, "GET /livez HTTP/1.1\r\n", strings.Repeat("a: 1\r\n", 2000))
+	r.check(conn.SetDeadline(time.Now().Add(headerTimeout / 10)))
+	_, kept := io.Copy(io.Discard, conn)
+	known.Race(t, kept) // On a starved machine headerTimeout may close it first.
 }
 
 func TestRequestsThatNeedNoCredentialWaitBrieflyAndInBoundedNumbers(t *testing.T) {
