@@ -47,6 +47,14 @@ In the other it came first, on a writer whose clock is 0.4 s ahead of the log's.
 For 60 ms a pause and a freeze are the same silence, and up to a heartbeat more of it. A freeze is to be over in 70 ms, which several tests hold. A wait of 100 ms would keep the term, and fail those.
 So `TestPatienceFitsTheJitterSeen` keeps its two shorter pauses, `TestPatienceFitsTheJitterSeenWithNoWarning` has the ladder without them at the cost of one term, and `TestAFirstShortPauseCostsNoTerm` is expected to fail.
 
+The test's first form, with no shorter pauses, does pass with a wait of 65 ms, but only by where its pause falls between two heartbeats. Over 20 such places, no wait keeps both limits:
+
+| Wait | Pauses of 60 ms that cost a term | Failovers that take over 70 ms |
+|---|---|---|
+| 40 or 60 ms | 20 | 0 |
+| 65 ms | 8 | 4 |
+| 70 ms | 0 | 15 |
+
 ## Several old disks, and programs that are released
 
 If every holder of a change is rolled back, and no witness or ledger names it, then all that exists is a state from before it. Whatever does show the loss halts the cluster.
