@@ -50,6 +50,9 @@ func (s *State) nextEnv() jobs.Env {
 // AwaitCheck is jobs.State.AwaitCheck.
 func (s *State) AwaitCheck() { s.jobs.AwaitCheck(s.env()) }
 
+// AwaitTakeBack is jobs.State.AwaitTakeBack.
+func (s *State) AwaitTakeBack(table string) { s.jobs.AwaitTakeBack(table) }
+
 // Doubt is jobs.State.Doubt.
 func (s *State) Doubt(table string, span model.Span) { s.jobs.Doubt(table, span) }
 

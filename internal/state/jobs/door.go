@@ -134,7 +134,7 @@ func (s *State) record(add, remove []model.File, env Env) {
 	}
 	for name, files := range byTable(add) {
 		if env.TakenBack {
-			s.awaitTakeBack(s.Root(name))
+			s.AwaitTakeBack(s.Root(name))
 		}
 		if r := s.Table(name).Rollup; r != nil && env.TakenBack {
 			s.replaceWindows(r, files, env)

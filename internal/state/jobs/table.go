@@ -31,7 +31,7 @@ type Table struct {
 	dropped bool
 	// unchecked and untouched are a raw table's, after a restore. See takeback.go.
 	unchecked, untouched timeline
-	// awaitsTakeBack is set if the table was restored, or has got rows from take-back, and that has not ended.
+	// awaitsTakeBack is set while take-back may have more rows for the table.
 	awaitsTakeBack bool
 	progress       progress
 }

@@ -26,13 +26,12 @@ func (s *State) AwaitCheck(env Env) {
 	s.uncheckedUntil = env.Clock.latest()
 	for _, t := range s.SortedTables() {
 		s.markUnchecked(t.Name)
-		s.awaitTakeBack(t.Name)
 	}
 }
 
-// awaitTakeBack has retention wait where a table is unchecked. One that is new since the restore has no reason to, until
-// take-back adds to it.
-func (s *State) awaitTakeBack(table string) {
+// AwaitTakeBack has retention wait where a table is unchecked. It is for one of which a restore may have left rows, and
+// follows any that are taken back.
+func (s *State) AwaitTakeBack(table string) {
 	if t := s.Table(table); t.unchecked.len() > 0 && !t.awaitsTakeBack {
 		s.edit(table).awaitsTakeBack = true
 	}

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"path"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -95,11 +97,42 @@ func (r *Restore) doubtPast() {
 	}
 	if r.Doubted = len(r.Recent()) > 0; r.Doubted {
 		r.source.AwaitCheck()
+		for table := range r.tablesLeft() {
+			r.source.AwaitTakeBack(table)
+		}
 	}
 	for table, span := range r.source.View().Jobs().Disowned(r.past.latest.Jobs()) {
 		r.source.Doubt(table, span)
 		r.Doubted = true
 	}
+}
+
+// tablesLeft returns the tables whose rows the unlisted objects may hold. One that no state lists goes by the files in
+// its folder, and may be any table's if there are none.
+func (r *Restore) tablesLeft() map[string]bool {
+	tables, folders := map[string]bool{}, map[string]bool{}
+	for _, o := range r.Recent() {
+		if o.Holds != nil {
+			tables[o.Holds.Table] = true
+		} else {
+			folders[path.Dir(o.Key)] = true
+		}
+	}
+	unknown := maps.Clone(folders)
+	for _, view := range []*state.View{r.past.source, r.past.latest} {
+		for file := range filesOf(view) {
+			if folder := path.Dir(file.Key); folders[folder] {
+				tables[file.Table] = true
+				delete(unknown, folder)
+			}
+		}
+	}
+	for table := range r.source.View().Jobs().Tables() {
+		if len(unknown) > 0 {
+			tables[table.Name] = true
+		}
+	}
+	return tables
 }
 
 // droppedSinceLatest returns the tables whose repeated drops the latest state does not know.

@@ -391,6 +391,12 @@ func TestTheWindowsOfAClearedRollupThatTheBackupLacksAreNamed(t *testing.T) {
 	}
 }
 
+// mayExpire reports whether the retention of wind may take the first hour.
+func (h *host) mayExpire() bool {
+	work := h.State.View().Jobs()
+	return slices.ContainsFunc(slices.Collect(work.ExpirableSpans(work.Table("wind"), h.Log.Now.UnixNano())), firstHour.Overlaps)
+}
+
 func TestTheRetentionOfANewTableWaitsFromTheFirstObjectThatIsTakenBackToTheLast(t *testing.T) {
 	r := newRuin(t)
 	backup := r.backUp(t)
@@ -399,16 +405,31 @@ func TestTheRetentionOfANewTableWaitsFromTheFirstObjectThatIsTakenBackToTheLast(
 	h := r.restore(t, backup)
 	h.setRollup(t, "hours")
 	h.retain(t, "wind", hour)
-	mayExpire := func() bool {
-		work := h.State.View().Jobs()
-		return slices.ContainsFunc(slices.Collect(work.ExpirableSpans(work.Table("wind"), h.Log.Now.UnixNano())), firstHour.Overlaps)
-	}
-	before := mayExpire()
+	before := h.mayExpire()
 	must(recovery.TakeBack(t.Context(), h, h.store, 1, false))
 	h.land(t, "hours", firstHour)
-	between := mayExpire()
+	between := h.mayExpire()
 	h.takeBack(t)
-	if h.land(t, "hours", firstHour); !before || between || !mayExpire() {
-		t.Errorf("the hour may expire before take-back: %v; during it: %v; after it: %v", before, between, mayExpire())
+	if h.land(t, "hours", firstHour); !before || between || !h.mayExpire() {
+		t.Errorf("the hour may expire before take-back: %v; during it: %v; after it: %v", before, between, h.mayExpire())
+	}
+}
+
+func TestARestoredTablesRetentionWaitsOnlyForObjectsThatMayBeItsOwn(t *testing.T) {
+	for _, listed := range []bool{true, false} {
+		for table, waits := range map[string]bool{"wind": true, "sun": false, "new": !listed} {
+			r := newRuin(t)
+			r.save(t, firstHour)
+			r.Commit([]model.File{r.upload(t, "sun", firstHour)}, nil)
+			r.rollUp(t, "hours", firstHour)
+			backup := r.backUp(t)
+			if r.Commit([]model.File{r.upload(t, table, firstHour)}, nil); listed {
+				r.checkpoint(t)
+			}
+			h := r.restore(t, backup)
+			if h.retain(t, "wind", hour); h.mayExpire() == waits {
+				t.Errorf("with an object of %s (listed: %v), the hour may expire: %v", table, listed, waits)
+			}
+		}
 	}
 }
