@@ -34,6 +34,8 @@ A write touches only its files' spans, up to 1,024 gaps. A window that a delete 
 **A wrong guess.** Any later file in the source first counted as a write. A backup of the epoch between then lost the windows, in one seed of ten.
 
 **Still open.** A window with a new point. Its other series could be put back, but the log knows only the span of a write, and not its series.
+A window whose expiry no checkpoint has is open too. Its newest files may be in no state, and a rollup's object does not say which others it has replaced, so adding it could count rows twice.
+Where the checkpoint's own files were current, and a raw object of the window has vanished, they would be the better record. Putting those back is possible, and has not been built.
 
 **Test.** `TestARollupsWindowIsTakenBackAfterASecondRestore`, `TestAnEarlierPointKeepsNoWindowFromBeingTakenBack`, `TestADeleteThatCutsAWindowKeepsOnlyItsOwnSeriesFromBeingTakenBack`,
 `TestRollupsOutliveTheirRawRowsThroughThreeRestores`. `TestARollupsWindowIsTakenBackBesideALaterPoint` is expected to fail.
