@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,6 +62,16 @@ func TestTheFinishCarriesAnOldDeleteIntoAFrozenWindow(t *testing.T) {
 		wrong = fmt.Errorf("the rollup still counts %v", sight.Points)
 	}
 	known.Bug(t, wrong)
+}
+
+// The old rules forgot at the clear that the window was due, so the finish keeps its rows as those of any cleared rollup.
+func TestTheFinishCarriesAnOldDeleteIntoARollupThatWasClearedJustAfterIt(t *testing.T) {
+	const history = "level 2\nrollup raw t1 2s 0s\nwrite raw a@-8s\nsettle\npause raw t1\ndelete raw -1h 1h\nsleep 5s\nclear raw t1\nraise\nrollup raw t1 2s 0s\nsettle"
+	fault := Play(t, Parse(history), Options{}).Fault
+	if fault != nil && !strings.Contains(fault.Error(), "never stops counting") {
+		t.Fatal(fault)
+	}
+	known.Bug(t, fault)
 }
 
 func TestAFrozenWindowThatAnOldDeleteMissedIsNotWholeAndYieldsToTheNext(t *testing.T) {

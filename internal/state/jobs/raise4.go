@@ -307,10 +307,13 @@ func (m *mending) thawEmpty(r *Tier) {
 	}
 }
 
-// remakeTaken has the windows made again, in all series, that have got rows since the target's own retention took them.
+// remakeTaken has the windows made again, in all series, that have got rows or late points since the target's own retention took them.
 func (m *mending) remakeTaken(r *Tier) {
 	t := m.Table(r.Into)
 	for expired := range t.expired.spans(model.AllTime()) {
+		for _, waiting := range slices.Collect(r.dirty.spans(expired)) {
+			m.mark(r, changeAt(waiting, m.env))
+		}
 		for file := range t.visible(m.env.Catalog, r.Into, expired) {
 			span := r.align(Clip(file.Span, expired))
 			r.taken.cut(span)
