@@ -21,13 +21,18 @@ rests on wall clocks across a reboot, and a copy of a disk looks like a long abs
 
 Reading the claim before the records, and not beside them, cost a round trip, and `TestASlowBucketVouchesForARestartedWriter` took 10.8 s.
 
-**What is left, and why no fix is possible.** To writers that start without the bucket, "a restore has happened" and "the power was cut" look the same: their
-disks are the same, and so is all that they hear. If they save in the one case, they save in the other. So a plain `Commit` of a file that was uploaded
-earlier can still be confirmed by an ended cluster, until the bucket returns. The runbook now has the old directories moved away first, which removes the case.
+**What that left.** To writers that start without the bucket, "a restore has happened" and "the power was cut" look the same: their
+disks are the same, and so is all that they hear. If they save in the one case, they save in the other. So an ended cluster still confirmed a plain `Commit` of a file that was uploaded earlier.
 
-A second model tried to refute that, on paper. Refusing only the commits that add files refuses just what those five tests demand. Replaying the set-aside log into the new epoch would keep the files, but
-not the answers: their indexes, removals and conflicts are of a history that has ended. The object of such a commit was in the bucket at the restore, so it is among those that the report names and the held sweep keeps.
+Replaying the set-aside log into the new epoch would keep the files, but
+not the answers: their indexes, removals and conflicts are of a history that has ended.
+
+**A second fix.** They now save in neither case. A writer takes no change or order, its own or from a learner's feed, until it has seen its epoch in the bucket or has heard a peer that has, or that has heard one (`voter/epoch.go`).
+Unlike the first try this clears the writers, so they elect a leader, confirm reads, admit readers and can halt, and no test of the voter changes. A gate on the writer's own sight alone was tried too. It also stopped a cluster that is merely rolled during an outage.
+[Writers that run on through a restore](no-fix.md#writers-that-run-on-through-a-restore) are left.
 
 **Cost.** A writer that was restarted while the bucket is down refuses orders until it, or a peer, reaches the bucket. Clients go on to the next writer.
+After all writers have been down at once, changes are refused until one reaches the bucket. That narrows P4, for data's sake. No new file could be uploaded meanwhile anyway.
 
-**Tests.** `TestAnEndedClusterTakesNoOrderOrUploadAndJoinsTheRestoredOne`, `TestWritersThatStartedWithoutTheBucketTakeOrdersOnceItIsBack`.
+**Tests.** `TestAnEndedClusterTakesNoOrderOrUploadAndJoinsTheRestoredOne`, `TestAnEndedClusterWithNoBucketConfirmsNoCommit`, `TestWritersThatAreRolledWithoutTheBucketGoOnSaving`.
+`TestWritersThatStartedWithoutTheBucketTakeOrdersOnceItIsBack` demanded the very save that an ended cluster loses. It now demands a refusal that names the bucket, confirmed reads, and a save through each writer afterwards.

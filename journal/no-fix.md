@@ -31,11 +31,10 @@ From its first node on, a write is ordered by when it arrived.
 A DELETE can be made conditional on its own object's ETag, but not on another object, such as the head. Rewriting each live object at a change of term would give it a new ETag,
 at the cost of the whole bucket. So the fence is turned around: a DELETE only ever names a key that can never be live again.
 
-## An ended cluster with no bucket
+## Writers that run on through a restore
 
-All writers stop, and start again on their own disks while the bucket is down. In one history that was a power cut, and P4 makes them save. In the other a restore came between, and what they save is lost.
-A restore writes only to the bucket, so their disks and all that they hear are the same in both. They refuse orders and uploads, which need the bucket anyway; [its bug](bug-ended-cluster-returns.md) has what else was tried.
-Writers that run on where neither the bucket nor the operator reaches them are the same case.
+A strong quorum is cut off from the bucket, and from an operator who takes it for dead and restores. A restore writes only to the bucket, so all that these writers hear is the same as in an outage of that, in which they must save.
+Writers that have [all restarted](bug-ended-cluster-returns.md) cannot tell either, and wait for the bucket.
 
 ## Taking back below level 4
 

@@ -8,10 +8,9 @@ import (
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A restore ends an epoch while its writers are down, and only the claim says so. Writers that then start
-// without the bucket cannot tell that from a power cut, after which they must go on. So they take changes to
-// the catalog. But until it has seen the claim, a writer takes no order and no upload. Neither is of use without
-// the bucket, and an ended epoch would confirm points, or a delete, that the restored one never hears of.
+// A restore ends an epoch while its writers are down, and only the claim says so. The voter takes a peer's word
+// on that for changes to the catalog. But until it has seen the claim, a writer takes no order and no upload. Neither
+// is of use without the bucket, and the peer may be one that a restore has passed by, because it was cut off.
 
 // ConfirmEpoch returns nil unless this is a writer that has yet to see its epoch in the bucket, and cannot now.
 func (n *Node) ConfirmEpoch(ctx context.Context) error {

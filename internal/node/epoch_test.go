@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -78,31 +76,53 @@ func TestAnEndedClusterTakesNoOrderOrUploadAndJoinsTheRestoredOne(t *testing.T) 
 	c.await("an order is saved", func() bool { return c.order("w1") == nil })
 }
 
-// Writers with no bucket cannot tell a restore from a power cut: see journal/bug-ended-cluster-returns.md.
+// checkNoCommit demands that each writer refuse a change for want of the bucket.
+func (c *cluster) checkNoCommit() {
+	c.Helper()
+	for name, n := range c.nodes {
+		c.await(name+" follows a leader", func() bool { return n.Status().Leader != "" && n.Status().Waiting == "" })
+		_, command := c.newChange()
+		if _, err := n.Propose(c.Context(), command); !refusedFor(err, model.NoMajority) || !strings.Contains(err.Error(), "bucket") {
+			c.Errorf("a commit through %s got %v", name, err)
+		}
+	}
+}
+
 func TestAnEndedClusterWithNoBucketConfirmsNoCommit(t *testing.T) {
 	c := newSettledCluster(t)
 	c.restartEnded()
-	c.save("w1")
+	c.checkNoCommit()
 	c.bucket.down.Store(false)
 	c.awaitEpoch(2)
-	var lost error
-	if files := c.nodes["w1"].replica.View().Catalog().Len(); files < len(c.saved) {
-		lost = fmt.Errorf("%d of %d confirmed files are listed", files, len(c.saved))
-	}
-	known.Bug(t, lost)
+	c.checkSaved()
 }
 
+// These writers see just what those of an ended cluster do.
 func TestWritersThatStartedWithoutTheBucketTakeOrdersOnceItIsBack(t *testing.T) {
 	c := newSettledCluster(t)
 	c.stopAll()
 	c.bucket.down.Store(true)
 	c.startWriters(threeWriters...)
-	c.save("w1")
+	c.checkNoCommit()
+	c.checkSaved()
 	c.bucket.down.Store(false)
 	for name, n := range c.nodes {
+		c.save(name)
 		c.await("an order is saved through "+name, func() bool { return c.order(name) == nil })
 		c.must(n.ConfirmEpoch(t.Context()))
 	}
+}
+
+func TestWritersThatAreRolledWithoutTheBucketGoOnSaving(t *testing.T) {
+	c := newSettledCluster(t)
+	c.bucket.down.Store(true)
+	for _, name := range threeWriters {
+		c.stop(name)
+		c.startWriters(name)
+		c.awaitReady()
+		c.save(name)
+	}
+	c.checkSaved()
 }
 
 func TestAStartOnARestoredCopyCostsNoDirectory(t *testing.T) {

@@ -82,6 +82,12 @@ func EncodeRoster(cmd *logpb.RosterCommand) []byte {
 	return mustEncode(&logpb.Command{Kind: &logpb.Command_Roster{Roster: cmd}})
 }
 
+// IsChange reports whether a command is a change of files.
+func IsChange(data []byte) bool {
+	_, ok := cutChange(data)
+	return ok
+}
+
 // IsOrder reports whether a command is an operator's order to maintenance.
 func IsOrder(data []byte) bool {
 	var cmd logpb.Command
