@@ -80,3 +80,27 @@ func TestADeleteBehindAPausedRollupIsLate(t *testing.T) {
 	r.erase(files)
 	r.expectLate("which is paused")
 }
+
+func TestAFailedRewriteIsNotListedOnceItIsClosedAndItsWorkIsDone(t *testing.T) {
+	r := start(t).reading()
+	files, _ := r.add("wind", 2)
+	failed := &logpb.Job{Id: model.NewID().Bytes(), Kind: jobs.Delete, Table: "wind", MaxTime: int64(time.Second), Inputs: [][]byte{files[0].ID.Bytes()}}
+	r.maintain("Delete", deleteAll, http.StatusOK)
+	failed.Cause = r.solo.replica.Position().Index
+	r.sendJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_Intent{Intent: &logpb.Intent{Term: 1, Jobs: []*logpb.Job{failed}}}})
+	end := func(end *logpb.JobEnd) {
+		r.sendJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: end}})
+	}
+	expectFailing := func(when string, want bool) {
+		listed := jobsOf(r.solo.replica.View(), nil, "", time.Now()).Jobs
+		if slices.ContainsFunc(listed, func(job *api.Job) bool { return job.State == "failing" }) != want {
+			t.Errorf("%s, the jobs are %v", when, listed)
+		}
+	}
+	end(&logpb.JobEnd{Id: failed.Id, Failure: "its seals are throttled", Unsealed: true})
+	r.land(&logpb.Job{Kind: jobs.Delete, Table: "wind", MaxTime: int64(time.Second), Inputs: [][]byte{files[1].ID.Bytes()}},
+		&logpb.JobResult{Dropped: []*logpb.JobResult_Input{jobs.InputOf(files[0])}})
+	expectFailing("while it is open", true)
+	end(&logpb.JobEnd{Id: failed.Id})
+	expectFailing("once it is closed", false)
+}

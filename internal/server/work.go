@@ -78,6 +78,9 @@ func jobsOf(view *state.View, deletes []*api.Job, table string, now time.Time) *
 		CollectionLate: durationpb.New(work.CollectionLate(clock.Grace, now.Add(-clock.Lag()))), ClockBehind: durationpb.New(clock.Lag()),
 	}
 	for setback := range work.Setbacks(jobs.Clock(clock)) {
+		if work.Moot(setback, view) {
+			continue
+		}
 		job := jobOf(setback.Job, "failing")
 		job.Id = model.ID(setback.Id).String()
 		job.StuckOn, job.Attempts, job.NextAttempt = setback.Failure, setback.Attempts, api.TimeOf(work.NextAttempt(setback))

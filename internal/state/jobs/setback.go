@@ -173,12 +173,17 @@ func (t *Table) LeftOf(job *logpb.Job, files Lister) iter.Seq[model.File] {
 	}
 }
 
-// forgetRewrites forgets the failed rewrites of a table whose files have since been merged or dropped. No job
-// would ever collide with them.
+// Moot reports whether a setback is that of a closed rewrite whose files have since been merged or dropped. No job
+// will ever collide with it.
+func (v *View) Moot(b *logpb.Setback, files Lister) bool {
+	return b.Job.Kind == Delete && v.Job(b.Job.Id) == nil && !v.Table(b.Job.Table).NeedsRewrite(b.Job, files)
+}
+
+// forgetRewrites forgets a table's moot setbacks. Those of jobs that close later stay until it is next called.
 func (s *State) forgetRewrites(table string, env Env) {
 	if len(s.setbacks) > 0 {
 		s.setbacks = without(s.setbacks, func(b *logpb.Setback) bool {
-			return b.Job.Kind == Delete && b.Job.Table == table && s.Job(b.Job.Id) == nil && !s.Table(table).NeedsRewrite(b.Job, env.Catalog)
+			return b.Job.Table == table && s.Moot(b, env.Catalog)
 		})
 	}
 }
