@@ -29,6 +29,8 @@ type vacancy struct {
 	// opens is when the first candidate stands, and ballot is the time that the last vote was given,
 	// besides that for its travel.
 	opens, ballot, travel time.Duration
+	// slept is for how long this writer has been paused since opens. That counts as rest, since the others could stand meanwhile.
+	slept time.Duration
 	// voted is when that vote was cast.
 	voted time.Duration
 	// yielded is when a rival that this writer has given way to should have asked for its vote, or zero.
@@ -60,7 +62,7 @@ func (e *Election) gone(now, trip, asked time.Duration, allStarved func() bool) 
 // ranks could split every vote in step, so from the second vote on each also waits a random time.
 func (e *Election) Voted(now, trip time.Duration, random uint64) {
 	e.ballot = min(max(timers.MinBallot, 2*e.ballot), timers.MaxBallot)
-	e.voted, e.travel, e.yielded = now, 2*trip, 0
+	e.voted, e.travel, e.yielded, e.slept = now, 2*trip, 0, 0
 	e.opens = now + e.ballot + e.travel
 	if e.ballot > timers.MinBallot {
 		e.opens += time.Duration(random % uint64(e.ballot/2))
@@ -95,9 +97,9 @@ func (e *Election) Balloting(now time.Duration) bool { return e.voted != 0 && no
 func (e *Election) stand(now, trip time.Duration, rest func(time.Duration) time.Duration, rank, allies int) bool {
 	// A rest begins only when the others could stand. They may follow its last, slow words for long.
 	if e.opens = cmp.Or(e.opens, now); allies < -1 && rest(now) > 0 {
-		e.opens = max(e.opens, now)
+		e.opens, e.slept = max(e.opens, now), 0
 	}
-	turn := e.opens + time.Duration(rank)*max(timers.Turn, trip, e.ballot/2) + rest(e.opens)
+	turn := e.opens + time.Duration(rank)*max(timers.Turn, trip, e.ballot/2) + max(0, rest(e.opens)-e.slept)
 	if now < turn || e.Yielding(now) || now < e.again && allies <= e.allies {
 		return false
 	}

@@ -141,6 +141,9 @@ func (p *Policy) Tick(s Sample) {
 	if s.Computing {
 		p.silences.busyUntil = p.now + busyMemory
 	}
+	if p.opens != 0 && p.now >= p.opens {
+		p.slept += s.Elapsed - s.Awake
+	}
 	p.paused = p.paused || s.Elapsed > timers.Hiccup
 	if p.silences.length += s.Elapsed; p.office == nil { // The last silence of a term may be what ended it.
 		p.silences.end(p.now)

@@ -223,3 +223,32 @@ func TestAThrottlingOfAllDoesNotHideThatTheLeaderIsDenied(t *testing.T) {
 		t.Errorf("rollups were due for %v", gaps)
 	}
 }
+
+// Only two writers have the whole log, and both rest, since both have failed as leader. The one that failed first
+// must stand first, though it is starved of CPU. The other would win, and again save nothing.
+func TestAStarvedWriterRestsNoLongerThanAnother(t *testing.T) {
+	need.Long(t)
+	for seed := range uint64(3) {
+		s := Start(t, Config{Writers: 3, Seed: seed})
+		chores := &scenario{Cluster: s.Cluster}
+		chores.setPolicies()
+		s.Await("the policies are set", leadWithin, func() bool { return chores.ruled })
+		first := s.Leader()
+		first.dropsData = true
+		chores.keepBusy([]*Node{first}, time.Second)
+		s.AwaitSuccessor(first, leadWithin)
+		first.dropsData = false
+		s.Run(time.Second)
+
+		second, followers := s.Writers()
+		lagging := followers[1-slices.Index(followers, first)]
+		s.Cut(second, lagging)
+		s.Cut(lagging, second)
+		chores.onAll(func(n *Node) { n.Sync = 200 * time.Millisecond })
+		starve(chores, first)
+		s.After(time.Second, func() { second.dropsData = true })
+		if gap := chores.keepBusy([]*Node{second}, 20*time.Second).saveGap; gap > leadWithin {
+			t.Errorf("in seed %d nothing was saved for %v", seed, gap)
+		}
+	}
+}
