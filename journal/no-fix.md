@@ -78,8 +78,9 @@ An answer with a revision by stripes is thus misread by the second, or refused t
 A writer wakes from a pause, and finds a write W in a socket and a write C of the same point in the log. In one history C was answered and then W was sent, so W must win. In the other W was sent and given up,
 the proxy hid that, and C is its correction. The bytes are the same. Only a refusal is right in both, and a client can give up in any gap, however short. So a writer would have to refuse every write beside which another was under way, which under load is all of them.
 
-| Tried on paper | Why it fails |
+| Tried | Why it fails |
 |---|---|
+| Refuse if a file of the same table and time has landed between arrival and reservation | This one was built, and passes the test. But with no fault, 12 clients of distinct series on 3 writers got 503 for 1,698 of 5,308 writes, against none of 5,400 without. It also misses a correction that has its index and has not landed. |
 | Refuse when the reservation is slow | The same fault in a shorter time, and a 503 for each stall. |
 | Refuse only if the points overlap | C may have its index and not have landed. Each flush would wait for, and read, all that overlap it in time. |
 | Order by the time of arrival | A paused process cannot tell it. |

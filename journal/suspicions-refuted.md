@@ -16,3 +16,5 @@ With each read of one table delayed by 8 s, the other waited 0.2 s at most. A la
 
 **Tables with 30,000 field names draw mostly 429s.** With a writer, a compactor, the bucket and three clients on two cores, 12 to 18% of such writes got 429, and rollups went on.
 Each said that the writer was overloaded, which is the shedding that keeps consensus running on busy cores. A backfill of two fields drew 34% in one run.
+
+**Retention's clock was 78 s behind after outages.** It makes up an outage by one second each second, so outages that follow closely add up. On processes, four of 15 s left it 57 s behind, and a minute later it had caught up by itself.

@@ -6,5 +6,6 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 |---|---|
 | The lead | Ingest of 2 million series at the full rate moved the lead over ten times in three minutes, on separate machines. At 1.1 million points a second on five cores of one machine it stayed. |
 | The lead | One gap of 12.2 s with syncs of 0.9 s and a round trip of 1.2 s. The worst of 30 seeds of the simulator takes 8.1 s. |
+| Clocks | Rollups once paused for 18 s while all clocks were wrong. With the writers' 20 s or 10 minutes fast, or 20 s slow, and then put right, the longest pause was 2.5 s. The store's clock was right in those runs. |
 | The lead | A starved writer ended its successor's term. The simulator does not show it. |
 | Merges | Beside a file with sparse tags, a pile spells out the series of a whole row group at once. With 100,000 series of long tag values, that could be gigabytes. Read in the code. |
