@@ -114,6 +114,24 @@ func TestAWriterRemovedInItsAbsenceIsToldAndDisturbsNobody(t *testing.T) {
 	})
 }
 
+func TestARemovedWriterDoesNotReturnOnAnEarlierDirectory(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	n, earlier := followers[0], followers[0].Backup()
+	n.Wipe()
+	n.Start()
+	s.AwaitReady(n)
+	n.Crash()
+	s.Ask(leader, &peerpb.Op{Remove: n.ID()}).Succeeds(time.Second)
+
+	n.RollBack(earlier)
+	n.Start()
+	s.HoldTerm(3 * time.Second)
+	equal(t, "writers", len(s.View().Roster().Writers()), 2)
+	if n.Exit == nil || !strings.Contains(n.Exit.Error(), "an operator removed this writer") {
+		t.Errorf("it exited with %v", n.Exit)
+	}
+}
+
 func TestARestartReplaysTheChangesBehindItsSnapshot(t *testing.T) {
 	s, leader, followers := start(t, writers(3))
 	s.Run(2 * time.Second) // Each has saved a snapshot with three voters.

@@ -193,10 +193,11 @@ func (c *Core) aliveSince(p *peer, since time.Duration) bool {
 // lived since the peer appeared, since the peer may be that writer's successor.
 func (c *Core) objectionTo(p *peer) peerpb.Objection {
 	outlives := func(other *peer) bool { return other != p && other.Name == p.Name && c.aliveSince(other, p.met) }
+	_, named := c.roster.Named(p.Name) // The removal of a successor holds for those that it replaced.
 	switch retired, gone := c.roster.Retirement(p.ID); {
 	case c.outlived(p):
 		return peerpb.Objection_OBJECTION_OUTLIVED
-	case gone && retired.Replaced:
+	case gone && retired.Replaced && named:
 		return peerpb.Objection_OBJECTION_REPLACED
 	case gone && c.changes.lasts(c.roster.Reconfigured):
 		return peerpb.Objection_OBJECTION_REMOVED
