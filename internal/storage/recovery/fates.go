@@ -276,7 +276,8 @@ func (j judge) overtaken(o Object) bool {
 // all that had been answered when it was made. If it was not, it undoes nothing that was written after it.
 func (j judge) rankUnsure(o Object) uint64 {
 	above := uint64(math.MaxUint64)
-	if made := o.id().Timestamp(); j.ended().Sub(made) >= j.past.latest.Settings().Grace { // Such a file may be forgotten.
+	// Such a file may be forgotten. Any rows that are left of it are then in a later one still.
+	if made := o.id().Timestamp(); j.ended().Sub(made) >= j.past.latest.Settings().Grace && j.overtaken(o) {
 		if above = 0; made.After(j.Source.Time) {
 			above = j.Source.Index + 1
 		}
