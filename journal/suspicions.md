@@ -9,3 +9,4 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 | Clocks | Rollups once paused for 18 s while all clocks were wrong. With the writers' 20 s or 10 minutes fast, or 20 s slow, and then put right, the longest pause was 2.5 s. The store's clock was right in those runs. |
 | The lead | A starved writer ended its successor's term. The simulator does not show it. |
 | Merges | Beside a file with sparse tags, a pile spells out the series of a whole row group at once. With 100,000 series of long tag values, that could be gigabytes. Read in the code. |
+| Rollups | After a drop at level 3, the finish and a restore that loses files, a write is refused for a frozen window that could count it. About half the runs of `-run RaisedFromLevel3 -from 7200887 -seeds 2` in `internal/lab/history` show it. |
