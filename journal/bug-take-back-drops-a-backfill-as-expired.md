@@ -8,6 +8,8 @@
 
 **Fix.** It hides only what had expired by the source, and what is past the present cutoff. It names each object that loses rows by that cutoff.
 
+Since [a restore keeps the longer retention](bug-restored-retention-runs-first.md), the case waits in vain for its trigger. With the short retention set again by hand, e50b777 takes back 0 of 100 points and this build all.
+
 **Cost.** None.
 
 **Test.** `TestOnlyThePresentRetentionKeepsRowsOut`.
