@@ -64,10 +64,12 @@ func (b nodesBucket) GetRange(ctx context.Context, key string, offset, length in
 type flakyBucket struct {
 	bucket.Store
 	down atomic.Bool
+	// witnessesDown fails only the reads of witnesses.
+	witnessesDown atomic.Bool
 }
 
 func (b *flakyBucket) Get(ctx context.Context, key string) ([]byte, string, error) {
-	if b.down.Load() {
+	if b.down.Load() || b.witnessesDown.Load() && strings.Contains(key, "witness") {
 		return nil, "", bucket.ErrThrottled
 	}
 	return b.Store.Get(ctx, key)

@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -53,9 +56,9 @@ func (c *cluster) restartEnded() {
 	c.leader()
 }
 
-func (c *cluster) awaitEpoch(epoch uint64) {
+func (c *cluster) awaitRestored() {
 	for name, n := range c.nodes {
-		c.await(name+" is in the restored epoch", func() bool { return n.replica.Roster().Epoch == epoch && n.Status().Waiting == "" })
+		c.await(name+" is in the restored epoch", func() bool { return n.replica.Roster().Epoch == 2 && n.Status().Waiting == "" })
 	}
 }
 
@@ -71,7 +74,7 @@ func TestAnEndedClusterTakesNoOrderOrUploadAndJoinsTheRestoredOne(t *testing.T) 
 		}
 	}
 	c.bucket.down.Store(false)
-	c.awaitEpoch(2)
+	c.awaitRestored()
 	c.checkSaved()
 	c.await("an order is saved", func() bool { return c.order("w1") == nil })
 }
@@ -93,8 +96,30 @@ func TestAnEndedClusterWithNoBucketConfirmsNoCommit(t *testing.T) {
 	c.restartEnded()
 	c.checkNoCommit()
 	c.bucket.down.Store(false)
-	c.awaitEpoch(2)
+	c.awaitRestored()
 	c.checkSaved()
+}
+
+// One writer runs on, and the two that restart take its word: see journal/bug-ended-cluster-returns.md.
+func TestAWriterThatRunsOnThroughARestoreVouchesForNoCommit(t *testing.T) {
+	c := newSettledCluster(t)
+	backup := c.backUp()
+	c.stop("w1")
+	c.stop("w2")
+	restored := c.copyBucket() // It stands for the same bucket, from which w3 is cut off.
+	restored.place, restored.sockets = c.place, c.sockets
+	c.bucket.down.Store(true)
+	restored.restore(backup, 0)
+	c.startWriters("w1", "w2")
+	c.save("w1")
+	c.stopAll()
+	restored.startWriters(threeWriters...)
+	restored.awaitRestored()
+	var lost error
+	if files := restored.nodes["w1"].replica.View().Catalog().Len(); files < len(c.saved) {
+		lost = fmt.Errorf("%d of %d confirmed files are listed", files, len(c.saved))
+	}
+	known.Bug(t, lost)
 }
 
 // These writers see just what those of an ended cluster do.
@@ -162,7 +187,7 @@ func TestADirectoryOfAnEarlierRestoreOfTheSameNumberIsSetAside(t *testing.T) {
 		staging.dir = filepath.Join(c.dir, "staging")
 		staging.restore(backup, 0)
 		staging.startWriters("w1")
-		staging.awaitEpoch(2)
+		staging.awaitRestored()
 		if got := staging.nodes["w1"].replica.View().Catalog().Len(); got != files {
 			t.Errorf("%d files are listed, and %d were restored", got, files)
 		}
@@ -238,6 +263,56 @@ func TestNoWriterGoesOnOnACopyThatIsBehindAndAnswersLate(t *testing.T) {
 	early.stopAll()
 	c.startWriters(threeWriters...)
 	c.checkSaved()
+}
+
+func TestNothingIsTakenOnACopyThatHasShownOnlyItsClaim(t *testing.T) {
+	c := newSettledCluster(t)
+	early := c.copyBucket()
+	c.save("w1")
+	c.checkSaved()
+	c.stopAll()
+	early.sockets = c.sockets
+	early.bucket.witnessesDown.Store(true)
+	early.bucket.down.Store(true)
+	early.startWriters(threeWriters...)
+	early.awaitReady()
+	early.bucket.down.Store(false)
+	for name, n := range early.nodes {
+		if n.ConfirmEpoch(t.Context()) == nil {
+			t.Errorf("%s may upload", name)
+		}
+		if err := early.order(name); !refusedFor(err, model.Unreachable) {
+			t.Errorf("an order through %s got %v", name, err)
+		}
+	}
+	early.checkNoCommit()
+}
+
+// See journal/bug-move-to-a-copy-that-is-behind.md.
+func TestNoWriterGoesBackToTheOldStoreAfterAMoveThatAnsweredLate(t *testing.T) {
+	c := newSettledCluster(t)
+	c.stopAll()
+	moved := c.copyBucket()
+	moved.sockets = c.sockets
+	moved.bucket.down.Store(true)
+	moved.startWriters(threeWriters...)
+	moved.awaitReady()
+	moved.bucket.down.Store(false)
+	moved.save("w1")
+	moved.checkSaved()
+	for _, name := range threeWriters {
+		before := moved.witnessed(name)
+		c.await(name+" has witnessed the change", func() bool { return moved.witnessed(name) >= before+3 })
+	}
+	moved.stopAll()
+	c.startWriters(threeWriters...)
+	n := c.nodes["w1"]
+	c.await("w1 stops or is ready", func() bool { return len(n.ended) > 0 || n.Status().Waiting == "" })
+	var wrong error
+	if len(n.ended) == 0 {
+		wrong = errors.New("w1 runs on the old store")
+	}
+	known.Bug(t, wrong)
 }
 
 // checkRefused starts the writers on an older copy of the bucket, and then on their own.
