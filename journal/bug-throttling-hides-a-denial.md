@@ -15,6 +15,9 @@ The simulator's denials are now the error that a real store's are, so its seeds 
 | End it at a 403 once no copy is under way | A failure that comes sooner counts for less, so the handover on a slow bucket took 1.5 s longer. |
 | Hand over after one round of denials | A store that denies every writer by chance would move the lead. |
 
+**Still open.** A tester (a model) then tried real processes, with calls that also take time. At three in ten throttled and up to 0.1 s a call, the handover took 13 to 15 s, and at up to 0.5 s it took 35 s or more.
+The simulator's first test had left the latency out, and with it shows 19 s: `TestADeniedLeaderGivesWayOnABucketThatIsThrottledAndSlow`. No fix has been tried.
+
 **Cost.** None was measured.
 
 **Tests.** `TestAThrottlingOfAllDoesNotHideThatTheLeaderIsDenied`. `TestDenialsThatStrikeEveryWriterByChanceMoveNothing` guards the lead.

@@ -51,3 +51,14 @@ func TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket(t *testing.T) {
 	}
 	known.Race(t, late)
 }
+
+// A throttled call is sent again after a pause, so each round of the trials takes many calls' time.
+func TestADeniedLeaderGivesWayOnABucketThatIsThrottledAndSlow(t *testing.T) {
+	need.Long(t)
+	var late error
+	hardship := func(n *Node) { n.BucketThrottle, n.BucketLatency = 0.3, 250*time.Millisecond }
+	if gap := rollupGapBehind(t, 0, hardship, denySums); gap > leadWithin {
+		late = fmt.Errorf("a rollup was due for %v", gap)
+	}
+	known.Race(t, late)
+}
