@@ -108,15 +108,15 @@ func (p *deletePlan) checkNoneBelow(r *Tier, span model.Span) error {
 	return nil
 }
 
-// checkTakenBack is checkNoneBelow for the raw rows that take-back may yet add. It would have to leave them out, lest
-// they undo the delete. That costs nothing only where they are past their retention, or the windows are frozen.
-func (v *View) checkTakenBack(table string, span model.Span, clock Clock) error {
+// checkTakenBack is checkNoneBelow for the rows that take-back may yet add. It would have to leave them out, lest they
+// undo the delete. The raw table's retention is no exception: expired rows return to be counted, and so do windows.
+func (v *View) checkTakenBack(table string, span model.Span) error {
 	r, root := v.Table(table).Rollup, v.Table(v.Root(table))
 	if r == nil || v.restoring {
 		return nil
 	}
 	for awaited := range root.unchecked.spans(r.align(span)) {
-		if awaited.Max >= root.cutoff(clock.latest()) && !r.allFrozen(r.align(awaited)) {
+		if !r.allFrozen(r.align(awaited)) {
 			return model.Refuse(model.Precondition, "table %q is rolled up from %q, which may get rows back there; run take-back first, or delete from %[2]q, which reaches every rollup above it",
 				table, root.Name)
 		}

@@ -5,16 +5,17 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Take-back keeps such a delete from being undone by leaving out the raw rows. Where those would expire, that loses nothing.
+// Take-back keeps such a delete from being undone by leaving out the raw rows.
 func TestADeleteOnARollupBeforeTakeBackTakesNoRawRowUnnamed(t *testing.T) {
 	for name, c := range map[string]struct {
 		at               level.Level
 		expires, refused bool
-	}{"kept": {level.Four, false, true}, "past the retention": {level.Four, true, false}, "at level 3": {level.Three, false, false}} {
+	}{"kept": {level.Four, false, true}, "past the retention": {level.Four, true, true}, "at level 3": {level.Three, false, false}} {
 		r := newRuinAt(t, c.at)
 		r.setRollup(t, "hours")
 		backup := r.backUp(t)
@@ -24,12 +25,46 @@ func TestADeleteOnARollupBeforeTakeBackTakesNoRawRowUnnamed(t *testing.T) {
 		if c.expires {
 			h.retain(t, "wind", hour)
 		}
-		rows := &logpb.RowDelete{Id: h.ID().Bytes(), MaxTime: firstHour.Max}
-		order := &logpb.Order{Table: "hours", Action: &logpb.Order_Delete{Delete: rows}}
-		err := h.Apply(must(state.EncodeJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}}))).Err()
+		err := h.tryErase("hours", firstHour)
 		taken := h.takeBack(t)
 		if back, named := len(h.shown()) > 0, len(taken.Doubts)+len(taken.Left) > 0; (err != nil) != c.refused || back != c.refused || named == back {
 			t.Errorf("%s: the delete got %v, and the table shows %v after %+v", name, err, h.shown(), taken)
 		}
 	}
+}
+
+func TestTakeBackUndoesNoDeleteThatCutsARollupsWindow(t *testing.T) {
+	r, point := newRuin(t), model.Span{Min: 1, Max: 1}
+	r.setRollup(t, "hours")
+	backup := r.backUp(t)
+	r.save(t, point)
+	r.checkpoint(t)
+	h := r.restore(t, backup)
+	h.retain(t, "wind", hour)
+	err := h.tryErase("hours", point)
+	if taken := h.takeBack(t); (err == nil) == (len(h.shown()) > 0) {
+		t.Errorf("the delete got %v, and the table shows %v after %+v", err, h.shown(), taken)
+	}
+}
+
+func TestADeleteOnATopRollupBeforeTakeBackSparesTheMiddleOne(t *testing.T) {
+	r := newRuin(t)
+	r.setRollup(t, "hours")
+	r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "upper", Window: 2 * hour}}})
+	backup := r.backUp(t)
+	r.outlive(t)
+	r.checkpoint(t)
+	h := r.restore(t, backup)
+	h.retain(t, "wind", hour)
+	if h.tryErase("upper", model.Span{Max: 2*hour - 1}) == nil {
+		t.Error("the delete was accepted")
+	}
+	h.tookBack(t, "hours")
+}
+
+// tryErase orders a delete that may be refused.
+func (h *host) tryErase(table string, span model.Span) error {
+	rows := &logpb.RowDelete{Id: h.ID().Bytes(), MinTime: span.Min, MaxTime: span.Max}
+	order := &logpb.Order{Table: table, Action: &logpb.Order_Delete{Delete: rows}}
+	return h.Apply(must(state.EncodeJobs(model.ID{}, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}}))).Err()
 }

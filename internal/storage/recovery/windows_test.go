@@ -229,9 +229,11 @@ func TestRowsThatHavePassedTheRetentionSinceAreTakenBackForTheirRollup(t *testin
 }
 
 func TestAWindowThatIsTakenBackUndoesNothingThatOvertakesIt(t *testing.T) {
+	// Without this, a delete on the rollup is refused until take-back has ended.
+	vouch := &logpb.Order{Table: "wind", Action: &logpb.Order_Vouch{Vouch: &logpb.Span{MinTime: firstHour.Min, MaxTime: firstHour.Max}}}
 	for name, overtake := range map[string]func(*host){
 		"a write":            func(h *host) { h.save(t, firstHour) },
-		"a delete":           func(h *host) { h.retain(t, "wind", hour); h.erase(t, "hours", firstHour) },
+		"a delete":           func(h *host) { h.order(t, vouch); h.erase(t, "hours", firstHour) },
 		"a delete below":     func(h *host) { h.erase(t, "wind", firstHour) },
 		"a delete of a part": func(h *host) { h.erase(t, "wind", model.Span{Min: 1, Max: 1}) },
 	} {
