@@ -22,7 +22,4 @@ for good. An index now counts only if it is past the end of the log with which t
 **Tests.** `TestNoWriterStartsOnACopyThatIsBehind`. `TestAWriterThatAMoveLeftOnTheOldStoreTalksToNobody` now waits for that witness, and failed 4 of 4 runs without the rule.
 
 **A second fix.** A tester (a model) suspected a store that is slow at the start. If the copy gave no answer in the first 2 s, the writers started without the comparison, and then overwrote the witnesses.
-A writer now makes it before it first writes its witness there, and exits then. Such a run does not record the new place; the next start that reaches it does. `TestNoWriterGoesOnOnACopyThatIsBehindAndAnswersLate` shows it.
-
-**Still open.** Since that run does not record its place, a next start on the old store is no move to it, and nothing is compared. `TestNoWriterGoesBackToTheOldStoreAfterAMoveThatAnsweredLate` is marked as a known bug.
-Recording the place as soon as the comparison passes was weighed, and not built. Such a run has talked to its peers without proof that they share its store, so one writer that was started on a copy by mistake would then refuse its own bucket for good.
+A writer now makes it before it first writes its witness there, and exits then. Such a run [records the new place later](bug-move-to-a-late-store-is-never-recorded.md). `TestNoWriterGoesOnOnACopyThatIsBehindAndAnswersLate` shows it.

@@ -16,5 +16,6 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 | Restore | While a retention waits for `take-back`, `policy` calls it active and not late. Only `sweep_held` tells. |
 | Restore | The runbook says to vouch even if `take-back` has named rows that no rollup could count. A lost `sweep-prefix --stop` is not named. A restore that is repeated after its write of the head may not recognise a forked backup. Read in the code. |
 | Restore | `isCopy` takes only jobs to set `AsOf`, though a client's swap can too. Read in the code. |
+| The bucket | Writers whose new bucket answers late confirm points a second or two before they record the move. If they stop just then, and start on the old bucket, it is not refused. Read in the code. |
 | The bucket | With a damaged witness and a changed endpoint, a writer exits because of "an older copy", where the third release starts. Seen twice. |
 | Queries | One over 800,000 series with 3 KB of tags failed, for a reason that was not seen. A write of 1,000 tables of 1,000 fields got its 503 after 27 s, on a busy machine. |

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 )
 
 // Writers that all start on one copy of the bucket see each other at work there, however old it is. So each
@@ -31,6 +33,29 @@ func (w *writer) recordWitnessed() {
 	if index > w.recorded.Load() && w.node.amendIdentity(func(id *identity) { id.Witnessed = max(id.Witnessed, index) }) == nil {
 		w.recorded.Store(index)
 	}
+}
+
+// recordLateMove records a new place that answered only after the start, or the old one would not be compared at the
+// next. It waits until most writers are shown to use it: one that is alone on a copy must be free to go back.
+func (w *writer) recordLateMove(ctx context.Context) error {
+	var users discovery.Users
+	for wait := timers.MinSearch; w.cfg.Runtime.Sleep(ctx, wait) == nil; {
+		if !w.node.confirmed() || !w.node.led() {
+			continue
+		}
+		wait = min(wait*5/4, timers.MaxSearch)
+		witnesses, err := discovery.Witnesses(ctx, w.cfg.Runtime, w.node.records, w.cluster)
+		if err != nil {
+			continue
+		}
+		users = users.After(witnesses, w.cfg.Place.String())
+		writers := w.cfg.Replica.Roster().Writers()
+		if shown := slices.DeleteFunc(slices.Clone(writers), func(m roster.Member) bool { return !users.Has(m) }); 2*len(shown) > len(writers) {
+			w.node.recordPlace()
+			break
+		}
+	}
+	return nil
 }
 
 // witnessStop follows the end of ctx. It witnesses the last second too, or a copy from within that would pass.

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -288,8 +287,8 @@ func TestNothingIsTakenOnACopyThatHasShownOnlyItsClaim(t *testing.T) {
 	early.checkNoCommit()
 }
 
-// See journal/bug-move-to-a-copy-that-is-behind.md.
 func TestNoWriterGoesBackToTheOldStoreAfterAMoveThatAnsweredLate(t *testing.T) {
+	need.Long(t)
 	c := newSettledCluster(t)
 	c.stopAll()
 	moved := c.copyBucket()
@@ -305,14 +304,26 @@ func TestNoWriterGoesBackToTheOldStoreAfterAMoveThatAnsweredLate(t *testing.T) {
 		c.await(name+" has witnessed the change", func() bool { return moved.witnessed(name) >= before+3 })
 	}
 	moved.stopAll()
-	c.startWriters(threeWriters...)
-	n := c.nodes["w1"]
-	c.await("w1 stops or is ready", func() bool { return len(n.ended) > 0 || n.Status().Waiting == "" })
-	var wrong error
-	if len(n.ended) == 0 {
-		wrong = errors.New("w1 runs on the old store")
-	}
-	known.Bug(t, wrong)
+	moved.checkRefused(c)
+}
+
+func TestAWriterThatWasAloneOnACopyThatAnsweredLateGoesBack(t *testing.T) {
+	c := newSettledCluster(t)
+	c.stop("w3")
+	stray := c.copyBucket()
+	stray.sockets = c.sockets
+	stray.bucket.down.Store(true)
+	c.bucket.down.Store(true) // Otherwise the others would see that it is on another store.
+	stray.startWriters("w3")
+	stray.awaitReady()
+	c.bucket.down.Store(false)
+	stray.bucket.down.Store(false)
+	count := stray.witnessed("w3")
+	c.await("w3 has written to the copy", func() bool { return stray.witnessed("w3") >= count+3 })
+	stray.stop("w3")
+	c.startWriters("w3")
+	c.save("w3")
+	c.checkSaved()
 }
 
 // checkRefused starts the writers on an older copy of the bucket, and then on their own.

@@ -39,6 +39,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 	}
 	n.unconfirmed.Store(nil)
 	n.moved.Store(nil)
+	n.movedUnseen.Store(false)
 	if id.Epoch != 0 {
 		if id.Role == model.Writer {
 			n.unconfirmed.Store(new(id))
@@ -84,6 +85,7 @@ func (n *Node) resume(ctx context.Context, id identity) error {
 		}
 		if reached || !moved || n.cfg.Runtime.Sleep(attempts, claimRetry) != nil {
 			n.doubtBucket(moved && reached)
+			n.movedUnseen.Store(moved && !reached && id.Bucket != "")
 			return err
 		}
 	}

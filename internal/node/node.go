@@ -47,6 +47,8 @@ type Node struct {
 	unconfirmed atomic.Pointer[identity]
 	// moved is the identity of a writer that has yet to compare a new place with what it has witnessed, or nil.
 	moved atomic.Pointer[identity]
+	// movedUnseen is set if the node started in a new place that gave no answer, and so with no doubt to end.
+	movedUnseen atomic.Bool
 	// The one for the node's role is set, except while the node starts or starts over.
 	writer atomic.Pointer[writer]
 	reader atomic.Pointer[reader]

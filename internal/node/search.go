@@ -137,9 +137,12 @@ func (n *Node) reviewDoubt(witnesses []discovery.Witness) {
 // endDoubt follows from a leader that was reached through users of the bucket alone. The directory
 // records the place, so that its next start needs no bucket.
 func (n *Node) endDoubt() {
-	if n.doubt.Swap(nil) == nil {
-		return
+	if n.doubt.Swap(nil) != nil {
+		n.recordPlace()
 	}
+}
+
+func (n *Node) recordPlace() {
 	if err := n.amendIdentity(func(id *identity) { id.Bucket = n.cfg.Place.String() }); err != nil {
 		n.cfg.Logger.Warn("could not record the bucket's place", "error", err)
 	}
