@@ -38,7 +38,7 @@ const (
 // returns once the requests that it has accepted are answered.
 func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) error {
 	httpServer := &http.Server{
-		Handler:           s.door.guard(s.guardBrowsers(s.refuseStrangers(relay.Receive(s.mux)))),
+		Handler:           s.door.guard(s.guardBrowsers(s.refuseStrangers(relay.Receive(answerUnknownMethods(s.mux))))),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
