@@ -58,8 +58,7 @@ func (e *executor) reserveComparison(ctx context.Context, r *rewrite, files []mo
 		return nil, err
 	}
 	r.memory = int(min(max(decoded, leastPileBytes), float64(r.memory)))
-	memory := int64(rowCopies * r.memory)
-	return func() { e.comparing.Release(memory) }, e.comparing.Acquire(ctx, memory)
+	return e.comparing.reserve(ctx, files, int64(rowCopies*r.memory))
 }
 
 func everyRowOf(files []model.File) reading.Request {

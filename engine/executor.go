@@ -4,8 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -28,11 +26,11 @@ type executor struct {
 	cores, summing cores
 	rewriteBytes   int64
 	// comparing is the memory of all comparisons, and copying that of the row groups which rewrites hold.
-	comparing, copying *semaphore.Weighted
+	comparing, copying *sharedMemory
 }
 
 func newExecutor(c catalog) *executor {
-	return &executor{c, quarterOfCores(), halfOfCores(), rewriteBytes, semaphore.NewWeighted(allComparisonsBytes), semaphore.NewWeighted(allGroupsBytes)}
+	return &executor{c, quarterOfCores(), halfOfCores(), rewriteBytes, newSharedMemory(allComparisonsBytes), newSharedMemory(allGroupsBytes)}
 }
 
 func (*executor) Owns(file model.File) bool { return owns(file) }

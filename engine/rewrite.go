@@ -17,10 +17,8 @@ import (
 const (
 	// rewriteBytes is how much a rewrite decodes before it writes, unless its task says.
 	rewriteBytes = 256 << 20
-	// A row group is decoded whole, whatever the task says. So rewrites share allGroupsBytes for those, and
-	// the largest leaves room for small ones.
-	allGroupsBytes  = 1 << 30
-	mostGroupsBytes = allGroupsBytes * 3 / 4
+	// A row group is decoded whole, whatever the task says. So rewrites share allGroupsBytes for those.
+	allGroupsBytes = 1 << 30
 	// rowCopies are made: as they decode, in the pile, and sorted.
 	rowCopies = 3
 )
@@ -51,11 +49,11 @@ func (e *executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 	if !schema.Packed() {
 		r.expected = int(min(found.rows, uint64(r.memory/(rowBytes+8*len(schema)))))
 	}
-	memory := int64(min(rowCopies*found.largestGroup, mostGroupsBytes))
-	if err := e.copying.Acquire(ctx, memory); err != nil {
+	release, err := e.copying.reserve(ctx, task.Inputs, int64(min(rowCopies*found.largestGroup, allGroupsBytes)))
+	if err != nil {
 		return account, err
 	}
-	defer e.copying.Release(memory)
+	defer release()
 	parts := newParts(task, schema, &r.turn, sink)
 	defer r.turn.end()
 	if err := r.copyTo(ctx, parts); err != nil {

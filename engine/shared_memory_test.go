@@ -1,0 +1,77 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// stuckSink keeps a rewrite from finishing, as a slow bucket does.
+type stuckSink struct{ until <-chan struct{} }
+
+func (s stuckSink) Create() (model.OutputWriter, error) {
+	<-s.until
+	return nil, errors.New("the bucket did not answer")
+}
+
+func TestABacklogOfWideRewritesHoldsUpNoOtherTable(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const backlog = 8
+		n := newFakeNode()
+		n.executor.cores, n.executor.copying = make(cores, backlog+1), newSharedMemory(32<<20)
+		writeFlags(t, n, 1000)
+		wide := model.RewriteTask{Inputs: n.filesOf("flags", model.AllTime())}
+		for range backlog {
+			go func() { _, _ = n.executor.StreamRewrite(t.Context(), n, wide, stuckSink{t.Context().Done()}) }() // ends with the test
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := n.executor.Rewrite(ctx, n, n.filesOf("few", model.AllTime())); err != nil {
+			t.Errorf("the rewrite of one point: %v", err)
+		}
+	})
+}
+
+func TestNoBacklogTakesAllOfASharedMemory(t *testing.T) {
+	t.Parallel()
+	const size = 1024
+	for name, backlog := range map[string]struct {
+		tables []string
+		bytes  int64
+	}{
+		"small ones of one table":   {[]string{"a"}, size / 16},
+		"large ones of many tables": {[]string{"a", "b", "c"}, size / 3},
+		"larger than all":           {[]string{"a", "b"}, 2 * size},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newSharedMemory(size)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			for i := range 32 {
+				go func() {
+					if release, err := m.reserve(ctx, []model.File{{Table: backlog.tables[i%len(backlog.tables)]}}, backlog.bytes); err == nil {
+						<-ctx.Done()
+						release()
+					}
+				}()
+			}
+			synctest.Wait()
+			release, err := m.reserve(ctx, []model.File{{Table: "other"}}, size/8)
+			if err != nil || ctx.Err() != nil {
+				t.Fatalf("%s: another table waited: %v", name, err)
+			}
+			release()
+			cancel()
+			synctest.Wait()
+			if !m.TryAcquire(size) || !m.large.TryAcquire(m.most) || len(m.tables) > 0 {
+				t.Errorf("%s: something is still held", name)
+			}
+		})
+	}
+}
