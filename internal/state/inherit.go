@@ -50,6 +50,9 @@ func (s *State) nextEnv() jobs.Env {
 // AwaitCheck is jobs.State.AwaitCheck.
 func (s *State) AwaitCheck() { s.jobs.AwaitCheck(s.env()) }
 
+// AbandonCheck is jobs.State.AbandonCheck.
+func (s *State) AbandonCheck() { s.jobs.AbandonCheck() }
+
 // AwaitTakeBack is jobs.State.AwaitTakeBack.
 func (s *State) AwaitTakeBack(table string) { s.jobs.AwaitTakeBack(table) }
 

@@ -55,6 +55,9 @@ func (v *View) awaited(t *Table) *timeline {
 	return &blank.unchecked
 }
 
+// AbandonCheck follows a restore that leaves no objects. Those that the restored state awaited can no longer come.
+func (s *State) AbandonCheck() { s.endCheck(false) }
+
 // endCheck doubts for good what is still unchecked, unless take-back has accounted for it.
 func (s *State) endCheck(accounted bool) {
 	if !accounted {

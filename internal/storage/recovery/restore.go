@@ -100,6 +100,8 @@ func (r *Restore) doubtPast() {
 		for table := range r.tablesLeft() {
 			r.source.AwaitTakeBack(table)
 		}
+	} else {
+		r.source.AbandonCheck()
 	}
 	for table, span := range r.source.View().Jobs().Disowned(r.past.latest.Jobs()) {
 		r.source.Doubt(table, span)

@@ -435,3 +435,15 @@ func TestARestoredTablesRetentionWaitsOnlyForObjectsThatMayBeItsOwn(t *testing.T
 		}
 	}
 }
+
+func TestARestoreThatLeavesNoObjectEndsTheWaitOfAnEarlierOne(t *testing.T) {
+	h, late, _ := lateLoss(t)
+	backup := h.backUp(t)
+	check(t, h.store.Delete(t.Context(), []string{late.Key}))
+	h.checkpoint(t)
+	h = h.restore(t, backup)
+	h.retain(t, "wind", hour)
+	if h.takeBack(t); !h.mayExpire() || h.isWhole(firstHour) {
+		t.Errorf("the hour may expire: %v; it is whole without its late point: %v", h.mayExpire(), h.isWhole(firstHour))
+	}
+}
