@@ -16,7 +16,8 @@ The simulator's denials are now the error that a real store's are, so its seeds 
 | Hand over after one round of denials | A store that denies every writer by chance would move the lead. |
 
 **Still open.** A tester (a model) then tried real processes, with calls that also take time. At three in ten throttled and up to 0.1 s a call, the handover took 13 to 15 s, and at up to 0.5 s it took 35 s or more.
-The simulator's first test had left the latency out, and with it shows 19 s: `TestADeniedLeaderGivesWayOnABucketThatIsThrottledAndSlow`. No fix has been tried.
+The simulator's first test had left the latency out, and with it shows 19 s: `TestADeniedLeaderGivesWayOnABucketThatIsThrottledAndSlow`. e50b777 takes 10 s in the first setting.
+The tester traced it: `Match` needs 14 denials and gets two a round, a run counts only its last error, and each pass starts from zero. No fix has been tried.
 
 **Cost.** None was measured.
 
