@@ -11,3 +11,5 @@
 **Cost.** A lost erasure from a rollup is repeated after `take-back`, unless its windows are frozen or it names the raw table. Its rows can be read in between.
 
 **Test.** `TestTakeBackUndoesNoDeleteThatCutsARollupsWindow`. Two older tests relied on the exception: one now demands the refusal, and the other gets its racing delete accepted by vouching.
+
+**Still open.** Below level 4, or once an operator has vouched for the span, the state does not know that `take-back` is due, and accepts the delete (`TestADeleteThatCutsARollupsWindowOutlivesAnUnawaitedTakeBack`).
