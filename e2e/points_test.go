@@ -25,8 +25,11 @@ type point struct {
 	power   float64
 }
 
+// firstHour is read once, so that a test names the same hours after the clock has passed into the next.
+var firstHour = time.Now().Truncate(time.Hour)
+
 // hoursAgo returns the start of an hour that has passed.
-func hoursAgo(n time.Duration) time.Time { return time.Now().Truncate(time.Hour).Add(-n * time.Hour) }
+func hoursAgo(n time.Duration) time.Time { return firstHour.Add(-n * time.Hour) }
 
 // readings returns a fresh random point for each turbine in each of the seconds.
 func readings(from time.Time, seconds int) []point {
