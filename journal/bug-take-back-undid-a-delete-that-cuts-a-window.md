@@ -12,4 +12,14 @@
 
 **Test.** `TestTakeBackUndoesNoDeleteThatCutsARollupsWindow`. Two older tests relied on the exception: one now demands the refusal, and the other gets its racing delete accepted by vouching.
 
-**Still open.** Below level 4, or once an operator has vouched for the span, the state does not know that `take-back` is due, and accepts the delete (`TestADeleteThatCutsARollupsWindowOutlivesAnUnawaitedTakeBack`).
+## Where the delete is accepted all the same
+
+**Found** by the fixer (a model), and listed as open. Below level 4, or once an operator has vouched for the span, the state does not know that `take-back` is due.
+
+**Cause.** `take-back` left out only the rows of the windows that the delete covered whole. The same let a delete of the lost history come undone, and the windows of a middle tier undo one on the top.
+
+**Fix.** A delete that was accepted with no `--cut-windows` had found the cut windows empty. So it takes all of its range from the rows that come back below, and the window counts just the others.
+
+**Cost.** The raw table lacks those rows too, as it does in the whole windows, and the object is named. A middle tier's window that the range cuts returns without the series, and is named.
+
+**Test.** `TestADeleteThatCutsARollupsWindowOutlivesAnUnawaitedTakeBack`, `TestALostDeleteThatCutsARollupsWindowOutlivesTakeBack`, `TestADeleteThatCutsATopRollupsWindowOutlivesTheMiddleOnesTakeBack`.

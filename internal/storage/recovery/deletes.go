@@ -97,6 +97,15 @@ func (d *Delete) windows(size time.Duration) model.Span {
 	return jobs.WholeWindows(d.span(), size, d.Cut == logpb.RowDelete_CUT_WIDEN)
 }
 
+// spanBelow returns where a delete on a rollup takes the rows that come back into the tables below. If its caller
+// made no choice for the windows that it cuts, those were empty, and must not count its rows when they are made.
+func (d *Delete) spanBelow() model.Span {
+	if d.Cut == logpb.RowDelete_CUT_UNSPECIFIED {
+		return d.span()
+	}
+	return d.windows(d.Window)
+}
+
 // root returns the raw table below the delete's, or "".
 func (d *Delete) root() string {
 	if len(d.Below) == 0 {

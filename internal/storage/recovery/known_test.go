@@ -2,14 +2,12 @@ package recovery_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -74,24 +72,4 @@ func TestAnUndoBringsBackAWindowThatIsNewerThanTheBackup(t *testing.T) {
 	h := undoneDrop(t)
 	h.takeBack(t)
 	known.Bug(t, wrongIf(h.counted("hours") == 0, "the only record of the hour is left"))
-}
-
-// The delete is accepted wherever the state does not know that take-back is due.
-func TestADeleteThatCutsARollupsWindowOutlivesAnUnawaitedTakeBack(t *testing.T) {
-	for _, at := range []level.Level{level.Three, level.Four} {
-		t.Run(fmt.Sprint("level ", at), func(t *testing.T) {
-			r, point := newRuinAt(t, at), model.Span{Min: 1, Max: 1}
-			r.setRollup(t, "hours")
-			backup := r.backUp(t)
-			r.save(t, point)
-			r.checkpoint(t)
-			h := r.restore(t, backup)
-			if at == level.Four {
-				h.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Vouch{Vouch: &logpb.Span{MaxTime: firstHour.Max}}})
-			}
-			err := h.tryErase("hours", point)
-			h.takeBack(t)
-			known.Bug(t, wrongIf(err == nil && slices.Contains(h.shown(), 1), "the rollup will count the deleted point"))
-		})
-	}
 }

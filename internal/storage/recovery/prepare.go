@@ -112,7 +112,7 @@ func (d *Delete) spanIn(file model.File) (span model.Span, reaches bool) {
 	case d.Table == file.Table && (d.Shard == nil || *d.Shard == file.Shard):
 		span = d.span()
 	case d.root() == file.Table:
-		span = d.windows(d.Window)
+		span = d.spanBelow()
 	default:
 		return span, false
 	}

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -44,6 +45,57 @@ func TestTakeBackUndoesNoDeleteThatCutsARollupsWindow(t *testing.T) {
 	err := h.tryErase("hours", point)
 	if taken := h.takeBack(t); (err == nil) == (len(h.shown()) > 0) {
 		t.Errorf("the delete got %v, and the table shows %v after %+v", err, h.shown(), taken)
+	}
+}
+
+// The delete is accepted wherever the state does not know that take-back is due.
+func TestADeleteThatCutsARollupsWindowOutlivesAnUnawaitedTakeBack(t *testing.T) {
+	for _, at := range []level.Level{level.Three, level.Four} {
+		r := newRuinAt(t, at)
+		r.setRollup(t, "hours")
+		backup := r.backUp(t)
+		r.save(t, model.Span{Min: 1, Max: 2})
+		r.checkpoint(t)
+		h := r.restore(t, backup)
+		if at == level.Four {
+			h.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Vouch{Vouch: &logpb.Span{MaxTime: firstHour.Max}}})
+		}
+		check(t, h.tryErase("hours", model.Span{Min: 1, Max: 1}))
+		if taken := h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) || len(taken.Doubts) != 1 {
+			t.Errorf("at level %d the rollup will count %v after %+v", at, h.shown(), taken)
+		}
+	}
+}
+
+// The lost history accepted the delete since the window and its raw rows had expired.
+func TestALostDeleteThatCutsARollupsWindowOutlivesTakeBack(t *testing.T) {
+	r := newRuin(t)
+	r.setRollup(t, "hours")
+	backup := r.backUp(t)
+	raw := r.save(t, model.Span{Min: 1, Max: 2})
+	sums := r.land(t, "hours", firstHour)
+	r.expire(t, raw)
+	r.expire(t, sums)
+	r.erase(t, "hours", model.Span{Min: 1, Max: 1})
+	r.checkpoint(t)
+	h := r.restore(t, backup)
+	if taken := h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) {
+		t.Errorf("the rollup will count %v after %+v", h.shown(), taken)
+	}
+}
+
+func TestADeleteThatCutsATopRollupsWindowOutlivesTheMiddleOnesTakeBack(t *testing.T) {
+	r := newRuin(t)
+	r.setRollup(t, "hours")
+	r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Set{Set: &logpb.Policy{Kind: jobs.Rollup, Into: "upper", Window: 2 * hour}}})
+	backup := r.backUp(t)
+	r.outlive(t)
+	r.checkpoint(t)
+	h := r.restore(t, backup)
+	h.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Vouch{Vouch: &logpb.Span{MaxTime: 2*hour - 1}}})
+	check(t, h.tryErase("upper", firstHour))
+	if taken := h.takeBack(t); h.counted("hours") != 0 {
+		t.Errorf("the upper rollup will count the deleted hour after %+v", taken)
 	}
 }
 

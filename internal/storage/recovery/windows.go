@@ -314,8 +314,8 @@ func (p present) remade(o Object, report *Report) (spans []model.Span) {
 		spans = withoutAll(spans, w.touched(p.view.Jobs().Past(root, root.Retention, report.Start.Time.UnixNano())))
 	}
 	for _, d := range p.deletes {
-		if windows := d.windows(d.Window); slices.Contains(d.Beside, w.table()) && windows.Min <= windows.Max {
-			spans = withoutAll(spans, w.touched(windows))
+		if span := d.spanBelow(); slices.Contains(d.Beside, w.table()) && span.Min <= span.Max {
+			spans = withoutAll(spans, w.touched(span))
 		}
 	}
 	return withoutAll(spans, w.Frozen...)
@@ -327,7 +327,7 @@ func (w *Windows) spanOf(d *Delete) (span model.Span, reaches bool) {
 	case d.Table == w.table() || slices.Contains(w.Below, d.Table) && !d.Drop:
 		return d.span(), true
 	case slices.Contains(d.Below, w.table()):
-		span = d.windows(d.Window)
+		span = d.spanBelow()
 		return span, span.Min <= span.Max
 	}
 	return span, false
