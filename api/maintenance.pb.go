@@ -1816,6 +1816,8 @@ type Policy struct {
 	WholeUntil *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=whole_until,json=wholeUntil,proto3" json:"whole_until,omitempty"`
 	// The target of the rollup that its due work waits for, if it waits for one.
 	HeldBackBy string `protobuf:"bytes,13,opt,name=held_back_by,json=heldBackBy,proto3" json:"held_back_by,omitempty"`
+	// Of a retention: expired rows stay until TakeBack has run, since their rollups may yet get points from it.
+	AwaitsTakeBack bool `protobuf:"varint,14,opt,name=awaits_take_back,json=awaitsTakeBack,proto3" json:"awaits_take_back,omitempty"`
 	// How much of that wait has passed with nothing landing and no job running.
 	Idle          *durationpb.Duration `protobuf:"bytes,20,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1941,6 +1943,13 @@ func (x *Policy) GetHeldBackBy() string {
 		return x.HeldBackBy
 	}
 	return ""
+}
+
+func (x *Policy) GetAwaitsTakeBack() bool {
+	if x != nil {
+		return x.AwaitsTakeBack
+	}
+	return false
 }
 
 func (x *Policy) GetIdle() *durationpb.Duration {
@@ -3007,7 +3016,7 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\x10ListRunsResponse\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.keelson.v1.RunR\x04runs\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12$\n" +
-	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\x9d\x04\n" +
+	"\x04read\x18\x03 \x01(\v2\x10.keelson.v1.ReadR\x04read\"\xc7\x04\n" +
 	"\x06Policy\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12-\n" +
@@ -3024,7 +3033,8 @@ const file_keelson_v1_maintenance_proto_rawDesc = "" +
 	"\vwhole_until\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"wholeUntil\x12 \n" +
 	"\fheld_back_by\x18\r \x01(\tR\n" +
-	"heldBackBy\x12-\n" +
+	"heldBackBy\x12(\n" +
+	"\x10awaits_take_back\x18\x0e \x01(\bR\x0eawaitsTakeBack\x12-\n" +
 	"\x04idle\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x04idle\"0\n" +
 	"\x06Stripe\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +

@@ -200,6 +200,9 @@ func describeState(p *api.Policy) string {
 	if p.HeldBackBy != "" {
 		state += "; waits for " + p.HeldBackBy
 	}
+	if p.AwaitsTakeBack {
+		state += "; waits for take-back"
+	}
 	return state
 }
 

@@ -180,10 +180,15 @@ func policiesOf(view *state.View, tables []*jobs.Table, now time.Time) (policies
 }
 
 func retentionOf(view *state.View, t *jobs.Table, now time.Time) *api.Policy {
-	late, heldBy := view.Jobs().RetentionLate(t, view, now.Add(-view.Clock().Lag())) // the lag is a problem of its own
+	lagged := now.Add(-view.Clock().Lag()) // the lag is a problem of its own
+	late, heldBy := view.Jobs().RetentionLate(t, view, lagged)
+	awaits := view.Jobs().RetentionAwaits(t, view, lagged)
+	if awaits > late {
+		late, heldBy = awaits, nil
+	}
 	policy := &api.Policy{
 		Kind: jobs.KindName(jobs.Retention), Table: t.Name, Paused: t.Retention.Paused, Index: t.Retention.Index,
-		Keep: durationpb.New(time.Duration(t.Retention.Keep)), Late: durationpb.New(late),
+		Keep: durationpb.New(time.Duration(t.Retention.Keep)), Late: durationpb.New(late), AwaitsTakeBack: awaits > 0,
 		Idle: durationpb.New(view.Jobs().Idle(jobs.Retention, t.Name, late, now)),
 	}
 	if heldBy != nil {

@@ -122,7 +122,7 @@ func (p *problems) inMaintenance(status *api.GetStatusResponse) {
 		p.add(collectionLate, "%d objects wait for deletion, the first of them %v past its grace.", work.Tombstones, late.Round(time.Second))
 	}
 	if work.GetSweepHeld() {
-		p.add(sweepHeld, "The sweep is held, so orphaned objects stay in the bucket until it is released. After a restore, run `keelson take-back` first, for which the retention of a table with a rollup may be waiting.")
+		p.add(sweepHeld, "The sweep is held, so orphaned objects stay in the bucket until it is released. After a restore, run `keelson take-back` first.")
 	}
 	if lag := work.GetClockBehind().AsDuration(); lag > maxClockLag {
 		p.add(clockBehind, "Retention and deletion run %v behind the writers' clocks. If those clocks are right, confirm them.", lag.Round(time.Second))
@@ -155,6 +155,9 @@ func describeLate(policy *api.Policy) string {
 	}
 	if policy.HeldBackBy != "" {
 		text += fmt.Sprintf(" It waits for the rollup into %q.", policy.HeldBackBy)
+	}
+	if policy.AwaitsTakeBack {
+		text += " It waits for `keelson take-back`."
 	}
 	return text
 }

@@ -98,7 +98,7 @@ func (o *operator) expireMeanwhile() error {
 	takeBack := func() error {
 		return o.takeBackWith(racing{o.cluster.store, func() { time.Sleep(3 * time.Second) }}) // Maintenance runs between the copies.
 	}
-	if err := inTurn(slices.Concat(steps, []func() error{restore}, policies, []func() error{o.confirmClock, wait, takeBack, wait})...); err != nil {
+	if err := inTurn(slices.Concat(steps, []func() error{restore}, policies, []func() error{o.confirmClock, wait, o.saysWhatWaits(expiring), takeBack, wait, o.saysWhatWaits(nil)})...); err != nil {
 		return err
 	}
 	for _, turbine := range turbines {
@@ -108,6 +108,27 @@ func (o *operator) expireMeanwhile() error {
 		}
 	}
 	return nil
+}
+
+// saysWhatWaits demands that a retention is called late, and for take-back, just if it is one of some whose table still has rows.
+func (o *operator) saysWhatWaits(tables []string) func() error {
+	return func() error {
+		var listing struct {
+			Policies []struct {
+				Kind, Table, Late string
+				AwaitsTakeBack    bool
+			}
+		}
+		err := o.node.call("MaintenanceService/ListPolicies", fields{}, &listing)
+		for _, p := range listing.Policies {
+			files, unlisted := o.node.files(p.Table)
+			waits := p.Kind == "retention" && slices.Contains(tables, p.Table) && len(files) > 0
+			if err = errors.Join(err, unlisted); p.AwaitsTakeBack != waits || (p.Late != "0s") != waits {
+				return fmt.Errorf("with %d files, the policy is %+v", len(files), p)
+			}
+		}
+		return err
+	}
 }
 
 func (o *operator) outlive(restores int) error {

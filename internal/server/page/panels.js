@@ -12,7 +12,7 @@ import { laneOf } from "./landings.js";
  * @typedef {{live?: boolean, silence?: string, lag?: string, staleness?: string, health?: Health, leaving?: boolean}} Report
  * @typedef {{name: string, role: string, address: string, voter?: boolean, safeToStop?: boolean, report?: Report}} Member
  * @typedef {{term: string, leader: string, reason?: string, since: string, until?: string, gaps?: {since: string, until: string}[]}} Term
- * @typedef {{kind: string, table: string, keep?: string, into?: string, window?: string, paused?: boolean, late?: string, heldBackBy?: string}} Policy
+ * @typedef {{kind: string, table: string, keep?: string, into?: string, window?: string, paused?: boolean, late?: string, heldBackBy?: string, awaitsTakeBack?: boolean}} Policy
  * @typedef {{kind: string, table: string, into?: string, windowStart?: string, windowEnd?: string, index?: string, landed?: string, files?: string, node: string, term: string, revision?: boolean}} Run
  * @typedef {{kind: string, table?: string, state: string, stuckOn?: string, node?: string, since?: string}} Job
  * @typedef {{name: string, role: string, version?: string, time: string, clusterTime?: string, lost?: {name: string, role: string, since: string}[], term?: string, leader?: string,
@@ -187,7 +187,7 @@ function policies(s) {
     text(p.table), p.kind,
     text(p.kind === "rollup" ? `every ${exactly(seconds(p.window))} into ${p.into}` : `keep ${exactly(seconds(p.keep))}`),
     pill(p.paused ? "warn" : punctuality(p), (p.paused ? "paused, " : "") + (seconds(p.late) < 1 ? "on time" : `${duration(seconds(p.late))} late`)),
-    text(p.heldBackBy),
+    text(p.awaitsTakeBack ? "take-back" : p.heldBackBy),
   ]);
   return [table(["Table", "Kind", "Rule", "State", "Waits for"], rows, "No policy is set."), ...rest(Number(s.policyCount ?? 0) - rows.length, "none of them later")];
 }

@@ -150,13 +150,8 @@ func (v *View) RetentionLate(t *Table, files Lister, now time.Time) (late time.D
 	if t.Retention == nil {
 		return 0, nil
 	}
-	waited := func(span model.Span, made int64) time.Duration {
-		// Nothing is due before its policy was set, or before it was made.
-		due := max(plus(Window(span.Max, v.ExpiryGrain(t)).Max, t.Retention.Keep), t.Retention.At, made)
-		return max(0, now.Sub(time.Unix(0, due)))
-	}
 	for _, file := range v.Expirable(t, files, now.UnixNano()) {
-		late = waited(file.Span, file.ID.Timestamp().UnixNano())
+		late = v.overdue(t, file.Span.Max, file.ID.Timestamp().UnixNano(), now)
 		break
 	}
 	past := v.Past(t, t.Retention, now.UnixNano())
@@ -166,12 +161,32 @@ func (v *View) RetentionLate(t *Table, files Lister, now time.Time) (late time.D
 			continue
 		}
 		if held, found := v.shows(files, t.Name, Clip(align(v.touched(t, waiting.Span), v.ExpiryGrain(t)), past)); found {
-			if wait := min(waited(model.Span{Min: held.Min, Max: held.Min}, waiting.since), v.RollupLate(r, now)); wait > late {
+			if wait := min(v.overdue(t, held.Min, waiting.since, now), v.RollupLate(r, now)); wait > late {
 				late, heldBy = wait, r
 			}
 		}
 	}
 	return late, heldBy
+}
+
+// RetentionAwaits is how long a table's oldest expired row has waited for take-back, by the caller's clock.
+func (v *View) RetentionAwaits(t *Table, files Lister, now time.Time) time.Duration {
+	if t.Retention == nil {
+		return 0
+	}
+	past := v.Past(t, t.Retention, now.UnixNano())
+	for span := range v.awaited(t).spans(past) {
+		if held, found := v.shows(files, t.Name, Clip(align(span, v.ExpiryGrain(t)), past)); found {
+			return v.overdue(t, held.Min, math.MinInt64, now)
+		}
+	}
+	return 0
+}
+
+// overdue is how long ago a row of some time was to expire. Nothing is due before its policy was set, or before it was made.
+func (v *View) overdue(t *Table, row, made int64, now time.Time) time.Duration {
+	due := max(plus(Window(row, v.ExpiryGrain(t)).Max, t.Retention.Keep), t.Retention.At, made)
+	return max(0, now.Sub(time.Unix(0, due)))
 }
 
 func (s *State) checkRetention(job *logpb.Job) error {
