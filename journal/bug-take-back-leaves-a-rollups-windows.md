@@ -33,9 +33,21 @@ A write touches only its files' spans, up to 1,024 gaps. A window that a delete 
 
 **A wrong guess.** Any later file in the source first counted as a write. A backup of the epoch between then lost the windows, in one seed of ten.
 
-**Still open.** A window with a new point. Its other series could be put back, but the log knows only the span of a write, and not its series.
-A window whose expiry no checkpoint has is open too. Its newest files may be in no state, and a rollup's object does not say which others it has replaced, so adding it could count rows twice.
+**Still open.** A window whose expiry no checkpoint has. Its newest files may be in no state, and a rollup's object does not say which others it has replaced, so adding it could count rows twice.
 Where the checkpoint's own files were current, and a raw object of the window has vanished, they would be the better record. Putting those back is possible, and has not been built.
 
 **Test.** `TestARollupsWindowIsTakenBackAfterASecondRestore`, `TestAnEarlierPointKeepsNoWindowFromBeingTakenBack`, `TestADeleteThatCutsAWindowKeepsOnlyItsOwnSeriesFromBeingTakenBack`,
-`TestRollupsOutliveTheirRawRowsThroughThreeRestores`. `TestARollupsWindowIsTakenBackBesideALaterPoint` is expected to fail.
+`TestRollupsOutliveTheirRawRowsThroughThreeRestores`.
+
+## Beside a later point
+
+**Cause.** The restored cluster accepted a write, or a delete that cuts a window, which the lost history would have refused, since it did not know that the window was frozen. After that no answer is right: the point may be a correction of one in the sums.
+
+**Fix.** The restore reserves those windows in the raw table's record, as the rollup may not be set yet. They refuse such a write or delete until `take-back` has visited the rollup, they are reopened, or the sweep is released.
+
+**Not chosen.** Putting back only the series that nobody wrote to would still lose the others.
+
+**Cost.** Level 4, and one stored field. A program that replays its old points before `take-back` is refused there, as it would be after it.
+
+**Test.** `TestARollupsWindowIsTakenBackBesideALaterPoint` had the write succeed, and now demands the refusal and the window. `TestADeleteThatWouldCostASeriesItsWindowWaitsForTakeBack`, `TestAWindowWaitsForTakeBackNoLongerThanItIsWanted`,
+`TestRollupsOutliveTheirRawRowsBesideALatePoint`. Three older tests reopen the window before their write or delete. The model of points lets a restored cluster refuse what the lost history could, while that one's windows wait.

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"time"
+
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -61,3 +63,8 @@ func (s *State) Doubt(table string, span model.Span) { s.jobs.Doubt(table, span)
 
 // WatchWrites is jobs.State.WatchWrites.
 func (s *State) WatchWrites(table string, until int64) { s.jobs.WatchWrites(table, until) }
+
+// Reserve is jobs.State.Reserve.
+func (s *State) Reserve(table, into string, window time.Duration, windows model.Span) {
+	s.jobs.Reserve(table, into, window, windows)
+}

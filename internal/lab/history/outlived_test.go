@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -18,11 +19,16 @@ import (
 
 // In these histories the raw rows expire and their objects go, and a backup from some time before is restored.
 func TestRollupsOutliveTheirRawRowsThroughARestore(t *testing.T) {
-	searchOutlived(t, func(o *operator) error { return o.outlive(1) })
+	searchOutlived(t, func(o *operator) error { return o.outlive(1, false) })
+}
+
+// A late point comes between the last restore and take-back, and must be refused or counted.
+func TestRollupsOutliveTheirRawRowsBesideALatePoint(t *testing.T) {
+	searchOutlived(t, func(o *operator) error { return o.outlive(1+o.rand.IntN(2), true) })
 }
 
 func TestRollupsOutliveTheirRawRowsThroughThreeRestores(t *testing.T) {
-	searchOutlived(t, func(o *operator) error { return o.outlive(3) })
+	searchOutlived(t, func(o *operator) error { return o.outlive(3, false) })
 }
 
 // In these the rows pass a retention while the cluster is down, and the clock is confirmed before they are taken back.
@@ -131,7 +137,7 @@ func (o *operator) saysWhatWaits(tables []string) func() error {
 	}
 }
 
-func (o *operator) outlive(restores int) error {
+func (o *operator) outlive(restores int, latePoint bool) error {
 	want := map[string]map[reading]int{"fine": {}, "coarse": {}, "beside": {}}
 	rollUp, confirm := o.setOutlivers, o.confirmClock
 	write := func() error {
@@ -169,6 +175,20 @@ func (o *operator) outlive(restores int) error {
 		o.startNode()
 		return err
 	}
+	writeLate := func() error {
+		if !latePoint {
+			return nil
+		}
+		late := reading{oneOf(o.rand, turbines...), o.rand.IntN(windSeconds)}
+		b := &batch{lines: []byte(o.line(wind, late, 1000))}
+		b.send(o.node.ctx, o.node)
+		if o.say("write %v: %d %s", late, b.status, b.reply); b.status == http.StatusNoContent {
+			for _, points := range want {
+				points[late] = 1000
+			}
+		}
+		return b.err
+	}
 	steps := []func() error{write, rollUp, write, wait, write, write, wait, retain, wait, anyErase(), wait}
 	steps = slices.Insert(steps, 1+o.rand.IntN(7), o.backUp)
 	for range restores - 1 {
@@ -177,7 +197,7 @@ func (o *operator) outlive(restores int) error {
 			steps = append(steps, oneOf(o.rand, step, step, wait))
 		}
 	}
-	steps = append(steps, restore, rollUp, oneOf(o.rand, wait, eraseRaw), wait, retain, o.takeAllBack, confirm, wait, o.takeAllBack, wait)
+	steps = append(steps, restore, writeLate, rollUp, oneOf(o.rand, wait, eraseRaw), wait, retain, o.takeAllBack, confirm, wait, o.takeAllBack, wait)
 	if err := inTurn(steps...); err != nil {
 		return err
 	}

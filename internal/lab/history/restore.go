@@ -75,6 +75,9 @@ func (p *player) restore(w words) error {
 		lost.From = meaning.Always / 2
 		from.model.AwaitTakeBack(meaning.Span{From: meaning.Always, To: p.now() + max(0, p.skew) + 1})
 	}
+	if err == nil && slices.ContainsFunc(report.Unlisted, func(o recovery.Object) bool { return o.Windows != nil }) {
+		from.model.AwaitWindows(p.model)
+	}
 	from.model.Forget(p.model, lost, from.lag)
 	if err == nil {
 		err = from.model.Ease(p.model, awaited(report))

@@ -57,6 +57,14 @@ func (s *State) admit(add, _ []model.File, env Env) error {
 
 // closed is model.Door.
 func (v *View) closed(table string, span model.Span, files Lister) (model.Span, error) {
+	if part, reason := v.uncountable(table, span, files); reason != nil {
+		return part, reason
+	}
+	return v.Table(table).reservedIn(span)
+}
+
+// uncountable is closed, but for the windows that are reserved for take-back.
+func (v *View) uncountable(table string, span model.Span, files Lister) (model.Span, error) {
 	if r := v.Table(table).Rollup; r != nil {
 		return span, model.Refuse(model.Precondition, "table %q holds the rollups of %q, and takes no other rows", table, r.Source)
 	}
@@ -92,6 +100,17 @@ type door struct {
 
 func (d door) Closed(span model.Span) (model.Span, error) {
 	return d.view.closed(d.table, span, d.files)
+}
+
+type takeBackDoor door
+
+func (d takeBackDoor) Closed(span model.Span) (model.Span, error) {
+	return d.view.uncountable(d.table, span, d.files)
+}
+
+// TakeBackDoor tells where the rollups of a table could not count the rows that are taken back.
+func (v *View) TakeBackDoor(table string, files Lister) model.Door {
+	return takeBackDoor{v, table, files}
 }
 
 // Policy returns what a write to a table must respect.

@@ -142,7 +142,7 @@ func (v *View) plan(order *logpb.Order, files Lister, clock Clock) (plan, error)
 	case *logpb.Order_Delete:
 		reaches, err := v.planDelete(order.Table, action.Delete, files)
 		if err == nil {
-			err = v.checkTakenBack(order.Table, SpanOf(action.Delete))
+			err = cmp.Or(v.checkTakenBack(order.Table, SpanOf(action.Delete)), v.checkReserved(order.Table, action.Delete))
 		}
 		return plan{reaches, func(s *State, env Env) { s.erase(action.Delete, reaches, env) }}, err
 	case *logpb.Order_Reopen:

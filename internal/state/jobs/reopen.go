@@ -36,6 +36,7 @@ func (v *View) planReopen(table string, span model.Span, files Lister, clock Clo
 	}
 	return plan{reaches, func(s *State, env Env) {
 		s.edit(table).gone.cut(span)
+		s.edit(table).unreserve(span)
 		for _, reach := range reaches {
 			s.reopen(s.edit(reach.Table).Rollup, span, env)
 		}

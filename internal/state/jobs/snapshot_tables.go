@@ -40,6 +40,9 @@ func (t *Table) proto() *logpb.TableRecord {
 		Targets: t.Targets, StripeTag: t.StripeTag, Origin: t.Origin, Progress: t.progress[:], Gone: t.gone.proto(), Dropped: t.dropped,
 		Unchecked: t.unchecked.proto(), Untouched: t.untouched.proto(), AwaitsTakeBack: t.awaitsTakeBack,
 	}
+	for _, r := range t.reserved {
+		stored.Reserved = append(stored.Reserved, &logpb.Reservation{Into: r.into, Window: r.window, Windows: r.windows.proto()})
+	}
 	if r := t.Rollup; r != nil {
 		stored.Rollup = &logpb.RollupRecord{
 			Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, Untagged: r.untagged, Dirty: r.dirty.proto(), Frozen: r.frozen.proto(),
@@ -94,6 +97,10 @@ func (t *Table) load(stored *logpb.TableRecord) {
 	t.untouched.load(stored.Untouched)
 	t.dropped, t.awaitsTakeBack = stored.Dropped, stored.AwaitsTakeBack
 	copy(t.progress[:], stored.Progress)
+	for i, r := range stored.Reserved {
+		t.reserved = append(t.reserved, reservation{into: r.Into, window: r.Window})
+		t.reserved[i].windows.load(r.Windows)
+	}
 	if r := stored.Rollup; r != nil {
 		t.Rollup, t.Grain = &Tier{Policy: r.Policy, Source: r.Source, Cleared: r.Cleared, untagged: r.Untagged}, time.Duration(r.Policy.GetWindow())
 		t.Rollup.dirty.load(r.Dirty)

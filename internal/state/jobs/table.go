@@ -33,6 +33,7 @@ type Table struct {
 	unchecked, untouched timeline
 	// awaitsTakeBack is set while take-back may have more rows for the table.
 	awaitsTakeBack bool
+	reserved       []reservation
 	progress       progress
 }
 
@@ -71,6 +72,10 @@ func (s *State) edit(name string) *Table {
 			t.Name = name
 		}
 		t.expired.shared, t.gone.shared, t.unchecked.shared, t.untouched.shared = true, true, true, true
+		t.reserved = slices.Clone(t.reserved)
+		for i := range t.reserved {
+			t.reserved[i].windows.shared = true
+		}
 		if t.Rollup != nil {
 			r := new(*t.Rollup)
 			for _, windows := range [...]*timeline{&r.dirty, &r.frozen, &r.sealed, &r.whole, &r.taken, &r.short, &r.lapsed} {
@@ -106,7 +111,7 @@ func (s *State) tidy(name string, env Env) {
 	if t == blank || len(t.Targets) > 0 || t.Rollup != nil && !t.Rollup.Cleared {
 		return
 	}
-	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && t.unchecked.len() == 0 && t.gone.len() == 0
+	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && t.unchecked.len() == 0 && t.gone.len() == 0 && len(t.reserved) == 0
 	if t.Rollup == nil && !unused {
 		return
 	}

@@ -65,6 +65,7 @@ func (s *State) endCheck(accounted bool) {
 	}
 	s.uncheckedUntil = 0
 	for _, t := range s.SortedTables() {
+		s.endReservations(t, accounted)
 		if t.awaitsTakeBack {
 			s.edit(t.Name).awaitsTakeBack = false
 		}

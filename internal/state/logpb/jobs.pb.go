@@ -2543,7 +2543,8 @@ type TableRecord struct {
 	// The time before any that a client has changed since the restore, if windows of its rollups can be taken back.
 	Untouched []*Stretch `protobuf:"bytes,56,rep,name=untouched,proto3" json:"untouched,omitempty"`
 	// Retention waits where the table is unchecked.
-	AwaitsTakeBack bool `protobuf:"varint,57,opt,name=awaits_take_back,json=awaitsTakeBack,proto3" json:"awaits_take_back,omitempty"`
+	AwaitsTakeBack bool           `protobuf:"varint,57,opt,name=awaits_take_back,json=awaitsTakeBack,proto3" json:"awaits_take_back,omitempty"`
+	Reserved       []*Reservation `protobuf:"bytes,58,rep,name=reserved,proto3" json:"reserved,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2676,6 +2677,74 @@ func (x *TableRecord) GetAwaitsTakeBack() bool {
 	return false
 }
 
+func (x *TableRecord) GetReserved() []*Reservation {
+	if x != nil {
+		return x.Reserved
+	}
+	return nil
+}
+
+// Reservation holds the frozen windows of one rollup that take-back has yet to put back.
+type Reservation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Into          string                 `protobuf:"bytes,1,opt,name=into,proto3" json:"into,omitempty"`
+	Window        int64                  `protobuf:"varint,2,opt,name=window,proto3" json:"window,omitempty"`
+	Windows       []*Stretch             `protobuf:"bytes,3,rep,name=windows,proto3" json:"windows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Reservation) GetInto() string {
+	if x != nil {
+		return x.Into
+	}
+	return ""
+}
+
+func (x *Reservation) GetWindow() int64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *Reservation) GetWindows() []*Stretch {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
 // RollupRecord is kept by the rollup's target.
 type RollupRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2698,7 +2767,7 @@ type RollupRecord struct {
 
 func (x *RollupRecord) Reset() {
 	*x = RollupRecord{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2779,7 @@ func (x *RollupRecord) String() string {
 func (*RollupRecord) ProtoMessage() {}
 
 func (x *RollupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2792,7 @@ func (x *RollupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollupRecord.ProtoReflect.Descriptor instead.
 func (*RollupRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RollupRecord) GetPolicy() *Policy {
@@ -2817,7 +2886,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2898,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2911,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{20}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Stretch) GetMinTime() int64 {
@@ -2906,7 +2975,7 @@ type TableState struct {
 
 func (x *TableState) Reset() {
 	*x = TableState{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +2987,7 @@ func (x *TableState) String() string {
 func (*TableState) ProtoMessage() {}
 
 func (x *TableState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3000,7 @@ func (x *TableState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableState.ProtoReflect.Descriptor instead.
 func (*TableState) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{21}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TableState) GetName() string {
@@ -3014,7 +3083,7 @@ type JobsCommand_Ends struct {
 
 func (x *JobsCommand_Ends) Reset() {
 	*x = JobsCommand_Ends{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3095,7 @@ func (x *JobsCommand_Ends) String() string {
 func (*JobsCommand_Ends) ProtoMessage() {}
 
 func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3129,7 @@ type JobsCommand_Halt struct {
 
 func (x *JobsCommand_Halt) Reset() {
 	*x = JobsCommand_Halt{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3141,7 @@ func (x *JobsCommand_Halt) String() string {
 func (*JobsCommand_Halt) ProtoMessage() {}
 
 func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3181,7 @@ type RowDelete_Tag struct {
 
 func (x *RowDelete_Tag) Reset() {
 	*x = RowDelete_Tag{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3193,7 @@ func (x *RowDelete_Tag) String() string {
 func (*RowDelete_Tag) ProtoMessage() {}
 
 func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3239,7 @@ type Erasure_Part struct {
 
 func (x *Erasure_Part) Reset() {
 	*x = Erasure_Part{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3251,7 @@ func (x *Erasure_Part) String() string {
 func (*Erasure_Part) ProtoMessage() {}
 
 func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3319,7 @@ type JobResult_Removal struct {
 
 func (x *JobResult_Removal) Reset() {
 	*x = JobResult_Removal{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3331,7 @@ func (x *JobResult_Removal) String() string {
 func (*JobResult_Removal) ProtoMessage() {}
 
 func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3373,7 @@ type JobResult_Pass struct {
 
 func (x *JobResult_Pass) Reset() {
 	*x = JobResult_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3385,7 @@ func (x *JobResult_Pass) String() string {
 func (*JobResult_Pass) ProtoMessage() {}
 
 func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3426,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3438,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3491,7 @@ type JobResult_Output struct {
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3503,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3586,7 @@ type Sweep_Pass struct {
 
 func (x *Sweep_Pass) Reset() {
 	*x = Sweep_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3598,7 @@ func (x *Sweep_Pass) String() string {
 func (*Sweep_Pass) ProtoMessage() {}
 
 func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3638,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3650,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3883,7 +3952,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\r_table_chunks\"A\n" +
 	"\n" +
 	"TableChunk\x123\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xc1\x04\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1b.keelson.log.v1.TableRecordR\x06tables\"\xfa\x04\n" +
 	"\vTableRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\tretention\x18\x02 \x01(\v2\x16.keelson.log.v1.PolicyR\tretention\x123\n" +
@@ -3899,7 +3968,12 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\adropped\x183 \x01(\bR\adropped\x125\n" +
 	"\tunchecked\x187 \x03(\v2\x17.keelson.log.v1.StretchR\tunchecked\x125\n" +
 	"\tuntouched\x188 \x03(\v2\x17.keelson.log.v1.StretchR\tuntouched\x12(\n" +
-	"\x10awaits_take_back\x189 \x01(\bR\x0eawaitsTakeBack\"\xdb\x03\n" +
+	"\x10awaits_take_back\x189 \x01(\bR\x0eawaitsTakeBack\x127\n" +
+	"\breserved\x18: \x03(\v2\x1b.keelson.log.v1.ReservationR\breserved\"l\n" +
+	"\vReservation\x12\x12\n" +
+	"\x04into\x18\x01 \x01(\tR\x04into\x12\x16\n" +
+	"\x06window\x18\x02 \x01(\x03R\x06window\x121\n" +
+	"\awindows\x18\x03 \x03(\v2\x17.keelson.log.v1.StretchR\awindows\"\xdb\x03\n" +
 	"\fRollupRecord\x12.\n" +
 	"\x06policy\x18\x01 \x01(\v2\x16.keelson.log.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
@@ -3955,7 +4029,7 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(JobKind)(0),              // 0: keelson.log.v1.JobKind
 	(RowDelete_Cut)(0),        // 1: keelson.log.v1.RowDelete.Cut
@@ -3978,106 +4052,109 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*JobsState)(nil),         // 18: keelson.log.v1.JobsState
 	(*TableChunk)(nil),        // 19: keelson.log.v1.TableChunk
 	(*TableRecord)(nil),       // 20: keelson.log.v1.TableRecord
-	(*RollupRecord)(nil),      // 21: keelson.log.v1.RollupRecord
-	(*Stretch)(nil),           // 22: keelson.log.v1.Stretch
-	(*TableState)(nil),        // 23: keelson.log.v1.TableState
-	(*JobsCommand_Ends)(nil),  // 24: keelson.log.v1.JobsCommand.Ends
-	(*JobsCommand_Halt)(nil),  // 25: keelson.log.v1.JobsCommand.Halt
-	(*RowDelete_Tag)(nil),     // 26: keelson.log.v1.RowDelete.Tag
-	(*Erasure_Part)(nil),      // 27: keelson.log.v1.Erasure.Part
-	(*JobResult_Removal)(nil), // 28: keelson.log.v1.JobResult.Removal
-	(*JobResult_Pass)(nil),    // 29: keelson.log.v1.JobResult.Pass
-	(*JobResult_Input)(nil),   // 30: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),  // 31: keelson.log.v1.JobResult.Output
-	(*Sweep_Pass)(nil),        // 32: keelson.log.v1.Sweep.Pass
-	(*JobsState_Queue)(nil),   // 33: keelson.log.v1.JobsState.Queue
-	(*Hold)(nil),              // 34: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),       // 35: keelson.log.v1.SweptPrefix
-	(*Priority)(nil),          // 36: keelson.log.v1.Priority
-	(*Collection)(nil),        // 37: keelson.log.v1.Collection
-	(*Requeued)(nil),          // 38: keelson.log.v1.Requeued
+	(*Reservation)(nil),       // 21: keelson.log.v1.Reservation
+	(*RollupRecord)(nil),      // 22: keelson.log.v1.RollupRecord
+	(*Stretch)(nil),           // 23: keelson.log.v1.Stretch
+	(*TableState)(nil),        // 24: keelson.log.v1.TableState
+	(*JobsCommand_Ends)(nil),  // 25: keelson.log.v1.JobsCommand.Ends
+	(*JobsCommand_Halt)(nil),  // 26: keelson.log.v1.JobsCommand.Halt
+	(*RowDelete_Tag)(nil),     // 27: keelson.log.v1.RowDelete.Tag
+	(*Erasure_Part)(nil),      // 28: keelson.log.v1.Erasure.Part
+	(*JobResult_Removal)(nil), // 29: keelson.log.v1.JobResult.Removal
+	(*JobResult_Pass)(nil),    // 30: keelson.log.v1.JobResult.Pass
+	(*JobResult_Input)(nil),   // 31: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),  // 32: keelson.log.v1.JobResult.Output
+	(*Sweep_Pass)(nil),        // 33: keelson.log.v1.Sweep.Pass
+	(*JobsState_Queue)(nil),   // 34: keelson.log.v1.JobsState.Queue
+	(*Hold)(nil),              // 35: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),       // 36: keelson.log.v1.SweptPrefix
+	(*Priority)(nil),          // 37: keelson.log.v1.Priority
+	(*Collection)(nil),        // 38: keelson.log.v1.Collection
+	(*Requeued)(nil),          // 39: keelson.log.v1.Requeued
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	3,  // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
 	9,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
 	10, // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
 	11, // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
-	25, // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
-	24, // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
+	26, // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
+	25, // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
 	6,  // 6: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
 	0,  // 7: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
 	0,  // 8: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
 	0,  // 9: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
 	7,  // 10: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	34, // 11: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	35, // 12: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	35, // 11: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	36, // 12: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
 	4,  // 13: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
-	30, // 14: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	36, // 15: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	31, // 14: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
+	37, // 15: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
 	4,  // 16: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
 	4,  // 17: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
 	0,  // 18: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	26, // 19: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	27, // 19: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
 	1,  // 20: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
 	5,  // 21: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
 	7,  // 22: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	27, // 23: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	28, // 23: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
 	10, // 24: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
 	0,  // 25: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	37, // 26: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	38, // 26: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
 	5,  // 27: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
 	12, // 28: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	30, // 29: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	30, // 30: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	31, // 31: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	31, // 29: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	31, // 30: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	32, // 31: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
 	13, // 32: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	30, // 33: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	28, // 34: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	29, // 35: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	31, // 33: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	29, // 34: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	30, // 35: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
 	10, // 36: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
 	0,  // 37: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
 	5,  // 38: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	32, // 39: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	23, // 40: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	33, // 39: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	24, // 40: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
 	10, // 41: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
 	14, // 42: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
 	16, // 43: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
 	17, // 44: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	33, // 45: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	34, // 45: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
 	13, // 46: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	34, // 47: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	38, // 48: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	35, // 47: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	39, // 48: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
 	8,  // 49: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
 	20, // 50: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
 	6,  // 51: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
 	7,  // 52: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	22, // 53: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	21, // 54: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	22, // 55: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	22, // 56: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	22, // 57: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	6,  // 58: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	22, // 59: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	22, // 60: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	22, // 61: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	22, // 62: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	22, // 63: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	22, // 64: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	22, // 65: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	5,  // 66: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	6,  // 67: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	6,  // 68: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	7,  // 69: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	22, // 70: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	22, // 71: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	22, // 72: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	11, // 73: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,  // 74: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	23, // 53: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	22, // 54: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	23, // 55: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	23, // 56: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	23, // 57: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	21, // 58: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	23, // 59: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	6,  // 60: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	23, // 61: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	23, // 62: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	23, // 63: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	23, // 64: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	23, // 65: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	23, // 66: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	23, // 67: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	5,  // 68: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	6,  // 69: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	6,  // 70: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	7,  // 71: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	23, // 72: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	23, // 73: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	23, // 74: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	11, // 75: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,  // 76: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -4128,7 +4205,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -150,7 +150,7 @@ func (t *taker) copyApart(ctx context.Context, now present, file model.File, ope
 	if all, result.rows, err = t.copy(ctx, file, open); err != nil {
 		return nil, err
 	}
-	door, named := now.view.Jobs().Policy(file.Table, now.view, jobs.Clock(now.view.Clock())).Door, false
+	door, named := now.view.Jobs().TakeBackDoor(file.Table, now.view), false
 	for _, span := range frozen {
 		copies, rows, err := t.copy(ctx, file, []model.Span{span})
 		if err != nil {

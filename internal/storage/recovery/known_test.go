@@ -57,16 +57,6 @@ func TestARepeatedDeleteSparesAnotherRollupBeforeTakeBack(t *testing.T) {
 	known.Bug(t, wrongIf(!made && len(h.shown()) == 0, "the other rollup has no rows left to be made from"))
 }
 
-// See journal/bug-take-back-leaves-a-rollups-windows.md.
-func TestARollupsWindowIsTakenBackBesideALaterPoint(t *testing.T) {
-	h := outlived(t)
-	h.save(t, model.Span{Min: 1, Max: 1})
-	if taken := h.takeBack(t); h.counted("hours") == 0 && len(taken.Left) == 0 {
-		t.Fatal("the window is left, and not named")
-	}
-	known.Bug(t, wrongIf(h.counted("hours") == 0, "the only record of the hour is left"))
-}
-
 // See journal/bug-undo-leaves-windows-unnamed.md.
 func TestAnUndoBringsBackAWindowThatIsNewerThanTheBackup(t *testing.T) {
 	h := undoneDrop(t)

@@ -25,12 +25,13 @@ func (p present) prepare(o Object, described model.File) (file model.File, open,
 		result.lacking = append(result.lacking, rangeOf(file.Table, file.Span))
 	}
 	policy, kept := p.view.Jobs().Policy(file.Table, p.view, jobs.Clock(p.view.Clock())), file.Span
+	door := p.view.Jobs().TakeBackDoor(file.Table, p.view)
 	var uncounted []model.Span
 	if policy.Cutoff > kept.Min {
 		expired := []model.Span{jobs.Clip(file.Span, jobs.Through(policy.Cutoff-1))}
 		// The rollups may outlive these rows. Retention takes them again once they have been counted.
 		if kept.Min = policy.Cutoff; p.view.Level() >= level.Four && policy.Window != 0 {
-			uncounted, expired, _ = divide(policy.Door, expired[0])
+			uncounted, expired, _ = divide(door, expired[0])
 		}
 		if len(expired) > 0 {
 			left = append(left, "its rows before "+jobs.FormatTime(policy.Cutoff)+" have expired")
@@ -39,7 +40,7 @@ func (p present) prepare(o Object, described model.File) (file model.File, open,
 			result.lacking = append(result.lacking, rangeOf(file.Table, span))
 		}
 	}
-	open, closed, why := divide(policy.Door, kept)
+	open, closed, why := divide(door, kept)
 	open = append(open, uncounted...)
 	switch {
 	case why == nil:

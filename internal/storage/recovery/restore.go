@@ -62,11 +62,7 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	}
 	repeater{r.source}.repeatAll(r.Deletes)
 	r.source.InheritOrigins(r.past.latest, r.droppedSinceLatest())
-	for _, o := range r.Unlisted {
-		if o.Windows != nil {
-			r.source.WatchWrites(o.Windows.root(), o.Holds.span().Max)
-		}
-	}
+	r.reserveWindows()
 	r.Orders, _ = r.source.View().Jobs().OrderCount()
 
 	claim := discovery.Claim{

@@ -115,6 +115,22 @@ func (j judge) carryWindows(o Object) *Windows {
 	return &w
 }
 
+// reserveWindows keeps clients from changing the windows that are the only record of their rows, until those are back.
+func (r *Restore) reserveWindows() {
+	dropped := r.droppedSinceLatest()
+	for _, o := range r.unlistedBut(func(o Object) bool { return o.Windows == nil }) {
+		w := o.Windows
+		r.source.WatchWrites(w.root(), o.Holds.span().Max)
+		reserved := w.Settled
+		if !dropped[w.root()] {
+			reserved = withoutAll(reserved, withoutAll(reserved, w.Frozen...)...)
+		}
+		for _, windows := range reserved {
+			r.source.Reserve(w.root(), w.table(), w.Size, windows)
+		}
+	}
+}
+
 // untouchedIn returns the settled windows to which no client has written since the restore that began a state's epoch.
 func (w *Windows) untouchedIn(view *state.View) (spans []model.Span) {
 	for _, settled := range w.Settled {

@@ -25,8 +25,14 @@ func (h *host) isWhole(span model.Span) bool {
 	return until > span.Max
 }
 
-// outlived restores a backup from before an hour of which only the rollup is left.
+// outlived restores a backup from before an hour of which only the rollup is left, and sets that again.
 func outlived(t *testing.T) *host {
+	h := outlivedUnset(t)
+	h.setRollup(t, "hours")
+	return h
+}
+
+func outlivedUnset(t *testing.T) *host {
 	r := newRuin(t)
 	backup := r.backUp(t)
 	raw := r.save(t, firstHour)
@@ -34,9 +40,7 @@ func outlived(t *testing.T) *host {
 	r.expire(t, raw)
 	check(t, r.store.Delete(t.Context(), []string{raw.Key}))
 	r.checkpoint(t)
-	h := r.restore(t, backup)
-	h.setRollup(t, "hours")
-	return h
+	return r.restore(t, backup)
 }
 
 func TestARollupWhoseRawRowsAreGoneIsTakenBack(t *testing.T) {
@@ -65,6 +69,7 @@ func TestARollupsWindowIsTakenBackAfterASecondRestore(t *testing.T) {
 			case "take-back":
 				h.takeBack(t)
 			case "a point":
+				h.reopen(t)
 				h.save(t, firstHour)
 			}
 			if h.checkpoint(t); !fromFirst {
@@ -87,6 +92,7 @@ func TestAnEarlierPointKeepsNoWindowFromBeingTakenBack(t *testing.T) {
 
 func TestADeleteThatCutsAWindowKeepsOnlyItsOwnSeriesFromBeingTakenBack(t *testing.T) {
 	h := outlived(t)
+	h.reopen(t)
 	rows := &logpb.RowDelete{Id: h.ID().Bytes(), MinTime: 1, MaxTime: 1, Tags: []*logpb.RowDelete_Tag{{Name: "turbine", Value: "erased"}}}
 	h.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Delete{Delete: rows}})
 	var hidden []model.Delete
@@ -232,10 +238,10 @@ func TestAWindowThatIsTakenBackUndoesNothingThatOvertakesIt(t *testing.T) {
 	// Without this, a delete on the rollup is refused until take-back has ended.
 	vouch := &logpb.Order{Table: "wind", Action: &logpb.Order_Vouch{Vouch: &logpb.Span{MinTime: firstHour.Min, MaxTime: firstHour.Max}}}
 	for name, overtake := range map[string]func(*host){
-		"a write":            func(h *host) { h.save(t, firstHour) },
+		"a write":            func(h *host) { h.reopen(t); h.save(t, firstHour) },
 		"a delete":           func(h *host) { h.order(t, vouch); h.erase(t, "hours", firstHour) },
 		"a delete below":     func(h *host) { h.erase(t, "wind", firstHour) },
-		"a delete of a part": func(h *host) { h.erase(t, "wind", model.Span{Min: 1, Max: 1}) },
+		"a delete of a part": func(h *host) { h.reopen(t); h.erase(t, "wind", model.Span{Min: 1, Max: 1}) },
 	} {
 		h := outlived(t)
 		h.beforeCommit = func() { overtake(h) }

@@ -132,6 +132,15 @@ func (m *Model) AwaitTakeBack(past Span) {
 	for _, t := range m.tables {
 		t.unchecked = past
 	}
+	if (past == Span{}) {
+		m.ended = nil
+	}
+}
+
+// AwaitWindows follows a restore that has left windows of a later history's rollups. What could not be counted in those
+// there cannot be here either.
+func (m *Model) AwaitWindows(later *Model) {
+	m.ended = slices.Concat(m.ended, later.ended, []*Model{later})
 }
 
 // awaitsTakeBack reports whether a point's expiry would freeze a window to which take-back may yet add.

@@ -180,6 +180,8 @@ type Model struct {
 	rules  Rules
 	// doubted holds the times that restores have gone back over.
 	doubted []Span
+	// ended holds the histories of which take-back may yet put back windows.
+	ended []*Model
 	// now is the time of the last sight, and skew how far the writers' clocks are from it.
 	now  Time
 	skew time.Duration

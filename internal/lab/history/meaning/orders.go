@@ -283,12 +283,17 @@ func (m *Model) Reopen(name string, span Span, now Time) error {
 // MustTakeWrite reports whether nothing could keep a rollup from counting a point.
 func (m *Model) MustTakeWrite(name string, p Point, now Time) bool {
 	t := m.table(name)
+	closed := func(history *Model) bool { return !history.isOpen(history.table(name), p, now) }
+	return t.raw() && m.rules != Lenient && p.Time >= now-m.keptFor(t) && !closed(m) && !slices.ContainsFunc(m.ended, closed)
+}
+
+// isOpen reports whether no window of a point may be the only record of its rows.
+func (m *Model) isOpen(t *table, p Point, now Time) bool {
 	protects := func(above *table) bool {
 		row := above.row(p.Time)
 		return above.hull().overlaps(row) && row.To <= max(m.latest, now+max(0, m.skew)) || slices.ContainsFunc(above.sealed, row.overlaps)
 	}
-	open := !m.worn(t, p.instant()) || m.rules == Full && !slices.ContainsFunc(m.upward(t)[1:], protects)
-	return t.raw() && m.rules != Lenient && p.Time >= now-m.keptFor(t) && open
+	return !m.worn(t, p.instant()) || m.rules == Full && !slices.ContainsFunc(m.upward(t)[1:], protects)
 }
 
 // keptFor counts a paused retention too, which may refuse what it would take on resuming.
@@ -304,8 +309,13 @@ func (m *Model) keptFor(t *table) time.Duration {
 
 // MustTakeDelete reports whether every window that a delete cuts can be counted again.
 func (m *Model) MustTakeDelete(name string, span Span) bool {
-	t := m.table(name)
-	return t.raw() && m.rules != Lenient && !slices.ContainsFunc(m.upward(t)[1:], func(above *table) bool {
+	cuts := func(history *Model) bool { return history.cutsFixed(history.table(name), span) }
+	return m.table(name).raw() && m.rules != Lenient && !cuts(m) && !slices.ContainsFunc(m.ended, cuts)
+}
+
+// cutsFixed reports whether a span cuts a window that may be past counting again.
+func (m *Model) cutsFixed(t *table, span Span) bool {
+	return slices.ContainsFunc(m.upward(t)[1:], func(above *table) bool {
 		return slices.ContainsFunc([]Time{span.From, span.To}, func(end Time) bool {
 			return above.row(end).From != end && (m.halted(above, Cleared) || m.worn(above, above.row(end)))
 		})

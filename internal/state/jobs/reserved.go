@@ -1,0 +1,82 @@
+package jobs
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// reservation holds the windows of one rollup that the lost history had frozen, and that take-back has yet to put
+// back. Their sums can take in no later point, which may be a correction, and cannot give up a part of a window. So
+// the raw table refuses there what the lost history would have. It keeps the record, as the rollup may not be set yet.
+type reservation struct {
+	into    string
+	window  int64
+	windows timeline
+}
+
+// Reserve follows WatchWrites, for some windows of a rollup of the table.
+func (s *State) Reserve(table, into string, window time.Duration, windows model.Span) {
+	if s.trusting || s.checkRoom(table) != nil {
+		return
+	}
+	t := s.edit(table)
+	i := slices.IndexFunc(t.reserved, func(r reservation) bool { return r.into == into && r.window == int64(window) })
+	if i < 0 {
+		i, t.reserved = len(t.reserved), append(t.reserved, reservation{into: into, window: int64(window)})
+	}
+	t.reserved[i].windows.add(windows)
+}
+
+// endReservations follows take-back, which has put back all that it can of each rollup that is set. Unless that has
+// happened, the others end too.
+func (s *State) endReservations(t *Table, tookBack bool) {
+	ends := func(r reservation) bool {
+		return !tookBack || s.Table(r.into).Rollup.window() == r.window && s.Root(r.into) == t.Name
+	}
+	if slices.ContainsFunc(t.reserved, ends) {
+		t = s.edit(t.Name)
+		t.reserved = slices.DeleteFunc(t.reserved, ends)
+	}
+}
+
+// unreserve gives up the windows that a span touches.
+func (t *Table) unreserve(span model.Span) {
+	for i := range t.reserved {
+		t.reserved[i].windows.cut(align(span, t.reserved[i].window))
+	}
+}
+
+// reservedIn is model.Door for the reserved windows.
+func (t *Table) reservedIn(span model.Span) (model.Span, error) {
+	for i := range t.reserved {
+		if held, found := t.reserved[i].windows.first(span); found {
+			return Clip(held.Span, span), model.Refuse(model.Precondition,
+				"rollup %q could not count it: its windows %s were frozen before the restore, and wait for `keelson take-back`; `keelson policy reopen` lets them be loaded again",
+				t.reserved[i].into, formatSpan(held.Span))
+		}
+	}
+	return model.Span{}, nil
+}
+
+// checkReserved refuses a delete from a raw table that cuts a reserved window. Once that is back, the caller can choose.
+func (v *View) checkReserved(table string, d *logpb.RowDelete) error {
+	if v.restoring {
+		return nil
+	}
+	for _, r := range v.Table(table).reserved {
+		_, cuts := split(SpanOf(d), r.window)
+		if d.Shard != nil || d.Opaque && len(d.Tags) > 0 {
+			cuts = []model.Span{SpanOf(d)}
+		}
+		for _, cut := range cuts {
+			for held := range r.windows.spans(cut) {
+				return model.Refuse(model.Precondition, "the delete cuts the windows %s of rollup %q, which were frozen before the restore; run take-back first, or give whole windows of %s",
+					formatSpan(align(held, r.window)), r.into, time.Duration(r.window))
+			}
+		}
+	}
+	return nil
+}
