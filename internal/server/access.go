@@ -140,7 +140,9 @@ func (s *Server) cutDisowned(next http.Handler) http.Handler {
 	})
 }
 
-func closeConn(r *http.Request) { r.Context().Value(connKey{}).(net.Conn).Close() }
+func connOf(r *http.Request) net.Conn { return r.Context().Value(connKey{}).(net.Conn) }
+
+func closeConn(r *http.Request) { connOf(r).Close() }
 
 // repeat calls check each recheckEvery until it is stopped. A request that ends sooner starts no goroutine.
 func repeat(check func()) (stop func()) {

@@ -59,6 +59,12 @@ type secured struct {
 }
 
 func startSecured(t *testing.T) secured {
+	s := assembleSecured(t)
+	s.serve()
+	return s
+}
+
+func assembleSecured(t *testing.T) secured {
 	dir := t.TempDir()
 	if err := identity.Init(dir, nil, 365*24*time.Hour); err != nil {
 		t.Fatal(err)
@@ -67,7 +73,7 @@ func startSecured(t *testing.T) secured {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := secured{rig: startWith(t, roster.Found("test", 1, founder, 1), credentials), dir: dir}
+	s := secured{rig: assemble(t, roster.Found("test", 1, founder, 1), credentials), dir: dir}
 	s.authority, err = identity.OpenAuthority(filepath.Join(dir, identity.AuthorityDir))
 	s.check(err)
 	ca, err := os.ReadFile(filepath.Join(dir, "writer", identity.CAFile))

@@ -18,19 +18,25 @@ const (
 
 // door bounds what callers hold before anything has checked their credentials. A request that finds no room
 // is cut off, since an answer would be kept in turn until its client took it.
-type door struct{ headers, waiting budget }
+type door struct {
+	headers, waiting budget
+	lobby            *lobby
+}
 
 func newDoor() *door {
-	return &door{headers: budget{limit: maxHeldHeaderBytes}, waiting: budget{limit: maxWaiting}}
+	return &door{headers: budget{limit: maxHeldHeaderBytes}, waiting: budget{limit: maxWaiting}, lobby: newLobby()}
 }
 
 type admittedKey struct{}
 
 // markAdmitted tells the door that something else counts the request until its answer is delivered.
-func markAdmitted(r *http.Request) {
-	if admitted, ok := r.Context().Value(admittedKey{}).(*bool); ok {
-		*admitted = true
+func markAdmitted(r *http.Request) (delivered func()) {
+	admitted, ok := r.Context().Value(admittedKey{}).(*bool)
+	if !ok {
+		return func() {}
 	}
+	*admitted = true
+	return visitorOf(connOf(r)).admit()
 }
 
 // guard charges every request for its headers, and bounds what is left to do once next has returned.

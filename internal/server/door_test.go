@@ -14,13 +14,13 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/tidewell-grid/keelson/api"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 const healthCheck = "/grpc.health.v1.Health/Check"
 
 func (r *rig) dial() net.Conn {
-	conn, err := net.Dial("tcp", strings.TrimPrefix(r.url, "http://"))
+	_, address, _ := strings.Cut(r.url, "//")
+	conn, err := net.Dial("tcp", address)
 	r.check(err)
 	r.t.Cleanup(func() { conn.Close() })
 	r.check(conn.SetDeadline(time.Now().Add(time.Minute)))
@@ -69,17 +69,6 @@ func TestLargeHeadersAreChargedUntilTheAnswerIsTaken(t *testing.T) {
 	r.door.headers.held.Add(maxHeldHeaderBytes)
 	r.stall(api.CatalogServiceListTablesProcedure, "", 300)()
 	r.expect(http.DefaultClient, r.request(api.CatalogServiceListTablesProcedure, strings.NewReader("{}")), http.StatusOK)
-}
-
-func TestUnfinishedHeadersOverHTTP1AreCharged(t *testing.T) {
-	t.Parallel()
-	r := start(t)
-	r.door.headers.held.Add(maxHeldHeaderBytes)
-	conn := r.dial()
-	fmt.Fprint(conn, "GET /livez HTTP/1.1\r\n", strings.Repeat("a: 1\r\n", 2000))
-	r.check(conn.SetDeadline(time.Now().Add(headerTimeout / 10)))
-	_, kept := io.Copy(io.Discard, conn)
-	known.Race(t, kept) // On a starved machine headerTimeout may close it first.
 }
 
 func TestRequestsThatNeedNoCredentialWaitBrieflyAndInBoundedNumbers(t *testing.T) {

@@ -93,6 +93,11 @@ func start(t testing.TB) *rig { return startWith(t, roster.Found("test", 1, foun
 
 func startWith(t testing.TB, members roster.Roster, credentials *identity.Credentials, edits ...func(*Config)) *rig {
 	t.Helper()
+	return assemble(t, members, credentials, edits...).serve()
+}
+
+func assemble(t testing.TB, members roster.Roster, credentials *identity.Credentials, edits ...func(*Config)) *rig {
+	t.Helper()
 	c := &solo{replica: replica.New(), news: roster.Status{
 		Self: founder, Term: 1, Leader: founder.Name, Leading: true, Near: map[uint64]roster.Report{founder.ID: {Live: true}},
 	}}
@@ -104,21 +109,24 @@ func startWith(t testing.TB, members roster.Roster, credentials *identity.Creden
 	r := &rig{t: t, solo: c, Server: New(cfg)}
 	_, err := c.Propose(t.Context(), statetest.Tick(members.Level, time.Now(), 0))
 	r.check(err)
+	return r
+}
 
+func (r *rig) serve() *rig {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	r.check(err)
-	if r.url = "http://" + l.Addr().String(); credentials != nil {
+	if r.url = "http://" + l.Addr().String(); r.credentials != nil {
 		r.url = "https://" + l.Addr().String()
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		if err := r.Serve(ctx, l, func() {}); err != nil {
-			t.Error(err)
+			r.t.Error(err)
 		}
 	})
 	r.halt = func() { cancel(); serving.Wait() }
-	t.Cleanup(r.halt)
+	r.t.Cleanup(r.halt)
 	return r
 }
 

@@ -44,6 +44,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) err
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          log.New(httpLog{s.logger}, "", 0),
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ConnState:         follow,
 		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreams, SendPingTimeout: deadClientTimeout, WriteByteTimeout: stallTimeout,
@@ -53,6 +54,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener, handOver func()) err
 	httpServer.Protocols.SetHTTP1(true)
 	httpServer.Protocols.SetHTTP2(true)
 	httpServer.Protocols.SetUnencryptedHTTP2(s.credentials == nil)
+	l = entrance{l, s.door.lobby}
 	if s.credentials != nil {
 		l = tls.NewListener(l, s.credentials.ServerTLS())
 	}
@@ -129,7 +131,7 @@ func (s *Server) track(right func(*http.Request) model.Right, next http.Handler)
 			writeError(w, r, model.Refuse(reason, "this node has %d unanswered requests", limit))
 			return
 		}
-		markAdmitted(r)
+		defer markAdmitted(r)()
 		next.ServeHTTP(w, r)
 		deliver(w, r, stallTimeout)
 	})

@@ -1,0 +1,108 @@
+package server
+
+import (
+	"cmp"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// maxStrangerBytes bounds the connections on which no request was ever admitted, and maxRegularBytes
+	// the others between their requests. They are apart so that a caller with no credential closes no client's.
+	maxStrangerBytes = 256 << 20
+	maxRegularBytes  = 512 << 20
+	// connectionBytes is what a connection holds that has sent nothing: a goroutine and its buffers.
+	connectionBytes = 32 << 10
+)
+
+// lobby bounds what connections hold while they have no admitted request. It makes room by closing
+// some, and never by turning new ones away: whoever filled it would then keep out the peers and the probes.
+type lobby struct {
+	strangers, regulars budget
+	// strangerBytes is the least that a stranger is charged. It keeps them to a quarter of the process's descriptors.
+	strangerBytes int64
+
+	visitors sync.Map // has a key for each *visitor
+	evicting sync.Mutex
+}
+
+func newLobby() *lobby {
+	l := &lobby{
+		strangers: budget{limit: maxStrangerBytes}, regulars: budget{limit: maxRegularBytes},
+		strangerBytes: connectionBytes,
+	}
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
+		l.strangerBytes = max(connectionBytes, int64(4*maxStrangerBytes/max(files.Cur, 1)))
+	}
+	return l
+}
+
+// entrance is a listener whose connections are a lobby's visitors.
+type entrance struct {
+	net.Listener
+	lobby *lobby
+}
+
+func (e entrance) Accept() (net.Conn, error) {
+	conn, err := e.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return e.lobby.enter(conn), nil
+}
+
+func (l *lobby) enter(conn net.Conn) *visitor {
+	v := &visitor{Conn: conn, lobby: l, held: share{budget: &l.strangers}, since: time.Now()}
+	v.host, _, _ = net.SplitHostPort(conn.RemoteAddr().String()) // Those with no address count as one host.
+	l.visitors.Store(v, nil)
+	v.update(func() {})
+	return v
+}
+
+// makeRoom closes visitors once their budget is overspent. It frees an eighth, so that few pay for a sort.
+func (l *lobby) makeRoom(b *budget) {
+	if b.held.Load() <= b.limit {
+		return
+	}
+	l.evicting.Lock()
+	defer l.evicting.Unlock()
+	if b.held.Load() <= b.limit {
+		return
+	}
+	var stays []stay
+	for v := range l.visitors.Range {
+		if s, ok := v.(*visitor).stayIn(b); ok {
+			stays = append(stays, s)
+		}
+	}
+	for _, s := range costliestFirst(stays) {
+		if b.held.Load() <= b.limit-b.limit/8 {
+			return
+		}
+		s.visitor.evictFrom(b)
+	}
+}
+
+// stay is what a visitor has cost: the bytes that it holds, times the seconds that it has waited.
+type stay struct {
+	visitor *visitor
+	cost    float64
+}
+
+// costliestFirst adds to each stay the cheaper ones of its host. So a host that floods loses its own
+// connections. Behind one address, or among many, a caller that sends little and is quick goes last.
+func costliestFirst(stays []stay) []stay {
+	byCost := func(a, b stay) int { return cmp.Compare(b.cost, a.cost) }
+	slices.SortFunc(stays, byCost)
+	ofHost := map[string]float64{}
+	for i, s := range slices.Backward(stays) {
+		ofHost[s.visitor.host] += s.cost
+		stays[i].cost = ofHost[s.visitor.host]
+	}
+	slices.SortFunc(stays, byCost)
+	return stays
+}

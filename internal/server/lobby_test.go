@@ -1,0 +1,164 @@
+package server
+
+import (
+	"bufio"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+var halfARequest = "GET /livez HTTP/1.1\r\n" + strings.Repeat("a: 1\r\n", 2000)
+
+// room is what the lobbies of these tests hold.
+const room = 4 << 20
+
+func (l *lobby) shrink() {
+	l.strangers.limit, l.regulars.limit, l.strangerBytes = room, room, connectionBytes
+}
+
+// flood opens twice as many connections as there is room for, at the least that each holds. It demands that
+// the node closes the excess, and sooner than any deadline would.
+func (r *rig) flood(each int, open func() net.Conn) {
+	r.t.Helper()
+	var conns []net.Conn
+	for range 2 * room / each {
+		conns = append(conns, open())
+	}
+	closed := make(chan bool, len(conns))
+	for _, conn := range conns {
+		go func() {
+			_, _ = io.Copy(io.Discard, conn)
+			closed <- true
+		}()
+		defer conn.Close()
+	}
+	limit := time.After(headerTimeout / 2)
+	for n := range len(conns) / 2 {
+		select {
+		case <-closed:
+		case <-limit:
+			r.t.Fatalf("the node has closed %d of %d connections", n, len(conns))
+		}
+	}
+}
+
+// ask makes a request on a connection, and sends the start of the next with it.
+func (r *rig) ask(conn net.Conn, path, token, next string) net.Conn {
+	r.t.Helper()
+	_, err := io.WriteString(conn, "HEAD "+path+" HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "+token+"\r\n\r\n"+next)
+	r.check(err)
+	answer, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
+	r.check(err)
+	if answer.Body.Close(); answer.StatusCode != http.StatusOK {
+		r.t.Fatalf("%s: %s", path, answer.Status)
+	}
+	return conn
+}
+
+func (s secured) dialTLS(protocol string) net.Conn {
+	config := s.plain.Transport.(*http.Transport).TLSClientConfig.Clone()
+	config.ServerName, config.NextProtos = "localhost", []string{protocol}
+	config.DynamicRecordSizingDisabled = true // so that a request and the next share a record
+	return tls.Client(s.dial(), config)
+}
+
+func send(conn net.Conn, text string) net.Conn {
+	_, _ = io.WriteString(conn, text) // The node may have closed it.
+	return conn
+}
+
+func TestUnfinishedHeadersOverHTTP1AreCharged(t *testing.T) {
+	t.Parallel()
+	r := assemble(t, roster.Found("test", 1, founder, 1), nil)
+	r.door.lobby.shrink()
+	r.serve()
+	r.flood(300<<10, func() net.Conn { return send(r.dial(), halfARequest) })
+}
+
+func TestConnectionsThatWaitAreBoundedInEveryState(t *testing.T) {
+	t.Parallel()
+	pings := http2.ClientPreface + "\x00\x00\x00\x04\x00\x00\x00\x00\x00" + strings.Repeat("\x00\x00\x08\x06\x00\x00\x00\x00\x00pingping", 1000)
+	for name, c := range map[string]struct {
+		each int
+		open func(s secured, token string) net.Conn
+	}{
+		"silent":         {32 << 10, func(s secured, _ string) net.Conn { return s.dial() }},
+		"in a handshake": {64 << 10, func(s secured, _ string) net.Conn { return send(s.dial(), "\x16\x03\x01\x40\x00"+halfARequest) }},
+		"pinging":        {64 << 10, func(s secured, _ string) net.Conn { return send(s.dialTLS("h2"), pings) }},
+		"after a probe":  {300 << 10, func(s secured, _ string) net.Conn { return s.ask(s.dialTLS("http/1.1"), "/livez", "", halfARequest) }},
+		"idle":           {32 << 10, func(s secured, token string) net.Conn { return s.ask(s.dialTLS("http/1.1"), "/", token, "") }},
+		"after a request": {300 << 10, func(s secured, token string) net.Conn {
+			return s.ask(s.dialTLS("http/1.1"), "/", token, halfARequest)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := assembleSecured(t)
+			s.door.lobby.shrink()
+			s.serve()
+			token := s.token(model.ReadRight)
+			s.flood(c.each, func() net.Conn { return c.open(s, token) })
+			s.await("nothing is left", func() bool { return s.door.lobby.strangers.held.Load()+s.door.lobby.regulars.held.Load() == 0 })
+		})
+	}
+}
+
+func TestAFloodOfStrangersClosesNoClientAndKeepsOutNoProbe(t *testing.T) {
+	t.Parallel()
+	s := assembleSecured(t)
+	s.door.lobby.shrink()
+	s.serve()
+	token := s.token(model.ReadRight)
+	client := s.ask(s.dialTLS("http/1.1"), "/", token, "")
+	for range 2 * room / connectionBytes {
+		s.dial()
+	}
+	s.ask(s.dialTLS("http/1.1"), "/livez", "", "")
+	s.ask(client, "/", token, "")
+}
+
+// from is a connection from a host.
+type from struct {
+	net.Conn
+	host   string
+	closed bool
+}
+
+func (c *from) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.host)} }
+func (c *from) Close() error         { c.closed = true; return nil }
+
+func TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLobby()
+		l.shrink()
+		reader, peer, busy := &from{host: "10.0.0.1"}, &from{host: "10.0.0.2"}, &from{host: "10.0.0.2"}
+		l.enter(reader)
+		follow(l.enter(peer), http.StateHijacked)
+		l.enter(busy).admit()
+		var flood []*from
+		for range 10 * room / connectionBytes {
+			time.Sleep(time.Millisecond)
+			flood = append(flood, &from{host: "10.0.0.2"})
+			l.enter(flood[len(flood)-1])
+		}
+		synctest.Wait()
+		if reader.closed || peer.closed || busy.closed {
+			t.Errorf("closed: another host's %v, a peer's %v, one with a request %v", reader.closed, peer.closed, busy.closed)
+		}
+		open := slices.IndexFunc(flood, func(c *from) bool { return !c.closed })
+		if kept := flood[open:]; len(kept) > room/connectionBytes || len(kept) < room/connectionBytes/2 || slices.ContainsFunc(kept, func(c *from) bool { return c.closed }) {
+			t.Errorf("of %d, the first that is open is %d", len(flood), open)
+		}
+	})
+}
