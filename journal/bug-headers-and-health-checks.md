@@ -14,11 +14,6 @@ An admitted request's answer is sent while it still counts as unanswered. Header
 
 **Cost.** One more frame for each answer over HTTP/2. In a flood, probes over HTTP/2 are cut off too; those over HTTP/1 are not.
 
-**Still open** (`TestUnfinishedHeadersOverHTTP1AreCharged`). Each HTTP/1 connection can hold one request's unfinished headers for 10 s: 10,000 of them took a writer to 4.2 GiB.
-
-| Weighed, and not built | Why |
-|---|---|
-| Count a connection's bytes until its request begins | net/http needs the bare TLS connection, so only encrypted bytes can be counted, and 16 KiB pass in the record of an earlier request. |
-| Bound the connections that have shown no credential | Whoever fills that bound keeps out the peers too. |
+What a connection holds before any handler runs has [a fix of its own](bug-connections-that-wait.md).
 
 **Tests.** `TestLargeHeadersAreChargedUntilTheAnswerIsTaken`, `TestRequestsThatNeedNoCredentialWaitBrieflyAndInBoundedNumbers`. On a real writer, five floods that took 1.9 GiB or more now take under 400 MiB.

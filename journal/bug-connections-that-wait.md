@@ -1,0 +1,25 @@
+# Connections held memory that nothing counted
+
+**Found** by a tester (a model), beside [the large headers](bug-headers-and-health-checks.md). e50b777 has it.
+
+**How it showed.** 10,000 HTTP/1 connections with 16 KiB of unfinished headers took a writer to 3.5 GiB, with no credential. Silent connections, unfinished
+handshakes and idle HTTP/2 connections held less each, and had no bound either.
+
+**Cause.** Every budget began in a handler, and net/http parses headers before it calls one.
+
+**Fix.** The listener wraps each connection, below TLS. While a connection has no admitted request, the `lobby` charges it the most that its bytes could take.
+A full lobby closes connections and refuses none, so whoever fills it keeps nobody out. It goes by bytes times seconds, summed over a host. Those that once had a request admitted have a budget
+of their own, so a flood with no credential closes no client's idle connection. A peer's link leaves the lobby when it is accepted.
+
+Headers can come in the same TLS record as the request before them, where they are not counted. A stranger's count is therefore never reset. Any other connection is charged
+for the largest headers when net/http reads under its short deadline.
+
+**Wrong guesses.** Closing the oldest first: a flood of large headers then leaves a handshake only a moment. Closing the largest first: a silent flood then closes every handshake.
+Pausing the reads of large strangers saved too little processor time to keep.
+
+**Cost.** Two uncontended locks for each read. A node keeps at most 16,384 idle connections of clients. Of over about 2,000 TLS handshakes at one instant, some must be repeated.
+Processor time is not bounded: a flood that reopens each connection at once keeps the node parsing, as one that hangs up by itself always could. With 10,000 such connections and the flood on the
+writers' four cores, probes waited for seconds, some for over 5, and the lead moved. Under TLS, with the flood on a core of its own, they took 40 ms at most.
+
+**Tests.** `TestUnfinishedHeadersOverHTTP1AreCharged`, `TestConnectionsThatWaitAreBoundedInEveryState`, `TestAFloodOfStrangersClosesNoClientAndKeepsOutNoProbe`,
+`TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest`. On a real writer, seven kinds of flood took 160 to 530 MiB, and a reader and a restarted writer joined during each.
