@@ -43,7 +43,7 @@ func TestStatusVouchesOnlyForWritersThatWouldGoOnSaving(t *testing.T) {
 		for i, report := range c.writers {
 			reports[uint64(i+1)] = report
 		}
-		r := startWith(t, members, nil)
+		r := startWith(t, members)
 		r.solo.change(func(s *solo) {
 			s.news.Near, s.news.Tolerance = reports, members.Voters().Spare(func(id uint64) bool { return reports[id].Live })
 		})
@@ -62,7 +62,7 @@ func TestStatusVouchesOnlyForWritersThatWouldGoOnSaving(t *testing.T) {
 func TestAReaderWithNoNewsCallsNoWriterSafeToStop(t *testing.T) {
 	members, _ := fleet(3, 1)
 	members.Members[2].Seat = roster.Learner // It may have got its vote since.
-	reader := startWith(t, members, nil)
+	reader := startWith(t, members)
 	reader.solo.change(func(s *solo) { s.news = roster.Status{Self: members.Members[3]} })
 	for _, m := range reader.getStatus().Members {
 		if m.SafeToStop != (m.Role == "reader") {
@@ -74,7 +74,7 @@ func TestAReaderWithNoNewsCallsNoWriterSafeToStop(t *testing.T) {
 func TestAnUpgradeIsNotFinishedBesideAVoterThatIsStopping(t *testing.T) {
 	members, reports := fleet(3, 0)
 	reports[2] = roster.Report{Live: true, Leaving: true}
-	r := startWith(t, members, nil)
+	r := startWith(t, members)
 	r.solo.change(func(s *solo) { s.news.Near = reports })
 	if down := supportIn(r.status()).downVoters; !slices.Equal(down, []string{"writer-2"}) {
 		t.Errorf("these count as down: %v", down)
@@ -83,7 +83,7 @@ func TestAnUpgradeIsNotFinishedBesideAVoterThatIsStopping(t *testing.T) {
 
 func TestAFreezeWithinATermStaysInItsRecord(t *testing.T) {
 	members, _ := fleet(1, 0)
-	r := startWith(t, members, nil)
+	r := startWith(t, members)
 	began := r.status().ClusterTime.AsTime()
 	for _, after := range []time.Duration{time.Second, 14 * time.Second, 15 * time.Second} {
 		_, err := r.solo.Propose(t.Context(), statetest.Tick(members.Level, began.Add(after), 0))
@@ -96,7 +96,7 @@ func TestAFreezeWithinATermStaysInItsRecord(t *testing.T) {
 
 func TestACheckpointThatIsLongOverdueIsAProblem(t *testing.T) {
 	members, _ := fleet(1, 0)
-	status := startWith(t, members, nil).status()
+	status := startWith(t, members).status()
 	ago := func(d time.Duration) *timestamppb.Timestamp {
 		return timestamppb.New(status.ClusterTime.AsTime().Add(-d))
 	}

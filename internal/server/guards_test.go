@@ -16,7 +16,7 @@ import (
 func startAt(t *testing.T, at level.Level) *rig {
 	members := roster.Found("test", 1, founder, 1)
 	members.Level = at
-	return startWith(t, members, nil).reading()
+	return startWith(t, members).reading()
 }
 
 func TestTheGuardOfARetentionCountsTheWindowThatItsCutoffCuts(t *testing.T) {
@@ -48,10 +48,10 @@ func (tagged) Abilities() model.Abilities { return model.Abilities{KeepsTags: tr
 func TestAReaderAsksTheWritersWhetherTheirRollupsKeepTags(t *testing.T) {
 	for _, keep := range []bool{false, true} {
 		members, _ := fleet(1, 1)
-		writer := startWith(t, members, nil).reading()
+		writer := startWith(t, members).reading()
 		members.Members = slices.Clone(members.Members)
 		members.Members[0].Address = strings.TrimPrefix(writer.url, "http://")
-		reader := startWith(t, members, nil).reading()
+		reader := startWith(t, members).reading()
 		reader.solo.change(func(c *solo) { c.news.Self = members.Members[1] })
 		map[bool]*rig{true: writer, false: reader}[keep].node.SetExecutor(tagged{})
 		reader.maintain("Delete", `{"id":"ID","table":"t",`+allTime+`,"tags":{"a":"b"}}`, http.StatusOK)

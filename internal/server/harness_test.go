@@ -89,11 +89,11 @@ type rig struct {
 
 var founder = roster.Member{ID: 1, Name: "writer-1", Role: model.Writer, Address: "127.0.0.1:1", Seat: roster.Voter}
 
-func start(t testing.TB) *rig { return startWith(t, roster.Found("test", 1, founder, 1), nil) }
+func start(t testing.TB) *rig { return startWith(t, roster.Found("test", 1, founder, 1)) }
 
-func startWith(t testing.TB, members roster.Roster, credentials *identity.Credentials, edits ...func(*Config)) *rig {
+func startWith(t testing.TB, members roster.Roster, edits ...func(*Config)) *rig {
 	t.Helper()
-	return assemble(t, members, credentials, edits...).serve()
+	return assemble(t, members, nil, edits...).serve()
 }
 
 func assemble(t testing.TB, members roster.Roster, credentials *identity.Credentials, edits ...func(*Config)) *rig {

@@ -15,7 +15,7 @@ func TestAListedFileHasNoFieldThatAMemberMayRefuse(t *testing.T) {
 	for _, at := range []level.Level{level.Three, level.Four} {
 		members, change := roster.Found("test", 1, founder, 1), adding("wind", 1)
 		members.Level, change.Add[0].Striping = at, model.Striping{Tag: "turbine", Stripes: 1}
-		r := startWith(t, members, nil)
+		r := startWith(t, members)
 		saved, err := r.node.Commit(t.Context(), change)
 		r.check(err)
 		page, err := r.catalog().ListFiles(t.Context(), connect.NewRequest(&api.ListFilesRequest{Table: "wind"}))

@@ -150,10 +150,10 @@ func TestARetriedPolicyGetsItsFirstAnswerAfterAChange(t *testing.T) {
 
 func TestARollupIsRefusedOnlyIfNoWriterCanReadItsTable(t *testing.T) {
 	members, _ := fleet(2, 0)
-	other := startWith(t, members, nil)
+	other := startWith(t, members)
 	members.Members = slices.Clone(members.Members)
 	members.Members[1].Address = strings.TrimPrefix(other.url, "http://")
-	r := startWith(t, members, nil)
+	r := startWith(t, members)
 	for _, node := range []*rig{r, other} {
 		node.node.SetExecutor(format{suffix: ".parquet"})
 		node.add("t", 1)
@@ -170,7 +170,7 @@ func TestARollupIsRefusedOnlyIfNoWriterCanReadItsTable(t *testing.T) {
 func TestAnEarlierLevelRefusesWhatItWouldGetWrong(t *testing.T) {
 	members := roster.Found("test", 1, founder, 1)
 	members.Level = level.Two
-	r := startWith(t, members, nil).reading()
+	r := startWith(t, members).reading()
 	r.add("t", 1)
 	r.add("raw", 1)
 	r.maintain("SetRollup", `{"id":"ID","table":"t","into":"raw","window":"60s"}`, http.StatusBadRequest, "rows of its own")
@@ -193,7 +193,7 @@ func TestAnEarlierLevelRefusesWhatItWouldGetWrong(t *testing.T) {
 func TestADeleteThatTheFinishOvertakesIsRepeatedForRollupsWithoutTags(t *testing.T) {
 	members := roster.Found("test", 1, founder, 1)
 	members.Level = level.Two
-	r := startWith(t, members, nil).reading()
+	r := startWith(t, members).reading()
 	r.maintain("SetRollup", `{"id":"ID","table":"t","into":"u","window":"60s"}`, http.StatusOK)
 	r.solo.change(func(c *solo) {
 		c.proposed = func() {
@@ -222,7 +222,7 @@ func (b *downBucket) Create(ctx context.Context, key string, body []byte) (strin
 func TestADeleteIsConfirmedOnlyOnceARestoreWouldKnowOfIt(t *testing.T) {
 	for method, fields := range map[string]string{"Delete": "," + allTime, "DropTable": ""} {
 		store := &downBucket{Store: bucket.NewMemory(time.Now)}
-		r := startWith(t, roster.Found("test", 1, founder, 1), nil, func(cfg *Config) { cfg.Bucket = store })
+		r := startWith(t, roster.Found("test", 1, founder, 1), func(cfg *Config) { cfg.Bucket = store })
 		r.add("t", 1)
 		body, index := fmt.Sprintf(`{"id":%q,"table":"t"%s}`, model.NewID(), fields), r.solo.replica.Position().Index+1
 		store.down.Store(true)

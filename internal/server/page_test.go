@@ -42,7 +42,7 @@ func TestThePageShowsALargeFleetAndKeepsTextAsText(t *testing.T) {
 	reports[3] = roster.Report{Silence: time.Minute}
 	reports[5] = roster.Report{Live: true, Health: roster.Health{Disk: 2}}
 	reports[7+123] = roster.Report{Live: true, Staleness: 4 * time.Second}
-	r := startWith(t, members, nil)
+	r := startWith(t, members)
 	r.solo.change(func(s *solo) { s.news.Near, s.news.Tolerance = reports, 2 })
 	r.setRollup("<img src=x onerror=alert(1)>")
 

@@ -89,7 +89,7 @@ func TestThePageShowsWhatIsLeftToSpareAndWhyATermBegan(t *testing.T) {
 	for id := range reports {
 		reports[id] = roster.Report{Live: id != 5, Health: roster.Health{Bucket: 9}}
 	}
-	r := startWith(t, members, nil)
+	r := startWith(t, members)
 	r.solo.change(func(s *solo) { s.news.Near, s.news.Tolerance = reports, 1 })
 	b := openTab(t, 1280, r.getStatus, nil)
 	b.await("with no bucket, four of five have none to spare", `$(".figure:nth-child(2) b")?.textContent === "0" && says("#terms", "no majority")`)

@@ -159,7 +159,7 @@ func (l lines) Write(line []byte) (int, error) {
 func TestAHandlersPanicIsLoggedAsAnError(t *testing.T) {
 	t.Parallel()
 	logged := make(lines, 16)
-	r := startWith(t, roster.Found("test", 1, founder, 1), nil, func(cfg *Config) {
+	r := startWith(t, roster.Found("test", 1, founder, 1), func(cfg *Config) {
 		cfg.Logger = slog.New(slog.NewTextHandler(logged, &slog.HandlerOptions{Level: slog.LevelError}))
 	})
 	r.Handle("/faulty", model.ReadRight, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("a bug") }))

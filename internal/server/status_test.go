@@ -149,13 +149,13 @@ func TestProblems(t *testing.T) {
 
 func TestALearnerPassesOnTheLeadersNews(t *testing.T) {
 	members, reports := fleet(3, 1)
-	leader := startWith(t, members, nil)
+	leader := startWith(t, members)
 	delete(reports, 2)
 	leader.solo.change(func(s *solo) { s.news.Near = reports })
 
 	members.Members = slices.Clone(members.Members)
 	members.Members[0].Address = strings.TrimPrefix(leader.url, "http://")
-	reader := startWith(t, members, nil)
+	reader := startWith(t, members)
 	reader.solo.change(func(s *solo) { s.news = roster.Status{Self: members.Members[3], Leader: founder.Name, Tolerance: -2} })
 	leader.solo.replica.Restore(state.New(members))
 

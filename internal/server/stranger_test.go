@@ -33,7 +33,7 @@ func TestANodeTakesNoCallThatIsMeantForAnotherCluster(t *testing.T) {
 func TestANodesOwnQuestionsAreMeantForItsCluster(t *testing.T) {
 	r := start(t)
 	for cluster, status := range map[string]int{"test": http.StatusOK, "other": http.StatusServiceUnavailable} {
-		caller := startWith(t, roster.Found(cluster, 1, founder, 1), nil)
+		caller := startWith(t, roster.Found(cluster, 1, founder, 1))
 		r.expect(caller.writers.client, r.request("/keelson.v1.ClusterService/GetStatus", strings.NewReader("{}")), status)
 	}
 }

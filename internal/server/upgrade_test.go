@@ -59,7 +59,7 @@ func TestWhatKeepsTheLevelFromRising(t *testing.T) {
 func TestTheFinishWaitsForNewsOfALearner(t *testing.T) {
 	t.Parallel()
 	members, reports := rolled()
-	r := startWith(t, members, nil)
+	r := startWith(t, members)
 	delete(reports, 5)
 	hear := func(reader map[uint64]roster.Report) {
 		r.solo.change(func(s *solo) { s.news.Near, s.news.Fleet = reports, reader })
