@@ -18,3 +18,6 @@ With each read of one table delayed by 8 s, the other waited 0.2 s at most. A la
 Each said that the writer was overloaded, which is the shedding that keeps consensus running on busy cores. A backfill of two fields drew 34% in one run.
 
 **Retention's clock was 78 s behind after outages.** It makes up an outage by one second each second, so outages that follow closely add up. On processes, four of 15 s left it 57 s behind, and a minute later it had caught up by itself.
+
+**A fold takes a client's swap for a merge, since both can set `AsOf`.** A client's change cannot both remove a file and have one: `Change.Validate` refuses that, the log does not encode a file's own `AsOf`, and each change of a batch is its own entry.
+`isCopy` is asked only about an entry that removes files. `TestValidateNamesTheCause` holds the rule.

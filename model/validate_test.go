@@ -47,6 +47,7 @@ func TestValidateNamesTheCause(t *testing.T) {
 		{"nothing", func(c *model.Change) { c.Add = nil }},
 		{"add[1]: the change names file", func(c *model.Change) { c.Add = append(c.Add, c.Add[0]) }},
 		{"remove[0]: the change names file", func(c *model.Change) { c.Remove = c.Add }},
+		{"removes files takes no asOf", func(c *model.Change) { c.Remove, c.AsOf = c.Add, 1 }},
 		{"remove[0]: table is empty", func(c *model.Change) { c.Remove = []model.File{{ID: c.ID}} }},
 		{"limit is 20000", func(c *model.Change) { c.Remove = make([]model.File, model.MaxChangeFiles+1) }},
 	} {

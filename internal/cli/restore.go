@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -121,6 +122,10 @@ func describeMissing(f recovery.MissingFile) string {
 	return fmt.Sprintf("%s  (%s, %s to %s)", printable(f.Key), count(f.Rows, "row"), formatCell(f.MinTime), formatCell(f.MaxTime))
 }
 
+func describeRange(r recovery.Range) string {
+	return fmt.Sprintf("%s from %s to %s", printable(r.Table), formatCell(r.From), formatCell(r.To))
+}
+
 func describeBackup(b recovery.Backup) string {
 	return fmt.Sprintf("%s  (%s, to be kept until %s)", printable(b.Name), b.ID, formatCell(b.Until))
 }
@@ -162,6 +167,14 @@ func printLosses(out io.Writer, r recovery.Report) {
 	}
 	if len(r.Eased) > 0 {
 		printFindings(out, "Retentions that are changed, since they would take rows that the old cluster kept", uint64(len(r.Eased)), r.Eased, describeEased)
+	}
+	if len(r.Unswept) > 0 {
+		printFindings(out, "Prefixes that are not swept, since the old cluster had stopped that", uint64(len(r.Unswept)), r.Unswept, func(prefix string) string {
+			return printable(cmp.Or(prefix, "/"))
+		})
+	}
+	if len(r.Lapsed) > 0 {
+		printFindings(out, "Rows that return, and may lack later points and corrections, whose objects can have been deleted since", uint64(len(r.Lapsed)), r.Lapsed, describeRange)
 	}
 	if len(r.Staying) > 0 {
 		printFindings(out, "Backups that stay whole", uint64(len(r.Staying)), r.Staying, describeBackup)

@@ -74,7 +74,7 @@ func (t *trail) forget(files []model.File) bool {
 }
 
 // isCopy reports whether an event is the work of merges, rewrites and expiries alone, which remove no row
-// that a listing shows. Only a job's output has an AsOf, and a rollup that changes its target leaves a run.
+// that a listing shows. Beside a removal only a job's output has an AsOf, and a rollup that changes its target leaves a run.
 func isCopy(event model.Event, table string, view *state.View) bool {
 	if len(event.Add) == 0 || slices.ContainsFunc(event.Add, func(f model.File) bool { return f.AsOf == 0 }) {
 		return false

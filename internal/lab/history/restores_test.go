@@ -119,7 +119,7 @@ var restorePlants = []plant{
 	{"a delete on a rollup counts as applied when nothing refuses it", "erased", []edit{{recoveryCode + "repeat.go", `case d.root() != "":`, `case false:`}}},
 	{"a delete is matched by the clocks", "has|names", []edit{{recoveryCode + "deletes.go", "d.Index > o.Seen && (o.Fate == Listed ||", "(false ||"}}},
 	{"an unreadable checkpoint counts as none", "has|names", []edit{{recoveryCode + "later.go", "(r.source == nil || !isGone(err))", "r.source == nil"}}},
-	{"a fork is trusted", "has|names", []edit{{recoveryCode + "later.go", "if r.isFork(r.past.source) {", "if false {"}}},
+	{"a fork is trusted", "has|names", []edit{{recoveryCode + "later.go", "if isFork(r.past.source, head) {", "if false && isFork(r.past.source, head) {"}}},
 	{"a delete overtakes a copy", "has", []edit{{recoveryCode + "copy.go", "return reaches && earlier", "return false && reaches && earlier"}}},
 	{"a refused write is taken back", "has", []edit{{recoveryCode + "fates.go", "case j.refused[o.Key], ", "case "}}},
 }

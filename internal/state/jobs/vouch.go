@@ -33,6 +33,25 @@ func (s *State) ForgetSince(since int64, withFiles iter.Seq[string], env Env) {
 	}
 }
 
+// ExpiredRows returns where a table has lost rows to its retention, if that has been there since an index.
+func (v *View) ExpiredRows(table string, after uint64) (spans []model.Span) {
+	for span := range v.Table(table).ExpiredAfter(after) {
+		if v.trusting { // It does not know where in the span they were.
+			spans = append(spans, span)
+		} else {
+			spans = slices.AppendSeq(spans, v.Table(table).lacks(span))
+		}
+	}
+	return spans
+}
+
+// MarkGone is for the first state of an epoch, whose raw table may lack points that its whole windows count.
+func (s *State) MarkGone(table string, span model.Span) {
+	if s.checkRoom(table) == nil {
+		s.markGone(table, span)
+	}
+}
+
 // markUntraced precedes a table's first rollup, since the raise may not have known the table.
 func (s *State) markUntraced(table string) {
 	if s.untracedUntil != 0 && s.Table(table).Rollup == nil {

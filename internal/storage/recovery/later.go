@@ -66,7 +66,11 @@ func (r *Restore) learnPast(ctx context.Context) error {
 	r.past.source = r.source.View()
 	r.past.latest = r.past.source
 	r.past.trust(r.past.source)
-	if r.isFork(r.past.source) {
+	head, err := r.lastHead(ctx, r.past.source.Roster().Epoch)
+	if err != nil {
+		return err
+	}
+	if isFork(r.past.source, head) {
 		if err := r.leaveFork(ctx, newest); err != nil {
 			return err
 		}
@@ -171,9 +175,8 @@ func isGone(err error) bool {
 	return errors.Is(err, snapshot.ErrNone) || errors.Is(err, snapshot.ErrDamaged) || errors.Is(err, bucket.ErrNotFound)
 }
 
-// isFork reports whether a state has halted, or would at its next gate.
-func (r *Restore) isFork(view *state.View) bool {
-	head := r.found.head
+// isFork reports whether a state has halted, or would at a gate with some head.
+func isFork(view *state.View, head maintenance.Head) bool {
 	return view.Jobs().Halt() != "" ||
 		head.Epoch == view.Roster().Epoch && head.Index <= view.Position().Index && !view.Jobs().HasIntent(head.Term, head.Nonce, head.Index)
 }

@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -199,6 +201,52 @@ func TestAHaltedForkYieldsToTheCheckpoint(t *testing.T) {
 	h := r.restore(t, rolledBack)
 	if _, live := h.State.View().Catalog().Lookup("wind", saved.ID, saved.Span); !live || pending(h.State, "solar") != 1 || len(h.report.Caveats) != 1 {
 		t.Errorf("the checkpoint's file is live: %v; the report is %+v", live, h.report)
+	}
+}
+
+func TestAForkThatHasNotHaltedIsKnownToEveryAttempt(t *testing.T) {
+	r := newRuin(t)
+	rolledBack := r.backUp(t)
+	saved := r.save(t, firstHour)
+	r.checkpoint(t)
+	head, etag, _ := maintenance.ReadHead(t.Context(), r.store)
+	head.Index = r.State.Position().Index
+	must(maintenance.WriteHead(t.Context(), r.store, head, etag))
+	r.State, r.Term = rolledBack, r.Term+1000
+	for range 100 {
+		r.Pass(time.Second)
+	}
+	if must(recovery.Survey(t.Context(), dying{r.store, discovery.ClaimKey, false}, r.backUp(t), recovery.Watch{})).Apply(t.Context(), 0) == nil {
+		t.Fatal("the first attempt did not fail")
+	}
+	for attempt := range 2 {
+		if _, live := r.restore(t, r.backUp(t)).State.View().Catalog().Lookup("wind", saved.ID, saved.Span); !live {
+			t.Errorf("attempt %d has lost the checkpoint's file", attempt+2)
+		}
+	}
+}
+
+func TestARestoreSweepsUnderNoPrefixThatWasStopped(t *testing.T) {
+	for _, checkpointed := range []bool{false, true} {
+		r := newRuin(t)
+		sweep := func(prefix string, swept bool) {
+			order := &logpb.Order{Action: &logpb.Order_SweptPrefix{SweptPrefix: &logpb.SweptPrefix{Prefix: prefix, Swept: swept}}}
+			if index := r.order(t, order); recovery.WantsReceipt(order) {
+				r.leaveReceipt(t, index)
+			}
+		}
+		for _, prefix := range []string{"again/", "kept/", "stopped/"} {
+			sweep(prefix, true)
+		}
+		backup := r.backUp(t)
+		sweep("again/", false)
+		sweep("again/", true)
+		if sweep("stopped/", false); checkpointed {
+			r.checkpoint(t)
+		}
+		if got := r.restore(t, backup).State.View().Jobs().Sweep().Prefixes; !slices.Equal(got, []string{"again/", "kept/"}) {
+			t.Errorf("with a checkpoint (%v) it sweeps under %q", checkpointed, got)
+		}
 	}
 }
 

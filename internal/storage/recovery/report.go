@@ -44,6 +44,10 @@ type Report struct {
 	EarlierDeletes []Delete `json:"earlierDeletes,omitempty"`
 	// Eased are the retentions that are not restored as they were, since the lost history kept more.
 	Eased []Eased `json:"eased,omitempty"`
+	// Unswept are the prefixes under which the source's sweep would delete, and the lost history's no longer did.
+	Unswept []string `json:"unswept,omitempty"`
+	// Lapsed says where rows return that the lost history had removed, perhaps without their later changes.
+	Lapsed []Range `json:"lapsed,omitempty"`
 	// Staying are the backups for which no object is deleted, in a state that can have no hold.
 	Staying []Backup `json:"staying,omitempty"`
 	// Unheld are the backups whose holds end with the restore.

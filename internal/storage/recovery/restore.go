@@ -30,7 +30,7 @@ const uploadWidth = 8
 // Apply begins the new epoch, which the first writer to start then founds. With expectWriters zero
 // it expects as many as the old cluster did.
 //
-// It writes only to the bucket. The head comes first, which fences the old epoch, and fails if that
+// It writes only to the bucket. The head is the first that it changes, which fences the old epoch, and fails if that
 // has done any maintenance since the survey. The claim comes last, and is the commit point. After
 // an error, survey again.
 func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
@@ -41,6 +41,9 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 		return err
 	}
 	if err := r.checkStill(ctx); err != nil {
+		return err
+	}
+	if err := r.keepHead(ctx); err != nil {
 		return err
 	}
 	epoch := state.Epoch{Number: r.Start.Epoch, Position: model.Position{Index: r.Start.Index, Term: r.Start.Term}, Nonce: rand.Uint64()}
@@ -59,6 +62,9 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	r.source.Stay(r.stays)
 	if err := (repeater{r.source}).ease(r.Eased); err != nil {
 		return fmt.Errorf("ease a retention: %w", err)
+	}
+	if err := (repeater{r.source}).stopSweeping(r.Unswept); err != nil {
+		return fmt.Errorf("stop a sweep: %w", err)
 	}
 	repeater{r.source}.repeatAll(r.Deletes)
 	r.source.InheritOrigins(r.past.latest, r.droppedSinceLatest())
@@ -99,6 +105,7 @@ func (r *Restore) doubtPast() {
 	} else {
 		r.source.AbandonCheck()
 	}
+	r.doubtLapsed()
 	for table, span := range r.source.View().Jobs().Disowned(r.past.latest.Jobs()) {
 		r.source.Doubt(table, span)
 		r.Doubted = true
@@ -182,11 +189,14 @@ func (r *Restore) upload(ctx context.Context, seed string) error {
 
 // writeReport replaces any object at the report's key. The epoch is new, so that is no earlier report.
 func (r *Restore) writeReport(ctx context.Context) error {
-	key := ReportKey(r.Start.Epoch)
 	body, err := json.MarshalIndent(r.Report, "", "  ")
 	if err != nil {
 		return err
 	}
+	return r.overwrite(ctx, ReportKey(r.Start.Epoch), body)
+}
+
+func (r *Restore) overwrite(ctx context.Context, key string, body []byte) error {
 	_, etag, _ := r.store.Get(ctx, key) // After an error there is no ETag, and the write tells what is wrong.
 	if _, err := bucket.Replace(ctx, r.store, key, body, etag); err != nil {
 		return fmt.Errorf("write %s: %w", key, err)

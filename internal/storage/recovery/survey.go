@@ -41,6 +41,8 @@ type Restore struct {
 	revived []*logpb.Hold
 	// stays are the holds that stood, and that the source cannot have.
 	stays []*logpb.Hold
+	// gone says where no new window is to be called whole, and doubts where none at all is.
+	gone, doubts []Range
 
 	watch     Watch
 	addresses []string
@@ -77,7 +79,8 @@ func Survey(ctx context.Context, store bucket.Store, source *state.State, watch 
 		Term:  (reached.Term/termLeap + 2) * termLeap,
 	}
 	r.checkHolds()
-	r.Eased = r.past.easedRetentions()
+	r.Eased, r.Unswept = r.past.easedRetentions(), r.past.stoppedPrefixes()
+	r.findLapsed()
 	return r, r.compare(ctx)
 }
 

@@ -23,6 +23,7 @@ func (r *Restore) Undo(index uint64) error {
 	}
 	d := &r.Deletes[i]
 	d.NotApplied = undone
+	r.lapseUndone(d)
 	r.Returning = append(r.Returning, rangeOf(d.Table, d.span()))
 	// Where raw rows have expired, the rollups' files that the delete removed may be their only record.
 	for _, table := range append([]string{d.Table}, d.Above...) {

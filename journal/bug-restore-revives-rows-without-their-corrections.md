@@ -1,0 +1,17 @@
+# Rows returned from an expiry or an undone delete without their corrections, unnamed
+
+**Found** by testers (models): once by a random operator on processes, and then as `whole-after-undo-lacks-a-late-point`.
+
+**How it showed.** A backup was taken, points were corrected, both versions expired, and the retention was cleared. Restoring that backup showed the old values, and no command named them.
+With a late point, and too short a retention on both tables or an undone delete, a rollup counted 2 of 3 points and was called whole.
+
+**Cause.** A restore judged what was lost by the objects that it found. These had been deleted after their grace, while the backup's hold kept the older ones. So nothing was left to raise a doubt.
+
+**Fix.** The corrections cannot return, and the rows must, since that is what such a restore is for. It now goes by the removal itself. Where the newest state has expired rows since the source, or a delete is undone, and the grace
+may have passed, the report names those rows. No new rollup of them is whole. Nor is a restored one, unless the newest state still has its windows, which then tell of every late point. Rows that the restored retention takes again are not named.
+
+**Weighed.** Expiring the rows again would defeat a restore after a mistaken retention. Doubting every expiry would stop `wholeUntil` a retention ago after each ordinary restore.
+
+**Cost.** After such a restore the operator must vouch for those windows, even if no late point came.
+
+**Test.** `TestRowsThatReturnWithoutTheirCorrectionAreNamedAndNotWhole`, `TestANewRollupOfRowsThatHadExpiredIsNotWhole`, `TestAnUndoIsInDoubtOnlyOnceTheGraceHasPassed`, `TestRowsThatExpireAgainAreNotNamed`.
