@@ -37,8 +37,4 @@ After all writers have been down at once, changes are refused until one reaches 
 **Tests.** `TestAnEndedClusterTakesNoOrderOrUploadAndJoinsTheRestoredOne`, `TestAnEndedClusterWithNoBucketConfirmsNoCommit`, `TestWritersThatAreRolledWithoutTheBucketGoOnSaving`.
 `TestWritersThatStartedWithoutTheBucketTakeOrdersOnceItIsBack` demanded the very save that an ended cluster loses. It now demands a refusal that names the bucket, confirmed reads, and a save through each writer afterwards.
 
-**Still open.** A tester (a model) of the second fix found `hung-writer-vouches-for-an-ended-cluster`. One writer hung through the restore, and the other two started on their old directories without the bucket.
-They took its word, and 988 confirmed commits were lost. By the code, a peer of an earlier release vouches too, even if it has just started. The runbook again has the old directories moved away first.
-
-The word could lapse once a writer has had neither a majority nor the bucket for as long as a restore watches, which can be 3 s. That was not built. Any partition of that length during an outage of the bucket would stop
-all changes until the bucket is back, and a frozen machine's clock may not count the time. `TestAWriterThatRunsOnThroughARestoreVouchesForNoCommit` is marked as a known bug.
+That fix still took [one hung writer's word](bug-hung-writer-vouches.md), and [confirmed reads](bug-ended-cluster-confirms-reads.md).

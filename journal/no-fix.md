@@ -34,7 +34,8 @@ at the cost of the whole bucket. So the fence is turned around: a DELETE only ev
 ## Writers that run on through a restore
 
 A strong quorum is cut off from the bucket, and from an operator who takes it for dead and restores. A restore writes only to the bucket, so all that these writers hear is the same as in an outage of that, in which they must save.
-Writers that have [all restarted](bug-ended-cluster-returns.md) cannot tell either, and wait for the bucket.
+Writers that have [restarted or stood still](bug-hung-writer-vouches.md) cannot tell either, and wait for the bucket. A majority whose machines were frozen, with clocks that do not count that time, has not stood still
+for all that it knows. It sees what it would if the others had just restarted.
 
 ## Taking back below level 4
 

@@ -4,26 +4,62 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A restore ends an epoch while its writers are down, and only the claim says so. The voter takes a peer's word
+// A restore ends an epoch whose cluster has stood still, and only the claim says so. The voter takes a majority's word
 // on that for changes to the catalog. But until it has seen the claim, a writer takes no order and no upload. Neither
-// is of use without the bucket, and the peer may be one that a restore has passed by, because it was cut off.
+// is of use without the bucket, and the peers may be ones that a restore has passed by, because they were cut off.
 // An older copy of the bucket has the claim too, so in a new place the writer must also have compared its witness.
+
+var errEpochUnseen = errors.New("cannot read " + discovery.ClaimKey)
 
 // ConfirmEpoch returns nil unless this is a writer that has yet to see its epoch in the bucket, and cannot now.
 func (n *Node) ConfirmEpoch(ctx context.Context) error {
 	if id := n.unconfirmed.Load(); id != nil {
-		if _, err := n.checkClaim(ctx, *id); errors.Is(err, errNoCluster) { // The writers fill an emptied bucket again.
-			n.unconfirmed.Store(nil)
-		}
-	}
-	if n.unconfirmed.Load() == nil {
-		_ = n.checkNotBehind(ctx) // Any failure leaves the place unconfirmed. On an older copy, keepWitness ends the process.
+		_ = n.seeEpoch(ctx, *id) // Any failure leaves it unconfirmed.
+	} else {
+		_ = n.checkNotBehind(ctx) // On an older copy, keepWitness ends the process.
 	}
 	return n.checkConfirmed()
+}
+
+// seeEpoch returns nil if the bucket shows just now that the epoch stands, and is no older copy.
+func (n *Node) seeEpoch(ctx context.Context, id identity) error {
+	confirm := n.lookForEpoch()
+	switch reached, err := n.checkClaim(ctx, id); {
+	case !reached:
+		return errEpochUnseen
+	case err != nil && !errors.Is(err, errNoCluster): // The writers fill an emptied bucket again.
+		return err
+	}
+	confirm()
+	return n.checkNotBehind(ctx)
+}
+
+// lookForEpoch precedes a read of the claim, and returns what to call if that shows the epoch. It ends no doubt that
+// begins in between, since the answer may have waited in a socket for all of a pause.
+func (n *Node) lookForEpoch() (confirm func()) {
+	doubt := n.unconfirmed.Load()
+	return func() { n.unconfirmed.CompareAndSwap(doubt, nil) }
+}
+
+// DoubtEpoch implements voter.World.
+func (w *writer) DoubtEpoch() {
+	doubt := new(w.id)
+	w.node.unconfirmed.Store(doubt)
+	w.group.Go(func() {
+		for pause := timers.Retry; w.node.unconfirmed.Load() == doubt; pause = min(pause*5/4, timers.Witness) {
+			if _, err := w.runErrand(w.ctx, errand{Look: true, Epoch: true}); err == nil {
+				w.node.unconfirmed.CompareAndSwap(doubt, nil)
+			} else if w.cfg.Runtime.Sleep(w.ctx, pause) != nil {
+				return
+			}
+		}
+	})
 }
 
 func (n *Node) confirmed() bool { return n.unconfirmed.Load() == nil && n.moved.Load() == nil }
@@ -35,7 +71,7 @@ func (n *Node) checkConfirmed() error {
 	case n.unconfirmed.Load() == nil:
 		return model.Refuse(model.Unreachable, "%s has restarted on another bucket, which has not yet shown that it is no older copy", n.cfg.Name)
 	}
-	return model.Refuse(model.Unreachable, "%s has restarted, and the bucket has not yet shown that no restore has ended its cluster", n.cfg.Name)
+	return model.Refuse(model.Unreachable, "%s has restarted or stood still, and the bucket has not yet shown that no restore has ended its cluster", n.cfg.Name)
 }
 
 // checkOrder refuses an order on a writer that has yet to see its epoch. It never waits.

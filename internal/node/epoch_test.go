@@ -2,7 +2,7 @@ package node_test
 
 import (
 	"bytes"
-	"fmt"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -78,7 +78,7 @@ func TestAnEndedClusterTakesNoOrderOrUploadAndJoinsTheRestoredOne(t *testing.T) 
 	c.await("an order is saved", func() bool { return c.order("w1") == nil })
 }
 
-// checkNoCommit demands that each writer refuse a change for want of the bucket.
+// checkNoCommit demands that each writer refuse a change, and a read, for want of the bucket.
 func (c *cluster) checkNoCommit() {
 	c.Helper()
 	for name, n := range c.nodes {
@@ -86,6 +86,9 @@ func (c *cluster) checkNoCommit() {
 		_, command := c.newChange()
 		if _, err := n.Propose(c.Context(), command); !refusedFor(err, model.NoMajority) || !strings.Contains(err.Error(), "bucket") {
 			c.Errorf("a commit through %s got %v", name, err)
+		}
+		if _, err := n.ReadIndex(c.Context()); !refusedFor(err, model.NoMajority) {
+			c.Errorf("a read through %s got %v", name, err)
 		}
 	}
 }
@@ -99,7 +102,6 @@ func TestAnEndedClusterWithNoBucketConfirmsNoCommit(t *testing.T) {
 	c.checkSaved()
 }
 
-// One writer runs on, and the two that restart take its word: see journal/bug-ended-cluster-returns.md.
 func TestAWriterThatRunsOnThroughARestoreVouchesForNoCommit(t *testing.T) {
 	c := newSettledCluster(t)
 	backup := c.backUp()
@@ -110,13 +112,27 @@ func TestAWriterThatRunsOnThroughARestoreVouchesForNoCommit(t *testing.T) {
 	c.bucket.down.Store(true)
 	restored.restore(backup, 0)
 	c.startWriters("w1", "w2")
-	c.save("w1")
+	c.checkNoCommit()
 	c.stopAll()
 	restored.startWriters(threeWriters...)
 	restored.awaitRestored()
+	restored.saved = c.saved
+	restored.checkSaved()
+}
+
+// They see just what they would in an outage of the bucket: see journal/no-fix.md.
+func TestAStrongQuorumThatRunsOnThroughARestoreConfirmsNoCommit(t *testing.T) {
+	c := newSettledCluster(t)
+	backup := c.backUp()
+	restored := c.copyBucket() // It stands for the same bucket, from which they are cut off.
+	c.bucket.down.Store(true)
+	restored.restore(backup, 0)
 	var lost error
-	if files := restored.nodes["w1"].replica.View().Catalog().Len(); files < len(c.saved) {
-		lost = fmt.Errorf("%d of %d confirmed files are listed", files, len(c.saved))
+	_, command := c.newChange()
+	for deadline := time.Now().Add(10 * time.Second); lost == nil && time.Now().Before(deadline); time.Sleep(timers.Retry) {
+		if _, err := c.nodes["w1"].Propose(c.Context(), command); err == nil {
+			lost = errors.New("the ended cluster has confirmed a commit")
+		}
 	}
 	known.Bug(t, lost)
 }
@@ -128,8 +144,13 @@ func TestWritersThatStartedWithoutTheBucketTakeOrdersOnceItIsBack(t *testing.T) 
 	c.bucket.down.Store(true)
 	c.startWriters(threeWriters...)
 	c.checkNoCommit()
-	c.checkSaved()
+	for name, n := range c.nodes {
+		if view, label := n.replica.Read(time.Now()); view.Catalog().Len() != len(c.saved) || label.Staleness != model.UnknownStaleness {
+			t.Errorf("%s lists %d files, with a staleness of %v", name, view.Catalog().Len(), label.Staleness)
+		}
+	}
 	c.bucket.down.Store(false)
+	c.checkSaved()
 	for name, n := range c.nodes {
 		c.save(name)
 		c.await("an order is saved through "+name, func() bool { return c.order(name) == nil })

@@ -33,6 +33,9 @@ type errand struct {
 	Write *trust.Stored `json:"write,omitempty"`
 	// Look asks for only the ledger among the records.
 	Look bool `json:"look,omitempty"`
+	// Epoch makes either read fail unless the claim is read too, and still names the epoch. An ended epoch's
+	// records may remain, and the peer that reads them may have run on through the restore.
+	Epoch bool `json:"epoch,omitempty"`
 	// Landing is a compactor's command. It asks, in place of either, that its merge be confirmed.
 	Landing []byte `json:"landing,omitempty"`
 }
@@ -101,26 +104,26 @@ func (w *writer) doErrand(ctx context.Context, e errand) (r errandResult, err er
 		r.Confirmed = err == nil
 	case e.Write != nil:
 		r.Stands, err = discovery.WriteLedger(ctx, w.cfg.Runtime, w.records, w.cluster, *e.Write)
-	case e.Look:
-		r.Stands, err = discovery.ReadLedger(ctx, w.records, w.cluster)
-		r.Records.Ledger = r.Stands.Ledger
 	default:
-		r.Records, err = w.readOwnRecords(ctx)
+		var unconfirmed error
+		group := w.cfg.Runtime.NewGroup()
+		if e.Epoch || !e.Look && !w.node.confirmed() {
+			group.Go(func() { unconfirmed = w.node.seeEpoch(ctx, w.id) })
+		}
+		r.Records, err = w.readOwnRecords(ctx, e.Look)
+		group.Wait()
+		err = cmp.Or(err, unconfirmed)
 	}
 	return r, err
 }
 
-// readOwnRecords fails if a restore may have ended the epoch, whose records would still be there.
-func (w *writer) readOwnRecords(ctx context.Context) (trust.Records, error) {
-	var unconfirmed error
-	group := w.cfg.Runtime.NewGroup()
-	if w.node.checkConfirmed() != nil {
-		group.Go(func() { unconfirmed = w.node.ConfirmEpoch(ctx) })
+func (w *writer) readOwnRecords(ctx context.Context, onlyLedger bool) (trust.Records, error) {
+	if onlyLedger {
+		stored, err := discovery.ReadLedger(ctx, w.records, w.cluster)
+		return trust.Records{Ledger: stored.Ledger}, err
 	}
 	// Each object gets a few tries of its own, or a bucket that fails now and then would never give all.
-	records, err := discovery.ReadRecords(ctx, w.cfg.Runtime, w.node.records.Trying(3), w.cluster, w.cfg.Replica.Roster().Writers()...)
-	group.Wait()
-	return records, cmp.Or(err, unconfirmed)
+	return discovery.ReadRecords(ctx, w.cfg.Runtime, w.node.records.Trying(3), w.cluster, w.cfg.Replica.Roster().Writers()...)
 }
 
 func (w *writer) sendErrand(ctx context.Context, to roster.Member, e errand) (r errandResult, err error) {

@@ -43,7 +43,7 @@ type Node struct {
 	// sharing holds the places of peers that are shown to lead to this node's store, and apart says of one that it does not.
 	sharing sync.Map
 	apart   atomic.Pointer[string]
-	// unconfirmed is the identity of a writer that has started without a sight of its claim, or nil.
+	// unconfirmed is the identity of a writer that has not seen its claim since it started or stood still, or nil.
 	unconfirmed atomic.Pointer[identity]
 	// moved is the identity of a writer that has yet to compare a new place with what it has witnessed, or nil.
 	moved atomic.Pointer[identity]

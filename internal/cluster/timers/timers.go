@@ -113,6 +113,10 @@ const (
 	// Objection is how long a peer must object to a process before that stops. One that lags may
 	// object to a process that has rightly taken over, but not for this long.
 	Objection = 3 * time.Second
+	// RestoreWatch is how long a cluster must stand still before a restore ends it, if most of its writers may be
+	// running. A writer that has applied nothing for Standstill reckons with that.
+	RestoreWatch = 45 * time.Second
+	Standstill   = RestoreWatch - 5*time.Second
 )
 
 // Connections between writers.

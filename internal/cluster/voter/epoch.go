@@ -1,26 +1,87 @@
 package voter
 
 import (
-	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A restore ends an epoch while all its writers are down, and only the bucket says so. To writers that then start
-// without the bucket it looks like a power cut, and what they confirmed would be lost. So a writer takes nothing
-// from clients until it has seen its epoch in the bucket, or has heard a peer that knows the epoch to stand.
+// A restore ends an epoch whose cluster has stood still, and only the bucket says so. To writers that go on
+// without the bucket it looks like a power cut or a partition, and the changes and reads that they confirmed would be wrong.
+//
+// So a writer doubts its epoch when it starts, and whenever it has applied nothing for as long as a restore watches.
+// The doubt ends with a sight of the bucket, or on the word of a majority that has none. One writer's word is not
+// enough: it may have been frozen through the restore, along with its clocks.
 
-var errEpochInDoubt = model.Refuse(model.NoMajority, "every writer has restarted, and the bucket has not yet shown that no restore has ended the cluster")
+var (
+	errEpochInDoubt = model.Refuse(model.NoMajority, "most writers have restarted or stood still, and the bucket has not yet shown that no restore has ended the cluster")
+	errSavedInDoubt = errors.New("the outcome is unknown: " + errEpochInDoubt.Error())
+)
 
-// SawEpoch tells the Core that the bucket has shown its epoch since this process started.
-func (c *Core) SawEpoch() { c.epochStands = true }
+// epoch is what a writer knows of whether a restore has ended its cluster.
+type epoch struct {
+	stands bool
+	// still is set from timers.Standstill after the last entry was applied until the next is. A restore may
+	// end the epoch at any moment of that time, so nothing that is learnt in it counts.
+	still bool
+	// doubted is when the last doubt began, by the awake clock.
+	doubted time.Duration
+	// applied was reached at these readings of the monotonic and the wall clock. The first stops while a machine is suspended.
+	applied   model.Position
+	now, wall time.Time
+}
 
-func (c *Core) hearOfEpoch(from *peer) {
-	if pulse := from.answer(c.Boot); pulse != nil && !pulse.GetEpochInDoubt() {
-		c.epochStands = true
+// SawEpoch tells the Core that the bucket has shown its epoch since this process started, and since any World.DoubtEpoch.
+func (c *Core) SawEpoch() { c.epoch.stands = !c.epoch.still }
+
+// Overslept reports whether a Tick must come before the next Flush, though none is due: the machine has been suspended.
+func (c *Core) Overslept(wall time.Time) bool { return wall.Round(0).Sub(c.wall) >= timers.Standstill }
+
+func (c *Core) reviewEpoch() {
+	e := &c.epoch
+	if !e.now.IsZero() && max(c.now.Sub(e.now), c.wall.Round(0).Sub(e.wall)) >= timers.Standstill {
+		e.stands, e.still = false, true
+	}
+	if e.now.IsZero() || e.applied != c.applied {
+		if e.still {
+			e.doubted = c.awake
+			c.World.DoubtEpoch()
+		}
+		e.still, e.applied, e.now, e.wall = false, c.applied, c.now, c.wall.Round(0)
+	}
+	if !e.stands && c.quorums.Quorum(c.vouchesForEpoch) {
+		c.SawEpoch()
 	}
 }
 
-func (c *Core) mayBeLostToARestore(op *peerpb.Op) bool {
-	return !c.epochStands && (state.IsChange(op.GetCommand()) || state.IsOrder(op.GetCommand()))
+// vouchesForEpoch reports whether a peer has said, since this writer's doubt began, that it has none.
+func (c *Core) vouchesForEpoch(id uint64) bool {
+	p := c.peers.byID[id]
+	return p.present() && p.answer(c.Boot) != nil && time.Duration(p.pulse.GetEcho()) >= c.epoch.doubted && !p.pulse.GetEpochInDoubt()
+}
+
+// epochInDoubt reports whether the voters for which in holds may be those of an ended cluster: this one doubts, or
+// another does and the rest are no majority.
+func (c *Core) epochInDoubt(in func(id uint64) bool) bool {
+	doubts := func(p *peer) bool { return p != nil && p.pulse.GetEpochInDoubt() && in(p.ID) }
+	sure := func(id uint64) bool { return in(id) && !doubts(c.peers.byID[id]) }
+	return !c.epoch.stands || slices.ContainsFunc(c.peers.all, doubts) && !c.quorums.Quorum(sure)
+}
+
+// mayBeLostToARestore reports whether a client must not be told that those voters have saved a command.
+func (c *Core) mayBeLostToARestore(command []byte, in func(id uint64) bool) bool {
+	return c.epochInDoubt(in) && (state.IsChange(command) || state.IsOrder(command))
+}
+
+// conclude answers the request that this leader has filed under an entry. It may have been taken before the doubt began.
+func (c *Core) conclude(entry state.Entry, outcome state.Outcome) {
+	if c.mayBeLostToARestore(entry.Data, func(id uint64) bool { return c.evidence.Acknowledged(id) >= entry.Index }) {
+		c.requests.Conclude(entry.Index, model.Position{}, errSavedInDoubt)
+	} else {
+		c.requests.Conclude(entry.Index, outcome.Position, outcome.Err())
+	}
 }

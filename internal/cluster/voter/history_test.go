@@ -163,11 +163,13 @@ func TestTheOnlyCopyIsKeptWhenTheOthersHaveOutgrownIt(t *testing.T) {
 	}
 }
 
-// Every writer comes back old while the bucket is down, so nothing shows the loss but this reader's own state.
+// Every writer comes back from before an outage of the bucket, so nothing shows the loss but this reader's own state.
 func TestAReaderThatHoldsLostChangesConfirmsNoRead(t *testing.T) {
 	s, leader, _ := start(t, writers(3))
 	reader, voters := s.Add(model.Reader), s.Nodes[:3]
 	s.AwaitReady(reader)
+	setBucket(false, s.Nodes...)
+	s.Run(promptly)
 	var backups []sim.Directory
 	for _, n := range voters {
 		backups = append(backups, n.Backup())
@@ -175,7 +177,7 @@ func TestAReaderThatHoldsLostChangesConfirmsNoRead(t *testing.T) {
 	offerChanges(s, leader, 10*time.Second)
 	s.Run(promptly)
 	s.ExceedPromises()
-	setBucket(false, s.Nodes...)
+	setBucket(true, voters...)
 	for i, n := range voters {
 		n.RollBack(backups[i])
 		n.Start()

@@ -62,7 +62,7 @@ func (c *Core) pulse() *peerpb.Pulse {
 		VotersPending: c.applied.Index < min(c.changes.last, c.hard.GetCommit()),
 		Trusted:       c.restart.Vouches(c.disk.term),
 		Doubt:         uint32(c.restart.Doubt()),
-		EpochInDoubt:  !c.epochStands,
+		EpochInDoubt:  !c.epoch.stands,
 
 		Eligible:    c.eligible(),
 		Leaving:     c.leaving,
@@ -138,7 +138,6 @@ func (c *Core) receivePulse(from *peer, pulse *peerpb.Pulse) {
 	}
 	c.compareHistory(from)
 	c.hear(from)
-	c.hearOfEpoch(from)
 	c.canvass(from)
 	c.checkAcknowledged(from)
 }

@@ -73,12 +73,17 @@ func (c *Core) LookedAtLedger(asked, found uint64, err error) {
 
 // finishRead takes an index that a leader has confirmed. The entry there is of that leader's term.
 func (c *Core) finishRead(context []byte, at model.Position) {
-	if seq, ours := bytes.CutPrefix(context, bootBytes(c.Boot)); ours && len(seq) == 8 {
-		c.reads.Confirmed(binary.BigEndian.Uint64(seq), at, c.Replica.Confirm)
+	seq, ours := bytes.CutPrefix(context, bootBytes(c.Boot))
+	if !ours || len(seq) != 8 {
+		return
 	}
+	confirm := c.Replica.Confirm
+	if c.epochInDoubt(c.live) { // A restored cluster may have saved more.
+		c.reads.Expire(c.awake, errEpochInDoubt)
+		confirm = c.Replica.ConfirmLag
+	}
+	c.reads.Confirmed(binary.BigEndian.Uint64(seq), at, confirm)
 }
 
-func (c *Core) staleness() time.Duration {
-	_, read := c.Replica.Read(c.now)
-	return read.Staleness
-}
+// staleness is how far this writer is behind its leader. Writers go by that among themselves, even while clients are given no bound.
+func (c *Core) staleness() time.Duration { return c.Replica.Lag(c.now) }

@@ -21,13 +21,14 @@ type Replica struct {
 	state    *state.State
 	ticked   reading
 
-	mu        sync.Mutex
-	view      *state.View
-	changed   chan struct{} // nil while nobody waits
-	freshness freshness
-	history   history
-	gaps      []Gap
-	quiet     map[string]*Quiet
+	mu      sync.Mutex
+	view    *state.View
+	changed chan struct{} // nil while nobody waits
+	// lag also counts the confirmations that bound no staleness.
+	freshness, lag freshness
+	history        history
+	gaps           []Gap
+	quiet          map[string]*Quiet
 }
 
 // New returns a replica that has no state until Restore.
@@ -44,7 +45,7 @@ func (r *Replica) Restore(s *state.State) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.view != nil && !continues(r.view, view) {
-		r.freshness, r.gaps = freshness{}, nil
+		r.freshness, r.lag, r.gaps = freshness{}, freshness{}, nil
 	}
 	r.history = history{floor: view.Position().Index}
 	r.wakeAll()
@@ -100,6 +101,7 @@ func (r *Replica) Answered(data []byte) (state.Outcome, bool) {
 func (r *Replica) publish(view *state.View) {
 	r.view = view
 	r.freshness.advance(view.Position().Index)
+	r.lag.advance(view.Position().Index)
 	if r.changed != nil {
 		close(r.changed)
 		r.changed = nil
@@ -158,12 +160,29 @@ func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
 // Confirm records that every change saved before asked is at or below index. It counts towards
 // the staleness bound once index is applied.
 func (r *Replica) Confirm(index uint64, asked time.Time) {
+	r.confirm(confirmation{index, asked}, &r.freshness, &r.lag)
+}
+
+// ConfirmLag is Confirm on the word of a leader whose cluster may have been ended. It counts only towards Lag.
+func (r *Replica) ConfirmLag(index uint64, asked time.Time) {
+	r.confirm(confirmation{index, asked}, &r.lag)
+}
+
+func (r *Replica) confirm(c confirmation, bounds ...*freshness) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.freshness.add(confirmation{index, asked})
-	if r.view != nil {
-		r.freshness.advance(r.view.Position().Index)
+	for _, f := range bounds {
+		if f.add(c); r.view != nil {
+			f.advance(r.view.Position().Index)
+		}
 	}
+}
+
+// Lag bounds how far the state is behind its leader's at the time now.
+func (r *Replica) Lag(now time.Time) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lag.staleness(now)
 }
 
 // Read returns the newest view and its label at the time now. The view is nil before Restore.

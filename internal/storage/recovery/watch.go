@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -19,7 +20,8 @@ var ErrAlive = errors.New("the cluster is still saving changes; stop every write
 
 // Watch is how a restore makes sure that the cluster has stopped. Witnesses that stand still do not show
 // that, since writers go on saving when they cannot write them. So each writer is asked too, and if one
-// cannot be, the bucket is watched for as long as a leader can do without it.
+// may still run, the bucket is watched for as long as a leader can do without it. By then writers that have
+// stood still doubt their epoch, and confirm nothing more without the bucket.
 type Watch struct {
 	// Quiet is the time between two looks. A cluster with a majority commits four times a second, and each
 	// writer's witness follows once a second.
@@ -34,7 +36,7 @@ type Watch struct {
 
 // NewWatch returns the Watch for a real cluster.
 func NewWatch(location bucket.Location) Watch {
-	return Watch{Quiet: 3 * time.Second, Patience: 45 * time.Second, Ask: AskOverHTTP, Location: location}
+	return Watch{Quiet: 3 * time.Second, Patience: timers.RestoreWatch, Ask: AskOverHTTP, Location: location}
 }
 
 // look is what the bucket and the writers showed at one time.
@@ -54,10 +56,17 @@ func (r *Restore) awaitStillness(ctx context.Context) (err error) {
 		if !machine.Sleep(ctx, r.watch.Quiet) {
 			return ctx.Err()
 		}
-		if err := r.checkStill(ctx); err != nil || len(r.Unheard) == 0 || time.Since(began) >= r.watch.Patience {
+		if err := r.checkStill(ctx); err != nil || !r.mayRun() || time.Since(began) >= r.watch.Patience {
 			return err
 		}
 	}
+}
+
+// mayRun reports whether a writer of the cluster is not known to have stopped.
+func (r *Restore) mayRun() bool {
+	return len(r.Unheard) > 0 || slices.ContainsFunc(r.addresses, func(address string) bool {
+		return strings.HasPrefix(r.found.answers[address], r.found.cluster+"/")
+	})
 }
 
 // checkStill fails if the old cluster has committed anything since the survey began.

@@ -1,0 +1,96 @@
+package voter_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/sim"
+)
+
+// With the bucket down, the writers in these tests see just what they would if a restore had ended their cluster.
+
+// mustWaitForTheBucket demands that no writer confirms a change or a read until only the given one has the bucket again.
+func mustWaitForTheBucket(t *testing.T, s *sim.Script, first *sim.Node) {
+	t.Helper()
+	equal(t, "nothing is confirmed", outage(s, 30*ms, 5*time.Second, s.Nodes...) >= 5*time.Second, true)
+	equal(t, "a writer leads", s.Leader() != nil, true)
+	for _, n := range s.Nodes {
+		_, label := n.Read()
+		equal(t, n.Name+" calls itself fresh", label.Staleness < 5*time.Second, false)
+		equal(t, n.Name+" confirms a read", s.Confirm(n).Wait().Err == nil, false)
+	}
+	setBucket(true, first)
+	began := s.Now()
+	for _, n := range s.Nodes {
+		outage(s, 30*ms, time.Minute, n)
+	}
+	atMost(t, "time until each writer has saved a change", s.Now()-began, 10*time.Second)
+}
+
+func TestALeaderThatWakesAmongRestartedWritersConfirmsNoChangeThatItHadTaken(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	sever(s, leader, followers...)
+	setBucket(false, s.Nodes...)
+	change := s.NewChange()
+	taken := s.Send(leader, change)
+	s.Run(5 * ms)
+	leader.Pause()
+	for _, n := range followers {
+		n.Crash()
+		n.Start()
+	}
+	s.Heal()
+	leader.Resume()
+	equal(t, "it is confirmed", taken.Wait().Err == nil, false)
+	s.Run(time.Second)
+	equal(t, "its retry is confirmed", s.Send(leader, change).Wait().Err == nil, false)
+	mustWaitForTheBucket(t, s, leader)
+}
+
+func TestWritersThatStoodStillForAsLongAsARestoreWatchesWaitForTheBucket(t *testing.T) {
+	for name, still := range map[string]func(*sim.Script, *sim.Node){
+		"paused":    func(_ *sim.Script, n *sim.Node) { n.Pause() },
+		"suspended": func(_ *sim.Script, n *sim.Node) { n.Suspend() },
+		"cut off":   func(s *sim.Script, n *sim.Node) { s.Isolate(n) },
+	} {
+		for _, size := range []struct{ writers, restarted int }{{3, 0}, {3, 1}, {5, 2}} {
+			t.Run(name, func(t *testing.T) {
+				s, leader, followers := start(t, writers(size.writers))
+				setBucket(false, s.Nodes...)
+				for _, n := range followers[:size.restarted] {
+					n.Crash()
+				}
+				for _, n := range s.Select((*sim.Node).Up) {
+					still(s, n)
+				}
+				s.Run(timers.RestoreWatch)
+				s.Heal()
+				all(s, (*sim.Node).Resume)
+				for _, n := range followers[:size.restarted] {
+					n.Start()
+				}
+				mustWaitForTheBucket(t, s, leader)
+			})
+		}
+	}
+}
+
+func TestAWriterThatAloneStoodStillNeedsNoBucket(t *testing.T) {
+	s, _, followers := start(t, writers(5))
+	setBucket(false, s.Nodes...)
+	followers[0].Pause()
+	s.Run(timers.RestoreWatch)
+	followers[0].Resume()
+	s.Run(time.Second)
+	equal(t, "a change through it", s.Commit(followers[0]).Wait().Err, nil)
+}
+
+func TestAClusterThatStoodStillForLessThanARestoreWatchesNeedsNoBucket(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	setBucket(false, s.Nodes...)
+	leader.Crash()
+	s.Run(30 * time.Second)
+	leader.Start()
+	mustSave(t, s)
+}
