@@ -30,11 +30,13 @@ func Forward(node *service.Service, arrivals *Arrivals, credentials *identity.Cr
 	if credentials != nil {
 		f.scheme, f.transport = "https", Within(node, transportToWriters(node, credentials.WriterTLS()))
 	}
-	return &httputil.ReverseProxy{Rewrite: declineUpgrade, Transport: f, ErrorHandler: f.fail}
+	return &httputil.ReverseProxy{Rewrite: rewrite, Transport: f, ErrorHandler: f.fail}
 }
 
-// declineUpgrade drops an offer of another protocol, such as h2c. HTTP/2, which the writers are called by, forbids one.
-func declineUpgrade(r *httputil.ProxyRequest) {
+// rewrite restores the malformed parameters that the proxy has dropped, so that the writer can refuse them. It declines
+// an offer of another protocol, such as h2c. HTTP/2, which the writers are called by, forbids one.
+func rewrite(r *httputil.ProxyRequest) {
+	r.Out.URL.RawQuery = r.In.URL.RawQuery
 	r.Out.Header.Del("Connection")
 	r.Out.Header.Del("Upgrade")
 }

@@ -81,6 +81,15 @@ func TestAnOfferOfAnotherProtocolIsDeclined(t *testing.T) {
 	}
 }
 
+func TestAMalformedQueryStringReachesTheWriterAsItWasSent(t *testing.T) {
+	const query = "bucket=test-50%&db=x;precision=s"
+	reader := readerOf(t, func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.URL.RawQuery) }, time.Now(), level.Newest)
+	reply := httptest.NewRecorder()
+	if Forward(reader, &Arrivals{Now: time.Now}, nil).ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/write?"+query, nil)); reply.Body.String() != query {
+		t.Errorf("the writer saw %q", reply.Body)
+	}
+}
+
 type knowing struct {
 	service.Consensus
 	status roster.Status
