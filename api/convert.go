@@ -49,6 +49,17 @@ func ParseTime(field string, t *timestamppb.Timestamp) (int64, error) {
 	return at.UnixNano(), nil
 }
 
+// ParseDuration converts the named field, which is required. AsDuration would cut a long one short.
+func ParseDuration(field string, d *durationpb.Duration) (time.Duration, error) {
+	if !d.IsValid() {
+		return 0, model.Refuse(model.Invalid, `%s is missing, or is not a duration such as "90s"`, field)
+	}
+	if kept := durationpb.New(d.AsDuration()); kept.Seconds != d.Seconds || kept.Nanos != d.Nanos {
+		return 0, model.Refuse(model.Invalid, "%s is too long: the most is 292 years", field)
+	}
+	return d.AsDuration(), nil
+}
+
 // ParseSpan converts the optional bounds of a selection. One that is absent, or beyond what Unix
 // nanoseconds can name, leaves that end open.
 func ParseSpan(minTime, maxTime *timestamppb.Timestamp) (model.Span, error) {

@@ -46,6 +46,11 @@ func (s *queries) Query(ctx context.Context, request *connect.Request[api.QueryR
 }
 
 func checkQuery(m *api.QueryRequest) error {
+	if m.Every != nil {
+		if _, err := api.ParseDuration("every", m.Every); err != nil {
+			return err
+		}
+	}
 	switch {
 	case m.Field == "":
 		return model.Refuse(model.Invalid, "field is empty")

@@ -62,6 +62,7 @@ func TestBadQueriesAreRefused(t *testing.T) {
 	for cause, request := range map[string]*api.QueryRequest{
 		"table is empty":    {Field: "f"},
 		"field is empty":    {Table: "m"},
+		"292 years":         {Table: "m", Field: "f", Every: &durationpb.Duration{Seconds: 1e10}},
 		"every is negative": {Table: "m", Field: "f", Every: durationpb.New(-1)},
 		"raise every":       {Table: "m", Field: "f", Every: durationpb.New(1)},
 		"minTime":           {Table: "m", Field: "f", MinTime: api.TimeOf(2), MaxTime: api.TimeOf(1)},

@@ -60,7 +60,10 @@ func (w pieceWriter) Write(piece []byte) (int, error) {
 func (r recoveryService) beginBackup(ctx context.Context, view *state.View, req *api.BackupRequest) (*api.BackupResponse, error) {
 	keep := defaultBackupKeep
 	if req.Keep != nil {
-		keep = req.Keep.AsDuration()
+		var err error
+		if keep, err = api.ParseDuration("keep", req.Keep); err != nil {
+			return nil, err
+		}
 	}
 	notHeld := func(caveat string) (*api.BackupResponse, error) {
 		return &api.BackupResponse{Hold: &api.BackupResponse_Held{Held: &api.BackupHold{Caveat: caveat}}}, nil

@@ -96,10 +96,8 @@ func needLevelThree(view *state.View, what string) error {
 }
 
 func parseDuration(field string, d *durationpb.Duration) (nanos int64, err error) {
-	if !d.IsValid() {
-		return 0, model.Refuse(model.Invalid, `%s is missing, or is not a duration such as "90s"`, field)
-	}
-	return int64(d.AsDuration()), nil
+	length, err := api.ParseDuration(field, d)
+	return int64(length), err
 }
 
 func ordered(index uint64, err error) (*connect.Response[api.OrderResponse], error) {

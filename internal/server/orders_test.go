@@ -46,6 +46,8 @@ func TestMalformedOrdersNameTheirCause(t *testing.T) {
 		{"SetRetention", `{"id":"00000000000000000000000000","table":"t","keep":"1s"}`, "id is zero"},
 		{"SetRetention", `{"id":"ID","table":"t"}`, "keep is missing"},
 		{"SetRetention", `{"id":"ID","table":"t","keep":"0s"}`, "longer than zero"},
+		{"SetRetention", `{"id":"ID","table":"t","keep":"31536000000s"}`, "292 years"},
+		{"SetRollup", `{"id":"ID","table":"t","into":"u","window":"31536000000s"}`, "292 years"},
 		{"SetRetention", `{"id":"ID","keep":"1s"}`, "table is empty"},
 		{"SetRollup", `{"id":"ID","table":"t","window":"1s"}`, "into: table is empty"},
 		{"SetRollup", `{"id":"ID","table":"t","into":"u","window":"0s"}`, "at least"},
