@@ -1,13 +1,10 @@
--- Reads a table with DuckDB as Keelson does. Set the variables, and name your tags where marked.
+-- Reads a table with DuckDB as Keelson does. Set the two variables first.
 --
 --   keelson files turbines --json > listing.json
 --   duckdb -c "set variable listing = 'listing.json'; set variable folder = 's3://BUCKET/PREFIX/'" -c ".read points.sql" \
 --     -c "select turbine, count(power), sum(power) from points('power') group by all"
 --
 -- On a rollup's table, ask `visible` for sum(power_count), sum(power_sum), min(power_min) and max(power_max).
-
-create macro tag_of(r, name) as coalesce(map {'site': r.site, 'turbine': r.turbine}[name], ''); -- your tags
-create macro series_of(r) as [r.site, r.turbine]; -- your tags
 
 create table files as
 select getvariable('folder') || f.key as path, f.index, f.pendingDeletes, f.expired
@@ -45,28 +42,41 @@ insert into stored select * replace (regexp_replace(name, '_[a-z]+$', '') as nam
 
 -- DuckDB's names ignore case. Tags and fields that it would mix up, or take for this script's, are numbered: "kW::1", "kw::2".
 create table labels as
-select name, kind, name || if(kind in ('tag', 'field') and (count(*) over alike > 1 or lower(name) in ('time', '_version', '_file', '_row')),
-    '::' || row_number() over (alike order by name, kind), '') as label, filled
-from (select name, kind, bool_or(filled) as filled from stored group by all) window alike as (partition by lower(name));
+select name, kind, name || if(kind in ('tag', 'field') and (count(*) over alike > 1 or lower(name) in ('time', '_version', '_file', '_row', '_tags')),
+    '::' || row_number() over (alike order by name, kind), '') as label, filled, mixed
+from (
+    select name, kind, bool_or(filled) as filled, bool_or(filled and role = 'string') and bool_or(filled and role != 'string') as mixed
+    from stored group by all)
+window alike as (partition by lower(name));
 
 -- One read for each set of files with the same columns. A field's columns take its widest type, as they do across files.
+-- Its strings would make text of its numbers, so a field that has both gives them a column of their own: "kw::string".
 create macro quoted(text, mark) as mark || replace(text, mark, mark || mark) || mark;
 set variable reads = (
     with parts as (
         select path, footer, format('coalesce({}) as {}', array_to_string([
             '#' || p || case when bool_or(type = 'BYTE_ARRAY') then '::varchar' when bool_or(type = 'DOUBLE') then '::double' else '' end
-            for p in list(position order by position)], ', '), quoted(label, '"')) as part
-        from stored join labels using (name, kind) where stored.filled or not labels.filled group by path, footer, label),
+            for p in list(position order by position)], ', '), quoted(any_value(label) || if(apart, '::string', ''), '"')) as part
+        from (select stored.*, label, mixed and role = 'string' as apart from stored join labels using (name, kind) where stored.filled or not labels.filled)
+        group by path, footer, label, apart),
     layouts as (select path, footer, string_agg(part, ', ' order by part) as layout from parts group by path, footer)
     select string_agg(read, ' union all by name ') from (
         select format('select {}, "keelson file" as _file from read_parquet([{}], filename = ''keelson file'', hive_partitioning = false)',
             layout, string_agg(quoted(path, ''''), ', ')) as read
         from layouts group by footer, layout));
 
--- The rows that no delete or expiry hides, each with its version and its file.
+set variable tags = (
+    select format('map([{}]::text[], [{}]::text[])', coalesce(string_agg(quoted(name, ''''), ', ' order by name), ''),
+        coalesce(string_agg(quoted(label, '"'), ', ' order by name), ''))
+    from labels where kind = 'tag');
+create macro tag_of(r, name) as coalesce(r._tags[name], '');
+
+-- The rows that no delete or expiry hides, each with its version, its file and a map of its tags.
 create view visible as
 select _row.* replace (coalesce(_row._version, files.index) as _version)
-from (from query(getvariable('reads')) union all by name select null::bigint as _version where false) _row
+from (
+    from query(format('select *, {} as _tags from ({})', getvariable('tags'), getvariable('reads')))
+    union all by name select null::bigint as _version where false) _row
 join files on files.path = _row._file
 anti join hidden h on h.path = _row._file and _row.time between h.minTime and h.maxTime
     and coalesce(len([_tag for _tag in map_entries(h.tags) if tag_of(_row, _tag.key) != _tag.value]), 0) = 0
@@ -74,5 +84,5 @@ anti join hidden h on h.path = _row._file and _row.time between h.minTime and h.
 
 -- The rows that hold the last value of a field. After a take-back, two files may hold the same version of a point.
 create macro points(field) as table
-from (from visible where columns(lambda name: name = field) is not null) _row
-qualify rank() over (partition by series_of(_row), time order by _version desc, _file) = 1;
+from (from visible where list_bool_or(list_value(unpack(columns(lambda name: name in (field, field || '::string')) is distinct from null))))
+qualify rank() over (partition by _tags, time order by _version desc, _file) = 1;

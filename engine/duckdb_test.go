@@ -143,6 +143,12 @@ func TestTheDocumentedScriptReadsAFieldWhateverItsColumnIsCalled(t *testing.T) {
 		"two types in one file": {writes: []string{tags + "kw=1i 1000\n" + tags + "kw=1.5 2000"}, field: "kw", want: "2,2.5\n"},
 		"beside fields of many types": {writes: []string{tags + "kw=1i,a=1,b=1,c=1i,d=true 1000\n" + tags + `kw=2i,a="x",b=true,c=1u,d="x" 2000` + "\n" + tags + "c=true 3000", tags + `a=1u,b="x",c=1.5,d=1i 4000`},
 			field: "kw", want: "2,3\n"},
+		"a string that was corrected": {writes: []string{tags + "kw=9i 1000", tags + `kw="n/a" 2000`, tags + "kw=10i 2000"}, field: "kw", want: "2,19\n"},
+		"a string over a number":      {writes: []string{tags + "kw=9i 1000\n" + tags + "kw=5i 2000", tags + `kw="n/a" 2000`}, field: "kw", want: "1,9\n"},
+		"series that differ in any tag": {writes: []string{"m,host=a kw=1i 1000\nm,host=b kw=2i 1000\nm,Host=b kw=4i 1000\nm,host=c kw=8i 1000"}, field: "kw", want: "3,7\n", then: func(n *fakeNode) {
+			n.files[0].PendingDeletes = []model.Delete{{ID: model.NewID(), Span: model.AllTime(), Tags: map[string]string{"host": "c"}}}
+		}},
+		"no tags":                   {writes: []string{"m kw=1i,_tags=5 1000", "m kw=2i 1000"}, field: "kw", want: "1,2\n"},
 		"names that differ in case": {writes: []string{tags + "kw=1i 1000", tags + "kW=5i 2000", tags + "kw=2i,kW=7i 3000"}, field: "kw::2", want: "2,3\n"},
 		"the script's own names":    {writes: []string{tags + "kw=1i,_version=9i,r=1,filename=1,_row=1 1000", tags + "kw=2i,_version=1i 1000"}, field: "kw", want: "1,2\n"},
 	} {
