@@ -34,7 +34,6 @@ A write touches only its files' spans, up to 1,024 gaps. A window that a delete 
 **A wrong guess.** Any later file in the source first counted as a write. A backup of the epoch between then lost the windows, in one seed of ten.
 
 **Still open.** A window whose expiry no checkpoint has. Its newest files may be in no state, and a rollup's object does not say which others it has replaced, so adding it could count rows twice.
-Where the checkpoint's own files were current, and a raw object of the window has vanished, they would be the better record. Putting those back is possible, and has not been built.
 
 **Test.** `TestARollupsWindowIsTakenBackAfterASecondRestore`, `TestAnEarlierPointKeepsNoWindowFromBeingTakenBack`, `TestADeleteThatCutsAWindowKeepsOnlyItsOwnSeriesFromBeingTakenBack`,
 `TestRollupsOutliveTheirRawRowsThroughThreeRestores`.
@@ -51,3 +50,17 @@ Where the checkpoint's own files were current, and a raw object of the window ha
 
 **Test.** `TestARollupsWindowIsTakenBackBesideALaterPoint` had the write succeed, and now demands the refusal and the window. `TestADeleteThatWouldCostASeriesItsWindowWaitsForTakeBack`, `TestAWindowWaitsForTakeBackNoLongerThanItIsWanted`,
 `TestRollupsOutliveTheirRawRowsBesideALatePoint`. Three older tests reopen the window before their write or delete. The model of points lets a restored cluster refuse what the lost history could, while that one's windows wait.
+
+## A window that was not whole
+
+**Found** by another fixer (a model), who traced a random run.
+
+**How it showed.** A window that an earlier restore had gone back over, and that nobody had vouched for, was named and left, though it was the only record.
+
+**Cause.** Such a window might be worse than the restored one, so it was never taken. Nor was one whose raw objects went after the newest checkpoint.
+
+**Fix.** Both are put back where no file of the chain reaches into them. And where a lost delete cut a frozen window, its caller's `keep` or `widen` now stands: the series had always been left out.
+
+**Cost.** None.
+
+**Test.** `TestAWindowThatWasNotWholeIsTakenBackWhereNothingElseIs`, `TestAWindowIsTakenBackThoughNoCheckpointHasItsExpiry`, `TestAWindowHeedsTheChoiceOfALostDeleteThatCutIt`.

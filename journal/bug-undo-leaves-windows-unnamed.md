@@ -8,9 +8,20 @@
 
 **Fix.** It is named, and stands in the way of the sweep, if an undone delete had reached it and its raw rows may be gone.
 
-**Still open.** The windows are not put back. A rollup's rows add up, and a tombstone does not say whether a revision had hidden its file, or which deletes it had obeyed, so a window could count twice.
-That takes a state from before the delete. One of the last three checkpoints may be such a state, for a minute or so, and a backup that is one can simply be restored. Reading the former is possible, and was not built.
+**Test.** `TestAWindowThatAnUndoCannotBringBackIsNamed`.
 
-**Cost.** None.
+## Putting them back
 
-**Test.** `TestAWindowThatAnUndoCannotBringBackIsNamed`. `TestAnUndoBringsBackAWindowThatIsNewerThanTheBackup` is expected to fail.
+**Found** again by a tester (a model), for a rollup's retention that was set by mistake: `take-back-passes-over-expired-windows`. Those objects were not even named. A mistaken reopen is a twin.
+
+**Cause.** A restore read only the newest checkpoint, which has obeyed the mistake. The dead objects [cannot simply be added](no-fix.md#a-window-that-no-checkpoint-has).
+
+**Fix.** For each such order the restore loads the last checkpoint before it. A checkpoint's objects wait out the same grace as the files, so it is there about as long as they are. Its final windows are taken back like the newest one's, and in their place.
+A window is left out if it has been made again since. If the raw retention does not show that it took no write, it is put only where nothing else is back.
+
+**Not built.** For that last kind, telling a later write from the backup's own part of the window. A write of the last seconds is in no state, and would be dropped from the rollup unnamed.
+
+**Cost.** Level 4. A restore loads one more checkpoint for each such order, and fails if that is there and cannot be read. A delete that is first undone at a later restore has its windows only named.
+
+**Test.** `TestARestoreBringsBackAWindowThatAMistakeTook`, `TestARestoreBringsBackTheWindowsThatAMistakeTook`, `TestAnUndoBringsBackTheSeriesThatTheLatestWindowLacks`, `TestAnEarlierWindowTakesThePlaceOfNoLaterPoint`.
+The test that was expected to fail has no checkpoint between the window and its drop, and still does, as `TestAnUndoBringsBackAWindowThatNoCheckpointHas`.

@@ -8,7 +8,7 @@
 
 **Fix.** They are treated like the windows that a delete cuts: taken back wherever no file of the chain reaches into them, named, and not called whole.
 
-**What is left.** The undone series does not return there. A window of which the cluster has some rows keeps only those.
+**What is left.** The undone series returns only [from an earlier checkpoint](bug-undo-leaves-windows-unnamed.md#putting-them-back). A window of which the cluster has some rows keeps only those.
 
 **Cost.** None.
 

@@ -102,3 +102,9 @@ A second model could not refute this for an absent key whose job passed the gate
 
 All clocks are a day ahead of the log. Either the machines were down for a day, or the clocks are wrong and will be put right. A writer that forgets an id must refuse all ids of its time for good. In the second history that time comes again,
 and right clients would then be refused for as long as the clocks were wrong. So the ids stay until an operator says which it was.
+
+## A window that no checkpoint has
+
+Two dead objects of a rollup have rows of one window, and its raw rows are gone. In one history they are two parts of it, and both must be added. In the other the second is a revision of the first, and to add both counts its points twice.
+A rollup's object does not say what it replaced, a tombstone does not say what hid its file, and a series that the second lacks may be in another stripe or have been erased. Only a state that lists the files tells, so without one the objects are named.
+This argument has not been put to a second model.

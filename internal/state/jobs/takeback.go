@@ -98,23 +98,33 @@ func (v *View) Disowned(later *View) iter.Seq2[string, model.Span] {
 // Doubt is for what Disowned has yielded.
 func (s *State) Doubt(table string, span model.Span) { s.doubt(table, span) }
 
-// Settled returns the windows of a span in which a rollup counts every point, and has done with its raw rows: those have
-// gone, or with ended it reads them no more. It has none whose rows a delete could not tell by their tags.
-func (v *View) Settled(r *Tier, span model.Span, ended bool) []model.Span {
+// Spent returns the parts of a span in which a rollup has done with its raw rows, since those have gone.
+func (v *View) Spent(r *Tier, span model.Span) []model.Span {
+	spent := timelineOf(r.frozen.spans(span))
+	spent.addAll(v.Table(v.Root(r.Into)).expired.spans(span))
+	return slices.Collect(spent.spans(span))
+}
+
+// Settled returns the windows of a span that lie within some spent parts and can be taken back, and those of the span
+// that may lack points. None can that counts deleted rows, or whose rows a delete could not tell by their tags.
+func (v *View) Settled(r *Tier, span model.Span, spent []model.Span) (settled, imperfect []model.Span) {
 	if r.untagged {
-		return nil
+		return nil, nil
 	}
-	done := timelineOf(r.frozen.spans(span))
-	if done.addAll(v.Table(v.Root(r.Into)).expired.spans(span)); ended {
-		done.add(span)
-	}
-	unfit := timelineOf(done.gaps(span, 1))
-	unfit.addAll(r.whole.gaps(span, 1))
+	done := timelineOf(slices.Values(spent))
+	unfit, lacking := timelineOf(done.gaps(span, 1)), timelineOf(r.whole.gaps(span, 1))
 	unfit.addAll(v.Table(r.Into).expired.spans(span))
 	for below := range v.chain(r.Into) {
-		unfit.addAll(below.dirty.spans(span))
+		for waiting := range below.dirty.within(span) {
+			if lacking.add(waiting.Span); waiting.isOwed() {
+				unfit.add(waiting.Span)
+			}
+		}
 	}
-	return slices.Collect(unfit.gaps(span, r.Window))
+	for part := range lacking.spans(span) {
+		imperfect = append(imperfect, r.align(part))
+	}
+	return slices.Collect(unfit.gaps(span, r.Window)), imperfect
 }
 
 // Frozen returns the frozen windows among those that a span touches.

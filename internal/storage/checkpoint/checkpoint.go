@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state"
@@ -50,7 +51,11 @@ func SeedKey(id model.ID) string { return jobs.CheckpointPrefix + "seeds/" + id.
 
 // ManifestKey returns the key for the manifest of a view.
 func ManifestKey(view *state.View, id model.ID) string {
-	return fmt.Sprintf("%s%016x/%s", epochPrefix(view.Roster().Epoch), ^view.Position().Index, id)
+	return indexPrefix(view.Roster().Epoch, view.Position().Index) + id.String()
+}
+
+func indexPrefix(epoch, index uint64) string {
+	return fmt.Sprintf("%s%016x/", epochPrefix(epoch), ^index)
 }
 
 func epochPrefix(epoch uint64) string {
@@ -86,6 +91,26 @@ func LoadBeside(ctx context.Context, on machine.Runtime, store bucket.Store, epo
 		tried[key], failures = true, errors.Join(failures, err)
 	}
 	return nil, failures
+}
+
+// LoadBetween is LoadBeside for the checkpoints after one index and before another.
+func LoadBetween(ctx context.Context, on machine.Runtime, store bucket.Store, epoch, after, before uint64, held *state.View) (*state.State, error) {
+	var keys []string
+	for o, err := range bucket.Objects(ctx, store, epochPrefix(epoch)) {
+		if err != nil {
+			return nil, fmt.Errorf("list the checkpoints: %w", err)
+		}
+		if o.Size > 0 && IsKey(o.Key) && indexPrefix(epoch, before-1) < o.Key && o.Key < indexPrefix(epoch, after) {
+			keys = append(keys, o.Key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		if s, err := loadKey(ctx, on, store, key, held); !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, snapshot.ErrDamaged) {
+			return s, err
+		}
+	}
+	return nil, snapshot.ErrNone
 }
 
 // Newest returns the manifest of the newest checkpoint of an epoch, or snapshot.ErrNone.

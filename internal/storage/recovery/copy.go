@@ -45,7 +45,7 @@ func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error
 	switch { // A rollup's object is named only if it may be the only record of its rows.
 	case !isRefusal(err):
 	case o.Fate == Replaced:
-		if !t.wasUndone(file) || !t.mayOutlive(now, file) {
+		if !t.isRegretted(now, file) || !t.mayOutlive(now, file) {
 			return outcome{}, nil
 		}
 	case o.Fate != Listed && ofRollup && (!o.Sole || !t.mayOutlive(now, file)):
@@ -83,14 +83,6 @@ func isLasting(err error) bool { return isRefusal(err) || errors.Is(err, model.E
 func (t *taker) mayOutlive(now present, file model.File) bool {
 	retention := now.view.Jobs().Table(now.view.Jobs().Root(file.Table)).Retention
 	return meets(t.report.Outliving, file) || retention != nil && file.Span.Min < jobs.Cutoff(retention, t.report.Start.Time.UnixNano())
-}
-
-// wasUndone reports whether a delete that is undone had reached a rollup's file.
-func (t *taker) wasUndone(file model.File) bool {
-	return slices.ContainsFunc(t.report.Deletes, func(d Delete) bool {
-		return d.NotApplied == undone && (d.Table == file.Table || slices.Contains(d.Above, file.Table)) &&
-			jobs.WholeWindows(d.span(), t.report.Rollups[file.Table].Window, true).Overlaps(file.Span)
-	})
 }
 
 func isRefusal(err error) bool {

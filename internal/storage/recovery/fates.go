@@ -104,6 +104,8 @@ func (j judge) findExpired() {
 			j.Outliving = append(j.Outliving, rangeOf(table.Name, model.AllTime()))
 		} else if retention := latest.Table(latest.Root(table.Name)).Retention; j.thinned && retention != nil {
 			j.Outliving = append(j.Outliving, rangeOf(table.Name, jobs.Through(jobs.Cutoff(retention, j.past.ended.UnixNano()))))
+		} else {
+			j.Outliving = append(j.Outliving, rangesOf(table.Name, j.vanishedBelow(table.Name))...)
 		}
 	}
 }
@@ -228,6 +230,11 @@ func (j judge) carryOver() {
 		}
 		if held {
 			j.Returning, j.Outliving = append(j.Returning, report.Returning...), append(j.Outliving, report.Outliving...)
+			for _, o := range report.Earlier {
+				if o.Windows = j.carryWindows(o); o.Windows != nil {
+					j.Earlier = append(j.Earlier, o)
+				}
+			}
 			for table, basis := range report.Rollups {
 				j.Rollups[table] = cmp.Or(j.Rollups[table], basis)
 			}

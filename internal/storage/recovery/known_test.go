@@ -57,8 +57,8 @@ func TestARepeatedDeleteSparesAnotherRollupBeforeTakeBack(t *testing.T) {
 	known.Bug(t, wrongIf(!made && len(h.shown()) == 0, "the other rollup has no rows left to be made from"))
 }
 
-// See journal/bug-undo-leaves-windows-unnamed.md.
-func TestAnUndoBringsBackAWindowThatIsNewerThanTheBackup(t *testing.T) {
+// See journal/no-fix.md.
+func TestAnUndoBringsBackAWindowThatNoCheckpointHas(t *testing.T) {
 	h := undoneDrop(t)
 	h.takeBack(t)
 	known.Bug(t, wrongIf(h.counted("hours") == 0, "the only record of the hour is left"))

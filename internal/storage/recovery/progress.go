@@ -48,9 +48,15 @@ func (o outcome) mark() byte {
 }
 
 // agenda returns the objects that TakeBack visits. Windows come last, tier by tier, as they depend on which rows below are back.
+// A later state's come first, while it can still be seen where an earlier one's will supersede them.
 func (r *Report) agenda() []Object {
 	objects := r.unlistedBut(r.needless)
-	slices.SortStableFunc(objects, func(a, b Object) int { return cmp.Compare(a.stage(), b.stage()) })
+	slices.SortStableFunc(objects, func(a, b Object) int {
+		if a.Windows == nil || a.stage() != b.stage() {
+			return cmp.Compare(a.stage(), b.stage())
+		}
+		return cmp.Compare(b.Seen, a.Seen)
+	})
 	return objects
 }
 

@@ -61,6 +61,8 @@ type Report struct {
 	// Unlisted are the objects that the source does not know. They hold any rows that were written,
 	// or moved by compaction, after it.
 	Unlisted []Object `json:"unlisted"`
+	// Earlier stand for windows that only a checkpoint before the latest state has. Their keys are among Unlisted.
+	Earlier []Object `json:"earlier,omitempty"`
 	// Returning says where a replaced object may hold rows that are wanted, and that no other has.
 	Returning []Range `json:"returning,omitempty"`
 	// Outliving says where a rollup's object that no state lists may count raw rows whose objects are gone.
@@ -223,7 +225,7 @@ func (r *Report) needless(o Object) bool {
 }
 
 func (r *Report) unlistedBut(skip func(Object) bool) []Object {
-	objects := slices.DeleteFunc(slices.Clone(r.Unlisted), skip)
+	objects := slices.DeleteFunc(slices.Concat(r.Unlisted, r.Earlier), skip)
 	slices.SortFunc(objects, byID)
 	return objects
 }

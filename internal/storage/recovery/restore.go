@@ -40,6 +40,9 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	if err := bucket.Probe(ctx, machine.System(), r.store, "restore"); errors.Is(err, bucket.ErrUnfit) {
 		return err
 	}
+	if err := r.findEarlier(ctx); err != nil {
+		return err
+	}
 	if err := r.checkStill(ctx); err != nil {
 		return err
 	}

@@ -33,6 +33,8 @@ type Restore struct {
 	source *state.State
 	past   past
 	lost   []model.File
+	// regrets are the lost orders whose rows are wanted back.
+	regrets []regret
 	// wanted are the keys of the unlisted objects that the source knows, and would delete.
 	wanted []string
 	// notes are the holds that must wait for the finish of an upgrade.
@@ -153,6 +155,7 @@ func (r *Restore) compare(ctx context.Context) error {
 	r.findUndone(inventory, deletes)
 	judge{Report: &r.Report, past: &r.past, deletes: deletes, thinned: thinned || vanished, refused: inventory.Refused}.decide()
 	r.sortDeletes(deletes)
+	r.findRegrets()
 	r.findCondemned(inventory, thinned)
 	slices.SortStableFunc(r.Unlisted, func(a, b Object) int { return a.Modified.Compare(b.Modified) })
 	return nil

@@ -146,10 +146,8 @@ func newTaker(ctx context.Context, host Host, store bucket.Store, dryRun bool) (
 	for _, d := range slices.Concat(t.report.EarlierDeletes, t.report.Deletes) {
 		t.reported[d.ID] = true
 	}
-	for _, o := range t.report.Unlisted {
-		if o.Windows != nil {
-			t.sets[o.Windows.table()] = append(t.sets[o.Windows.table()], o)
-		}
+	for _, o := range t.report.sets() {
+		t.sets[o.Windows.table()] = append(t.sets[o.Windows.table()], o)
 	}
 	if _, forgotten := view.Jobs().OrderCount(); forgotten > t.report.Orders {
 		if t.receipts, err = readReceipts(ctx, store, view, t.report.Start.Index); err != nil {

@@ -24,20 +24,11 @@ func (r *Restore) Undo(index uint64) error {
 	d := &r.Deletes[i]
 	d.NotApplied = undone
 	r.lapseUndone(d)
-	r.Returning = append(r.Returning, rangeOf(d.Table, d.span()))
-	// Where raw rows have expired, the rollups' files that the delete removed may be their only record.
+	var took []Range
 	for _, table := range append([]string{d.Table}, d.Above...) {
-		root := r.past.latest.Jobs().Root(table)
-		if d.Drop { // The latest state has forgotten its source.
-			root = r.past.source.Jobs().Root(table)
-		}
-		if d.Drop && root == table {
-			r.Outliving = append(r.Outliving, rangeOf(table, model.AllTime()))
-		}
-		for span := range r.past.latest.Jobs().Table(root).ExpiredAfter(0) {
-			r.Outliving = append(r.Outliving, rangeOf(table, span))
-		}
+		took = append(took, rangeOf(table, d.span()))
 	}
+	r.regret(index, took)
 	return nil
 }
 

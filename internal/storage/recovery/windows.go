@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -10,21 +11,26 @@ import (
 	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// Windows are some of a rollup's whose raw rows may be gone, as the latest state had them. A rollup's rows add up, so all
+// Windows are some of a rollup's whose raw rows may be gone, as a lost state had them. A rollup's rows add up, so all
 // files of a window are taken back in one change, in place of whatever it holds.
 type Windows struct {
 	// Below holds the tables that the rollup is made from, down to the raw one.
 	Below []string      `json:"below"`
 	Size  time.Duration `json:"size"`
-	// Settled are those of the files' windows that were whole and final.
+	// Settled are those of the files' windows that were final.
 	Settled []model.Span `json:"settled"`
+	// Imperfect are those that may lack points. They are better than nothing, and take the place of nothing else.
+	Imperfect []model.Span `json:"imperfect,omitempty"`
 	// Frozen are those that were the only record of their rows.
 	Frozen []model.Span `json:"frozen,omitempty"`
 	// Spared holds the ids of the undone deletes that those files have never obeyed.
 	Spared []string `json:"spared,omitempty"`
+	// Earlier is set if that state was not the latest. The rollups below may have lost rows since.
+	Earlier bool `json:"earlier,omitempty"`
 	// Files are as that state listed them.
 	Files []model.File `json:"files"`
 }
@@ -33,20 +39,60 @@ func (w *Windows) root() string { return w.Below[len(w.Below)-1] }
 
 func (w *Windows) table() string { return w.Files[0].Table }
 
+// sets returns the objects that stand for windows.
+func (r *Report) sets() []Object {
+	return r.unlistedBut(func(o Object) bool { return o.Windows == nil })
+}
+
 // touched widens a span to whole windows.
 func (w *Windows) touched(span model.Span) model.Span { return jobs.WholeWindows(span, w.Size, true) }
 
-// findWindows divides each rollup's files into sets that share no window.
+// setsOf divides a rollup's files into sets that share no window, and yields each with its windows.
+func setsOf(view *state.View, tiers chains, table string, deletes []Delete) iter.Seq2[*Windows, model.Span] {
+	return func(yield func(*Windows, model.Span) bool) {
+		var spared []string
+		for _, d := range deletes {
+			if d.NotApplied == undone && !mayHaveObeyed(view, d) {
+				spared = append(spared, d.ID)
+			}
+		}
+		files := slices.SortedFunc(view.Files(model.Selection{Table: table, Span: model.AllTime()}),
+			func(a, b model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
+		for len(files) > 0 {
+			w := &Windows{Below: tiers.below(table), Size: tiers[table].window, Spared: spared}
+			hull, count := w.touched(files[0].Span), 1
+			for ; count < len(files) && files[count].Span.Min <= hull.Max; count++ {
+				hull = jobs.Hull(hull, w.touched(files[count].Span))
+			}
+			w.Files, files = files[:count], files[count:]
+			if !slices.ContainsFunc(w.Files, func(f model.File) bool { return f.Shard != model.RollupShard }) && !yield(w, hull) {
+				return
+			}
+		}
+	}
+}
+
+// settle notes what a state knows of a set's windows. With ended, the rollup reads no more raw rows. Those of some
+// windows have gone since that state, and may have got points in between.
+func (w *Windows) settle(view *jobs.View, hull model.Span, ended bool, goneSince []model.Span) {
+	rollup := view.Table(w.table()).Rollup
+	done := []model.Span{hull}
+	if !ended {
+		done = view.Spent(rollup, hull)
+	}
+	unsure := withoutAll(within(goneSince, hull), done...)
+	w.Settled, w.Imperfect = view.Settled(rollup, hull, slices.Concat(done, unsure))
+	for _, span := range unsure {
+		w.Imperfect = append(w.Imperfect, w.touched(span))
+	}
+	w.Frozen = rollup.Frozen(hull)
+}
+
+// findWindows finds the latest state's sets.
 func (j judge) findWindows() {
 	j.Rollups = map[string]Basis{}
 	if j.past.source.Level() < level.Four {
 		return
-	}
-	var spared []string
-	for _, d := range j.deletes {
-		if d.NotApplied == undone && !mayHaveObeyed(j.past.latest, d) {
-			spared = append(spared, d.ID)
-		}
 	}
 	var carried []Range
 	for _, o := range j.past.left() {
@@ -54,32 +100,32 @@ func (j judge) findWindows() {
 			carried = append(carried, *o.Holds)
 		}
 	}
-	tiers := chainsOf(j.past.latest)
+	latest, tiers := j.past.latest, chainsOf(j.past.latest)
 	for table, link := range tiers {
-		j.Rollups[table] = Basis{j.past.latest.Jobs().Root(table), link.window}
-		files := slices.SortedFunc(j.past.latest.Files(model.Selection{Table: table, Span: model.AllTime()}),
-			func(a, b model.File) int { return cmp.Compare(a.Span.Min, b.Span.Min) })
-		for len(files) > 0 {
-			w := &Windows{Below: tiers.below(table), Size: link.window, Spared: spared}
-			hull, count := w.touched(files[0].Span), 1
-			for ; count < len(files) && files[count].Span.Min <= hull.Max; count++ {
-				hull = jobs.Hull(hull, w.touched(files[count].Span))
+		j.Rollups[table] = Basis{latest.Jobs().Root(table), link.window}
+		ended, vanished := j.past.endsRollup(table), j.vanishedBelow(table)
+		for w, hull := range setsOf(latest, tiers, table, j.deletes) {
+			w.settle(latest.Jobs(), hull, ended, vanished)
+			if len(w.Settled) > 0 || len(w.Below) > 1 || meets(carried, model.File{Table: table, Span: hull}) {
+				j.join(w, hull)
 			}
-			w.Files, files = files[:count], files[count:]
-			j.join(w, hull, carried)
 		}
 	}
 }
 
-// join lets the first object of a set that may have outlived its raw rows stand for all.
-func (j judge) join(w *Windows, hull model.Span, carried []Range) {
+// vanishedBelow returns the windows of a rollup in which objects of its raw table are gone.
+func (j judge) vanishedBelow(table string) (spans []model.Span) {
 	latest := j.past.latest.Jobs()
-	rollup := latest.Table(w.table()).Rollup
-	w.Settled, w.Frozen = latest.Settled(rollup, hull, j.past.endsRollup(w.table())), rollup.Frozen(hull)
-	if len(w.Settled) == 0 && len(w.Below) == 1 && !meets(carried, model.File{Table: w.table(), Span: hull}) ||
-		slices.ContainsFunc(w.Files, func(f model.File) bool { return f.Shard != model.RollupShard }) {
-		return
+	for _, f := range j.Vanished {
+		if f.Table == latest.Root(table) {
+			spans = append(spans, jobs.WholeWindows(Range{From: f.MinTime, To: f.MaxTime}.span(), latest.Table(table).Grain, true))
+		}
 	}
+	return spans
+}
+
+// join lets the first object of a set that may have outlived its raw rows stand for all.
+func (j judge) join(w *Windows, hull model.Span) {
 	first := true
 	for _, file := range w.Files {
 		switch o := j.byKey[file.Key]; {
@@ -118,7 +164,7 @@ func (j judge) carryWindows(o Object) *Windows {
 // reserveWindows keeps clients from changing the windows that are the only record of their rows, until those are back.
 func (r *Restore) reserveWindows() {
 	dropped := r.droppedSinceLatest()
-	for _, o := range r.unlistedBut(func(o Object) bool { return o.Windows == nil }) {
+	for _, o := range r.sets() {
 		w := o.Windows
 		r.source.WatchWrites(w.root(), o.Holds.span().Max)
 		reserved := w.Settled
@@ -166,7 +212,7 @@ func (t *taker) takeWindows(ctx context.Context, now present, o Object) (result 
 		following := append(now.following(o, slices.Concat(t.notBack, now.lostBelow(o.Windows, t.report))), t.superseded(now, o)...)
 		spans, result = withoutAll(spans, following...), outcome{lacking: []Range{*o.Holds}}
 		if len(withoutAll([]model.Span{o.Holds.span()}, slices.Concat(withoutAll(spans, short...), following)...)) > 0 {
-			result.left = "it is a rollup's, and of its windows only those are taken back that were whole and final, that cannot be made again, and that no later write or delete has changed; one may lack the series of a delete that cuts it or was undone"
+			result.left = "it is a rollup's, and of its windows only those are taken back that were final, that cannot be made again, that no later write has changed, and that were whole or of which nothing else is back; one may lack the series of a delete that cuts it or was undone"
 		}
 		for i := 0; i < len(spans) && err == nil; i++ {
 			var rows uint64
@@ -224,6 +270,12 @@ func (p present) prepareWindows(o Object, report *Report) (files []model.File, s
 	if cutoff := now.Policy(w.table(), p.view, jobs.Clock(p.view.Clock())).Cutoff; cutoff > o.Holds.span().Min {
 		spans = withoutAll(spans, w.touched(jobs.Through(cutoff-1)))
 	}
+	for _, imperfect := range w.Imperfect {
+		spans = withoutAll(spans, p.filled(w, imperfect)...)
+	}
+	if w.Earlier {
+		spans = withoutAll(spans, p.reopened(w, report)...)
+	}
 	// Whatever the cluster has in such windows may be of that series, and must stay.
 	lackSeries := func(windows model.Span) {
 		if windows.Overlaps(o.Holds.span()) {
@@ -241,22 +293,52 @@ func (p present) prepareWindows(o Object, report *Report) (files []model.File, s
 		if !reaches || d.Index <= o.Seen {
 			continue
 		}
-		if d.Shard != nil || d.Opaque && len(d.Tags) > 0 {
-			spans = withoutAll(spans, w.touched(span))
+		reached, cuts := w.reach(&d, span, o.Seen)
+		if d.isBlunt() {
+			spans = withoutAll(spans, cuts...)
 			continue
-		}
-		cuts := []model.Span{w.touched(span)}
-		if whole := jobs.WholeWindows(span, w.Size, false); whole.Min <= whole.Max {
-			cuts = without(w.touched(span), whole)
 		}
 		for _, cut := range cuts {
 			lackSeries(cut)
 		}
-		for i := range files {
-			files[i].PendingDeletes = append(slices.Clip(files[i].PendingDeletes), model.Delete{ID: d.id(), Index: d.Index, Span: w.touched(span), Tags: d.Tags})
+		for _, windows := range reached {
+			for i := range files {
+				files[i].PendingDeletes = append(slices.Clip(files[i].PendingDeletes), model.Delete{ID: d.id(), Index: d.Index, Span: windows, Tags: d.Tags})
+			}
 		}
 	}
 	return files, spans, short
+}
+
+// isBlunt reports whether a rollup's rows cannot tell the delete's from others.
+func (d *Delete) isBlunt() bool { return d.Shard != nil || d.Opaque && len(d.Tags) > 0 }
+
+// reach returns the windows of a span from which a delete takes its series, and those of them that it only cuts. In
+// the epoch in which the set was seen, its caller had to choose for the frozen ones, and that stands.
+func (w *Windows) reach(d *Delete, span model.Span, seen uint64) (reached, cuts []model.Span) {
+	reached = []model.Span{w.touched(span)}
+	cuts = reached
+	if whole := jobs.WholeWindows(span, w.Size, false); whole.Min <= whole.Max && !d.isBlunt() {
+		cuts = withoutAll(reached, whole)
+	}
+	if d.Cut == logpb.RowDelete_CUT_UNSPECIFIED || d.Index/indexLeap != seen/indexLeap {
+		return reached, cuts
+	}
+	open := withoutAll(cuts, w.Frozen...)
+	if d.Cut == logpb.RowDelete_CUT_KEEP {
+		reached = withoutAll(reached, withoutAll(cuts, open...)...)
+	}
+	return reached, open
+}
+
+// reopened returns the windows that an operator has given up since the restore.
+func (p present) reopened(w *Windows, report *Report) (spans []model.Span) {
+	for _, order := range ordersAfter(p.view, report.Start.Index) {
+		if order.GetReopen() != nil && order.Table == w.root() {
+			spans = append(spans, w.touched(jobs.SpanOf(order.GetReopen())))
+		}
+	}
+	return spans
 }
 
 // filled returns those of some windows that the files of a set's table, or of one below it, reach into.
@@ -278,7 +360,7 @@ func (p present) hasRollupOf(w *Windows) bool {
 func (p present) following(o Object, notBack []Range) []model.Span {
 	w, all := o.Windows, o.Holds.span()
 	rollup := p.view.Jobs().Table(w.table()).Rollup
-	if len(w.Below) == 1 || !p.hasRollupOf(w) || rollup.Cleared || rollup.From != nil && jobs.Window(*rollup.From, rollup.Window).Min > all.Min {
+	if len(w.Below) == 1 || w.Earlier || !p.hasRollupOf(w) || rollup.Cleared || rollup.From != nil && jobs.Window(*rollup.From, rollup.Window).Min > all.Min {
 		return nil
 	}
 	spans := withoutAll([]model.Span{all}, slices.Concat(w.Frozen, rollup.Frozen(all))...)
@@ -347,6 +429,16 @@ func (w *Windows) spanOf(d *Delete) (span model.Span, reaches bool) {
 		return span, span.Min <= span.Max
 	}
 	return span, false
+}
+
+// within returns the parts of some spans that lie in another.
+func within(spans []model.Span, bounds model.Span) (parts []model.Span) {
+	for _, span := range spans {
+		if span.Overlaps(bounds) {
+			parts = append(parts, jobs.Clip(span, bounds))
+		}
+	}
+	return parts
 }
 
 // withoutAll returns what is left of some spans.
