@@ -11,7 +11,6 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 | The lead | Two lasting seeds, which replay at 3cb77bb, have a rollup that is late behind one leader with a slow bucket: 930,009,416 (10.5 s, on slow disks) and 930,009,976 (16.7 s, with narrow links, where the leader stays for 14 s). |
 | The lead | At a machine's load of 150, nothing was saved for 12 s after a leader stepped down in the middle of a change of voters. It won again 8 s later. That was before pauses counted as rest. |
 | Merges | Beside a file with sparse tags, a pile spells out the series of a whole row group at once. With 100,000 series of long tag values, that could be gigabytes. Read in the code. |
-| Rollups | After a drop at level 3, the finish and a restore that loses files, a write is refused for a frozen window that could count it. About half the runs of `-run RaisedFromLevel3 -from 7200887 -seeds 2` in `internal/lab/history` show it. |
 | The bucket | Writers whose new bucket answers late confirm points a second or two before they record the move. If they stop just then, and start on the old bucket, it is not refused. Read in the code. |
 | The bucket | With a damaged witness and a changed endpoint, a writer exits because of "an older copy", where the third release starts. Seen twice. |
 | Queries | One over 800,000 series with 3 KB of tags failed, for a reason that was not seen. A write of 1,000 tables of 1,000 fields got its 503 after 27 s, on a busy machine. |

@@ -283,9 +283,11 @@ func (m *mending) sealOldWidened(r *Tier) {
 // and has the points counted that were saved in them. A restore may have frozen others for the sake of a delete.
 func (m *mending) thawEmpty(r *Tier) {
 	files := m.env.Catalog
-	deletes := slices.ContainsFunc(m.given[r.Into], func(order *logpb.Order) bool { return order.GetDelete() != nil })
-	if m.env.Restored && m.reachedThree != m.env.At.Index && (deletes || m.forgotten) {
-		r.sealed.addAll(r.frozen.spans(Through(Window(m.env.Clock.Wall, r.Window).Min - 1)))
+	if m.env.Restored && m.reachedThree != m.env.At.Index {
+		deleted := m.deletedFrom(r)
+		for windows := range deleted.spans(Through(Window(m.env.Clock.Wall, r.Window).Min - 1)) {
+			r.sealed.addAll(r.frozen.spans(windows))
+		}
 	}
 	var kept, empty timeline
 	if rows := m.shown(files, r.Into, model.AllTime()); rows != nowhere {
@@ -305,6 +307,19 @@ func (m *mending) thawEmpty(r *Tier) {
 			}
 		}
 	}
+}
+
+// deletedFrom returns the windows that a delete on a rollup itself may have named.
+func (m *mending) deletedFrom(r *Tier) (windows timeline) {
+	if m.forgotten {
+		windows.add(model.AllTime())
+	}
+	for _, order := range m.given[r.Into] {
+		if d := order.GetDelete(); d != nil {
+			windows.add(r.align(SpanOf(d)))
+		}
+	}
+	return windows
 }
 
 // remakeTaken has the windows made again, in all series, that have got rows or late points since the target's own retention took them.
