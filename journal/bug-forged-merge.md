@@ -24,9 +24,7 @@ a landing with no output was not looked at, and one that reached the writer befo
 It reads the inputs and the outputs once more. Two large comparisons run at once, each with up to a merge's memory, so the writers now bound how fast the compactors go. A compactor of an earlier release does not repeat a landing,
 and loses a merge whose comparison takes over 10 s. A merge of files of which a writer owns only some no longer lands.
 
-**Still open** (`TestAnExecutorThatCannotCompareLetsNoForgedValueLand`). With another executor that is no `Comparer`, or a format that the writers do not own, values can be forged. Keelson sees only bytes there, and two honest
-copies may differ in them: by a time stamp, a list of their sources, or the order of a map. Comparing the bytes of second rewrites, with repeats as a control, was worked through on paper. It still stops the merges of a program whose compactors
-order rows differently from its writers, which the documents allow.
+That left [executors that are no `Comparer`](bug-forged-merge-with-no-comparer.md).
 
 **Tests.** `TestAMergeWithAForgedAccountLosesNoRow`, which now runs through a writer; `TestAComparerLetsNoForgedValueLand`, `TestAWriterConfirmsNoLandingThatItCannotCompare`, `TestALandingIsSentAgainUntilItsWriterHasAnAnswer`,
 `TestNoForgedMergeComparesEqual`. Every merge in the engine's tests is compared too. On processes, compactors of all three releases merged beside these writers with no refusal, and a build that changed one value landed nothing.

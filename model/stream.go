@@ -100,7 +100,8 @@ type Confirmer interface {
 }
 
 // Comparer is an Executor that can tell whether a compactor's outputs may take the place of its inputs. A writer
-// asks it before a merge lands. Any other executor rewrites both, and only the numbers of rows and the spans are compared.
+// asks it before a merge lands. Any other executor rewrites the inputs, and unless that gives the compactor's very
+// bytes, the writer lands a merge of its own.
 type Comparer interface {
 	// Compare returns an error unless every read of the outputs gives what it gives of the inputs, beside any
 	// other files. Nothing that the outputs state of themselves can be trusted, and they have no Index yet.

@@ -104,8 +104,8 @@ func hasNamesake(view *state.View, self roster.Member) bool {
 }
 
 // merger returns nil unless the executor plans its own merges, and the cluster can land them.
-func (c *compactor) merger(view *state.View) model.Merger {
-	if merger, ok := guard.As[model.Merger](c.Executor); ok && view.Level() >= level.Three {
+func (w *worker) merger(view *state.View) model.Merger {
+	if merger, ok := guard.As[model.Merger](w.Executor); ok && view.Level() >= level.Three {
 		return merger
 	}
 	return nil
@@ -217,18 +217,11 @@ func (c *compactor) pick(view *state.View, o offers) (merge model.Merge) {
 
 // claim starts a merge, which takes over the caller's permit, unless the claim is refused.
 func (c *compactor) claim(ctx context.Context, view *state.View, merge model.Merge, stripeTag string) bool {
-	task := model.RewriteTask{Inputs: merge.Inputs}
-	job := c.newJob(jobs.Compaction, task.Inputs[0].Table, jobs.HullOf(task.Inputs))
-	if job.Shard = task.Inputs[0].Shard; view.Level() >= level.Four {
-		job.Member = c.member
-	}
+	task := model.RewriteTask{Inputs: merge.Inputs, Budget: model.Budget{Files: merge.Files}}
 	if c.merger(view) != nil {
-		task.StripeTag, job.Striping = stripeTag, jobs.StripingProto(jobs.StripingOver(task.Inputs))
+		task.StripeTag = stripeTag
 	}
-	for range merge.Files {
-		c.reserve(job, job.Table, job.Shard)
-	}
-	claimed, err := c.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_Claim{Claim: job}})
+	job, claimed, err := c.claimMerge(ctx, view, task, c.member)
 	if err != nil {
 		return false
 	}
@@ -243,9 +236,25 @@ func (c *compactor) claim(ctx context.Context, view *state.View, merge model.Mer
 	return true
 }
 
+// claimMerge opens a claim with a key for each file of the task's budget, and returns a view that holds it.
+func (w *worker) claimMerge(ctx context.Context, view *state.View, task model.RewriteTask, member uint64) (*logpb.Job, *state.View, error) {
+	job := w.newJob(jobs.Compaction, task.Inputs[0].Table, jobs.HullOf(task.Inputs))
+	if job.Shard = task.Inputs[0].Shard; view.Level() >= level.Four {
+		job.Member = member
+	}
+	if w.merger(view) != nil {
+		job.Striping = jobs.StripingProto(jobs.StripingOver(task.Inputs))
+	}
+	for range task.Budget.Files {
+		w.reserve(job, job.Table, job.Shard)
+	}
+	claimed, err := w.commit(ctx, &logpb.JobsCommand{Change: &logpb.JobsCommand_Claim{Claim: job}})
+	return job, claimed, err
+}
+
 // prepareMerge rewrites the inputs as they are since the claim, unless one of them has gone. A delete waits only
 // for the claims that came before it, so a later one must not copy its rows.
-func (c *compactor) prepareMerge(ctx context.Context, claimed *state.View, job *logpb.Job, task model.RewriteTask) effects {
+func (w *worker) prepareMerge(ctx context.Context, claimed *state.View, job *logpb.Job, task model.RewriteTask) effects {
 	e, picked := effects{result: &logpb.JobResult{ReadIndex: claimed.Position().Index}}, task.Inputs
 	task.Inputs = nil
 	for _, file := range picked {
@@ -256,7 +265,7 @@ func (c *compactor) prepareMerge(ctx context.Context, claimed *state.View, job *
 		claimed.Jobs().Table(file.Table).Annotate(&file)
 		task.Inputs, e.result.Rewritten = append(task.Inputs, file), append(e.result.Rewritten, jobs.InputOf(file))
 	}
-	outputs, account, err := c.rewrite(ctx, call{job: job, limit: jobs.Lease, shard: job.Shard, keys: job.Outputs}, task)
+	outputs, account, err := w.rewrite(ctx, call{job: job, limit: jobs.Lease, shard: job.Shard, keys: job.Outputs}, task)
 	if err != nil {
 		return effects{failure: err, streamed: outputs.streamed}
 	}

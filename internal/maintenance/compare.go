@@ -1,14 +1,16 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -32,25 +34,41 @@ func newComparisons(deps Deps, calls *calls) *comparisons {
 	return &comparisons{newWorker(deps, nil, calls), deps.Runtime.NewSemaphore(smallComparisons), deps.Runtime.NewSemaphore(largeComparisons)}
 }
 
-func (c *comparisons) compare(ctx context.Context, m merge, unread *atomic.Bool) error {
+// errUnchecked says that a merge's outputs may be honest or forged. Two honest copies need not have the same bytes.
+var errUnchecked = errors.New("its executor cannot compare the merge's outputs with its inputs")
+
+// takeTurn returns what ends the turn.
+func (c *comparisons) takeTurn(ctx context.Context, m merge) (done func(), _ error) {
 	var bytes, rows uint64
 	for _, file := range slices.Concat(m.inputs, m.outputs) {
-		if bytes, rows = bytes+file.Bytes, rows+file.Rows; !c.owns(file) {
-			return fmt.Errorf("its executor can read only some of the merge's files, and not %s", file.Key)
-		}
+		bytes, rows = bytes+file.Bytes, rows+file.Rows
 	}
 	turns := c.large
 	if bytes <= smallMergeBytes && rows <= smallMergeRows {
 		turns = c.small
 	}
 	if err := turns.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	if c.Replica.View().Jobs().Job(m.claim.Id) == nil {
+		turns.Release()
+		return nil, errNotLanded
+	}
+	return turns.Release, nil
+}
+
+func (c *comparisons) compare(ctx context.Context, m merge, unread *atomic.Bool) error {
+	for _, file := range slices.Concat(m.inputs, m.outputs) {
+		if !c.owns(file) {
+			return fmt.Errorf("its executor can read only some of the merge's files, and not %s", file.Key)
+		}
+	}
+	done, err := c.takeTurn(ctx, m)
+	if err != nil {
 		return err
 	}
-	defer turns.Release()
-	if c.Replica.View().Jobs().Job(m.claim.Id) == nil {
-		return errNotLanded
-	}
-	_, _, err := c.execute(ctx, call{job: m.claim, limit: jobs.Lease}, func(ctx context.Context, objects model.Objects, _ model.Sink) (none model.Rewritten, _ error) {
+	defer done()
+	_, _, err = c.execute(ctx, call{job: m.claim, limit: jobs.Lease}, func(ctx context.Context, objects model.Objects, _ model.Sink) (none model.Rewritten, _ error) {
 		if comparer, ok := guard.As[model.Comparer](c.Executor); ok {
 			return none, comparer.Compare(ctx, noting{objects, unread}, m.inputs, m.outputs)
 		}
@@ -59,46 +77,62 @@ func (c *comparisons) compare(ctx context.Context, m merge, unread *atomic.Bool)
 	return err
 }
 
-// compareRewrites is all that can be told with no knowledge of the format. Two honest copies need not have the same bytes.
+// compareRewrites is all that can be told with no knowledge of the format. Outputs that are just what this node's
+// executor makes are right, and those with other rows or another span are wrong. Any others get errUnchecked.
 func (c *comparisons) compareRewrites(ctx context.Context, objects model.Objects, m merge) error {
-	outputs := slices.Clone(m.outputs)
-	for i := range outputs {
-		outputs[i].Index = outputs[i].AsOf + 1
+	var in, out digest
+	task := m.task(c.Replica.View(), c.merger(c.Replica.View()) != nil)
+	account, err := c.streamer.StreamRewrite(ctx, objects, task, &in)
+	if err != nil {
+		return err
 	}
-	var kept [2]extent
-	for i, files := range [][]model.File{m.inputs, outputs} {
-		if len(files) == 0 {
-			continue
-		}
-		task := model.RewriteTask{Inputs: files, Budget: model.Budget{Files: max(len(m.claim.Outputs), 1)}}
-		if _, err := c.streamer.StreamRewrite(ctx, objects, task, &kept[i]); err != nil {
+	if same, err := in.describes(ctx, objects, m.outputs, cmp.Or(task.StripeTag, account.StripeTag)); same || err != nil {
+		return err
+	}
+	task.Inputs = slices.Clone(m.outputs)
+	for i := range task.Inputs {
+		task.Inputs[i].Index = task.Inputs[i].AsOf + 1
+	}
+	if len(task.Inputs) > 0 {
+		if _, err := c.streamer.StreamRewrite(ctx, objects, task, &out); err != nil {
 			return err
 		}
 	}
-	if in, out := &kept[0], &kept[1]; in.found != out.found || in.rows != out.rows || in.span != out.span {
+	if in.rows != out.rows || in.span != out.span {
 		return fmt.Errorf("it has %d rows in %v, and its inputs %d in %v", out.rows, out.span, in.rows, in.span)
 	}
-	return nil
+	return errUnchecked
 }
 
-// extent is a sink that keeps no byte.
-type extent struct {
-	mu    sync.Mutex
-	found bool
-	rows  uint64
-	span  model.Span
-}
-
-func (e *extent) Create() (model.OutputWriter, error) { return e, nil }
-
-func (*extent) Write(p []byte) (int, error) { return len(p), nil }
-
-func (e *extent) Finish(output model.Output) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if !e.found {
-		e.span = output.Span
+// task returns what the executor is asked for the merge. striped is set if it plans merges by stripes.
+func (m merge) task(view *state.View, striped bool) model.RewriteTask {
+	task := model.RewriteTask{Inputs: m.inputs, Budget: model.Budget{Files: min(max(len(m.claim.Outputs), 1), model.StripeCount)}}
+	if striped {
+		task.StripeTag = view.Jobs().Table(m.claim.Table).StripeTag
+		for _, file := range m.inputs {
+			task.StripeTag = cmp.Or(task.StripeTag, file.Striping.Tag)
+		}
 	}
-	e.found, e.rows, e.span = true, e.rows+output.Rows, jobs.Hull(e.span, output.Span)
-	return nil
+	return task
+}
+
+// remake closes a compactor's claim, and makes its merge under a claim of this node's own.
+func (c *comparisons) remake(ctx context.Context, log Log, m merge) error {
+	done, err := c.takeTurn(ctx, m)
+	if err != nil {
+		return err
+	}
+	defer done()
+	w := c.worker
+	w.log, w.resent = log, true
+	w.abandon(ctx, m.claim, nil)
+	view := w.Replica.View()
+	task := m.task(view, w.merger(view) != nil)
+	job, claimed, err := w.claimMerge(ctx, view, task, 0)
+	if err != nil {
+		return err
+	}
+	w.own(job.Id)
+	defer w.disown(job.Id)
+	return w.finish(ctx, job, w.prepareMerge(ctx, claimed, job, task))
 }

@@ -36,21 +36,25 @@ func landingOf(command []byte) (id []byte, end *logpb.JobEnd) {
 
 // Confirm returns a refusal unless the outputs of a compactor's landing are in the bucket, and hold what its
 // inputs do. Of a format that this node does not know, it can tell only the size. If it could not read the
-// bucket the reason is model.Unreachable, and another node may do better.
-func (w *Runner) Confirm(ctx context.Context, command []byte) error {
+// bucket the reason is model.Unreachable, and another node may do better. If its executor cannot tell,
+// it makes the merge itself, through the log, and the reason is model.Conflict.
+func (w *Runner) Confirm(ctx context.Context, log Log, command []byte) error {
 	_, end := landingOf(command)
 	if end == nil {
 		return nil
 	}
-	ctx, cancel := w.deps.Runtime.WithTimeout(ctx, jobs.Lease)
-	defer cancel()
 	var unread atomic.Bool
 	err := w.confirm(ctx, end, &unread)
 	if err == nil || !w.Unconfirmed(command) {
 		return nil
 	}
-	if _, void := mergeOf(w.deps.Replica.View(), end); void != nil { // Its files may have been deleted under the reads.
+	m, void := mergeOf(w.deps.Replica.View(), end)
+	if void != nil { // Its files may have been deleted under the reads.
 		return void
+	}
+	if errors.Is(err, errUnchecked) && len(m.inputs) > 0 {
+		_ = w.comparisons.remake(ctx, log, m) // A failure is recorded under its own claim, or else the compactor tries again.
+		return model.Refuse(model.Conflict, "%s has taken the merge over: %v", w.deps.Node, err)
 	}
 	reason := model.Precondition
 	if unread.Load() {
@@ -61,6 +65,8 @@ func (w *Runner) Confirm(ctx context.Context, command []byte) error {
 
 func (w *Runner) confirm(ctx context.Context, end *logpb.JobEnd, unread *atomic.Bool) error {
 	d := w.deps
+	ctx, cancel := d.Runtime.WithTimeout(ctx, jobs.Lease)
+	defer cancel()
 	quick, cancel := d.Runtime.WithTimeout(ctx, maxPatience)
 	defer cancel()
 	// A delete that is saved before the index that the merge states does not reach its outputs, so all those must be known.

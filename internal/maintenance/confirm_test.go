@@ -41,7 +41,7 @@ type fedBy struct {
 }
 
 func (f fedBy) Propose(ctx context.Context, command []byte) (model.Position, error) {
-	if err := f.writer.Confirm(ctx, command); err != nil {
+	if err := f.writer.Confirm(ctx, f.node, command); err != nil {
 		return model.Position{}, err
 	}
 	return f.node.Propose(ctx, command)

@@ -49,10 +49,10 @@ func subScenario(t *testing.T, run func(*cluster)) {
 }
 
 // mergeTwoPoints has a compactor merge the values 1 and 2 through a writer.
-func (c *cluster) mergeTwoPoints(compactors, writers model.Executor) {
+func (c *cluster) mergeTwoPoints(compactors, writers model.Executor, ofWriter ...option) {
 	c.write("raw", point(0, "a", 1))
 	c.write("raw", point(1, "a", 2))
-	writer, n := c.newNode("writer", using(writers)), c.newNode("compactor", using(compactors), forwarding)
+	writer, n := c.newNode("writer", append(ofWriter, using(writers))...), c.newNode("compactor", using(compactors), forwarding)
 	n.start(func(ctx context.Context) error { return n.runner.Compact(ctx, fedBy{n, writer.runner}, n.member) })
 }
 
@@ -79,8 +79,45 @@ func TestAnExecutorThatCannotCompareLetsNoForgedValueLand(t *testing.T) {
 	scenario(t, func(c *cluster) {
 		c.mergeTwoPoints(inflater{}, toy{})
 		time.Sleep(time.Minute)
+		c.equal("values", fmt.Sprint(c.values("raw")), "[1 2]")
+	})
+}
+
+func TestWritersThatOwnNoneOfAMergeLetNoForgedValueLand(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.mergeTwoPoints(inflater{}, nil)
+		time.Sleep(time.Minute)
 		known.Bug(c.t, unless(fmt.Sprint(c.values("raw")) == "[1 2]", "a value has changed"))
 	})
+}
+
+// padder writes the same rows in other bytes.
+type padder struct{ toy }
+
+func (x padder) Rewrite(ctx context.Context, objects model.Objects, inputs []model.File) (model.Output, error) {
+	out, err := x.toy.Rewrite(ctx, objects, inputs)
+	out.Body = append(out.Body, ' ')
+	return out, err
+}
+
+func TestAWriterMakesOnlyTheMergesThatItCannotCheck(t *testing.T) {
+	for want, compactors := range []model.Executor{toy{}, padder{}} {
+		subScenario(t, func(c *cluster) {
+			var uploads atomic.Int32
+			c.mergeTwoPoints(compactors, toy{}, on("create data", func(_ context.Context, call func() error) error {
+				err := call()
+				if err == nil {
+					uploads.Add(1)
+				}
+				return err
+			}))
+			c.awaitMerge()
+			time.Sleep(time.Minute)
+			c.equal("values", fmt.Sprint(c.values("raw")), "[1 2]")
+			c.equal("the writer's uploads", int(uploads.Load()), want)
+			c.equal("setbacks and open claims", len(c.setbacks())+len(c.view().Jobs().Open()), 0)
+		})
+	}
 }
 
 func TestAnHonestMergeLandsWhateverHidesItsRows(t *testing.T) {
@@ -113,7 +150,7 @@ func TestAWriterConfirmsNoLandingThatItCannotCompare(t *testing.T) {
 			end := &logpb.JobEnd{Id: claim.Id, Result: &logpb.JobResult{ReadIndex: read, Rewritten: []*logpb.JobResult_Input{jobs.InputOf(file)}}}
 			command, err := state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: end}})
 			c.check(err)
-			return !writer.runner.Unconfirmed(command) || writer.runner.Confirm(c.ctx, command) == nil
+			return !writer.runner.Unconfirmed(command) || writer.runner.Confirm(c.ctx, writer, command) == nil
 		}
 		c.equal("before its claim", confirmed(file.Index), false)
 		w := newWorker(writer.runner.deps, c.newNode("compactor", forwarding), nil)

@@ -100,7 +100,7 @@ func (w *writer) runErrand(ctx context.Context, e errand) (errandResult, error) 
 func (w *writer) doErrand(ctx context.Context, e errand) (r errandResult, err error) {
 	switch {
 	case e.Landing != nil:
-		err = w.node.maintainer.runner.Confirm(ctx, e.Landing)
+		err = w.node.maintainer.runner.Confirm(ctx, compactorLog{w.node}, e.Landing)
 		r.Confirmed = err == nil
 	case e.Write != nil:
 		r.Stands, err = discovery.WriteLedger(ctx, w.cfg.Runtime, w.records, w.cluster, *e.Write)

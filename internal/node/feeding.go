@@ -201,7 +201,7 @@ func (w *writer) confirm(command []byte) error {
 	if peersFirst && byPeer() {
 		return nil
 	}
-	err := w.node.maintainer.runner.Confirm(w.ctx, command)
+	err := w.node.maintainer.runner.Confirm(w.ctx, compactorLog{w.node}, command)
 	if refusal, ok := errors.AsType[*model.Refusal](err); !ok || refusal.Reason != model.Unreachable {
 		return err
 	}

@@ -102,7 +102,7 @@ func (r maintainedReplica) Watch(table string, afterIndex uint64) ([]model.Event
 	return r.node.cfg.Replica.Watch(table, afterIndex)
 }
 
-// compactorLog is a compactor's maintenance.Log.
+// compactorLog is the maintenance.Log of whoever merges: a compactor, or a writer in its place.
 type compactorLog struct{ node *Node }
 
 func (l compactorLog) Propose(ctx context.Context, command []byte) (model.Position, error) {
