@@ -12,3 +12,13 @@ Its files are then named, and `release-sweep` asks. Setting it again has the win
 **Cost.** Those windows are frozen, also if the rollup is set again. If the clear is not repeated, they are made from the raw rows, and the files are still named.
 
 **Test.** `TestARollupThatWasClearedSinceTheBackupIsTakenBack`, `TestTheWindowsOfAClearedRollupThatTheBackupLacksAreNamed`.
+
+## If it had no rows in the backup
+
+**Cause.** The state forgets a cleared rollup that has no rows. So did a restore that repeated the drop of its raw table, which clears it.
+
+**Fix.** Its [reservation](bug-take-back-leaves-a-rollups-windows.md#beside-a-later-point) keeps it until `take-back` has run, or the sweep is released.
+
+**Cost.** Until then the empty table takes no raw rows, unless it is dropped.
+
+**Test.** `TestARollupThatIsClearedAgainBeforeTakeBackGetsItsRows`, `TestARollupWithNoRowInTheBackupOutlivesARepeatedDrop`.

@@ -53,7 +53,7 @@ func (s *State) nextEnv() jobs.Env {
 func (s *State) AwaitCheck() { s.jobs.AwaitCheck(s.env()) }
 
 // AbandonCheck is jobs.State.AbandonCheck.
-func (s *State) AbandonCheck() { s.jobs.AbandonCheck() }
+func (s *State) AbandonCheck() { s.jobs.AbandonCheck(s.env()) }
 
 // AwaitTakeBack is jobs.State.AwaitTakeBack.
 func (s *State) AwaitTakeBack(table string) { s.jobs.AwaitTakeBack(table) }
@@ -65,6 +65,6 @@ func (s *State) Doubt(table string, span model.Span) { s.jobs.Doubt(table, span)
 func (s *State) WatchWrites(table string, until int64) { s.jobs.WatchWrites(table, until) }
 
 // Reserve is jobs.State.Reserve.
-func (s *State) Reserve(table, into string, window time.Duration, windows model.Span) {
+func (s *State) Reserve(table, into string, window time.Duration, windows []model.Span) {
 	s.jobs.Reserve(table, into, window, windows)
 }

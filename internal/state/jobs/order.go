@@ -59,10 +59,10 @@ func (s *State) takeOrder(order *logpb.Order, env Env) error {
 		err = s.retry(action.Retry)
 	case *logpb.Order_HoldSweep:
 		if s.holdSweep(action.HoldSweep); !action.HoldSweep {
-			s.endCheck(false)
+			s.endCheck(false, env)
 		}
 	case *logpb.Order_TookBack:
-		s.endCheck(true)
+		s.endCheck(true, env)
 	case *logpb.Order_SweptPrefix:
 		err = s.setSweptPrefix(action.SweptPrefix)
 	case *logpb.Order_Hold:

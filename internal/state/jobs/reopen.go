@@ -96,7 +96,9 @@ func (v *View) planDrop(table string, id []byte) (plan, error) {
 		if s.Table(table).Rollup == nil {
 			s.shed(table, all, s.rowsAt(env.Catalog, table, all), env)
 		}
-		s.erase(d, reaches, env)
+		if s.erase(d, reaches, env); !s.restoring { // The lost history may have set it again.
+			s.endReservation(s.Root(table), table)
+		}
 		s.unlink(table, env)
 		s.forgetSetbacks(Retention, table, "")
 		t := s.edit(table)

@@ -11,6 +11,7 @@ import (
 // reservation holds the windows of one rollup that the lost history had frozen, and that take-back has yet to put
 // back. Their sums can take in no later point, which may be a correction, and cannot give up a part of a window. So
 // the raw table refuses there what the lost history would have. It keeps the record, as the rollup may not be set yet.
+// Even with no window, it keeps a cleared rollup from being forgotten for having no rows.
 type reservation struct {
 	into    string
 	window  int64
@@ -18,7 +19,7 @@ type reservation struct {
 }
 
 // Reserve follows WatchWrites, for some windows of a rollup of the table.
-func (s *State) Reserve(table, into string, window time.Duration, windows model.Span) {
+func (s *State) Reserve(table, into string, window time.Duration, windows []model.Span) {
 	if s.trusting || s.checkRoom(table) != nil {
 		return
 	}
@@ -27,17 +28,30 @@ func (s *State) Reserve(table, into string, window time.Duration, windows model.
 	if i < 0 {
 		i, t.reserved = len(t.reserved), append(t.reserved, reservation{into: into, window: int64(window)})
 	}
-	t.reserved[i].windows.add(windows)
+	t.reserved[i].windows.addAll(slices.Values(windows))
+}
+
+// awaitsWindows reports whether take-back may yet put windows into a table that holds a rollup.
+func (v *View) awaitsWindows(t *Table) bool {
+	return slices.ContainsFunc(v.Table(v.Root(t.Name)).reserved, func(r reservation) bool { return r.into == t.Name && r.window == t.Rollup.window() })
 }
 
 // endReservations follows take-back, which has put back all that it can of each rollup that is set. Unless that has
 // happened, the others end too.
-func (s *State) endReservations(t *Table, tookBack bool) {
-	ends := func(r reservation) bool {
-		return !tookBack || s.Table(r.into).Rollup.window() == r.window && s.Root(r.into) == t.Name
+func (s *State) endReservations(tookBack bool, env Env) {
+	for _, t := range s.SortedTables() {
+		for _, r := range slices.Clone(t.reserved) {
+			if !tookBack || s.Root(r.into) == t.Name && s.awaitsWindows(s.Table(r.into)) {
+				s.endReservation(t.Name, r.into)
+				s.tidy(r.into, env)
+			}
+		}
 	}
-	if slices.ContainsFunc(t.reserved, ends) {
-		t = s.edit(t.Name)
+}
+
+func (s *State) endReservation(table, into string) {
+	if ends := func(r reservation) bool { return r.into == into }; slices.ContainsFunc(s.Table(table).reserved, ends) {
+		t := s.edit(table)
 		t.reserved = slices.DeleteFunc(t.reserved, ends)
 	}
 }

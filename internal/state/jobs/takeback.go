@@ -56,16 +56,16 @@ func (v *View) awaited(t *Table) *timeline {
 }
 
 // AbandonCheck follows a restore that leaves no objects. Those that the restored state awaited can no longer come.
-func (s *State) AbandonCheck() { s.endCheck(false) }
+func (s *State) AbandonCheck(env Env) { s.endCheck(false, env) }
 
 // endCheck doubts for good what is still unchecked, unless take-back has accounted for it.
-func (s *State) endCheck(accounted bool) {
+func (s *State) endCheck(accounted bool, env Env) {
+	s.endReservations(accounted, env)
 	if !accounted {
 		s.untracedUntil = max(s.untracedUntil, s.uncheckedUntil)
 	}
 	s.uncheckedUntil = 0
 	for _, t := range s.SortedTables() {
-		s.endReservations(t, accounted)
 		if t.awaitsTakeBack {
 			s.edit(t.Name).awaitsTakeBack = false
 		}

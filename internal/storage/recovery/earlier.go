@@ -107,7 +107,7 @@ func (r *Restore) addEarlier(before *state.View, took []Range) {
 	for _, file := range r.lost {
 		lost[file.Key] = true
 	}
-	tiers, seen := chainsOf(before), before.Position().Index
+	tiers, seen, reopens := chainsOf(before), before.Position().Index, r.past.reopensUpTo(before)
 	for _, took := range took {
 		if _, isRollup := tiers[took.Table]; !isRollup {
 			continue
@@ -122,7 +122,7 @@ func (r *Restore) addEarlier(before *state.View, took []Range) {
 					spans = withoutAll(spans, w.touched(file.Span))
 				}
 			}
-			w.Imperfect = append(w.Imperfect, withoutAll([]model.Span{hull}, r.past.closedSince(before, w)...)...)
+			w.Imperfect = slices.Concat(w.Imperfect, w.reopenedBy(reopens), withoutAll([]model.Span{hull}, r.past.closedSince(before, w)...))
 			for _, span := range spans {
 				part := w.part(span)
 				if i := slices.IndexFunc(part.Files, func(f model.File) bool { return unlisted[f.Key] }); i >= 0 {

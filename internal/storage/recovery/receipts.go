@@ -24,11 +24,11 @@ import (
 // NeedsReceipt reports whether an order erases rows. It is not done until it has its receipt.
 func NeedsReceipt(order *logpb.Order) bool { return order.GetDelete() != nil || order.GetDrop() != nil }
 
-// WantsReceipt reports whether a restore heeds an order, which may also be one that changes a policy or a swept prefix, or ends a backup's hold.
+// WantsReceipt reports whether a restore heeds an order, which may also be one that changes a policy or a swept prefix, reopens windows, or ends a backup's hold.
 // A hold needs a receipt too, and its backup says if it has none.
 func WantsReceipt(order *logpb.Order) bool {
 	switch order.Action.(type) {
-	case *logpb.Order_Set, *logpb.Order_Clear, *logpb.Order_Pause, *logpb.Order_Resume, *logpb.Order_ReleaseHold, *logpb.Order_SweptPrefix:
+	case *logpb.Order_Set, *logpb.Order_Clear, *logpb.Order_Pause, *logpb.Order_Resume, *logpb.Order_Reopen, *logpb.Order_ReleaseHold, *logpb.Order_SweptPrefix:
 		return true
 	}
 	return NeedsReceipt(order)

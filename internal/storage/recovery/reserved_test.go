@@ -51,7 +51,10 @@ func TestAWindowWaitsForTakeBackNoLongerThanItIsWanted(t *testing.T) {
 	for name, end := range map[string]func(*host){
 		"it is reopened":        func(h *host) { h.reopen(t) },
 		"the sweep is released": func(h *host) { h.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}}) },
-		"it has been deleted":   func(h *host) { h.erase(t, "wind", firstHour); h.takeBack(t) },
+		"the rollup is dropped": func(h *host) {
+			h.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Drop{Drop: h.ID().Bytes()}})
+		},
+		"it has been deleted": func(h *host) { h.erase(t, "wind", firstHour); h.takeBack(t) },
 	} {
 		h := outlived(t)
 		end(h)
@@ -59,4 +62,10 @@ func TestAWindowWaitsForTakeBackNoLongerThanItIsWanted(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestNoWindowWaitsForARollupThatOnlyAReceiptHasDropped(t *testing.T) {
+	r, backup, _ := beforeMistake(t, true)
+	r.leaveReceipt(t, r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}}))
+	check(t, r.restore(t, backup).trySave(t, firstHour))
 }

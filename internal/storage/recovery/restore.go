@@ -69,9 +69,9 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	if err := (repeater{r.source}).stopSweeping(r.Unswept); err != nil {
 		return fmt.Errorf("stop a sweep: %w", err)
 	}
+	r.reserveWindows()
 	repeater{r.source}.repeatAll(r.Deletes)
 	r.source.InheritOrigins(r.past.latest, r.droppedSinceLatest())
-	r.reserveWindows()
 	r.Orders, _ = r.source.View().Jobs().OrderCount()
 
 	claim := discovery.Claim{

@@ -261,6 +261,8 @@ func (t *taker) order(ctx context.Context, order *logpb.Order) error {
 type present struct {
 	view    *state.View
 	deletes []Delete
+	// reopens are those since the restore.
+	reopens []*logpb.Order
 }
 
 func (t *taker) look(ctx context.Context) (present, error) {
@@ -298,7 +300,7 @@ func (t *taker) look(ctx context.Context) (present, error) {
 		!view.Jobs().DeletesAreAmong(t.report.Start.Index, func(id model.ID) bool { return found[id] || t.reported[id.String()] }) {
 		return present{}, model.Refuse(model.Precondition, "the cluster no longer remembers every delete since the restore, so erased rows could return")
 	}
-	return present{view, deletes}, nil
+	return present{view, deletes, reopensIn(ordersAfter(view, t.report.Start.Index), 0, view.Position().Index)}, nil
 }
 
 // orders yields the remembered orders, newest first, and then the receipts of forgotten ones.

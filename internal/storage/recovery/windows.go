@@ -25,6 +25,8 @@ type Windows struct {
 	Settled []model.Span `json:"settled"`
 	// Imperfect are those that may lack points. They are better than nothing, and take the place of nothing else.
 	Imperfect []model.Span `json:"imperfect,omitempty"`
+	// Reopened are those that an operator had given up since the source. Unless that is repeated, they count as imperfect.
+	Reopened []model.Span `json:"reopened,omitempty"`
 	// Frozen are those that were the only record of their rows.
 	Frozen []model.Span `json:"frozen,omitempty"`
 	// Spared holds the ids of the undone deletes that those files have never obeyed.
@@ -100,12 +102,13 @@ func (j judge) findWindows() {
 			carried = append(carried, *o.Holds)
 		}
 	}
-	latest, tiers := j.past.latest, chainsOf(j.past.latest)
+	latest, tiers, reopens := j.past.latest, chainsOf(j.past.latest), j.past.reopensUpTo(j.past.latest)
 	for table, link := range tiers {
 		j.Rollups[table] = Basis{latest.Jobs().Root(table), link.window}
 		ended, vanished := j.past.endsRollup(table), j.vanishedBelow(table)
 		for w, hull := range setsOf(latest, tiers, table, j.deletes) {
 			w.settle(latest.Jobs(), hull, ended, vanished)
+			w.Reopened = within(w.reopenedBy(reopens), hull)
 			if len(w.Settled) > 0 || len(w.Below) > 1 || meets(carried, model.File{Table: table, Span: hull}) {
 				j.join(w, hull)
 			}
@@ -162,18 +165,20 @@ func (j judge) carryWindows(o Object) *Windows {
 }
 
 // reserveWindows keeps clients from changing the windows that are the only record of their rows, until those are back.
+// It comes before the drops are repeated, which clear rollups that may have no row yet.
 func (r *Restore) reserveWindows() {
 	dropped := r.droppedSinceLatest()
 	for _, o := range r.sets() {
 		w := o.Windows
-		r.source.WatchWrites(w.root(), o.Holds.span().Max)
+		if dropped[w.table()] {
+			continue
+		}
 		reserved := w.Settled
 		if !dropped[w.root()] {
 			reserved = withoutAll(reserved, withoutAll(reserved, w.Frozen...)...)
 		}
-		for _, windows := range reserved {
-			r.source.Reserve(w.root(), w.table(), w.Size, windows)
-		}
+		r.source.WatchWrites(w.root(), o.Holds.span().Max)
+		r.source.Reserve(w.root(), w.table(), w.Size, reserved)
 	}
 }
 
@@ -212,7 +217,7 @@ func (t *taker) takeWindows(ctx context.Context, now present, o Object) (result 
 		following := append(now.following(o, slices.Concat(t.notBack, now.lostBelow(o.Windows, t.report))), t.superseded(now, o)...)
 		spans, result = withoutAll(spans, following...), outcome{lacking: []Range{*o.Holds}}
 		if len(withoutAll([]model.Span{o.Holds.span()}, slices.Concat(withoutAll(spans, short...), following)...)) > 0 {
-			result.left = "it is a rollup's, and of its windows only those are taken back that were final, that cannot be made again, that no later write has changed, and that were whole or of which nothing else is back; one may lack the series of a delete that cuts it or was undone"
+			result.left = "it is a rollup's, and those of its windows are left that were not final, that can be made again, that a later write has changed, or that may be worse than what is back, as after a reopen that has not been repeated; one may lack the series of a delete that cuts it or was undone"
 		}
 		for i := 0; i < len(spans) && err == nil; i++ {
 			var rows uint64
@@ -270,11 +275,12 @@ func (p present) prepareWindows(o Object, report *Report) (files []model.File, s
 	if cutoff := now.Policy(w.table(), p.view, jobs.Clock(p.view.Clock())).Cutoff; cutoff > o.Holds.span().Min {
 		spans = withoutAll(spans, w.touched(jobs.Through(cutoff-1)))
 	}
-	for _, imperfect := range w.Imperfect {
+	reopened := w.reopenedBy(p.reopens)
+	for _, imperfect := range append(withoutAll(w.Reopened, reopened...), w.Imperfect...) {
 		spans = withoutAll(spans, p.filled(w, imperfect)...)
 	}
 	if w.Earlier {
-		spans = withoutAll(spans, p.reopened(w, report)...)
+		spans = withoutAll(spans, reopened...)
 	}
 	// Whatever the cluster has in such windows may be of that series, and must stay.
 	lackSeries := func(windows model.Span) {
@@ -331,14 +337,26 @@ func (w *Windows) reach(d *Delete, span model.Span, seen uint64) (reached, cuts 
 	return reached, open
 }
 
-// reopened returns the windows that an operator has given up since the restore.
-func (p present) reopened(w *Windows, report *Report) (spans []model.Span) {
-	for _, order := range ordersAfter(p.view, report.Start.Index) {
-		if order.GetReopen() != nil && order.Table == w.root() {
+// reopenedBy returns the windows that some reopens give up.
+func (w *Windows) reopenedBy(reopens []*logpb.Order) (spans []model.Span) {
+	for _, order := range reopens {
+		if order.Table == w.root() {
 			spans = append(spans, w.touched(jobs.SpanOf(order.GetReopen())))
 		}
 	}
 	return spans
+}
+
+// reopensIn returns those of some orders that are reopens, after one index and up to another.
+func reopensIn(orders []*logpb.Order, after, through uint64) []*logpb.Order {
+	return slices.DeleteFunc(orders, func(order *logpb.Order) bool {
+		return order.GetReopen() == nil || order.Index <= after || order.Index > through
+	})
+}
+
+// reopensUpTo returns the reopens that a lost state has obeyed since the source.
+func (p *past) reopensUpTo(view *state.View) []*logpb.Order {
+	return reopensIn(slices.Concat(ordersAfter(view, p.sourceWhole()), p.receipts), p.sourceWhole(), view.Position().Index)
 }
 
 // filled returns those of some windows that the files of a set's table, or of one below it, reach into.

@@ -130,7 +130,14 @@ func TestAFrozenWindowThatWasLoadedAgainIsTakenBack(t *testing.T) {
 			check(t, r.store.Delete(t.Context(), []string{old.Key}))
 		}
 		r.checkpoint(t)
-		r.restore(t, backup).tookBack(t, "hours")
+		h := r.restore(t, backup)
+		if held { // The restore may have been for the sake of the old window.
+			if taken := h.takeBack(t); taken.Rows > 0 || len(taken.Left) != 1 || h.counted("hours") != 1 {
+				t.Errorf("before the reopen is repeated, got %+v", taken)
+			}
+			h.reopenFirstHour(t)
+		}
+		h.tookBack(t, "hours")
 	}
 }
 
@@ -385,18 +392,43 @@ func TestARollupThatWasClearedSinceTheBackupIsTakenBack(t *testing.T) {
 	}
 }
 
-// A cleared rollup that has no rows is forgotten.
 func TestTheWindowsOfAClearedRollupThatTheBackupLacksAreNamed(t *testing.T) {
+	h := clearedSinceTheBackup(t)
+	if taken := h.takeBack(t); len(taken.Left) != 1 || h.untaken(t) != 1 {
+		t.Errorf("got %+v, and %d objects stand in the way of the sweep", taken, h.untaken(t))
+	}
+}
+
+// clearedSinceTheBackup restores a backup from before a rollup was set, made and cleared.
+func clearedSinceTheBackup(t *testing.T) *host {
 	r := newRuin(t)
 	backup := r.backUp(t)
 	r.save(t, firstHour)
 	r.rollUp(t, "hours", firstHour)
 	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
 	r.checkpoint(t)
-	h := r.restore(t, backup)
-	if taken := h.takeBack(t); len(taken.Left) != 1 || h.untaken(t) != 1 {
-		t.Errorf("got %+v, and %d objects stand in the way of the sweep", taken, h.untaken(t))
+	return r.restore(t, backup)
+}
+
+// A cleared rollup that has no rows is otherwise forgotten.
+func TestARollupThatIsClearedAgainBeforeTakeBackGetsItsRows(t *testing.T) {
+	for _, released := range []bool{false, true} {
+		h := clearedSinceTheBackup(t)
+		h.setRollup(t, "hours")
+		if h.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Rollup}}); !released {
+			h.tookBack(t, "hours")
+		} else if h.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}}); h.State.View().Jobs().Table("hours").Rollup != nil {
+			t.Error("the empty rollup is kept for good")
+		}
 	}
+}
+
+func TestARollupWithNoRowInTheBackupOutlivesARepeatedDrop(t *testing.T) {
+	r, backup, _ := beforeMistake(t, false)
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}})
+	r.checkpoint(t)
+	r.restore(t, backup).tookBack(t, "hours")
 }
 
 // mayExpire reports whether the retention of wind may take the first hour.
