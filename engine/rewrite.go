@@ -84,7 +84,7 @@ type destination interface {
 
 func (r *rewrite) copyTo(ctx context.Context, to destination) error {
 	for r.to, r.passes = to, []pass{{span: model.AllTime()}}; len(r.passes) > 0; {
-		if err := r.pass(ctx); err != nil && !errors.Is(err, errNarrowed) {
+		if err := r.makePass(ctx); err != nil && !errors.Is(err, errNarrowed) {
 			return err
 		}
 	}
@@ -108,6 +108,8 @@ type rewrite struct {
 	pile   *points.Pile
 	runs   []points.Run
 	merged uint64
+	// spelled is set once sparse tags have made a pile hold whole series. All later ones do so from their start.
+	spelled bool
 }
 
 // pass is the rows within a span whose series have a hash that ends in so many bits.
@@ -119,42 +121,32 @@ type pass struct {
 
 var seriesSeed = maphash.MakeSeed()
 
-func (p pass) holds(g *reading.Group, run reading.Run) bool {
-	return p.splits == 0 || maphash.Bytes(seriesSeed, g.AppendSeries(nil, run.From))&(1<<p.splits-1) == p.bits
-}
-
 // errNarrowed ends a pass in which too many rows overlap to hold. Narrower ones have taken its place.
 var errNarrowed = errors.New("the pass was narrowed")
 
-func (r *rewrite) pass(ctx context.Context) error {
-	p := r.passes[len(r.passes)-1]
+// passing is a pass that is under way. Its span begins at the first row that has not been written.
+type passing struct {
+	*rewrite
+	pass
+	oneFile bool
+	// limit is the size at which the pile is next relieved.
+	limit int
+	// ahead is set once rows were written whatever their time.
+	ahead    bool
+	spelling []byte
+}
+
+func (r *rewrite) makePass(ctx context.Context) error {
+	p := passing{rewrite: r, pass: r.passes[len(r.passes)-1], limit: r.memory}
 	r.passes, r.pile = r.passes[:len(r.passes)-1], r.newPile()
 	request := reading.Request{Selection: reading.Selection{Span: p.span}}
 	request.Files = slices.DeleteFunc(slices.Clone(r.files), func(f *model.File) bool { return !request.MayPick(f) })
-	limit, ahead := r.memory, false
+	p.oneFile = len(request.Files) == 1
 	err := r.reader.Each(ctx, request, func(g *reading.Group) error {
 		if err := g.AwaitTurn(); err != nil {
 			return err
 		}
-		r.runs = r.runs[:0]
-		for _, run := range g.Runs {
-			if p.holds(g, run) {
-				r.runs = points.AppendRun(r.runs, points.Run(run))
-			}
-		}
-		if r.pile.Add(&g.Vectors, r.runs, request.Files[g.File].Index); r.pile.Size() < limit {
-			return nil
-		}
-		if len(request.Files) == 1 || r.pile.OnlySummaries() { // A file holds each point once, and nothing overwrites a summary.
-			ahead = true
-			return r.write(ctx, model.AllTime())
-		}
-		if ahead { // A narrower pass would write those summaries again.
-			return errors.New("the files cannot be merged: they hold both summaries and raw points")
-		}
-		err := r.settle(ctx, g.Horizon, p)
-		limit = max(r.memory, 2*r.pile.Size())
-		return err
+		return p.add(ctx, g, request.Files[g.File].Index)
 	})
 	if err != nil {
 		return err
@@ -162,10 +154,84 @@ func (r *rewrite) pass(ctx context.Context) error {
 	return r.write(ctx, model.AllTime())
 }
 
+// add piles up a group. Series that are spelled out may take far more than the group, so those come in steps.
+func (p *passing) add(ctx context.Context, g *reading.Group, version uint64) error {
+	for rest := g.Runs; len(rest) > 0; {
+		if rest = p.pickStep(g, rest); p.spelled {
+			p.pile.Spell()
+		} else if p.pile.WouldSpell(&g.Vectors, p.runs) {
+			if err := p.beginSpelling(ctx, g); err != nil {
+				return err
+			}
+			return p.add(ctx, g, version)
+		}
+		if p.pile.Add(&g.Vectors, p.runs, version); p.pile.Size() < p.limit {
+			continue
+		}
+		horizon := g.Horizon
+		if len(rest) > 0 {
+			horizon = min(horizon, g.Span.Min)
+		}
+		if err := p.relieve(ctx, horizon); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// beginSpelling gets rid of the rows in the pile, which would all be spelled out at once.
+func (p *passing) beginSpelling(ctx context.Context, g *reading.Group) error {
+	p.spelled = true
+	switch {
+	case len(p.pile.Times) == 0:
+		return nil
+	case p.ahead:
+		return p.relieve(ctx, min(g.Horizon, g.Span.Min))
+	}
+	p.passes = append(p.passes, p.pass)
+	return errNarrowed
+}
+
+// pickStep sets the runs to add next, and returns those that are left.
+func (p *passing) pickStep(g *reading.Group, runs []reading.Run) []reading.Run {
+	p.runs = p.runs[:0]
+	for text := 0; len(runs) > 0 && text <= p.memory/8; runs = runs[1:] {
+		if p.spelled || p.splits > 0 {
+			p.spelling = g.AppendSeries(p.spelling[:0], runs[0].From)
+		}
+		if p.splits > 0 && maphash.Bytes(seriesSeed, p.spelling)&(1<<p.splits-1) != p.bits {
+			continue
+		}
+		if p.runs = points.AppendRun(p.runs, points.Run(runs[0])); p.spelled {
+			text += len(p.spelling)
+		}
+	}
+	return runs
+}
+
+// relieve writes what it can of the pile. No row that is still to come is before the horizon.
+func (p *passing) relieve(ctx context.Context, horizon int64) error {
+	if p.oneFile || p.pile.OnlySummaries() { // A file holds each point once, and nothing overwrites a summary.
+		p.ahead = true
+		return p.write(ctx, model.AllTime())
+	}
+	if p.ahead { // A narrower pass would write those summaries again.
+		return errors.New("the files cannot be merged: they hold both summaries and raw points")
+	}
+	if err := p.settle(ctx, horizon); err != nil {
+		return err
+	}
+	p.span.Min, p.limit = max(horizon, p.span.Min), max(p.memory, 2*p.pile.Size())
+	if p.pile.Size() <= p.memory*3/4 {
+		return nil
+	}
+	return p.narrow(p.pass)
+}
+
 func (r *rewrite) newPile() *points.Pile { return &points.Pile{Versioned: true, Expected: r.expected} }
 
 // settle writes the rows before a time.
-func (r *rewrite) settle(ctx context.Context, horizon int64, p pass) error {
+func (r *rewrite) settle(ctx context.Context, horizon int64) error {
 	kept, later := r.newPile(), r.runs[:0]
 	for row, time := range r.pile.Times {
 		if time >= horizon {
@@ -178,11 +244,8 @@ func (r *rewrite) settle(ctx context.Context, horizon int64, p pass) error {
 			return err
 		}
 	}
-	if r.pile = kept; kept.Size() <= r.memory*3/4 {
-		return nil
-	}
-	p.span.Min = max(horizon, p.span.Min)
-	return r.narrow(p)
+	r.pile = kept
+	return nil
 }
 
 // narrow puts smaller passes in the place of one whose rows fill the pile, unless they have to fit.

@@ -52,7 +52,7 @@ func (g *Group) decode(vectors *points.Vectors, cells bool) error {
 		}
 	}
 	if sparse != nil {
-		sparse.spell(vectors, g.rows)
+		sparse.finish(vectors, g.rows)
 	}
 	return nil
 }

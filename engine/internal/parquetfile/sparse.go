@@ -2,10 +2,14 @@ package parquetfile
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 )
+
+// usualSpelledBytes are too few to weigh against vectors.
+const usualSpelledBytes = 1 << 20
 
 // hasSparseTags reports whether a vector for each tag would be mostly empty. It takes four bytes for every row.
 func (g *Group) hasSparseTags() bool {
@@ -19,7 +23,7 @@ func (g *Group) hasSparseTags() bool {
 	return tags > few && tags*g.rows > sparse*values
 }
 
-// sparseTags decodes tags into whole Series, with memory only for the values that are there.
+// sparseTags decodes tags with memory only for the values that are there.
 type sparseTags struct {
 	// entries are those of all of the dictionaries, in order of their tags' names.
 	entries []tagEntry
@@ -55,17 +59,78 @@ func (s *sparseTags) into(name string) pageSink {
 	}
 }
 
-// spell gives the vectors their one tag.
-func (s *sparseTags) spell(v *points.Vectors, rows int) {
+// finish gives the vectors their tags, in the form that takes less. Each file's writer has held one of the two, but
+// a few tags with long values may stand beside many that the group lacks.
+func (s *sparseTags) finish(v *points.Vectors, rows int) {
+	const entryBytes = 4
 	slices.Sort(s.cells)
-	whole, cells := v.AddTag(""), s.cells
-	var series []byte
-	for row := range rows {
-		for series = series[:0]; len(cells) > 0 && int(cells[0]>>32) == row; cells = cells[1:] {
-			entry := s.entries[uint32(cells[0])]
-			series = entry.tag.AppendSpelling(series, entry.value)
+	spelled, used := 0, map[*points.Tag]bool{}
+	for cells, changed := range s.byRow(rows) {
+		for i := 0; changed && i < len(cells); i++ {
+			entry := s.entries[uint32(cells[i])]
+			spelled, used[entry.tag] = spelled+len(entry.tag.Name)+len(entry.value), true
 		}
-		whole.Add(string(series))
 	}
-	markChanges(v.Changes, 0, -1, whole.Of)
+	if spelled > max(entryBytes*len(used)*rows, usualSpelledBytes) {
+		s.split(v, rows, used)
+	} else {
+		s.spell(v, rows)
+	}
+	for i := range v.Tags {
+		markChanges(v.Changes, 0, -1, v.Tags[i].Of)
+	}
+}
+
+// byRow yields each row's cells, and whether their entries differ from those of the row before.
+func (s *sparseTags) byRow(rows int) iter.Seq2[[]uint64, bool] {
+	return func(yield func([]uint64, bool) bool) {
+		var last []uint64
+		for row, rest := 0, s.cells; row < rows; row++ {
+			count := 0
+			for count < len(rest) && int(rest[count]>>32) == row {
+				count++
+			}
+			same := row > 0 && slices.EqualFunc(last, rest[:count], func(a, b uint64) bool { return uint32(a) == uint32(b) })
+			if last, rest = rest[:count], rest[count:]; !yield(last, !same) {
+				return
+			}
+		}
+	}
+}
+
+func (s *sparseTags) spell(v *points.Vectors, rows int) {
+	whole := v.AddTag("")
+	var series []byte
+	for cells, changed := range s.byRow(rows) {
+		if changed {
+			series = series[:0]
+			for _, cell := range cells {
+				entry := s.entries[uint32(cell)]
+				series = entry.tag.AppendSpelling(series, entry.value)
+			}
+			whole.Values = append(whole.Values, string(series))
+		}
+		whole.Of = append(whole.Of, int32(len(whole.Values)-1))
+	}
+}
+
+// split makes a vector for each of the tags that are used.
+func (s *sparseTags) split(v *points.Vectors, rows int, used map[*points.Tag]bool) {
+	numbers := make([]int32, len(s.entries))
+	for i, entry := range s.entries {
+		if tag := entry.tag; used[tag] {
+			if tag.Of == nil {
+				tag.Values, tag.Of = []string{""}, make([]int32, rows)
+			}
+			numbers[i], tag.Values = int32(len(tag.Values)), append(tag.Values, entry.value)
+		}
+	}
+	for _, cell := range s.cells {
+		s.entries[uint32(cell)].tag.Of[cell>>32] = numbers[uint32(cell)]
+	}
+	for i, entry := range s.entries {
+		if numbers[i] == 1 {
+			v.Tags = append(v.Tags, *entry.tag)
+		}
+	}
 }

@@ -87,7 +87,10 @@ func (t *table) findFields(values []value) (fresh int) {
 }
 
 func (t *table) addOtherTags(tags []tag, fresh int) {
-	t.admitTags(fresh, 1, len(tags))
+	if t.tooSparseWith(fresh, 1, len(tags)) {
+		t.Spell()
+	}
+	t.tagCells += len(tags)
 	for i := 0; i < len(tags) && fresh > 0; i++ {
 		name := string(tags[i].name)
 		if t.tags[name] = true; !t.Whole() {

@@ -33,15 +33,11 @@ func (x *index) guess(value []byte, rows int) *int32 {
 }
 
 func (p *Pile) addTags(v *Vectors, runs []Run) {
-	rows, fresh := rowsIn(runs), 0
-	for i := range v.Tags {
-		if _, known := p.findTag(v.Tags[i].Name); !known {
-			fresh++
-		}
+	rows := rowsIn(runs)
+	if p.WouldSpell(v, runs) {
+		p.Spell()
 	}
-	if p.admitTags(fresh, rows, rows*len(v.Tags)); v.Whole() {
-		p.spell()
-	}
+	p.tagCells += rows * len(v.Tags)
 	if p.Whole() && !v.Whole() {
 		p.addSpelled(v, runs)
 		return
@@ -67,16 +63,25 @@ func (p *Pile) addTags(v *Vectors, runs []Run) {
 	}
 }
 
-// admitTags turns to whole Series before a vector for each tag would be mostly empty.
-func (p *Pile) admitTags(fresh, rows, cells int) {
-	const few, sparse = 8, 4
-	if p.tagCells += cells; (len(p.Tags)+fresh-few)*(len(p.Times)+rows) > sparse*p.tagCells {
-		p.spell()
+// WouldSpell reports whether the pile would hold whole Series once some rows were added.
+func (p *Pile) WouldSpell(v *Vectors, runs []Run) bool {
+	rows, fresh := rowsIn(runs), 0
+	for i := range v.Tags {
+		if _, known := p.findTag(v.Tags[i].Name); !known {
+			fresh++
+		}
 	}
+	return p.Whole() || rows > 0 && (v.Whole() || p.tooSparseWith(fresh, rows, rows*len(v.Tags)))
 }
 
-// spell makes the pile hold whole Series.
-func (p *Pile) spell() {
+// tooSparseWith reports whether a vector for each tag would be mostly empty, after so many more tags, rows and cells.
+func (p *Pile) tooSparseWith(tags, rows, cells int) bool {
+	const few, sparse = 8, 4
+	return (len(p.Tags)+tags-few)*(len(p.Times)+rows) > sparse*(p.tagCells+cells)
+}
+
+// Spell makes the pile hold whole Series. Those can take thousands of times as much as the tags' dictionaries.
+func (p *Pile) Spell() {
 	if p.Whole() {
 		return
 	}

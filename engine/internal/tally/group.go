@@ -51,7 +51,6 @@ func (t *Tally) newGroup(decoded *reading.Group) *group {
 	if t.Share.fields.length > 0 {
 		g.Columns = slices.DeleteFunc(g.Columns, func(c points.Column) bool { return !t.Share.holdsField(c.Field) })
 	}
-	t.index.lookUp(g)
 	return g
 }
 

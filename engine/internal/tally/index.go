@@ -61,28 +61,30 @@ const (
 	warmedEntries = 32
 )
 
-// lookUp gives each of a group's pieces its slot, and the group their cohorts.
-func (x *index) lookUp(g *group) {
+// lookUp gives each of a group's pieces its slot, and the group their cohorts. It fails once it has several slots
+// and has outgrown its memory: a row group's series, spelled out, can be thousands of times its size.
+func (x *index) lookUp(g *group, memory int64) bool {
 	g.cohorts = Cohorts{}
 	found := x.assignKnown(g)
 	if found == len(g.pieces) {
-		return
+		return true
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.cohort++
-	x.assign(g, found, true)
+	found = x.assign(g, found, func() bool { return len(x.slots) < 2 || x.bytes.Load() <= memory })
 	x.count.Store(int64(len(x.slots)))
+	return found == len(g.pieces)
 }
 
 func (x *index) assignKnown(g *group) int {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return x.assign(g, 0, false)
+	return x.assign(g, 0, func() bool { return false })
 }
 
-// assign starts at a piece, and returns the first whose slot is new, unless it may add those.
-func (x *index) assign(g *group, i int, adds bool) int {
+// assign starts at a piece, and returns the first whose slot is new, unless it may add that.
+func (x *index) assign(g *group, i int, mayAdd func() bool) int {
 	warmed, lastMiss := 0, -2
 	for guess := uint32(noSlot); ; i++ {
 		if i = x.follow(g, i, guess); i == len(g.pieces) {
@@ -94,7 +96,7 @@ func (x *index) assign(g *group, i int, adds bool) int {
 		}
 		number := x.find(g.prints[i])
 		if lastMiss = i; number == noSlot {
-			if !adds {
+			if !mayAdd() {
 				return i
 			}
 			number = x.add(g, i)

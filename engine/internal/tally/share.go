@@ -2,6 +2,7 @@ package tally
 
 import (
 	"hash/maphash"
+	"math"
 
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -44,15 +45,28 @@ type TooLarge struct {
 
 func (e *TooLarge) Unwrap() error { return e.error }
 
-// checkSize fails once the tally has outgrown its memory, if a smaller share would take less. It halves the fields when
-// their number or their names are what fills it, which no share of the slots would help.
+// checkSize fails once the tally has outgrown its memory, if a smaller share would take less.
 func (t *Tally) checkSize() error {
-	// A field takes about fieldBytes in its first slot. Those under leastFieldBytes in all are never parted, so that a slot
-	// stays one row in any file that other tools can read.
-	const fieldBytes, leastFieldBytes = 3 << 10, 16 << 20
 	if t.size() <= t.Memory {
 		return nil
 	}
+	return t.halve()
+}
+
+// indexLimit is the size at which an index of several slots takes no more. It has one only while halve must fail.
+func (t *Tally) indexLimit() int64 {
+	if t.Share.slots.length < maxSplits {
+		return t.Memory
+	}
+	return math.MaxInt64
+}
+
+// halve returns a *TooLarge, unless no smaller share would take less. It halves the fields when
+// their number or their names are what fills the memory, which no share of the slots would help.
+func (t *Tally) halve() error {
+	// A field takes about fieldBytes in its first slot. Those under leastFieldBytes in all are never parted, so that a slot
+	// stays one row in any file that other tools can read.
+	const fieldBytes, leastFieldBytes = 3 << 10, 16 << 20
 	first := Share{t.Share.slots, t.Share.fields, t.secret}
 	second := first
 	switch fields := int64(len(t.fields)); {

@@ -205,11 +205,15 @@ func (t *Tally) read(ctx context.Context, reader reading.Reader, request reading
 	return reader.Each(ctx, request, func(decoded *reading.Group) error {
 		g := t.newGroup(decoded)
 		defer g.release()
+		fits := t.index.lookUp(g, t.indexLimit())
 		if err := g.AwaitTurn(); err != nil {
 			return err
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
+		if !fits {
+			return t.halve()
+		}
 		return visit(g)
 	})
 }
