@@ -2,7 +2,7 @@
 --
 --   keelson files turbines --json > listing.json
 --   duckdb -c "set variable listing = 'listing.json'; set variable folder = 's3://BUCKET/PREFIX/'" -c ".read points.sql" \
---     -c "select turbine, count(power), sum(power) from points('power') group by all"
+--     -c "select turbine, count(*), sum(power) from points('power') group by all"
 --
 -- On a rollup's table, ask `visible` for sum(power_count), sum(power_sum), min(power_min) and max(power_max).
 
@@ -83,6 +83,16 @@ anti join hidden h on h.path = _row._file and _row.time between h.minTime and h.
     and (h.striping is null or h.striping.stripes >> stripe_of(tag_of(_row, h.striping.tag)) & 1 = 1);
 
 -- The rows that hold the last value of a field. After a take-back, two files may hold the same version of a point.
-create macro points(field) as table
+create macro last_values(field) as table
 from (from visible where list_bool_or(list_value(unpack(columns(lambda name: name in (field, field || '::string')) is distinct from null))))
 qualify rank() over (partition by _tags, time order by _version desc, _file) = 1;
+
+-- A field whose numbers were all overwritten or hidden has only strings, which take its name again.
+set variable searches = (
+    select string_agg(format('select {0} as label from last_values({0}) having count({1}) = 0', quoted(label, ''''), quoted(label, '"')), ' union all ')
+    from labels where mixed);
+set variable texts = (select list(label) from query(coalesce(getvariable('searches'), 'select null::text as label where false')));
+
+create macro points(field) as table
+from query(format(if(list_contains(getvariable('texts'), field), 'select * replace ({1} as {2}) from last_values({0})', 'from last_values({0})'),
+    quoted(field, ''''), quoted(field || '::string', '"'), quoted(field, '"')));

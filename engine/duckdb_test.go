@@ -182,3 +182,15 @@ func TestTheDocumentedScriptFindsARollupsBoundsThatNoDoubleHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDocumentedScriptGivesAFieldTheTypeOfItsLastValues(t *testing.T) {
+	need.Program(t, "duckdb")
+	n := newFakeNode()
+	n.mustWrite(t, `m state=0,kw="n/a",both=1 1000`+"\n"+`m state="a",kw=9,both="x" 2000`)
+	n.mustWrite(t, `m state="b",kw=10 1000`)
+	for field, want := range map[string]string{"state": "2,2,b\n", "kw": "2,2,10.0\n", "both": "2,1,1.0\n"} {
+		if got := askDuckDB(t, n, "m", fmt.Sprintf("select count(*), count(%q), max(%[1]q) from points('%[1]s')", field)); got != want {
+			t.Errorf("%s: got %s, want %s", field, got, want)
+		}
+	}
+}

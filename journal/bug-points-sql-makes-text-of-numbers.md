@@ -9,6 +9,9 @@ The same run lost whole series to a tag that the script's macros did not name.
 
 **Fix.** A field that has both keeps its strings in `F::string`, and `points` ranks the two columns together. The script takes the tags from the footers.
 
-**Cost.** Each row carries a map of its tags.
+**Wrong guess.** That the numbers should always keep the field's name. A field of strings with one corrected number then counted 0 (`duckdb-after-a-corrected-number`, by the same tester).
+The strings now take the name if no number is among the last values.
 
-**Test.** `TestTheDocumentedScriptReadsAFieldWhateverItsColumnIsCalled`.
+**Cost.** Each row carries a map of its tags. Loading the script reads each field that has both.
+
+**Tests.** `TestTheDocumentedScriptReadsAFieldWhateverItsColumnIsCalled`, `TestTheDocumentedScriptGivesAFieldTheTypeOfItsLastValues`.
