@@ -96,7 +96,7 @@ cannot leave out the file's rows without giving part of an answer. Refusing the 
 Only an object at a key makes the bucket refuse an upload to it. A new leader finds an old job's key denied to every writer that answers. In one history the old leader is dead. In the other it is paused, and the denial is lifted
 or never applied to it, so its upload is taken when it wakes. P3 says that this cannot follow the new term's first swap of the head, and no job lands without one. A head for each table would narrow P3 to that table, and not keep it.
 
-A second model could not refute this for an absent key whose job passed the gate. It found two cases that need no seal, and for which maintenance still waits: the object already exists, or the head shows that the job never passed the gate.
+A second model could not refute this for an absent key whose job passed the gate. It found [two cases that need no seal](bug-needless-seals.md).
 
 ## Ids after a gap that nobody lived through
 

@@ -43,8 +43,10 @@ type fence struct {
 	// turn guards the rest. Whoever has it swaps for all who wait, so one swap gates many jobs.
 	turn machine.Semaphore
 	// fresh is set while etag, which is empty for no head, is the last that was seen and checked.
-	fresh    bool
-	etag     string
+	fresh bool
+	etag  string
+	// found is the head that was last read.
+	found    Head
 	attempts uint64
 	patience time.Duration
 	swapped  time.Time
@@ -61,8 +63,21 @@ func newFence(w *Runner, term Term, progress *progress) *fence {
 
 // inspect returns once it has found a head that this leader may swap. It precedes the first intent,
 // which could otherwise hide a rollback.
-func (f *fence) inspect(ctx context.Context) error {
-	return f.persist(ctx, func() bool { return f.fresh })
+func (f *fence) inspect(ctx context.Context) (head Head, err error) {
+	err = f.persist(ctx, func() bool {
+		head = f.found
+		return f.fresh
+	})
+	return head, err
+}
+
+// swapInspected fails unless it replaces the head that inspect has returned.
+func (f *fence) swapInspected(ctx context.Context) error {
+	if err := f.turn.Acquire(ctx); err != nil {
+		return err
+	}
+	defer f.turn.Release()
+	return f.call(ctx)
 }
 
 // pass returns once the head has named the intent at index, or a later one of this term. It fails
@@ -147,7 +162,7 @@ func (f *fence) read(ctx context.Context) error {
 	if err := head.check(f.term.Term(), view); err != nil {
 		return err
 	}
-	f.etag = etag
+	f.etag, f.found = etag, head
 	if head.Term == f.term.Term() && head.Nonce == f.nonce {
 		f.passed.Store(head.Index) // a swap whose reply was lost
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -62,6 +63,12 @@ func WriteHead(ctx context.Context, store bucket.Store, head Head, etag string) 
 		return "", fmt.Errorf("write %s: %w", HeadKey, err)
 	}
 	return etag, nil
+}
+
+// shutsOut reports whether a job of an earlier term can write nothing once this head is replaced. Either it has not
+// passed the gate, or a later leader has already made sure of that, or sealed it. The zero Head stands for none.
+func (h Head) shutsOut(job *logpb.Job, epoch uint64) bool {
+	return h == Head{} || h.Epoch == epoch && (h.Term != job.Term || h.Index < job.Index)
 }
 
 // errOvertaken says that the head comes from a future which this leader does not know. Either a

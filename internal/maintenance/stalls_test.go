@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,6 +35,69 @@ func TestAKeyThatNobodyCanSealHoldsUpOnlyItsOwnWindow(t *testing.T) {
 		c.elect(onWrite("data/sums", denied))
 		time.Sleep(time.Minute)
 		known.Bug(c.t, unless(len(c.files("other-sums")) == 1, "another table is not rolled up"))
+	})
+}
+
+// electWithoutSeals elects a leader that may not write the rollup's keys, and gives it other work.
+func (c *cluster) electWithoutSeals(options ...option) {
+	c.rollUp("other", "other-sums", time.Minute)
+	c.write("other", point(-time.Hour, "a", 4))
+	c.elect(append(options, onWrite("data/sums", failWith(bucket.ErrDenied)))...)
+}
+
+func TestAKeyThatHasItsObjectNeedsNoSeal(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		f := c.newFreezer()
+		c.elect(f.after("create data/sums"))
+		f.await()
+		c.electWithoutSeals()
+		c.await("other-sums", 4)
+	})
+}
+
+// freezeBeforeTheGate leaves a rollup open whose leader is about to swap the head for it. It counts that leader's uploads.
+func (c *cluster) freezeBeforeTheGate() (f *freezer, uploads *atomic.Int32) {
+	c.dueWindow()
+	f, uploads = c.newFreezer(), new(atomic.Int32)
+	c.elect(on("create data/sums", func(_ context.Context, call func() error) error {
+		uploads.Add(1)
+		return call()
+	}), f.before("create "+HeadKey))
+	f.await()
+	c.equal("the rollup is open", slices.ContainsFunc(c.view().Jobs().Open(), func(job *logpb.Job) bool { return job.Kind == jobs.Rollup }), true)
+	return f, uploads
+}
+
+func TestAJobThatNeverPassedTheGateNeedsNoSeal(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		f, uploads := c.freezeBeforeTheGate()
+		c.electWithoutSeals()
+		c.await("other-sums", 4)
+		f.thaw()
+		c.equal("the old leader's uploads", uploads.Load(), int32(0))
+	})
+}
+
+func TestAJobThatPassesTheGateJustBeforeItsSuccessorNeedsItsSeal(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		held := make(chan func() error, 100)
+		old := c.elect(onWrite(HeadKey, func(ctx context.Context, call func() error) error {
+			held <- call
+			return hang(ctx, call)
+		}))
+		time.Sleep(time.Second)
+		old.stop()
+		term := c.view().Position().Term
+		c.electWithoutSeals(onWrite(HeadKey, once(func(_ context.Context, call func() error) error {
+			c.check((<-held)())
+			return call()
+		})))
+		time.Sleep(time.Minute)
+		head, _, err := ReadHead(c.ctx, c.store)
+		c.check(err)
+		c.equal("the head's term", head.Term, term)
 	})
 }
 

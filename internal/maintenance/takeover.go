@@ -3,10 +3,13 @@ package maintenance
 import (
 	"bytes"
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
 // takeOver returns once this term may go into the head: the store is fit, the head has been
@@ -19,45 +22,99 @@ func (l *leader) takeOver(ctx context.Context) error {
 	if err := l.runner.awaitProbe(ctx, l.progress); err != nil {
 		return err
 	}
-	sealing := l.Runtime.NewGroup()
-	for _, job := range l.Replica.View().Jobs().Open() {
-		if job.Kind == jobs.Compaction || job.Term > l.term.Term() {
-			continue // a claim belongs to no term, and a successor's job is not this leader's to end
-		}
+	// A claim belongs to no term, and a successor's job is not this leader's to end.
+	old := slices.DeleteFunc(slices.Clone(l.Replica.View().Jobs().Open()), func(job *logpb.Job) bool {
+		return job.Kind == jobs.Compaction || job.Term > l.term.Term()
+	})
+	for _, job := range old {
 		l.own(job.Id)
-		sealing.Go(func() {
-			if l.awaitSeals(ctx, job) == nil {
-				l.tasks.Go(func() {
-					defer l.disown(job.Id)
-					l.close(ctx, job, nil) // What it uploaded is left to the sweep: the object fences a second attempt.
-				})
-			}
-		})
 	}
-	if err := l.fence.inspect(ctx); err != nil {
-		l.stop(err)
+	if unsealed := l.sealAll(ctx, old); len(unsealed) > 0 {
+		l.shutOut(ctx, unsealed)
 	}
-	sealing.Wait()
 	return context.Cause(ctx)
 }
 
-// awaitSeals fails only when ctx ends. All maintenance waits for it, so only the record of its
-// failures backs off, and not its attempts.
-func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) error {
+// shutOut does without the seals of jobs that have not passed the gate. That holds only if this term replaces the very
+// head that shows it. Until then they stay open, since their leader may yet pass, and the next would have to seal them.
+func (l *leader) shutOut(ctx context.Context, unsealed []*logpb.Job) {
+	step := l.progress.begin(nil, "the gate", 0)
+	defer step.end()
+	for failures := 0; len(unsealed) > 0 && ctx.Err() == nil; failures++ {
+		_, err := l.intend(ctx)
+		if err == nil {
+			err = l.fence.swapInspected(ctx)
+		}
+		if err == nil {
+			for _, job := range unsealed {
+				l.closeOld(ctx, job)
+			}
+			return
+		}
+		if step.fail(err); l.Runtime.Sleep(ctx, retryPause(failures)) == nil {
+			unsealed = l.sealAll(ctx, unsealed)
+		}
+	}
+}
+
+// sealAll inspects the head, and seals and closes the jobs. It returns those that it could not seal, and that the head shuts out.
+func (l *leader) sealAll(ctx context.Context, old []*logpb.Job) (unsealed []*logpb.Job) {
+	sealing, unsealed := l.Runtime.NewGroup(), slices.Clone(old)
+	for i, job := range old {
+		sealing.Go(func() {
+			if l.awaitSeals(ctx, job) {
+				unsealed[i] = nil
+				l.closeOld(ctx, job)
+			}
+		})
+	}
+	if _, err := l.fence.inspect(ctx); err != nil {
+		l.stop(err)
+	}
+	sealing.Wait()
+	return slices.DeleteFunc(unsealed, func(job *logpb.Job) bool { return job == nil })
+}
+
+// closeOld leaves what a job has uploaded to the sweep: the object fences a second attempt.
+func (l *leader) closeOld(ctx context.Context, job *logpb.Job) {
+	l.tasks.Go(func() {
+		defer l.disown(job.Id)
+		l.close(ctx, job, nil)
+	})
+}
+
+// awaitSeals reports false if ctx ends first, or the head shuts the job out. All maintenance waits for it, so only
+// the record of its failures backs off, and not its attempts.
+func (l *leader) awaitSeals(ctx context.Context, job *logpb.Job) (sealed bool) {
 	step := l.progress.begin(nil, "the sealing of an earlier term's job", 0)
 	defer step.end()
 	for failures := 0; ; failures++ {
-		_, err := l.sealOutputs(ctx, job)
+		_, err := l.keysWhere(job.Outputs, func(key string) (bool, error) { return true, l.sealOrFind(ctx, key) })
 		if err == nil {
-			return nil
+			return true
 		}
-		if step.fail(err); !sealBacksOff(l.Replica.View(), job) {
+		step.fail(err)
+		if head, err := l.fence.inspect(ctx); err != nil || head.shutsOut(job, l.Replica.View().Roster().Epoch) {
+			return false
+		}
+		if !sealBacksOff(l.Replica.View(), job) {
 			l.setBack(ctx, job, err)
 		}
-		if err := l.Runtime.Sleep(ctx, retryPause(failures)); err != nil {
-			return err
+		if l.Runtime.Sleep(ctx, retryPause(failures)) != nil {
+			return false
 		}
 	}
+}
+
+// sealOrFind also returns nil if the bucket denies the seal, and has an object at the key.
+func (l *leader) sealOrFind(ctx context.Context, key string) error {
+	_, err := l.seal(ctx, key)
+	if errors.Is(err, bucket.ErrDenied) {
+		if found := l.checkContent(ctx, key); found == nil || errors.Is(found, errSealed) {
+			return nil
+		}
+	}
+	return err
 }
 
 // ensureGate puts this term into the head even if no work is due.

@@ -32,9 +32,11 @@ type data struct {
 	// closed holds the keys that were reserved by a job that has ended, and filled those that have
 	// ever had content.
 	closed, filled map[string]bool
-	// reservedIn is the term of the job that reserved a key, unless that is a compactor's.
-	reservedIn map[string]uint64
-	headTerm   uint64
+	// reservedAt is where the job that reserved a key was opened, unless that is a compactor's.
+	reservedAt map[string]model.Position
+	// gated is the highest index that the head has named in each term.
+	gated    map[uint64]uint64
+	headTerm uint64
 	// landings are the latest that a leader has tried.
 	landings [][]byte
 }
@@ -47,7 +49,7 @@ type tableWindow struct {
 func newData() data {
 	d := data{
 		rows: map[string]map[row]bool{}, landed: map[tableWindow]uint64{}, rolledUp: map[string][]time.Duration{}, buried: map[string]int64{},
-		closed: map[string]bool{}, filled: map[string]bool{}, reservedIn: map[string]uint64{},
+		closed: map[string]bool{}, filled: map[string]bool{}, reservedAt: map[string]model.Position{}, gated: map[uint64]uint64{},
 	}
 	for _, table := range writtenTables {
 		d.rows[table] = map[row]bool{}
@@ -84,7 +86,7 @@ func (c *Cluster) checkMaintenance(before, after *state.View, command *logpb.Job
 	for _, intended := range command.GetIntent().GetJobs() {
 		job := after.Jobs().Job(intended.GetId())
 		for _, key := range job.GetOutputs() {
-			c.data.reservedIn[key] = job.GetTerm()
+			c.data.reservedAt[key] = model.Position{Index: job.GetIndex(), Term: job.GetTerm()}
 		}
 	}
 
@@ -210,9 +212,9 @@ func (c *Cluster) checkPut(from *Node, key string, body []byte, err error) {
 		c.tracef(from.Name, "puts %d bytes at %s: %v", len(body), key, err)
 	}
 	var head maintenance.Head
-	switch {
+	switch reserved := d.reservedAt[key]; {
 	case key == maintenance.HeadKey && json.Unmarshal(body, &head) == nil:
-		c.checkGate(from, head.Term, err == nil)
+		c.checkGate(from, head, err == nil)
 	case strings.HasPrefix(key, ledgerPrefix), strings.HasPrefix(key, witnessPrefix):
 		if err == nil {
 			c.noteRecord(from, key, body)
@@ -221,8 +223,10 @@ func (c *Cluster) checkPut(from *Node, key string, body []byte, err error) {
 		if err == nil {
 			c.note(from.Name, "a key is sealed")
 		}
-	case err == nil && !d.filled[key] && d.reservedIn[key] != 0 && d.reservedIn[key] < d.headTerm:
-		c.violate(Once, "the bucket took %s, an upload of term %d, when the head had term %d", key, d.reservedIn[key], d.headTerm)
+	case d.gated[reserved.Term] < reserved.Index:
+		c.violate(Once, "%s sent %s before its job had passed the gate", from.Name, key)
+	case err == nil && !d.filled[key] && reserved.Term != 0 && reserved.Term < d.headTerm:
+		c.violate(Once, "the bucket took %s, an upload of term %d, when the head had term %d", key, reserved.Term, d.headTerm)
 	case !d.closed[key] || d.filled[key]:
 		// A late copy of an upload that had landed, and was collected since, only makes an orphan again.
 		d.filled[key] = d.filled[key] || err == nil
@@ -233,14 +237,15 @@ func (c *Cluster) checkPut(from *Node, key string, body []byte, err error) {
 	}
 }
 
-func (c *Cluster) checkGate(from *Node, term uint64, passed bool) {
+func (c *Cluster) checkGate(from *Node, head maintenance.Head, passed bool) {
+	term := head.Term
 	switch old := term < c.data.headTerm; {
 	case old && passed:
 		c.violate(Once, "term %d passed the gate after term %d", term, c.data.headTerm)
 	case old:
 		c.note(from.Name, "412 to an old term's gate")
 	case passed:
-		c.data.headTerm = term
+		c.data.headTerm, c.data.gated[term] = term, max(c.data.gated[term], head.Index)
 		c.checkSealed(term)
 	}
 }
@@ -248,6 +253,9 @@ func (c *Cluster) checkGate(from *Node, term uint64, passed bool) {
 // checkSealed demands that the bucket would refuse each upload of an earlier term, once a term is in the head.
 func (c *Cluster) checkSealed(term uint64) {
 	for _, job := range c.View().Jobs().Open() {
+		if c.data.gated[job.GetTerm()] < job.GetIndex() {
+			continue // It can no longer pass the gate, and checkPut demands that of every upload.
+		}
 		for _, key := range job.GetOutputs() {
 			if _, _, err := c.store.Get(context.Background(), key); err != nil && job.GetKind() != jobs.Compaction && job.GetTerm() < term {
 				c.violate(Once, "term %d is in the head, and term %d could still upload %s", term, job.GetTerm(), key)
