@@ -47,6 +47,18 @@ func TestChangesAreConfirmedOnDisksThatTakeSeconds(t *testing.T) {
 	}
 }
 
+// An election there takes up to four syncs, and a busy machine makes such pauses often.
+func TestAShortPauseCostsNoTermOnDisksThatTakeSeconds(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	all(s, func(n *sim.Node) { n.Sync = 2400 * ms })
+	s.Run(20 * time.Second)
+	for _, pause := range []time.Duration{150 * ms, 400 * ms, 700 * ms} {
+		leader.Pause()
+		s.After(pause, leader.Resume)
+		s.HoldTerm(5 * time.Second)
+	}
+}
+
 func TestAFailoverAmongSlowDisksOnLongLinksKeepsThePromise(t *testing.T) {
 	failOverAmongSlowDisks(t, 1200*ms, 0, 6, keptThePromise)
 }
