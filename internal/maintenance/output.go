@@ -20,10 +20,11 @@ const createAttempts = 4
 var errSealed = errors.New("the key has been sealed")
 
 func (w *worker) uploadAll(ctx context.Context, job *logpb.Job, objects []object) error {
-	defer w.progress.begin(job, "an upload", timeFor(sizeOf(objects))).end()
+	step := w.progress.begin(job, "an upload", timeFor(sizeOf(objects)))
+	defer step.end()
 	return machine.Each(w.Runtime, objects, func(_ int, o object) error {
 		w.amend(job.Id, func(own *ownedJob) { own.unsettled++ })
-		doubt, err := w.upload(ctx, o)
+		doubt, err := w.upload(ctx, o, step.fail)
 		// Once ctx has ended, a request may be on its way that the count of open ones has missed.
 		if denied := !doubt && ctx.Err() == nil && errors.Is(err, bucket.ErrDenied); denied || err == nil {
 			w.amend(job.Id, func(own *ownedJob) { own.unsettled, own.denied = own.unsettled-1, own.denied || denied })
@@ -41,8 +42,8 @@ func sizeOf(objects []object) (size int64) {
 
 // upload creates a reserved key. Only its job writes content there, so after an attempt with an
 // unknown outcome, an object that has content is that attempt's, and an empty one is a seal.
-func (w *worker) upload(ctx context.Context, o object) (doubt bool, err error) {
-	doubt, err = w.create(ctx, o)
+func (w *worker) upload(ctx context.Context, o object, onDenial func(error)) (doubt bool, err error) {
+	doubt, err = w.create(ctx, o, onDenial)
 	if errors.Is(err, bucket.ErrPrecondition) {
 		if err = errSealed; doubt {
 			err = w.checkContent(ctx, o.key)
@@ -96,7 +97,7 @@ func (w *worker) keysWhere(keys []string, test func(string) (bool, error)) ([]st
 // seal makes the bucket refuse every later write of a key. An object that is already there does
 // that just as well, and must be left alone: its job may have landed after all.
 func (w *worker) seal(ctx context.Context, key string) (taken bool, err error) {
-	_, err = w.create(ctx, object{key: key})
+	_, err = w.create(ctx, object{key: key}, func(error) {})
 	if taken = errors.Is(err, bucket.ErrPrecondition); err != nil && !taken {
 		return false, fmt.Errorf("seal %s: %w", key, err)
 	}
@@ -105,9 +106,12 @@ func (w *worker) seal(ctx context.Context, key string) (taken bool, err error) {
 
 // create writes until the bucket answers yes or 412. It reports whether an attempt before that
 // answer may have been applied. A slow attempt is never given up for a new one, which would be as slow.
-func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
+// It tells of a denial at once, since the other attempts and the seals may take seconds and will hardly fare better.
+func (w *worker) create(ctx context.Context, o object, onDenial func(error)) (doubt bool, err error) {
 	size, usual := int64(len(o.body)), 2*w.usualWrite.Time()
-	settles := func(err error) bool { return errors.Is(err, bucket.ErrPrecondition) }
+	settles := func(err error) bool {
+		return errors.Is(err, bucket.ErrPrecondition) || w.rehearses && errors.Is(err, bucket.ErrDenied)
+	}
 	ctx, pace := w.files.PaceUpload(ctx, o.key)
 	// These copies take no turns, or a table whose uploads hang would keep them from all others.
 	patient := machine.Hedging{
@@ -127,6 +131,9 @@ func (w *worker) create(ctx context.Context, o object) (doubt bool, err error) {
 			w.usualWrite.Observe(w.Runtime.Now().Sub(began) - hedge.TransferTime(size))
 		case errors.Is(err, bucket.ErrPrecondition), errors.Is(err, bucket.ErrConflict), errors.Is(err, bucket.ErrDenied):
 			open.Add(-1)
+		}
+		if errors.Is(err, bucket.ErrDenied) && !w.rehearses {
+			onDenial(err)
 		}
 		return etag, err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/maintenance/plan"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -29,14 +30,16 @@ type rehearsal struct {
 	gated      bool
 	gateWrites atomic.Pointer[[]object]
 	throttled  *throttling
+	// width is how many runs the next round has.
+	width int
 }
 
 func (w *Runner) newRehearsal() *rehearsal {
 	deps := w.deps
 	throttled := new(throttling)
 	deps.Bucket, deps.Fenced = harmless{deps.Bucket, throttled}, nil
-	r := &rehearsal{worker: newWorker(deps, nil, w.calls), runner: w, throttled: throttled}
-	r.callLimit, r.Objects = trialLimit, countedReads{r.Objects, r.repeats, throttled}
+	r := &rehearsal{worker: newWorker(deps, nil, w.calls), runner: w, throttled: throttled, width: narrow}
+	r.rehearses, r.callLimit, r.Objects = true, trialLimit, countedReads{r.Objects, r.repeats, throttled}
 	return r
 }
 
@@ -65,12 +68,22 @@ func (c countedReads) GetRange(ctx context.Context, key string, offset, length i
 	return data, c.throttled.note(err)
 }
 
-// width is how many runs a round has. They run side by side, so that a slow bucket costs its time once.
-const width = 2
+// A round's runs go side by side, so that a slow bucket costs its time once. The first round is narrow. If all
+// runs fail in that and in a wide one, luck is ruled out.
+const narrow, wide = 2, 12
+
+// widen gives the next round a run for each runSpacing that the last one took, as far as memory allows. After
+// a stall it is narrow, since each run may leave a stuck call behind.
+func (r *rehearsal) widen(job *logpb.Job, last tally, took time.Duration) {
+	if r.width = narrow; !errors.Is(last.err, errStalled) {
+		r.width = max(narrow, min(int(took/runSpacing), wide, plan.CopiesThatFit(r.Replica.View(), job)))
+	}
+}
 
 // round does what a new leader would do to get a job done, with the job's own code. The job may be nil. It
 // gives up when a step stalls, as the leader's own would be said to have.
 func (r *rehearsal) round(ctx context.Context, job *logpb.Job) (got tally) {
+	began := r.Runtime.Now()
 	ctx, stop := context.WithCancel(ctx)
 	watching := r.Runtime.NewGroup()
 	defer watching.Wait()
@@ -83,7 +96,7 @@ func (r *rehearsal) round(ctx context.Context, job *logpb.Job) (got tally) {
 	})
 	// For a job, one pass of the gate is enough: the head is the key that the leader needs most.
 	var gate error
-	var runs [width]error
+	runs := make([]error, r.width)
 	tasks := r.Runtime.NewGroup()
 	start := func(result *error, do func() error) {
 		tasks.Go(func() {
@@ -100,7 +113,7 @@ func (r *rehearsal) round(ctx context.Context, job *logpb.Job) (got tally) {
 	}
 	tasks.Wait()
 	r.gated, got.err = job == nil || gate == nil, gate
-	got.failed = min(int(r.repeats.Swap(0)), width)
+	got.runs, got.failed = len(runs), min(int(r.repeats.Swap(0)), len(runs))
 	for _, err := range runs {
 		switch {
 		case err == nil:
@@ -114,6 +127,7 @@ func (r *rehearsal) round(ctx context.Context, job *logpb.Job) (got tally) {
 			got.failed, got.err = got.failed+1, cmp.Or(got.err, err)
 		}
 	}
+	r.widen(job, got, r.Runtime.Now().Sub(began))
 	return got
 }
 

@@ -30,12 +30,14 @@ const (
 	// if that has not shown in matchTime and a few of the follower's.
 	beyondLuck = 14
 	matchTime  = 3 * time.Second
+	// gateTries is the rounds in which a follower must pass the gate once.
+	gateTries = 4
 	// silentRun is the failures that a run counts as if it has to be given up. Errors come by luck far more often.
 	silentRun = 4
 	// slowFailure is the time for which a failure counts once.
 	slowFailure = 400 * time.Millisecond
-	// failedRunPause keeps a fault of a moment from failing all of the leader's runs.
-	failedRunPause = 40 * time.Millisecond
+	// runSpacing keeps a fault of a moment from failing all of the leader's runs.
+	runSpacing = 40 * time.Millisecond
 
 	// Work rests after its trial. The rest doubles until the leader has failed at it anew.
 	minTrialRest = 2 * time.Second
@@ -147,9 +149,10 @@ func (w *Runner) try(ctx context.Context, u undone) (got tally, took time.Durati
 			return got, 0
 		}
 	}
-	for began, runs := r.Runtime.Now(), width; !r.gated || got.succeeded < passingRuns && (got.failed > 0 || took < slowRound); runs += width {
+	for began, rounds := r.Runtime.Now(), 1; !r.gated || got.succeeded < passingRuns && (got.failed > 0 || took < slowRound); rounds++ {
+		r.width = min(r.width, max(narrow, passingRuns-got.succeeded))
 		got, took = got.plus(r.round(ctx, u.job)), r.Runtime.Now().Sub(began)
-		if runs >= 2*got.succeeded+width || !r.gated && runs >= passingRuns || got.denied > 0 || errors.Is(got.err, errStalled) || errors.Is(got.err, bucket.ErrUnfit) {
+		if got.runs >= 2*got.succeeded+narrow || !r.gated && rounds == gateTries || got.denied > 0 || errors.Is(got.err, errStalled) || errors.Is(got.err, bucket.ErrUnfit) {
 			return got, took
 		}
 	}
@@ -168,15 +171,17 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 	r := w.newRehearsal()
 	r.gated = pass.Work != "" // The gate has a trial of its own.
 	own, theirs := tally{}, tally{succeeded: max(passingRuns, pass.Succeeded), failed: pass.Failed}
-	byChance := false
+	// A pass has no denials, so those are weighed by themselves too. Among failures by chance they would take long to show.
+	rights, byChance := tally{}, false
 	for end := r.Runtime.Now().Add(matchTime + 4*pass.Took); r.Runtime.Now().Before(end); {
 		var got tally
-		if byChance {
+		if byChance || r.width > narrow {
 			got = r.gatedRound(ctx, work[i].job)
-			got.failed = min(got.failed, width)
+			got.failed = min(got.failed, got.runs)
 		} else {
 			got = r.weightedRound(ctx, work[i].job, pass)
 		}
+		rights = rights.plus(tally{succeeded: got.succeeded, failed: got.denied})
 		// A store that throttles fails and delays runs by chance, so from here on each has its time and counts once.
 		if !byChance && r.throttled.Load() {
 			byChance, own, got, end = true, tally{}, tally{err: got.err}, end.Add(2*matchTime)
@@ -184,15 +189,14 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 		switch own = own.plus(got); {
 		case errors.Is(got.err, bucket.ErrUnfit):
 			return false, got.err
-		case own.succeeded >= width && 2*own.share() >= theirs.share():
+		case own.succeeded >= narrow && 2*own.share() >= theirs.share():
 			if leading := w.leading.Load(); leading != nil { // The same work now goes well, so a call that is still silent is lost.
 				leading.abandonStalled(work[i].job)
 			}
 			return true, nil
-		// A pass has no denials, so those are weighed by themselves too. Among failures by chance they would take long to show.
-		case own.worseThan(theirs), tally{succeeded: own.succeeded, failed: own.denied}.worseThan(tally{succeeded: theirs.succeeded}):
+		case own.worseThan(theirs), rights.worseThan(tally{succeeded: theirs.succeeded}):
 			return false, nil
-		case r.Runtime.Sleep(ctx, failedRunPause) != nil:
+		case r.Runtime.Sleep(ctx, runSpacing) != nil:
 			return true, nil
 		}
 	}
@@ -203,12 +207,12 @@ func (w *Runner) Match(ctx context.Context, pass lead.Pass) (matched bool, err e
 func (r *rehearsal) gatedRound(ctx context.Context, job *logpb.Job) tally {
 	got := r.round(ctx, job)
 	if !r.gated {
-		return tally{failed: width, err: got.err}
+		return tally{runs: got.runs, failed: got.runs, err: got.err}
 	}
 	return got
 }
 
-// weightedRound is a round in about the follower's time, in which a slow failure counts as several: there is no time for many.
+// weightedRound is a narrow round in about the follower's time, in which a slow failure counts as several: there is no time for many.
 func (r *rehearsal) weightedRound(ctx context.Context, job *logpb.Job, pass lead.Pass) tally {
 	began := r.Runtime.Now()
 	timely, cancel := r.Runtime.WithTimeout(ctx, max(slowRound, 2*pass.Took))
@@ -222,7 +226,7 @@ func (r *rehearsal) weightedRound(ctx context.Context, job *logpb.Job, pass lead
 
 // tally is how some runs went. One that needed second attempts counts as a failure too.
 type tally struct {
-	succeeded, failed int
+	runs, succeeded, failed int
 	// denied counts the failures for lack of a right.
 	denied int
 	// err is the last.
@@ -230,7 +234,7 @@ type tally struct {
 }
 
 func (t tally) plus(u tally) tally {
-	return tally{t.succeeded + u.succeeded, t.failed + u.failed, t.denied + u.denied, cmp.Or(u.err, t.err)}
+	return tally{t.runs + u.runs, t.succeeded + u.succeeded, t.failed + u.failed, t.denied + u.denied, cmp.Or(u.err, t.err)}
 }
 
 func (t tally) share() float64 { return float64(t.succeeded) / float64(max(1, t.succeeded+t.failed)) }

@@ -305,7 +305,7 @@ func TestLuckPassesNoTrialOnABucketThatThrottlesEveryone(t *testing.T) {
 
 // A follower's pass may be the luckiest of many, or from just before the throttling began.
 func TestASpotlessPassWinsNoLeadFromAThrottledLeaderThatGetsThrough(t *testing.T) {
-	for name, pass := range map[string]lead.Pass{"lucky": {Succeeded: width, Took: 600 * time.Millisecond}, "early": {Succeeded: passingRuns, Took: 200 * time.Millisecond}} {
+	for name, pass := range map[string]lead.Pass{"lucky": {Succeeded: narrow, Took: 600 * time.Millisecond}, "early": {Succeeded: passingRuns, Took: 200 * time.Millisecond}} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(c *cluster) {
 				c.dueWindow()

@@ -39,6 +39,9 @@ type worker struct {
 	usualWrite *machine.Usual
 	// repeats counts the attempts to read or upload that have met an error.
 	repeats *atomic.Int64
+	// rehearses is set if a denial is what it is there to find, and so ends an upload. Real work waits for
+	// the copies that are under way, or it could not tell that none has landed.
+	rehearses bool
 	// ends is nil but on a leader.
 	ends *ends
 	// resent is set if the log may commit a command twice, as it does across a change of leader.

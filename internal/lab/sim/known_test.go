@@ -45,20 +45,13 @@ func failTwoLeaders(t *testing.T, seed uint64) (late error) {
 // Each commit of a bare majority is a call to the bucket. With the trials and the takeover, over twenty are in series.
 func TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket(t *testing.T) {
 	need.Long(t)
-	var late error
-	if gap := rollupGapBehind(t, 0, func(n *Node) { n.BucketLatency = 500 * time.Millisecond }, denySums); gap > leadWithin {
-		late = fmt.Errorf("a rollup was due for %v", gap)
+	for name, hardship := range map[string]func(*Node){"slow": func(n *Node) { n.BucketLatency = 500 * time.Millisecond }, "throttled too": throttleAndSlow} {
+		t.Run(name, func(t *testing.T) {
+			var late error
+			if gap := rollupGapBehind(t, 0, hardship, denySums); gap > leadWithin {
+				late = fmt.Errorf("a rollup was due for %v", gap)
+			}
+			known.Race(t, late)
+		})
 	}
-	known.Race(t, late)
-}
-
-// A throttled call is sent again after a pause, so each round of the trials takes many calls' time.
-func TestADeniedLeaderGivesWayOnABucketThatIsThrottledAndSlow(t *testing.T) {
-	need.Long(t)
-	var late error
-	hardship := func(n *Node) { n.BucketThrottle, n.BucketLatency = 0.3, 250*time.Millisecond }
-	if gap := rollupGapBehind(t, 0, hardship, denySums); gap > leadWithin {
-		late = fmt.Errorf("a rollup was due for %v", gap)
-	}
-	known.Race(t, late)
 }

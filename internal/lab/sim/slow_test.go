@@ -224,6 +224,30 @@ func TestAThrottlingOfAllDoesNotHideThatTheLeaderIsDenied(t *testing.T) {
 	}
 }
 
+func throttleAndSlow(n *Node) { n.BucketThrottle, n.BucketLatency = 0.3, 250*time.Millisecond }
+
+// A throttled call is sent again after a pause, so each round of the trials takes many calls' time.
+func TestADeniedLeaderGivesWayOnABucketThatIsThrottledAndSlow(t *testing.T) {
+	need.Long(t)
+	var times []time.Duration
+	for seed := range uint64(15) {
+		s := Start(t, Config{Writers: 3, Seed: seed})
+		chores := &scenario{Cluster: s.Cluster}
+		chores.setPolicies()
+		s.Await("the policies are set", leadWithin, func() bool { return chores.ruled })
+		leader, began := s.Leader(), s.now
+		chores.onAll(throttleAndSlow)
+		denySums(leader)
+		s.Send(leader, s.write(keptTable, 2*window, 0))
+		s.Until(time.Minute, time.Millisecond, func() bool { return s.Leader() != leader })
+		times = append(times, s.now-began)
+	}
+	const handover, roundTrips = 5 * time.Second, 3 * time.Second
+	if slices.Sort(times); times[len(times)/2] > handover+roundTrips { // Throttling delays single runs by chance.
+		t.Errorf("it led on for %v", times)
+	}
+}
+
 // Only two writers have the whole log, and both rest, since both have failed as leader. The one that failed first
 // must stand first, though it is starved of CPU. The other would win, and again save nothing.
 func TestAStarvedWriterRestsNoLongerThanAnother(t *testing.T) {

@@ -55,3 +55,17 @@ func Again(view *state.View, failed *logpb.Job, executor model.Streamer) (*Job, 
 	}
 	return job, nil
 }
+
+// CopiesThatFit returns how many copies of a failed job may run at once, in the memory of two large ones.
+func CopiesThatFit(view *state.View, failed *logpb.Job) int {
+	if failed.GetKind() != jobs.Rollup && failed.GetKind() != jobs.Delete { // Nothing tells the size of the others.
+		return 2
+	}
+	var bytes uint64
+	for file := range view.Files(model.Selection{Table: failed.Table, Span: jobs.SpanOf(failed)}) {
+		if bytes += file.Bytes; MemoryFor(bytes) == jobMemory {
+			break
+		}
+	}
+	return int(2 * jobMemory / MemoryFor(bytes))
+}
