@@ -336,6 +336,18 @@ func TestASpotlessPassWinsNoLeadFromAThrottledLeaderThatGetsThrough(t *testing.T
 	}
 }
 
+// A follower's earlier trials count too, so its pass may be a poor one. That takes many runs to tell from none at all.
+func TestAPoorPassSoonOutdoesALeaderThatNeverGetsThrough(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.dueWindow()
+		leader := c.elect(on("range data", failWith(bucket.ErrThrottled)))
+		time.Sleep(2 * time.Second)
+		began, pass := time.Now(), lead.Pass{Work: undoneWork(c.view())[0].exactly(), Succeeded: passingRuns, Failed: 6, Took: 300 * time.Millisecond}
+		matched, err := leader.runner.Match(c.ctx, pass)
+		c.equal("matched, and within 4 s", []any{matched, err, time.Since(began) < 4*time.Second}, []any{false, nil, true})
+	})
+}
+
 // sometimes fails a share of the calls.
 func sometimes(share float64, err error) func(context.Context, func() error) error {
 	var mu sync.Mutex

@@ -165,10 +165,10 @@ func (s strain) relieved(r results, c candidate) bool {
 }
 
 // worse reports whether a candidate would bring a strain of its own that is at least as great as the
-// one that it relieves, and would hand the lead back for it.
+// one that it relieves, and would hand the lead back for it. The leader would then be ranked as it is, with at least what all share.
 func (c candidate) worse(r results, than float64) bool {
 	return slices.ContainsFunc([]strain{disk, bucket, cpu, load}, func(s strain) bool {
-		return s.of(c.health) >= max(1, than, s.margin*s.of(r.Health))
+		return s.of(c.health) >= max(1, than, s.margin*max(s.of(r.Health), s.of(c.shared)))
 	})
 }
 

@@ -235,6 +235,16 @@ func TestSlowDisksHideNoOtherStrainFromTheRanking(t *testing.T) {
 	}
 }
 
+// Each change waits for the middle disk, so the leader's own is no reason to stay, or to get the lead back.
+func TestTheOnlyQuickDiskKeepsNoLeaderWithASlowBucket(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	f[0].Sync, f[1].Sync = 300*ms, 300*ms
+	offerChanges(s, leader, 5*time.Second)
+	leader.BucketLatency = 700 * ms
+	equal(t, "the reason", s.AwaitSuccessor(leader, promised).Reason, "sick: bucket")
+	s.HoldTerm(30 * time.Second)
+}
+
 func TestALeaderWithNoBucketHandsNothingToAStalledDisk(t *testing.T) {
 	s, leader, f := start(t, writers(3))
 	f[0].BucketLatency = 400 * ms
