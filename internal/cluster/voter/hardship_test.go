@@ -222,6 +222,30 @@ func TestARefusalEndsNoBallotThatCanStillWin(t *testing.T) {
 	equal(t, "its term", candidate.Status().Term, term+1)
 }
 
+// Two followers of five grant each other's pre-votes all the time, and cannot win. A starved leader wakes only for moments.
+func TestFollowersThatCannotElectHearALeaderThatWakes(t *testing.T) {
+	s, leader, f := start(t, writers(5))
+	f[0].Crash()
+	f[1].Crash()
+	s.Run(time.Second)
+	var acknowledged uint64
+	s.Watch(func(_, _ *sim.Node, m *raftpb.Message) bool {
+		if m.GetType() == raftpb.MsgAppResp {
+			acknowledged = max(acknowledged, m.GetIndex())
+		}
+		return false
+	})
+	for pause := 300 * ms; pause < 340*ms; pause += 10 * ms {
+		leader.Pause()
+		s.Run(pause)
+		leader.Resume()
+		before := acknowledged
+		s.Commit(leader)
+		s.Await("a follower takes the entry", 15*ms, func() bool { return acknowledged > before })
+		s.Run(time.Second)
+	}
+}
+
 func TestSlowDisksHideNoOtherStrainFromTheRanking(t *testing.T) {
 	for sick := range 2 {
 		t.Run(fmt.Sprint(sick), func(t *testing.T) {

@@ -153,8 +153,11 @@ func (c *Core) backsAnother(than uint64) bool {
 
 // back follows a pre-vote that this node has granted. On long links the writers rank each other by old news, so
 // two may stand at once, and a bare majority would split its votes. Of two that have, the higher id gives way.
+// A candidate that cannot win without the silent leader is not waited for. It asks again and again, so a leader that
+// wakes only for moments would never be heard.
 func (c *Core) back(candidate *peer) {
 	switch {
+	case !c.quorums.Quorum(c.live):
 	case c.near():
 		c.backingUntil = c.awake + timers.MinBallot/2
 	case c.raft.BasicStatus().RaftState != raft.StatePreCandidate || candidate.ID < c.Self.ID:

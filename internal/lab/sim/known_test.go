@@ -55,3 +55,22 @@ func TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket(t *testing.T) {
 		})
 	}
 }
+
+// A writer's waits run only while its process does, so here each takes several times as long.
+func TestAStarvedLeaderThatSavesNothingGivesWayInTime(t *testing.T) {
+	need.Long(t)
+	s := Start(t, Config{Writers: 3})
+	chores := &scenario{Cluster: s.Cluster}
+	chores.setPolicies()
+	s.Await("the policies are set", leadWithin, func() bool { return chores.ruled })
+	chores.onAll(func(n *Node) { chores.alternate(300*time.Millisecond, 15*time.Millisecond, n.Pause, n.Resume) })
+	s.Run(5 * time.Second)
+	s.Await("a writer leads", leadWithin, func() bool { return s.Leader() != nil })
+	leader := s.Leader()
+	leader.dropsData = true
+	var late error
+	if gap := chores.keepBusy([]*Node{leader}, 20*time.Second).saveGap; gap > leadWithin {
+		late = fmt.Errorf("nothing was saved for %v", gap)
+	}
+	known.Race(t, late)
+}
