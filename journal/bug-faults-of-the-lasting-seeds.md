@@ -59,13 +59,13 @@ The third needs 3.1 s for its first rollup, with syncs of 0.4 s. Two cuts were w
 
 A second sweep, of the 1,500 lasting seeds from 910,000,000 at 5a8cfa5, had one failure: a rollup took 10.1 s. A bare majority had a bucket that took nearly half a second a call, and its leader could not read.
 Aimed at, that case takes 7.5 to 11.5 s, and up to 15.5 s if the leader's writes are denied. Each commit is then a write of the ledger, so even a sound rollup takes over 3 s.
-The failure and its record, the two trials, the election, the seals and the second attempt are over twenty calls in series, and no single one is a large part. It stays open: `TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket`.
+The failure and its record, the two trials, the election, the seals and the second attempt are over twenty calls in series, and no single one is a large part. [Wider rounds](bug-throttling-hides-a-denial.md) have since cut the denied case to 10 to 13 s. It stays open: `TestARollupIsNotLateBehindAFaultyLeaderOnASlowBucket`.
 
 ## Later sweeps
 
 | Commit | Lasting seeds | Failures |
 |---|---|---|
 | 3cb77bb | 875 from 920,000,000 | Nothing was saved for 11.5 s, which [is fixed](bug-starved-writer-rests-too-long.md). A rollup took 11.1 s behind two faulty leaders on slow disks. |
-| Just before b6389aa, with its change | 1,500 from 930,000,000 | Two rollups were late, and are [not traced](suspicions.md). |
+| Just before b6389aa, with its change | 1,500 from 930,000,000 | Two rollups were late: behind [a leader with the only quick disk](bug-quick-disk-keeps-the-lead.md), and behind [a long match](bug-throttling-hides-a-denial.md). |
 
 So about one lasting seed in 750 still has a late rollup. None of these sweeps saw a loss or a wrong answer.

@@ -15,10 +15,28 @@ The simulator's denials are now the error that a real store's are, so its seeds 
 | End it at a 403 once no copy is under way | A failure that comes sooner counts for less, so the handover on a slow bucket took 1.5 s longer. |
 | Hand over after one round of denials | A store that denies every writer by chance would move the lead. |
 
-**Still open.** A tester (a model) then tried real processes, with calls that also take time. At three in ten throttled and up to 0.1 s a call, the handover took 13 to 15 s, and at up to 0.5 s it took 35 s or more.
-The simulator's first test had left the latency out, and with it shows 19 s: `TestADeniedLeaderGivesWayOnABucketThatIsThrottledAndSlow`. e50b777 takes 10 s in the first setting.
-The tester traced it: `Match` needs 14 denials and gets two a round, a run counts only its last error, and each pass starts from zero. No fix has been tried.
+**On real processes that did not hold.** A tester (a model) tried calls that also take time. The simulator's first test had left the latency out. `Match` needs 14 denials and got under two a round, since a run
+tried its upload four times and reported one error, which might be a 503. It ran out of time, called the leader fit, and began again from zero.
 
-**Cost.** None was measured.
+**The second fix.** The test of significance is unchanged, and gets its runs sooner.
 
-**Tests.** `TestAThrottlingOfAllDoesNotHideThatTheLeaderIsDenied`. `TestDenialsThatStrikeEveryWriterByChanceMoveNothing` guards the lead.
+- In a rehearsal a denial ends the upload, on both sides, and the denials of the round that is thrown away count.
+- A round that was slow is followed by a wider one: a run for each 40 ms, up to 12, in the memory of two large jobs. Quick rounds stay narrow, so a fault of a moment still fails few runs.
+- A real upload's first denial is recorded at once. The followers had waited for its three other attempts, and four of the seals.
+
+| Share throttled | A call takes up to | e50b777 | The first fix | Now |
+|---|---|---|---|---|
+| 0.15 | 0.1 s | | 10 s | 3.3 to 4.5 s |
+| 0.3 | 0.1 s | 10 s | 13 to 15 s | 4.0 to 6.3 s |
+| 0.5 | 0 | | 12 to 19 s | 5.5 to 7.6 s |
+| 0.3 | 0.5 s | | 35 s to never | 8.0 to 11.5 s |
+
+Those are from the fault's start, which is about a second before any work fails, on a machine with a load of 90. The same change ends lasting seed 930,009,976. There a leader that was throttled nine times in ten spent 10.5 s on one
+match, against a pass that earlier trials had made poor.
+
+**Left.** A job with over 8 MiB of inputs still has two runs a round. In a bare majority the rollup can still be [over 10 s late](bug-faults-of-the-lasting-seeds.md#a-faulty-leader-on-a-slow-bucket).
+
+**Cost.** A trial may send 12 requests at once. A denial that the next attempt gets past now costs one entry and one warning.
+
+**Tests.** `TestAThrottlingOfAllDoesNotHideThatTheLeaderIsDenied`, `TestADeniedLeaderGivesWayOnABucketThatIsThrottledAndSlow` (a median of 6 s, from 23) and `TestAPoorPassSoonOutdoesALeaderThatNeverGetsThrough`.
+`TestDenialsThatStrikeEveryWriterByChanceMoveNothing` guards the lead.

@@ -8,8 +8,6 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 | The lead | One gap of 12.2 s with syncs of 0.9 s and a round trip of 1.2 s. The worst of 30 seeds of the simulator takes 8.1 s. |
 | Clocks | Rollups once paused for 18 s while all clocks were wrong. With the writers' 20 s or 10 minutes fast, or 20 s slow, and then put right, the longest pause was 2.5 s. The store's clock was right in those runs. |
 | The lead | A starved writer ended its successor's term. The simulator does not show it. |
-| The lead | Two lasting seeds, which replay at 3cb77bb, have a rollup that is late behind one leader with a slow bucket: 930,009,416 (10.5 s, on slow disks) and 930,009,976 (16.7 s, with narrow links, where the leader stays for 14 s). |
-| The lead | At a machine's load of 150, nothing was saved for 12 s after a leader stepped down in the middle of a change of voters. It won again 8 s later. That was before pauses counted as rest. |
 | Merges | Beside a file with sparse tags, a pile spells out the series of a whole row group at once. With 100,000 series of long tag values, that could be gigabytes. Read in the code. |
 | The bucket | Writers whose new bucket answers late confirm points a second or two before they record the move. If they stop just then, and start on the old bucket, it is not refused. Read in the code. |
 | The bucket | With a damaged witness and a changed endpoint, a writer exits because of "an older copy", where the third release starts. Seen twice. |
