@@ -46,6 +46,8 @@ type fakeNode struct {
 	// onCommit and onUpload stand between the engine and the real effect, if they are set.
 	onCommit func(change model.Change, apply func()) error
 	onUpload func(apply func()) error
+	// onConfirm, if set, stands for catching up with the leader.
+	onConfirm func() error
 
 	mu    sync.Mutex
 	index uint64
@@ -156,7 +158,12 @@ func (n *fakeNode) apply(change model.Change) {
 	}
 }
 
-func (n *fakeNode) Scan(_ context.Context, sel model.Selection, _ model.Freshness) (iter.Seq[model.File], model.Read, error) {
+func (n *fakeNode) Scan(_ context.Context, sel model.Selection, fresh model.Freshness) (iter.Seq[model.File], model.Read, error) {
+	if fresh.Linearizable && n.onConfirm != nil {
+		if err := n.onConfirm(); err != nil {
+			return nil, model.Read{}, err
+		}
+	}
 	return slices.Values(n.filesOf(sel.Table, sel.Span)), model.Read{}, nil
 }
 

@@ -77,6 +77,26 @@ func TestLineThatExpiresOnTheWayCostsNoOther(t *testing.T) {
 	})
 }
 
+// The retention was lengthened before the write was sent, and this writer has yet to apply that.
+func TestAWriterThatLagsTurnsNoLineAwayForGood(t *testing.T) {
+	for want, unconfirmed := range map[string]error{"[204 204] 6": nil, "[503 503] 0": model.Refuse(model.NoMajority, "no leader")} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newFakeNode()
+			n.expired.Store("m", true)
+			n.onConfirm = func() error {
+				if unconfirmed == nil {
+					n.expired.Delete("m")
+				}
+				return unconfirmed
+			}
+			statuses := postTogether(t, n, "m f=2 2", "other f=1 1\nm f=4 3")
+			if got := fmt.Sprint(statuses, n.total(t, "m", "f").Sum); got != want {
+				t.Errorf("got %s, want %s", got, want)
+			}
+		})
+	}
+}
+
 func TestClientIsToldToRetryAfterAFaultOfTheCluster(t *testing.T) {
 	for _, refusal := range []error{model.Refuse(model.Precondition, "halted"), model.Refuse(model.Invalid, "the id is ahead")} {
 		n := newFakeNode()

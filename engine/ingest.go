@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -83,11 +84,17 @@ func (in *ingest) saveLines(w write, text []byte, o options) error {
 	columns := &columnCharge{held: charge{budget: in.columns}}
 	defer columns.reset()
 	var refusal error
-	for tried := -1; ; {
+	for tried, current := -1, false; ; {
 		batch, err := in.parseStamped(w.client, &parser, columns, text, read)
 		switch {
 		case err != nil:
 			return err
+		case batch.Closed > 0 && !current:
+			if err := in.catchUp(w.client); err != nil {
+				return err
+			}
+			current = true
+			continue
 		case batch.Refused > 0 && (batch.Taken == 0 || !o.partial):
 			return &linesError{Batch: batch}
 		case batch.Taken == 0:
@@ -104,6 +111,16 @@ func (in *ingest) saveLines(w write, text []byte, o options) error {
 			return refusal
 		}
 	}
+}
+
+// catchUp returns once this writer's policies are as new as the request. The log catches a line that an
+// old policy has let through, but one that it has turned away would never be sent again.
+func (in *ingest) catchUp(client context.Context) error {
+	const anyTable = "any"
+	if _, _, err := in.catalog.Scan(client, model.Selection{Table: anyTable}, model.Freshness{Linearizable: true}); err != nil {
+		return fmt.Errorf("nothing was written: this writer cannot tell whether its policies are current: %w", err)
+	}
+	return nil
 }
 
 // parseStamped reads the text again if it has a line with no timestamp, and the cluster's time was not known.
