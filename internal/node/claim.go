@@ -27,12 +27,6 @@ var errNoCluster = errors.New("the bucket holds no cluster; check the bucket and
 
 // checkClaim compares the bucket's owner with the directory's cluster, if the bucket can be reached.
 func (n *Node) checkClaim(ctx context.Context, id identity) (reached bool, err error) {
-	confirm := n.lookForEpoch()
-	defer func() {
-		if reached && err == nil {
-			confirm()
-		}
-	}()
 	claim, err := discovery.ReadClaim(ctx, n.records)
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):

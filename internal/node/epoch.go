@@ -3,14 +3,17 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// A restore ends an epoch whose cluster has stood still, and only the claim says so. The voter takes a majority's word
+// A restore ends an epoch whose cluster has stood still, and only the bucket says so. The voter takes a majority's word
 // on that for changes to the catalog. But until it has seen the claim, a writer takes no order and no upload. Neither
 // is of use without the bucket, and the peers may be ones that a restore has passed by, because they were cut off.
 // An older copy of the bucket has the claim too, so in a new place the writer must also have compared its witness.
@@ -29,15 +32,33 @@ func (n *Node) ConfirmEpoch(ctx context.Context) error {
 
 // seeEpoch returns nil if the bucket shows just now that the epoch stands, and is no older copy.
 func (n *Node) seeEpoch(ctx context.Context, id identity) error {
-	confirm := n.lookForEpoch()
-	switch reached, err := n.checkClaim(ctx, id); {
+	confirm, reading := n.lookForEpoch(), n.cfg.Runtime.NewGroup()
+	var ending error
+	reading.Go(func() { ending = n.checkHead(ctx, id) })
+	reached, err := n.checkClaim(ctx, id)
+	switch reading.Wait(); {
 	case !reached:
 		return errEpochUnseen
 	case err != nil && !errors.Is(err, errNoCluster): // The writers fill an emptied bucket again.
 		return err
+	case ending != nil:
+		return ending
 	}
 	confirm()
 	return n.checkNotBehind(ctx)
+}
+
+// checkHead fails while a restore is ending the epoch. It replaces the head first and the claim last, and in
+// between it no longer looks whether the cluster saves.
+func (n *Node) checkHead(ctx context.Context, id identity) error {
+	switch head, _, err := maintenance.ReadHead(ctx, n.records); {
+	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, maintenance.ErrHeadDamaged):
+		return nil
+	case err == nil && (discovery.Cluster{ID: head.Cluster, Epoch: head.Epoch}).Ends(id.Cluster):
+		return fmt.Errorf("a restore has begun epoch %d", head.Epoch)
+	default:
+		return err
+	}
 }
 
 // lookForEpoch precedes a read of the claim, and returns what to call if that shows the epoch. It ends no doubt that
@@ -49,10 +70,15 @@ func (n *Node) lookForEpoch() (confirm func()) {
 
 // DoubtEpoch implements voter.World.
 func (w *writer) DoubtEpoch() {
-	doubt := new(w.id)
-	w.node.unconfirmed.Store(doubt)
+	w.node.unconfirmed.Store(new(w.id))
+	w.seekEpoch()
+}
+
+// seekEpoch looks for the epoch, here and through the peers, for as long as the present doubt lasts.
+func (w *writer) seekEpoch() {
+	doubt := w.node.unconfirmed.Load()
 	w.group.Go(func() {
-		for pause := timers.Retry; w.node.unconfirmed.Load() == doubt; pause = min(pause*5/4, timers.Witness) {
+		for pause := timers.Retry; doubt != nil && w.node.unconfirmed.Load() == doubt; pause = min(pause*5/4, timers.Witness) {
 			if _, err := w.runErrand(w.ctx, errand{Look: true, Epoch: true}); err == nil {
 				w.node.unconfirmed.CompareAndSwap(doubt, nil)
 			} else if w.cfg.Runtime.Sleep(w.ctx, pause) != nil {

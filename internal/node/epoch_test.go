@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
@@ -135,6 +136,23 @@ func TestAStrongQuorumThatRunsOnThroughARestoreConfirmsNoCommit(t *testing.T) {
 		}
 	}
 	known.Bug(t, lost)
+}
+
+func TestWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
+	c := newSettledCluster(t)
+	backup := c.backUp()
+	c.stopAll()
+	claim, _, err := c.bucket.Get(c.Context(), discovery.ClaimKey)
+	c.must(err)
+	c.restore(backup, 0)
+	restored, _, err := c.bucket.Get(c.Context(), discovery.ClaimKey)
+	c.must(err)
+	c.put(discovery.ClaimKey, claim) // A restore writes it last.
+	c.startWriters(threeWriters...)
+	c.checkNoCommit()
+	c.put(discovery.ClaimKey, restored)
+	c.awaitRestored()
+	c.checkSaved()
 }
 
 // These writers see just what those of an ended cluster do.

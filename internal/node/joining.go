@@ -76,6 +76,11 @@ func (n *Node) resume(ctx context.Context, id identity) error {
 	}
 	attempts, cancel := n.cfg.Runtime.WithTimeout(ctx, patience)
 	defer cancel()
+	if id.Role == model.Writer {
+		seeing := n.cfg.Runtime.NewGroup()
+		seeing.Go(func() { _ = n.seeEpoch(attempts, id) }) // If it fails, the writer starts in doubt.
+		defer seeing.Wait()
+	}
 	for {
 		reached, err := n.checkClaim(attempts, id)
 		if reached && err == nil {

@@ -43,6 +43,9 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	if err := r.findEarlier(ctx); err != nil {
 		return err
 	}
+	if err := r.checkNoneWoke(ctx); err != nil {
+		return err
+	}
 	if err := r.checkStill(ctx); err != nil {
 		return err
 	}
@@ -54,6 +57,9 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 	_, err := maintenance.WriteHead(ctx, r.store, head, r.found.headETag)
 	if err != nil {
 		return err
+	}
+	if err := r.checkNoneWoke(ctx); err != nil {
+		return fmt.Errorf("%w; the old cluster is fenced already, so restore again", err)
 	}
 	epoch.Began = r.now()
 	r.Start.Time = epoch.Began.UTC()

@@ -3,11 +3,13 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
@@ -17,6 +19,8 @@ import (
 
 // ErrAlive refuses to restore over a cluster that works.
 var ErrAlive = errors.New("the cluster is still saving changes; stop every writer before a restore")
+
+var errWoke = fmt.Errorf("a writer has started during the restore, so %w", ErrAlive)
 
 // Watch is how a restore makes sure that the cluster has stopped. Witnesses that stand still do not show
 // that, since writers go on saving when they cannot write them. So each writer is asked too, and if one
@@ -65,8 +69,28 @@ func (r *Restore) awaitStillness(ctx context.Context) (err error) {
 // mayRun reports whether a writer of the cluster is not known to have stopped.
 func (r *Restore) mayRun() bool {
 	return len(r.Unheard) > 0 || slices.ContainsFunc(r.addresses, func(address string) bool {
-		return strings.HasPrefix(r.found.answers[address], r.found.cluster+"/")
+		return r.found.answers.runs(address, r.found.cluster)
 	})
+}
+
+// checkNoneWoke fails if a writer has started, or gone on, since the watch ended. A writer shows itself before it
+// looks at the head, and a restore replaces the head before it calls this, so one of the two sees the other.
+func (r *Restore) checkNoneWoke(ctx context.Context) error {
+	now, err := readTraces(ctx, r.store)
+	if err != nil {
+		return err
+	}
+	answers := r.askAll(ctx)
+	started := func(address string) bool {
+		return answers.runs(address, r.found.cluster) && !r.found.answers.runs(address, r.found.cluster)
+	}
+	booted := func(w discovery.Witness) bool { // It may have another address.
+		return !slices.ContainsFunc(r.found.witnesses, func(known discovery.Witness) bool { return known.Boot == w.Boot })
+	}
+	if slices.ContainsFunc(r.addresses, started) || slices.ContainsFunc(now.witnesses, booted) || answers.movedSince(r.found.answers, r.found.cluster) {
+		return errWoke
+	}
+	return nil
 }
 
 // checkStill fails if the old cluster has committed anything since the survey began.

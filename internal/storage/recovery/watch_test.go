@@ -64,3 +64,41 @@ func TestAStillWitnessDoesNotShowThatAClusterHasStopped(t *testing.T) {
 		})
 	}
 }
+
+// A writer that starts before the head is replaced finds its epoch standing, and may confirm changes at any time after.
+func TestARestoreFailsIfAWriterStartsBeforeTheHeadIsReplaced(t *testing.T) {
+	for _, known := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRuin(t)
+			witness := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Address: "w1"}
+			check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
+			var applied atomic.Value
+			applied.Store("")
+			watch := recovery.NewWatch(bucket.Location{})
+			watch.Ask = func(context.Context, string) (string, error) { return applied.Load().(string), nil }
+			restore := must(recovery.Survey(t.Context(), beforeTheHead{r.store, func() {
+				if known {
+					applied.Store("none")
+					return
+				}
+				witness.Boot, witness.Address = 2, "elsewhere"
+				check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
+			}}, r.State, watch))
+			if err := restore.Apply(t.Context(), 0); !errors.Is(err, recovery.ErrAlive) {
+				t.Errorf("at a known address (%v), the restore gives %v", known, err)
+			}
+		})
+	}
+}
+
+type beforeTheHead struct {
+	bucket.Store
+	do func()
+}
+
+func (b beforeTheHead) Swap(ctx context.Context, key string, body []byte, etag string) (string, error) {
+	if key == maintenance.HeadKey {
+		b.do()
+	}
+	return b.Store.Swap(ctx, key, body, etag)
+}

@@ -17,13 +17,16 @@ import (
 // the node applies changes.
 const AppliedHeader = "Keelson-Applied"
 
+// noState is the AppliedHeader of a node that has yet to load or receive its state.
+const noState = "none"
+
 // askTimeout bounds one question to a writer.
 const askTimeout = 2 * time.Second
 
 // Applied returns the value of AppliedHeader for a node's state, which may be nil.
 func Applied(view *state.View) string {
 	if view == nil {
-		return "none"
+		return noState
 	}
 	return fmt.Sprintf("%s/%d", view.Roster().Cluster, view.Position().Index)
 }
@@ -70,6 +73,11 @@ func getApplied(ctx context.Context, node string) (string, error) {
 
 // answers holds what the writers said at one time, by address. One that could not be asked is absent.
 type answers map[string]string
+
+// runs reports whether what answered at an address is, or may become, a node of the cluster.
+func (a answers) runs(address, cluster string) bool {
+	return a[address] == noState || strings.HasPrefix(a[address], cluster+"/")
+}
 
 // movedSince reports whether a writer of the cluster has applied a change between two rounds of questions.
 func (a answers) movedSince(before answers, cluster string) bool {
