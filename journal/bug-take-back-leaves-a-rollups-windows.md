@@ -33,8 +33,6 @@ A write touches only its files' spans, up to 1,024 gaps. A window that a delete 
 
 **A wrong guess.** Any later file in the source first counted as a write. A backup of the epoch between then lost the windows, in one seed of ten.
 
-**Still open.** A window whose expiry no checkpoint has. Its newest files may be in no state, and a rollup's object does not say which others it has replaced, so adding it could count rows twice.
-
 **Test.** `TestARollupsWindowIsTakenBackAfterASecondRestore`, `TestAnEarlierPointKeepsNoWindowFromBeingTakenBack`, `TestADeleteThatCutsAWindowKeepsOnlyItsOwnSeriesFromBeingTakenBack`,
 `TestRollupsOutliveTheirRawRowsThroughThreeRestores`.
 
@@ -64,3 +62,13 @@ A write touches only its files' spans, up to 1,024 gaps. A window that a delete 
 **Cost.** None.
 
 **Test.** `TestAWindowThatWasNotWholeIsTakenBackWhereNothingElseIs`, `TestAWindowIsTakenBackThoughNoCheckpointHasItsExpiry`, `TestAWindowHeedsTheChoiceOfALostDeleteThatCutIt`.
+
+## A window whose expiry no checkpoint had
+
+**Cause.** With a grace shorter than the time between two checkpoints, or while those failed, a window could be made and its raw objects deleted with no checkpoint in between. Its files were then [in no state](no-fix.md#a-window-that-no-checkpoint-has).
+
+**Fix.** From level 4 a checkpoint records how many keys had been buried. The leader deletes no later one of a rollup or its source, and writes a checkpoint within 3 s if that holds it up.
+
+**Cost.** While checkpoints fail, deletion stops at the first such object, for all tables. Under a grace of less than 30 s, an object may stay 3 s longer, and checkpoints come more often.
+
+**Test.** `TestARolledUpObjectOutlastsTheLastCheckpointThatListsIt`, `TestRollupsOutliveRawObjectsThatGoBetweenTwoCheckpoints`.

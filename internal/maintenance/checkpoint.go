@@ -21,7 +21,7 @@ const (
 	// checkpointFiles counts the catalog's growth, for a bulk load in few entries.
 	checkpointFiles = 200_000
 	// checkpointAfterOrder is the interval once an order has been obeyed. Only from a checkpoint can a
-	// restore learn of a delete or a backup that came after its source.
+	// restore learn of a delete or a backup that came after its source. It also holds while collection waits for one.
 	checkpointAfterOrder = 3 * time.Second
 )
 
@@ -31,13 +31,28 @@ const checkpointWidth = 4
 func checkpointDue(view *state.View) bool {
 	last := view.Jobs().Checkpoint()
 	interval := checkpointInterval
-	if ordersOf(view) > last.GetOrders() {
+	if ordersOf(view) > last.GetOrders() || holdsUpCollection(view) {
 		interval = checkpointAfterOrder
 	}
 	return last == nil || last.Index < view.Roster().Raised ||
 		time.Duration(view.Clock().Wall-last.Wall).Abs() >= interval ||
 		view.Position().Index >= last.Index+checkpointEntries ||
 		uint64(view.Catalog().Len()) >= last.Files+checkpointFiles
+}
+
+func holdsUpCollection(view *state.View) bool {
+	for first := range view.Jobs().Tombstones() {
+		return first.Due(clockOf(view)) && awaitsCheckpoint(view, first)
+	}
+	return false
+}
+
+// tombstonesOf is zero below level 4, whose checkpoints do not count them.
+func tombstonesOf(view *state.View) uint64 {
+	if view.Level() < level.Four {
+		return 0
+	}
+	return view.Jobs().NextTombstone()
 }
 
 // ordersOf is zero below level 3, whose checkpoints do not count them.
@@ -69,7 +84,7 @@ func (l *leader) checkpoint(ctx context.Context) time.Duration {
 		job.Outputs = append(job.Outputs, pack.Name())
 	}
 	result := &logpb.JobResult{Orphans: l.checkpointer.takeStrays(view), Checkpoint: &logpb.Checkpoint{
-		Index: view.Position().Index, Wall: view.Clock().Wall, Files: uint64(view.Catalog().Len()), Orders: ordersOf(view),
+		Index: view.Position().Index, Wall: view.Clock().Wall, Files: uint64(view.Catalog().Len()), Orders: ordersOf(view), Tombstones: tombstonesOf(view),
 		Keys: append([]string{key}, draft.Manifest.Packs()...),
 	}}
 	if l.do(ctx, job, func(context.Context, *state.View, *logpb.Job) effects {

@@ -72,7 +72,8 @@ func (l *leader) collect(ctx context.Context) time.Duration {
 func extend(view *state.View, batch *logpb.Collection, deletes int) (full bool) {
 	reading, passes := readingSince(view), jobs.MaxFiles
 	for tombstone, held := range view.Jobs().Queued(batch) {
-		if deletes == 0 || passes == 0 || tombstone.Number-batch.First == jobs.MaxCollect || !tombstone.Due(clockOf(view)) || tombstone.At >= reading {
+		if deletes == 0 || passes == 0 || tombstone.Number-batch.First == jobs.MaxCollect || !tombstone.Due(clockOf(view)) || tombstone.At >= reading ||
+			len(batch.Hold) == 0 && awaitsCheckpoint(view, tombstone) {
 			break
 		}
 		if batch.Below = tombstone.Number + 1; held {
@@ -82,6 +83,14 @@ func extend(view *state.View, batch *logpb.Collection, deletes int) (full bool) 
 		}
 	}
 	return deletes == 0
+}
+
+// awaitsCheckpoint reports whether an object is of a table with a rollup, and no checkpoint knows that it is dead. A restore
+// can put back a window only as a checkpoint lists it, so neither its files nor its raw rows may go before one does.
+// Only from level 4 does a tombstone name its table.
+func awaitsCheckpoint(view *state.View, tombstone jobs.Tombstone) bool {
+	table := view.Jobs().Table(tombstone.Burial.GetTable())
+	return tombstone.Number >= view.Jobs().Checkpoint().GetTombstones() && (len(table.Targets) > 0 || table.Rollup != nil)
 }
 
 // doomed returns the keys that an open collection deletes. An orphan's grace is an operator's time to think

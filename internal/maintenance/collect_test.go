@@ -79,6 +79,22 @@ func TestTheGraceIsWholeWhileTheClockCatchesUpAfterAnOutage(t *testing.T) {
 	}
 }
 
+func TestARolledUpObjectOutlastsTheLastCheckpointThatListsIt(t *testing.T) {
+	scenario(t, func(c *cluster) {
+		c.rollUp("raw", "sums", time.Minute)
+		file := c.write("raw", point(0, "a", 1))
+		leader := c.elect()
+		c.nextCheckpoint()
+		leader.set(on("create "+jobs.CheckpointPrefix, failWith(errors.New("access denied"))))
+		_, err := c.commit(nil, []model.File{file})
+		c.check(err)
+		time.Sleep(3 * settings.Grace)
+		c.equal("the object went while no checkpoint landed", c.size(file.Key) < 0, false)
+		c.elect()
+		c.until("it goes", 5*time.Minute, func() bool { return c.size(file.Key) < 0 })
+	})
+}
+
 // limiter answers 503 beyond a number of batch deletes in each second.
 func limiter(perSecond int, refusals *int) func(context.Context, func() error) error {
 	var mu sync.Mutex

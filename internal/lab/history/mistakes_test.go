@@ -89,6 +89,41 @@ func (o *operator) mistake() error {
 	return err
 }
 
+// The grace is a second, and the cluster is lost at any moment after the raw rows have expired.
+func TestRollupsOutliveRawObjectsThatGoBetweenTwoCheckpoints(t *testing.T) {
+	searchOutlived(t, func(o *operator) error {
+		want := map[reading]int{}
+		write := func() error {
+			values, lines := o.drawWrite()
+			maps.Copy(want, values)
+			return o.send(values, lines)
+		}
+		retain := func() error {
+			return o.order("SetRetention", fields{"table": wind, "keep": seconds(10*time.Second - origin)})
+		}
+		writeAndLose := func() error {
+			for range 3 {
+				time.Sleep(2 * time.Second)
+				if err := write(); err != nil {
+					return err
+				}
+			}
+			time.Sleep(time.Duration(o.rand.IntN(25000)) * time.Millisecond)
+			o.node.stop()
+			_, err := o.restoreCluster(o.backup, nil)
+			o.startNode()
+			return err
+		}
+		err := inTurn(o.setOutlivers, retain, o.backUp, writeAndLose, o.takeAllBack, o.confirmClock, wait)
+		for _, rollup := range outlivers {
+			for _, turbine := range turbines {
+				err = errors.Join(err, o.compareSums(rollup.into, turbine, rollup.window, want))
+			}
+		}
+		return err
+	})
+}
+
 func (o *operator) briefPause() error {
 	time.Sleep(oneOf(o.rand, 100*time.Millisecond, 1100*time.Millisecond, 4*time.Second, 12*time.Second))
 	return nil

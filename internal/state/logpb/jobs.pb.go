@@ -1789,7 +1789,9 @@ type Checkpoint struct {
 	// Its manifest, and then its packs.
 	Keys []string `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	// From level 3: how many orders that state had ever obeyed.
-	Orders        uint64 `protobuf:"varint,40,opt,name=orders,proto3" json:"orders,omitempty"`
+	Orders uint64 `protobuf:"varint,40,opt,name=orders,proto3" json:"orders,omitempty"`
+	// From level 4: how many keys it had ever buried.
+	Tombstones    uint64 `protobuf:"varint,50,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1855,6 +1857,13 @@ func (x *Checkpoint) GetKeys() []string {
 func (x *Checkpoint) GetOrders() uint64 {
 	if x != nil {
 		return x.Orders
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetTombstones() uint64 {
+	if x != nil {
+		return x.Tombstones
 	}
 	return 0
 }
@@ -3874,14 +3883,17 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x04meta\x18\a \x01(\fR\x04meta\x124\n" +
 	"\bstriping\x18\b \x01(\v2\x18.keelson.log.v1.StripingR\bstripingB\n" +
 	"\n" +
-	"\b_foreign\"x\n" +
+	"\b_foreign\"\x98\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\tR\x04keys\x12\x16\n" +
-	"\x06orders\x18( \x01(\x04R\x06orders\"\x9a\x01\n" +
+	"\x06orders\x18( \x01(\x04R\x06orders\x12\x1e\n" +
+	"\n" +
+	"tombstones\x182 \x01(\x04R\n" +
+	"tombstones\"\x9a\x01\n" +
 	"\aSetback\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.keelson.log.v1.JobR\x03job\x12\x1a\n" +
 	"\battempts\x18\x02 \x01(\rR\battempts\x12\x18\n" +
