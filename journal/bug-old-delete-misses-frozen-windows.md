@@ -15,11 +15,24 @@ reply, so such deletes were used to free raw rows and keep their rollups. The st
 A second attempt was to repeat only deletes over frozen windows, where no raw rows were left to free, or only those with tags. Those releases promised that a frozen window never changes again, so
 either would destroy, unasked and for good, what a user was told is kept. Nor could it reach a cut window, or a delete that is forgotten.
 
-Seed 7120757 found the same in a rollup that was cleared after such a delete, and before it had made the window again. Pausing, deleting and clearing also kept a rollup under those releases, so the finish keeps
-those rows too. The model does not excuse that, so a long search may meet it again.
-
 **Cost.** Level 4. The rows stay until the delete is repeated. A cluster that began below level 3, and has had over 10,000 orders, needs `policy vouch` for its oldest windows.
 
 **Tests.** `TestTheFinishDoesNotVouchForWindowsThatAnOldDeleteMissed`, `TestTheFinishDoesNotVouchForWindowsThatAForgottenDeleteMayHaveMissed` and
-`TestAFrozenWindowThatAnOldDeleteMissedIsNotWholeAndYieldsToTheNext`. `TestTheFinishCarriesAnOldDeleteIntoAFrozenWindow` and `TestTheFinishCarriesAnOldDeleteIntoARollupThatWasClearedJustAfterIt` want the rows gone, and are expected to fail. The model no longer excuses a whole
+`TestAFrozenWindowThatAnOldDeleteMissedIsNotWholeAndYieldsToTheNext`. `TestTheFinishCarriesAnOldDeleteIntoAFrozenWindow` wants the rows gone, and is expected to fail. The model no longer excuses a whole
 window that counts such a point.
+
+## A rollup that was cleared just after the delete
+
+**Found** by the model of points, at seed 7120757.
+
+**How it showed.** A rollup was cleared before it had made a deleted window again. Set again after the finish, it counted the deleted point for good.
+
+**Cause.** The finish froze every window of a cleared rollup whose source was empty, for the sake of users who had cleared first and then freed the raw rows.
+
+**Fix.** It leaves a window to be made again if a remembered delete of all series covered it while the rollup stood, and every file of it is older than that delete. All of its rows are then that delete's.
+
+**What is left.** The rows stay while the rollup is cleared. After a delete by tag or a restore, an empty source does not show whose rows they are, so the window still freezes.
+
+**Cost.** None.
+
+**Test.** `TestTheFinishCarriesAnOldDeleteIntoARollupThatWasClearedJustAfterIt`, `TestTheFinishCarriesAnOldDeleteIntoNoRowThatMayHaveBeenKept`.

@@ -69,6 +69,9 @@ Below level 3 a delete left frozen windows as they were, and said so. One user s
 and has relied on it since. A third cleared the rollup first, to free raw rows and keep it. The order is the same, with or without tags.
 The finish must take the first one's windows, and would lose the others' only record. So it keeps them, and does not call them whole. To refuse queries there would take that record from the others just the same.
 
+A second model could not refute this for frozen windows, nor for a rollup while it stays cleared. Refusing such a delete on this build would fail requests during the roll, and reach none that a release has saved.
+It did refute it for a rollup that is set again, if the delete came before the clear: the remembered orders tell that user from the third, and every release empties those windows then. [That is fixed](bug-old-delete-misses-frozen-windows.md#a-rollup-that-was-cleared-just-after-the-delete).
+
 ## The second release's client and a revision by stripes
 
 The Go clients of the second and third releases send the same listing request. The third knows more fields and checks the old ones alike, so every answer that it takes, the second takes too.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,14 +63,24 @@ func TestTheFinishCarriesAnOldDeleteIntoAFrozenWindow(t *testing.T) {
 	known.Bug(t, wrong)
 }
 
-// The old rules forgot at the clear that the window was due, so the finish keeps its rows as those of any cleared rollup.
+const clearedAfterDelete = "level 2\nrollup raw t1 2s 0s\nwrite raw a@-8s\nsettle\npause raw t1\ndelete raw -1h 1h\nsleep 5s\n"
+
+// The old rules forgot at the clear that the window was due.
 func TestTheFinishCarriesAnOldDeleteIntoARollupThatWasClearedJustAfterIt(t *testing.T) {
-	const history = "level 2\nrollup raw t1 2s 0s\nwrite raw a@-8s\nsettle\npause raw t1\ndelete raw -1h 1h\nsleep 5s\nclear raw t1\nraise\nrollup raw t1 2s 0s\nsettle"
-	fault := Play(t, Parse(history), Options{}).Fault
-	if fault != nil && !strings.Contains(fault.Error(), "never stops counting") {
-		t.Fatal(fault)
+	if fault := Play(t, Parse(clearedAfterDelete+"clear raw t1\nraise\nrollup raw t1 2s 0s\nsettle"), Options{}).Fault; fault != nil {
+		t.Error(fault)
 	}
-	known.Bug(t, fault)
+}
+
+func TestTheFinishCarriesAnOldDeleteIntoNoRowThatMayHaveBeenKept(t *testing.T) {
+	for name, history := range map[string]string{
+		"it stays cleared":          "clear raw t1\nraise",
+		"the rows were freed again": "resume raw t1\nwrite raw b@-8s\nsettle\nclear raw t1\ndelete raw -1h 1h\nsettle\nraise\nrollup raw t1 2s 0s",
+	} {
+		if sight := finalSight(t, clearedAfterDelete+history+"\nsettle"); len(sight.Points) != 1 || isWhole(sight) {
+			t.Errorf("%s: the rollup counts %v, and is whole in %v", name, sight.Points, sight.Whole)
+		}
+	}
 }
 
 func TestAFrozenWindowThatAnOldDeleteMissedIsNotWholeAndYieldsToTheNext(t *testing.T) {

@@ -87,11 +87,14 @@ func (m *mending) unlinkGuess(r *Tier) {
 // rollup that was cleared may be the only record of raw rows which were deleted meanwhile, or which a restore lost.
 // Any other may count deleted rows.
 func (m *mending) keepOldRows(r *Tier) {
+	erased := m.erasedBeforeClear(r)
 	for _, waiting := range slices.Collect(r.dirty.within(model.AllTime())) {
 		switch {
 		case waiting.Index == m.reachedThree && !waiting.isOwed():
 			for _, bare := range m.bare(m.env.Catalog, r.Source, waiting.Span, r.Window) {
-				m.freezeRows(r, bare, m.env)
+				for kept := range erased.gaps(bare, r.Window) {
+					m.freezeRows(r, kept, m.env)
+				}
 			}
 		case waiting.Index >= m.reachedThree:
 		case m.env.Restored && waiting.Index == r.Index:
@@ -100,6 +103,30 @@ func (m *mending) keepOldRows(r *Tier) {
 			m.remake(r, waiting.Span, m.env)
 		}
 	}
+}
+
+// erasedBeforeClear returns the windows of a rollup that was cleared below level 3, all of whose rows a delete had taken
+// from the source while it still stood. That delete was to reach it, and every release empties them if it is set again.
+func (m *mending) erasedBeforeClear(r *Tier) (erased timeline) {
+	_, ended := m.stood(r, m.reachedThree)
+	if ended == nil || m.env.Restored { // A restore may have frozen them first.
+		return erased
+	}
+	for _, order := range m.given[r.Source] {
+		d := order.GetDelete()
+		switch whole, _ := split(SpanOf(d), r.Window); {
+		case order.Index >= ended.Index:
+		case order.GetSet().GetKind() == Rollup:
+			return erased
+		case d != nil && len(d.Tags) == 0 && d.Shard == nil && whole.Min <= whole.Max:
+			var later timeline
+			for file := range m.env.Catalog.AddedAfter(r.Into, order.Index) {
+				later.add(file.Span)
+			}
+			erased.addAll(later.gaps(whole, r.Window))
+		}
+	}
+	return erased
 }
 
 // keepUnreached freezes the rows of a cleared rollup under which an order has emptied a span without reaching it: a
