@@ -38,7 +38,7 @@ func (n *Node) checkClaim(ctx context.Context, id identity) (reached bool, err e
 	case claim.ID != id.Cluster.ID:
 		return true, fmt.Errorf("this directory belongs to cluster %s, but the bucket belongs to cluster %s", id.Cluster.ID, claim.ID)
 	case claim.Ends(id.Cluster), claim.Epoch == id.Epoch && claim.Seed != "" && id.Seed != "" && claim.Seed != id.Seed:
-		return true, n.endedBy(claim.Cluster, id)
+		return true, n.endedBy(claim.Cluster)
 	case claim.Epoch < id.Epoch:
 		return true, fmt.Errorf("this directory is from epoch %d, but the bucket has gone back to epoch %d", id.Epoch, claim.Epoch)
 	}
@@ -47,10 +47,10 @@ func (n *Node) checkClaim(ctx context.Context, id identity) (reached bool, err e
 
 // endedBy returns the error of a directory whose bucket holds a later epoch. In any place but its own that
 // may be a second cluster on a copy, while the first runs on and needs the directory.
-func (n *Node) endedBy(restored discovery.Cluster, id identity) error {
-	if id.Bucket != "" && id.Bucket != n.cfg.Place.String() {
+func (n *Node) endedBy(restored discovery.Cluster) error {
+	if n.away() {
 		return fmt.Errorf("this directory's cluster uses %s, and %v holds a restored copy of it: correct the bucket, "+
-			"or start on an empty directory to join the copy", id.Bucket, n.cfg.Place)
+			"or start on an empty directory to join the copy", *n.home.Load(), n.cfg.Place)
 	}
 	return fmt.Errorf("%w: it is from before the restore that began epoch %d", voter.ErrStartOver, restored.Epoch)
 }
@@ -123,7 +123,7 @@ func (n *Node) traces(ctx context.Context) (clusters []discovery.Cluster, err er
 // keepClaim has the leader put a lost claim back. It also keeps the claim's level up with the cluster's,
 // so that an older build is refused as it starts. Every writer does that, so no crash leaves it undone.
 // A leader that finds its epoch ended starts over, and so does each one after it.
-func (w *writer) keepClaim(ctx context.Context, id identity) error {
+func (w *writer) keepClaim(ctx context.Context) error {
 	runtime := w.cfg.Runtime
 	claimed, due := level.Oldest, runtime.Now()
 	for runtime.Sleep(ctx, levelInterval) == nil {
@@ -136,7 +136,7 @@ func (w *writer) keepClaim(ctx context.Context, id identity) error {
 		owner, err := discovery.KeepClaim(attempt, w.records, own, func() error { return w.checkOwnBucket(attempt) })
 		cancel()
 		if owner.Ends(w.cluster) {
-			return w.node.endedBy(owner, id)
+			return w.node.endedBy(owner)
 		}
 		if err == nil {
 			claimed = own.Level

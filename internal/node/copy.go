@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // Writers that all start on one copy of the bucket see each other at work there, however old it is. So each
@@ -17,6 +16,9 @@ import (
 
 // recordInterval bounds how much older than a crash a copy can be, and still pass. A stop records at once.
 const recordInterval = 10 * time.Second
+
+// movePatience is the time for a few writes of each witness.
+const movePatience = 5 * timers.Witness
 
 var errOlderCopy = errors.New("an older copy")
 
@@ -35,12 +37,12 @@ func (w *writer) recordWitnessed() {
 	}
 }
 
-// recordLateMove records a new place that answered only after the start, or the old one would not be compared at the
-// next. It waits until most writers are shown to use it: one that is alone on a copy must be free to go back.
-func (w *writer) recordLateMove(ctx context.Context) error {
+// recordMove records a new place, with a witness that the old one lacks, so that the next start refuses that. It
+// waits until most writers are shown to use it: one that is alone on a copy must be free to go back.
+func (w *writer) recordMove(ctx context.Context) error {
 	var users discovery.Users
-	for wait := timers.MinSearch; w.cfg.Runtime.Sleep(ctx, wait) == nil; {
-		if !w.node.confirmed() || !w.node.led() {
+	for wait := timers.Retry; w.cfg.Runtime.Sleep(ctx, wait) == nil; {
+		if !w.node.confirmed() || !w.node.led() || w.witnessed.Load() == 0 {
 			continue
 		}
 		wait = min(wait*5/4, timers.MaxSearch)
@@ -49,10 +51,24 @@ func (w *writer) recordLateMove(ctx context.Context) error {
 			continue
 		}
 		users = users.After(witnesses, w.cfg.Place.String())
-		writers := w.cfg.Replica.Roster().Writers()
-		if shown := slices.DeleteFunc(slices.Clone(writers), func(m roster.Member) bool { return !users.Has(m) }); 2*len(shown) > len(writers) {
-			w.node.recordPlace()
+		members := w.cfg.Replica.Roster()
+		shown := func(id uint64) bool {
+			m, _ := members.Member(id)
+			return users.Has(m)
+		}
+		if members.Voters().Quorum(shown) && w.node.recordPlace(w.witnessed.Load()) {
+			w.node.moving.Store(false)
 			break
+		}
+	}
+	return nil
+}
+
+// awaitMove keeps uploads out of a new place until the move is recorded. Otherwise the writers could go back, and leave saved files behind.
+func (n *Node) awaitMove(ctx context.Context) error {
+	for began := n.cfg.Runtime.Now(); n.moving.Load(); {
+		if n.cfg.Runtime.Now().Sub(began) >= movePatience || n.cfg.Runtime.Sleep(ctx, timers.Pulse) != nil {
+			return model.Refuse(model.Unreachable, "%s has restarted on another bucket, which does not yet show most writers at work", n.cfg.Name)
 		}
 	}
 	return nil
@@ -77,13 +93,13 @@ func (n *Node) checkNotBehind(ctx context.Context) error {
 	}
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, tracesTimeout)
 	defer cancel()
-	witness, err := discovery.ReadWitness(ctx, n.records, id.ID)
+	index, damaged, err := discovery.Witnessed(ctx, n.records, id.ID)
 	if err != nil {
 		return err
 	}
-	if witness.Commit.Index < id.Witnessed {
+	if index < id.Witnessed && !damaged { // A damaged witness proves nothing, and never will.
 		return fmt.Errorf("%v is %w of %s: it knows this writer up to index %d, and not %d. "+
-			"Correct the bucket, or copy it again with every node stopped", n.cfg.Place, errOlderCopy, id.Bucket, witness.Commit.Index, id.Witnessed)
+			"Correct the bucket, or copy it again with every node stopped", n.cfg.Place, errOlderCopy, id.Bucket, index, id.Witnessed)
 	}
 	n.moved.Store(nil)
 	return nil

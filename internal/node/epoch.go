@@ -20,14 +20,17 @@ import (
 
 var errEpochUnseen = errors.New("cannot read " + discovery.ClaimKey)
 
-// ConfirmEpoch returns nil unless this is a writer that has yet to see its epoch in the bucket, and cannot now.
+// ConfirmEpoch returns nil unless this is a writer that has yet to see its epoch in the bucket, or to record a move, and cannot now.
 func (n *Node) ConfirmEpoch(ctx context.Context) error {
 	if id := n.unconfirmed.Load(); id != nil {
 		_ = n.seeEpoch(ctx, *id) // Any failure leaves it unconfirmed.
 	} else {
 		_ = n.checkNotBehind(ctx) // On an older copy, keepWitness ends the process.
 	}
-	return n.checkConfirmed()
+	if err := n.checkConfirmed(); err != nil {
+		return err
+	}
+	return n.awaitMove(ctx)
 }
 
 // seeEpoch returns nil if the bucket shows just now that the epoch stands, and is no older copy.

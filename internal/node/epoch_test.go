@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -344,6 +345,73 @@ func TestNoWriterGoesBackToTheOldStoreAfterAMoveThatAnsweredLate(t *testing.T) {
 	}
 	moved.stopAll()
 	moved.checkRefused(c)
+}
+
+func TestAWriterThatMayUploadInANewPlaceRefusesTheOldOne(t *testing.T) {
+	c := newSettledCluster(t)
+	c.stopAll()
+	moved := c.copyBucket()
+	moved.sockets = c.sockets
+	moved.startWriters(threeWriters...)
+	moved.await("w1 may upload", func() bool { return moved.nodes["w1"].ConfirmEpoch(t.Context()) == nil })
+	identity, err := os.ReadFile(filepath.Join(c.dir, "w1", "identity.json"))
+	c.must(err)
+	moved.stopAll()
+	c.must(os.WriteFile(filepath.Join(c.dir, "w1", "identity.json"), identity, 0o600)) // as a crash would have left it
+	n := c.start("w1", model.Writer)
+	c.await("it stops or waits for its peers", func() bool { return len(n.ended) > 0 || strings.Contains(n.Status().Waiting, "too few") })
+	if len(n.ended) == 0 {
+		t.Fatal("it runs on the old store")
+	}
+	if err := <-n.ended; err == nil || !strings.Contains(err.Error(), "older copy") {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestADamagedWitnessStopsNoMove(t *testing.T) {
+	c := newSettledCluster(t)
+	c.stopAll()
+	moved := c.copyBucket()
+	moved.put(moved.keys("_keelson/writers/")[0], []byte("damaged"))
+	moved.startWriters(threeWriters...)
+	for name, n := range moved.nodes {
+		moved.await(name+" stops or is ready", func() bool { return len(n.ended) > 0 || n.Status().Waiting == "" })
+		if len(n.ended) > 0 {
+			t.Fatalf("%s ended with %v", name, <-n.ended)
+		}
+	}
+	moved.checkSaved()
+}
+
+func TestAReaderThatHasMovedFollowsARestoreInItsNewPlace(t *testing.T) {
+	c := newSettledCluster(t)
+	awaitPlace := func(c *cluster) {
+		c.await("the reader has recorded its bucket", func() bool {
+			identity, _ := os.ReadFile(filepath.Join(c.dir, "reader", "identity.json"))
+			return bytes.Contains(identity, []byte(strconv.Quote(c.place.String())))
+		})
+	}
+	c.start("reader", model.Reader)
+	awaitPlace(c)
+	c.stopAll()
+	moved := c.copyBucket()
+	moved.startWriters(threeWriters...)
+	reader := moved.start("reader", model.Reader)
+	awaitPlace(moved)
+	moved.awaitReady()
+	backup := moved.backUp()
+	for _, name := range threeWriters {
+		moved.stop(name)
+	}
+	moved.restore(backup, 0)
+	for _, name := range threeWriters {
+		c.must(os.RemoveAll(filepath.Join(c.dir, name)))
+	}
+	moved.startWriters(threeWriters...)
+	moved.await("the reader stops or reloads", func() bool { return len(reader.ended) > 0 || reader.replica.Roster().Epoch == 2 })
+	if len(reader.ended) > 0 {
+		t.Errorf("it ended with %v", <-reader.ended)
+	}
 }
 
 func TestAWriterThatWasAloneOnACopyThatAnsweredLateGoesBack(t *testing.T) {

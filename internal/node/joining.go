@@ -31,6 +31,7 @@ const (
 // establish returns the directory's identity, and whether this call made it.
 func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err error) {
 	id, err = n.dir.readIdentity(n.cfg.Name, n.cfg.Role)
+	n.home.Store(new(id.Bucket))
 	if fresh = errors.Is(err, fs.ErrNotExist); fresh {
 		id, err = n.createIdentity()
 	}
@@ -39,7 +40,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 	}
 	n.unconfirmed.Store(nil)
 	n.moved.Store(nil)
-	n.movedUnseen.Store(false)
+	n.moving.Store(id.Role == model.Writer && n.away())
 	if id.Epoch != 0 {
 		if id.Role == model.Writer {
 			n.unconfirmed.Store(new(id))
@@ -51,6 +52,7 @@ func (n *Node) establish(ctx context.Context) (id identity, fresh bool, err erro
 		claim, err := n.join(ctx, id, fresh)
 		if err == nil {
 			id, err = n.bind(id, claim)
+			n.home.Store(new(id.Bucket))
 			n.doubtBucket(id.Bucket == "")
 			return id, fresh, err
 		}
@@ -90,7 +92,6 @@ func (n *Node) resume(ctx context.Context, id identity) error {
 		}
 		if reached || !moved || n.cfg.Runtime.Sleep(attempts, claimRetry) != nil {
 			n.doubtBucket(moved && reached)
-			n.movedUnseen.Store(moved && !reached && id.Bucket != "")
 			return err
 		}
 	}

@@ -47,8 +47,10 @@ type Node struct {
 	unconfirmed atomic.Pointer[identity]
 	// moved is the identity of a writer that has yet to compare a new place with what it has witnessed, or nil.
 	moved atomic.Pointer[identity]
-	// movedUnseen is set if the node started in a new place that gave no answer, and so with no doubt to end.
-	movedUnseen atomic.Bool
+	// home is the place that the identity names by now, which may be "". A copy of the identity does not follow a move.
+	home atomic.Pointer[string]
+	// moving is set on a writer in a new place until its directory would refuse the old one.
+	moving atomic.Bool
 	// The one for the node's role is set, except while the node starts or starts over.
 	writer atomic.Pointer[writer]
 	reader atomic.Pointer[reader]

@@ -95,7 +95,7 @@ func (n *Node) search(ctx context.Context, id identity, introduce func(roster.Me
 
 func (n *Node) searchOnce(ctx context.Context, id identity, introduce func(roster.Member)) error {
 	// A bucket that was this cluster's and has been emptied is still its own, and the writers fill it again.
-	emptied := func(err error) bool { return errors.Is(err, errNoCluster) && id.Bucket == n.cfg.Place.String() }
+	emptied := func(err error) bool { return errors.Is(err, errNoCluster) && *n.home.Load() == n.cfg.Place.String() }
 	if reached, err := n.checkClaim(ctx, id); err != nil && !emptied(err) || !reached {
 		return err
 	}
@@ -138,12 +138,23 @@ func (n *Node) reviewDoubt(witnesses []discovery.Witness) {
 // records the place, so that its next start needs no bucket.
 func (n *Node) endDoubt() {
 	if n.doubt.Swap(nil) != nil {
-		n.recordPlace()
+		n.recordPlace(0)
 	}
 }
 
-func (n *Node) recordPlace() {
-	if err := n.amendIdentity(func(id *identity) { id.Bucket = n.cfg.Place.String() }); err != nil {
+// recordPlace reports whether it has recorded the place, and the index that a writer's witness has named there, if any.
+func (n *Node) recordPlace(witnessed uint64) bool {
+	place := n.cfg.Place.String()
+	if err := n.amendIdentity(func(id *identity) { id.Bucket, id.Witnessed = place, max(id.Witnessed, witnessed) }); err != nil {
 		n.cfg.Logger.Warn("could not record the bucket's place", "error", err)
+		return false
 	}
+	n.home.Store(&place)
+	return true
+}
+
+// away reports whether the directory knows its cluster in another place than this node's.
+func (n *Node) away() bool {
+	home := *n.home.Load()
+	return home != "" && home != n.cfg.Place.String()
 }

@@ -74,6 +74,12 @@ func ReadWitness(ctx context.Context, store bucket.Store, writer uint64) (Witnes
 	return witness, err
 }
 
+// Witnessed returns the index that a writer's witness names, which is zero if it has none or that is damaged.
+func Witnessed(ctx context.Context, store bucket.Store, writer uint64) (index uint64, damaged bool, err error) {
+	witness, etag, err := readOwn[Witness](ctx, store, witnessKey(writer))
+	return witness.Commit.Index, etag != "" && witness.ID == "", err
+}
+
 // AllWitnesses returns the witnesses of every cluster and epoch.
 func AllWitnesses(ctx context.Context, runtime machine.Runtime, store bucket.Store) ([]Witness, error) {
 	keys, err := listWitnesses(ctx, store)

@@ -1,0 +1,13 @@
+# Writers took points in a new bucket before they would refuse the old one
+
+**Found** by a tester (a model) in the code, for a new bucket that answers late. A test then showed it for any move.
+
+**How it showed.** Writers took uploads at once after a move. If they crashed just then and started on the old bucket, that was not refused, and the catalog listed files whose objects it lacked.
+
+**Cause.** A directory refuses the old place only once it has recorded the new one, and an index that its witness there never reached. The first took up to 2 s, and the second up to 10.
+
+**Fix.** A writer in a new place records both as soon as most voters are shown to use it, and uploads wait for that. So a writer that is alone on a copy no longer uploads to it either.
+
+**Cost.** The first writes after a move, or a change of endpoint, wait for a second or two. They are refused after 5 s.
+
+**Test.** `TestAWriterThatMayUploadInANewPlaceRefusesTheOldOne`.
