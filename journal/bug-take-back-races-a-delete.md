@@ -8,12 +8,14 @@
 
 **Fix.** From level 4 the commit names the index as of which the copy was made, and the log holds it to that. Below, the deletes are read again before and after the commit, and a copy that missed one is replaced.
 
-**What is left.** Below level 4, a node that dies between such a commit and its replacement leaves the rows. The command then fails, and the delete must be repeated.
-No entry of these levels makes an added file depend on the deletes. Only a removal does, and an empty file to swap the copy for cannot be written. Nor can the delete be repeated without asking, as a merge may have joined the copy with later rows.
+**A second fix.** Below level 4, a node that died between such a commit and its replacement left the rows. No entry of these levels makes an added file depend on the deletes, so the leader now holds the condition.
+The index travels beside the command, and the leader refuses it if a delete or a drop has entered its log since, or if its term began since.
 
-**Possible, and not built.** A leader of this build could refuse the commit before it enters the log, if a delete has entered since the copy was made. A leader of a released program would not.
-A copy's id could also name its object, so that the next run finds and replaces it. That helps only if no merge comes first.
+**Weighed.** Swapping the copy for an empty file would make the log check it, but no such file can be written. A lease that deletes wait for does not hold back one that is already on its way. An index inside the command would reach
+the log of a released leader, which cannot read it.
 
-**Cost.** One more read of the log for each object, or two below level 4.
+**What is left.** A released program that leads, or passes the commit on, drops the condition. The check afterwards remains for that, and fails aloud if its node dies.
 
-**Test.** `TestADeleteThatOvertakesACopyWins`, `TestManyRestores`.
+**Cost.** One more read of the log for each object, or two below level 4. There any delete or election makes the copies that are under way start again, eight times at most.
+
+**Test.** `TestADeleteThatOvertakesACopyWins`, `TestAChangeAsOfAnIndexFollowsNoLaterDelete`, `TestBelowLevel4ADeleteThatRacesTakeBackOutlivesItsNode`, `TestManyRestores`.

@@ -37,9 +37,9 @@ A strong quorum is cut off from the bucket, and from an operator who takes it fo
 Writers that have [restarted or stood still](bug-hung-writer-vouches.md) cannot tell either, and wait for the bucket. A majority whose machines were frozen, with clocks that do not count that time, has not stood still
 for all that it knows. It sees what it would if the others had just restarted.
 
-## Taking back below level 4
+## Taking back an earlier release's write
 
-These levels are frozen, and their objects lack the index of their write. A delete is stamped at time T, and an object that no checkpoint lists has an id of T + 0.3 s. In one history the write followed the delete.
+Below level 4 an object lacks the index of its write, and a released writer leaves [no mark](bug-take-back-deletes-a-later-write.md). A delete is stamped at time T, and an object that no checkpoint lists has an id of T + 0.3 s. In one history the write followed the delete.
 In the other it came first, on a writer whose clock is 0.4 s ahead of the log's. The bytes are the same, and the bucket's own times count whole seconds. Erased rows must not return, so the delete wins and the object is named.
 
 ## A leader's first short pause costs a term

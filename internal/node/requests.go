@@ -27,6 +27,12 @@ func (n *Node) Propose(ctx context.Context, command []byte) (model.Position, err
 	return n.Submit(ctx, &peerpb.Op{Command: command})
 }
 
+// ProposeAsOf is Propose, with a Conflict if a delete or a drop may have come after an index, unless that is zero. A node of a release up
+// to the third, on the way or in the lead, drops that condition.
+func (n *Node) ProposeAsOf(ctx context.Context, command []byte, index uint64) (model.Position, error) {
+	return n.Submit(ctx, &peerpb.Op{Command: command, AsOf: index})
+}
+
 // ReadIndex returns an index at or above every change that was saved before the call.
 func (n *Node) ReadIndex(ctx context.Context) (uint64, error) {
 	at, err := n.Submit(ctx, &peerpb.Op{Read: true})

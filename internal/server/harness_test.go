@@ -43,6 +43,10 @@ func (c *solo) change(edit func(*solo)) {
 	edit(c)
 }
 
+func (c *solo) ProposeAsOf(ctx context.Context, command []byte, _ uint64) (model.Position, error) {
+	return c.Propose(ctx, command)
+}
+
 func (c *solo) Propose(_ context.Context, command []byte) (model.Position, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

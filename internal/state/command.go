@@ -94,6 +94,16 @@ func IsOrder(data []byte) bool {
 	return proto.Unmarshal(data, &cmd) == nil && cmd.GetJobs().GetOrder() != nil
 }
 
+// Erases reports whether a command is a delete or a drop.
+func Erases(data []byte) bool {
+	var cmd logpb.Command
+	if proto.Unmarshal(data, &cmd) != nil {
+		return false
+	}
+	order := cmd.GetJobs().GetOrder()
+	return order.GetDelete() != nil || order.GetDrop() != nil
+}
+
 // MayPropose reports whether a reader or compactor may cause a command: any that a client may, and
 // for a compactor its claims. Those all carry an id. A leader's own commands never do.
 func MayPropose(role model.Role, data []byte) bool {

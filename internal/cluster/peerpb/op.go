@@ -3,7 +3,7 @@ package peerpb
 // Attempt returns a copy of op to send in the given term. The first attempt at a transfer fixes the
 // term that it is to end.
 func (op *Op) Attempt(seq, term uint64) *Op {
-	attempt := &Op{Seq: seq, Command: op.GetCommand(), Remove: op.GetRemove(), Read: op.GetRead()}
+	attempt := &Op{Seq: seq, Command: op.GetCommand(), Remove: op.GetRemove(), Read: op.GetRead(), AsOf: op.GetAsOf()}
 	if transfer := op.GetTransfer(); transfer != nil {
 		transfer.Pin(term)
 		attempt.Transfer = &Transfer{To: transfer.GetTo(), FromTerm: transfer.GetFromTerm()}

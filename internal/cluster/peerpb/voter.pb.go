@@ -915,7 +915,10 @@ type Op struct {
 	Transfer *Transfer              `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	Remove   uint64                 `protobuf:"fixed64,4,opt,name=remove,proto3" json:"remove,omitempty"`
 	// Asks for an index at or above every change saved so far.
-	Read          bool `protobuf:"varint,5,opt,name=read,proto3" json:"read,omitempty"`
+	Read bool `protobuf:"varint,5,opt,name=read,proto3" json:"read,omitempty"`
+	// Unless zero, the leader appends the command only if no delete has entered its log after this index. The releases
+	// up to the third ignore it.
+	AsOf          uint64 `protobuf:"varint,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +986,13 @@ func (x *Op) GetRead() bool {
 		return x.Read
 	}
 	return false
+}
+
+func (x *Op) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
 }
 
 type Transfer struct {
@@ -1374,13 +1384,14 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x04work\x18\x01 \x01(\tR\x04work\x12\x1c\n" +
 	"\tsucceeded\x18\x02 \x01(\rR\tsucceeded\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\rR\x06failed\x12\x12\n" +
-	"\x04took\x18\x04 \x01(\x03R\x04took\"\x93\x01\n" +
+	"\x04took\x18\x04 \x01(\x03R\x04took\"\xa8\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x125\n" +
 	"\btransfer\x18\x03 \x01(\v2\x19.keelson.peer.v1.TransferR\btransfer\x12\x16\n" +
 	"\x06remove\x18\x04 \x01(\x06R\x06remove\x12\x12\n" +
-	"\x04read\x18\x05 \x01(\bR\x04read\"7\n" +
+	"\x04read\x18\x05 \x01(\bR\x04read\x12\x13\n" +
+	"\x05as_of\x18\x06 \x01(\x04R\x04asOf\"7\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1b\n" +
 	"\tfrom_term\x18\x02 \x01(\x04R\bfromTerm\"D\n" +

@@ -35,6 +35,8 @@ type Request struct {
 	Term uint64
 	// Relayed is set if it came from a peer, which sends it again itself when the term ends.
 	Relayed bool
+	// Erases is set if its command is a delete or a drop.
+	Erases bool
 	// InDoubt is set once an attempt may have been applied.
 	InDoubt bool
 	// HandedOver is the last term in which it started a handover. It may start only one in a term.

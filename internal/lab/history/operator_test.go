@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -386,6 +387,8 @@ func (o *operator) release() error {
 	return errors.Join(err, o.confirmClock(), o.order("ReleaseSweep", fields{}))
 }
 
+var onlyCloseDeletes = regexp.MustCompile(`^(the delete at index \d+ came within a second of its write, and counts as the later(; )?)+$`)
+
 // judge waits until the sweep has had its time.
 func (o *operator) judge() error {
 	time.Sleep(2 * time.Minute)
@@ -410,8 +413,10 @@ func (o *operator) judge() error {
 	if !o.mayName && len(excuses) > 0 {
 		return fmt.Errorf("with no fault, it names %q", excuses)
 	}
-	// From level 4 every write carries its place in the log, and only a rollup's frozen windows may lack it.
-	if len(o.named[wind]) > 0 && o.level < level.Four || o.refused {
+	// From level 4 every write carries its place in the log, and only a rollup's frozen windows may lack it. Below, a
+	// write that follows a delete closely is marked, so no such delete is an excuse.
+	undecided := slices.ContainsFunc(o.named[wind], func(reason string) bool { return !onlyCloseDeletes.MatchString(reason) })
+	if undecided && o.level < level.Four || o.refused {
 		return nil
 	}
 	o.rollsUp = o.rollsUp && !slices.ContainsFunc(o.named[wind], func(reason string) bool { return strings.Contains(reason, "frozen") })

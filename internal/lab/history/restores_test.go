@@ -31,7 +31,7 @@ func TestAFewRestores(t *testing.T) { searchRestores(t, 1, quickRestoreSeeds) }
 
 // Each of these seeds has found a mistake.
 func TestKnownRestores(t *testing.T) {
-	for _, seed := range []uint64{1678, 2357, 10333, 6001216, 7001633, 7401400, 8001313, 8005309, 8005457, 9000152, 9101927, 9303106} {
+	for _, seed := range []uint64{127, 445, 1678, 2357, 10333, 6001216, 7001633, 7401400, 8001313, 8005309, 8005457, 9000152, 9101927, 9303106} {
 		searchRestores(t, seed, 1)
 	}
 }

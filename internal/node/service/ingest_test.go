@@ -51,6 +51,8 @@ func (s sizes) GetRange(_ context.Context, key string, offset, length int64) ([]
 	}
 }
 
+func (sizes) Upload(context.Context, string, []byte) error { return errors.ErrUnsupported }
+
 func TestIngestAddsNothingThatCannotBeRead(t *testing.T) {
 	objects, log := sizes{}, solo{replica: replica.New()}
 	log.replica.Restore(statetest.Genesis())

@@ -22,6 +22,8 @@ const statusPollInterval = 2 * time.Millisecond
 // of its methods means that nothing was applied.
 type Consensus interface {
 	Propose(ctx context.Context, command []byte) (model.Position, error)
+	// ProposeAsOf refuses with a Conflict if a delete or a drop may have come after the index. An earlier release does not.
+	ProposeAsOf(ctx context.Context, command []byte, index uint64) (model.Position, error)
 	// ReadIndex returns an index at or above every change saved before the call.
 	ReadIndex(ctx context.Context) (uint64, error)
 	Transfer(ctx context.Context, to string) (term uint64, err error)
@@ -33,7 +35,13 @@ type Consensus interface {
 type Config struct {
 	Replica   *replica.Replica
 	Consensus Consensus
-	Objects   model.Objects
+	Objects   Objects
+}
+
+// Objects is the bucket as the database's files use it.
+type Objects interface {
+	model.Objects
+	Upload(ctx context.Context, key string, body []byte) error
 }
 
 // Service is safe for concurrent use.
@@ -43,7 +51,7 @@ type Service struct {
 	metrics   metrics
 	started   time.Time
 
-	objects     model.Objects
+	objects     Objects
 	executor    model.Executor
 	inspections *semaphore.Weighted
 
@@ -129,13 +137,25 @@ func (s *Service) Commit(ctx context.Context, change model.Change) (model.Positi
 	if err != nil {
 		return model.Position{}, err
 	}
-	return s.Propose(ctx, command)
+	at, err := s.Propose(ctx, command)
+	if err == nil {
+		s.markCloseDeletes(ctx, change.Add, at.Index)
+	}
+	return at, err
 }
 
 // Propose saves a command, or returns why it was not saved.
 func (s *Service) Propose(ctx context.Context, command []byte) (model.Position, error) {
 	began := time.Now()
 	at, err := s.consensus.Propose(ctx, command)
+	s.metrics.countChange(began, err)
+	return at, err
+}
+
+// ProposeAsOf is Consensus.ProposeAsOf.
+func (s *Service) ProposeAsOf(ctx context.Context, command []byte, index uint64) (model.Position, error) {
+	began := time.Now()
+	at, err := s.consensus.ProposeAsOf(ctx, command, index)
 	s.metrics.countChange(began, err)
 	return at, err
 }

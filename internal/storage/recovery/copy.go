@@ -203,8 +203,8 @@ func missed(stale []model.File, err error) error {
 // commit saves a change whose copy of a file heeds the deletes of heeded. If that is not done, as another delete
 // has come, it returns what to copy by, and the copy that must be replaced if one is live.
 //
-// From level 4 the log itself holds a change to the index as of which it was made. Below that, it is checked
-// before and after.
+// From level 4 the log itself holds a change to the index as of which it was made. Below that the leader does, unless
+// an earlier release has passed the change on or leads, so it is checked afterwards too.
 func (t *taker) commit(ctx context.Context, heeded present, file model.File, change model.Change) (now present, stale []model.File, done bool, err error) {
 	if len(change.Add)+len(change.Remove) == 0 {
 		return heeded, nil, true, nil
@@ -222,7 +222,11 @@ func (t *taker) commit(ctx context.Context, heeded present, file model.File, cha
 	if err != nil {
 		return now, change.Remove, false, err
 	}
-	at, err := t.host.Propose(ctx, command)
+	var asOf uint64
+	if change.AsOf == 0 {
+		asOf = now.view.Position().Index
+	}
+	at, err := t.host.ProposeAsOf(ctx, command, asOf)
 	switch {
 	case reasonOf(err) == model.Conflict:
 		return now, change.Remove, false, nil

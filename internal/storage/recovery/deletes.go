@@ -43,6 +43,8 @@ type Delete struct {
 
 	// TookBelow is set if the restored state could keep the rows out of the rollup only by deleting those below.
 	TookBelow bool `json:"tookBelow,omitempty"`
+	// Spared says where a restore has repeated it and left the rows below. Their merges are newer than it, and have not heeded it.
+	Spared []model.Span `json:"spared,omitempty"`
 	// Widened are the rollups of a dropped table that had yet to make a window again after an earlier delete. They
 	// cannot any more, so that delete's series go from all of the window.
 	Widened []string `json:"widened,omitempty"`
@@ -289,5 +291,8 @@ func (r *Restore) sortDeletes(all []Delete) {
 
 // follows reports whether the delete came after an object's rows. Where the clocks cannot tell, it did.
 func (d *Delete) follows(o Object) bool {
-	return d.Index > o.Seen && (o.Fate == Listed || d.Time.After(o.id().Timestamp().Add(-orderSlack)))
+	if d.Index <= o.After.Index && d.Time.UnixNano() <= o.After.At {
+		return false
+	}
+	return d.Index > o.Seen && (o.Fate == Listed || d.Time.After(o.id().Timestamp().Add(-jobs.OrderSlack)))
 }

@@ -8,8 +8,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/storage/recovery"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 func wrongIf(shows bool, what string) error {
@@ -19,7 +17,8 @@ func wrongIf(shows bool, what string) error {
 	return nil
 }
 
-func TestBelowLevel4AWriteJustAfterTheLastDeleteIsTakenBack(t *testing.T) {
+// See journal/bug-take-back-deletes-a-later-write.md.
+func TestAnUnmarkedWriteJustAfterTheLastDeleteIsTakenBack(t *testing.T) {
 	r := newRuinAt(t, level.Three)
 	backup := r.backUp(t)
 	r.leaveReceipt(t, r.erase(t, "wind", firstHour))
@@ -29,21 +28,12 @@ func TestBelowLevel4AWriteJustAfterTheLastDeleteIsTakenBack(t *testing.T) {
 	known.Bug(t, wrongIf(len(h.shown()) == 0, "the delete has taken the later write"))
 }
 
-// Below level 4 the log cannot refuse a copy that a delete has overtaken: see journal/bug-take-back-races-a-delete.md.
-func TestBelowLevel4ADeleteThatRacesTakeBackOutlivesItsNode(t *testing.T) {
-	r := newRuinAt(t, level.Three)
-	backup := r.backUp(t)
-	r.upload(t, "wind", model.Span{Min: 1, Max: 2})
-	h := r.restore(t, backup)
-	h.beforeCommit = func() {
-		h.erase(t, "wind", model.Span{Min: 1, Max: 1})
-		h.unreadable = errors.New("the node has died")
+// See journal/bug-take-back-races-a-delete.md.
+func TestUnderAnEarlierReleaseADeleteThatRacesTakeBackOutlivesItsNode(t *testing.T) {
+	h, died := dieInARace(t, true)
+	if died == nil || !strings.Contains(died.Error(), "repeat the latest deletes") {
+		t.Fatalf("got %v", died)
 	}
-	if _, err := recovery.TakeBack(t.Context(), h, h.store, 0, false); err == nil || !strings.Contains(err.Error(), "repeat the latest deletes") {
-		t.Fatalf("got %v", err)
-	}
-	h.unreadable = nil
-	h.takeBack(t)
 	known.Bug(t, wrongIf(slices.Contains(h.shown(), 1), "the deleted row is back"))
 }
 

@@ -90,10 +90,21 @@ func (p present) hideDeleted(file *model.File, o Object, described model.File) (
 		d := &p.deletes[i]
 		span, reaches := d.spanIn(*file)
 		unheeded := isMerge(described) && o.Since != 0 && d.Index >= o.Since && d.Index > o.Seen // whatever the clocks say
-		if !reaches || !unheeded && !d.follows(o) {
+		spans := []model.Span{span}
+		switch {
+		case !reaches:
 			continue
+		case unheeded || d.follows(o):
+		case !isMerge(described) || d.Table == file.Table || !slices.ContainsFunc(d.Spared, file.Span.Overlaps):
+			continue
+		default:
+			if spans = d.Spared; described.Index > d.Index {
+				doubts = append(doubts, fmt.Sprintf("it may have rows from before the delete at index %d on %q, so it loses any later ones there too", d.Index, d.Table))
+			}
 		}
-		file.PendingDeletes = append(file.PendingDeletes, model.Delete{ID: d.id(), Index: d.Index, Span: span, Tags: d.Tags})
+		for _, span := range spans {
+			file.PendingDeletes = append(file.PendingDeletes, model.Delete{ID: d.id(), Index: d.Index, Span: span, Tags: d.Tags})
+		}
 		if o.Fate != Listed && !isMerge(described) && !d.Time.After(file.ID.Timestamp()) {
 			doubts = append(doubts, fmt.Sprintf("the delete at index %d came within a second of its write, and counts as the later", d.Index))
 		}

@@ -108,6 +108,7 @@ func (d *Delete) order(cut logpb.RowDelete_Cut) *logpb.Order {
 func (s repeater) deleteFromRollup(d *Delete) error {
 	restored := s.View().Jobs()
 	if restored.Table(d.Table).Grain == d.Window && restored.Root(d.Table) == d.root() && s.obey(d.order(d.Cut)) == nil {
+		s.noteSpared(d)
 		return nil
 	}
 	if windows := d.windows(d.Window); windows.Min <= windows.Max {
@@ -119,6 +120,20 @@ func (s repeater) deleteFromRollup(d *Delete) error {
 		d.TookBelow = true
 	}
 	return s.checkCuts(d)
+}
+
+// noteSpared keeps what earlier restores have noted, as the merges of their rows may still be taken back.
+func (s repeater) noteSpared(d *Delete) {
+	windows, spans := d.windows(d.Window), rangesOf("", d.Spared)
+	for file := range s.View().Files(model.Selection{Table: d.root(), Span: windows}) {
+		if windows.Min <= windows.Max {
+			spans = append(spans, rangeOf("", jobs.Clip(jobs.WholeWindows(file.Span, d.Window, true), windows)))
+		}
+	}
+	d.Spared = nil
+	for _, spared := range joined(spans) {
+		d.Spared = append(d.Spared, spared.span())
+	}
 }
 
 // checkCuts names the windows that a delete on a rollup could cut only because their rows had gone, if those are back.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
@@ -154,6 +155,8 @@ type Object struct {
 	// Seen is an index up to which no delete takes its rows. Of the later ones each does if it is Listed, and
 	// otherwise the object itself or the clocks must tell.
 	Seen uint64 `json:"seen,omitempty"`
+	// After, unless zero, is a delete that came before it, as did all of that history up to there.
+	After jobs.Stamp `json:"after,omitzero"`
 	// Since, unless zero, is an index from which every delete is of the object's epoch or a later one.
 	Since uint64 `json:"since,omitempty"`
 	// Holds is set if it is known where its rows lie.

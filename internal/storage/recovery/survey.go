@@ -154,6 +154,9 @@ func (r *Restore) compare(ctx context.Context) error {
 	deletes, r.DeletesKnown = r.past.deletes()
 	r.findUndone(inventory, deletes)
 	judge{Report: &r.Report, past: &r.past, deletes: deletes, thinned: thinned || vanished, refused: inventory.Refused}.decide()
+	for i, o := range r.Unlisted {
+		r.Unlisted[i].After = inventory.After[o.Key]
+	}
 	r.sortDeletes(deletes)
 	r.findRegrets()
 	r.findCondemned(inventory, thinned)

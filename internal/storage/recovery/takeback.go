@@ -23,8 +23,6 @@ import (
 const (
 	// commitWithin is longer than a write takes from its id to its commit.
 	commitWithin = time.Minute
-	// orderSlack is how far the time of an order may lag, as the log's clock moves in ticks.
-	orderSlack = time.Second
 
 	// One call takes back objects, takeWidth at once, until takeTime has passed or it has named maxFindings.
 	takeWidth   = 8
@@ -37,6 +35,8 @@ type Host interface {
 	Read(context.Context, model.Freshness) (*state.View, model.Read, error)
 	Commit(context.Context, model.Change) (model.Position, error)
 	Propose(ctx context.Context, command []byte) (model.Position, error)
+	// ProposeAsOf refuses with a Conflict if a delete may have come after the index, unless an earlier release drops that condition.
+	ProposeAsOf(ctx context.Context, command []byte, index uint64) (model.Position, error)
 	// Format returns how the database's files are read. The executor may be nil.
 	Format() (model.Executor, model.Objects)
 	Now() time.Time
@@ -272,7 +272,7 @@ func (t *taker) look(ctx context.Context) (present, error) {
 	}
 	deletes := slices.DeleteFunc(slices.Concat(t.report.EarlierDeletes, t.report.Deletes), func(d Delete) bool { return d.NotApplied == undone })
 	// An earlier release reports no delete from before the source.
-	since, whole := t.report.Source.Time.Add(-commitWithin-orderSlack), false
+	since, whole := t.report.Source.Time.Add(-commitWithin-jobs.OrderSlack), false
 	var tiers chains
 	found := map[model.ID]bool{}
 	for order := range t.orders(view) {

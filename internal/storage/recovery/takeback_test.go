@@ -33,6 +33,8 @@ type host struct {
 	unreadable   error
 	// rewritten, if it is set, is shown each file that is copied.
 	rewritten func(model.File)
+	// oldLeader drops the condition of ProposeAsOf.
+	oldLeader bool
 	// orders are those that were proposed and accepted.
 	orders []*logpb.Order
 }
@@ -47,12 +49,21 @@ func (h *host) Commit(ctx context.Context, change model.Change) (model.Position,
 	return h.Propose(ctx, must(state.EncodeCommit(change)))
 }
 
-func (h *host) Propose(_ context.Context, command []byte) (model.Position, error) {
+func (h *host) Propose(ctx context.Context, command []byte) (model.Position, error) {
+	return h.ProposeAsOf(ctx, command, 0)
+}
+
+func (h *host) ProposeAsOf(_ context.Context, command []byte, index uint64) (model.Position, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if before := h.beforeCommit; before != nil {
 		h.beforeCommit = nil
 		before()
+	}
+	for order := range h.State.View().Jobs().Orders() {
+		if index != 0 && order.Index > index && recovery.NeedsReceipt(order) && !h.oldLeader {
+			return model.Position{}, model.Refuse(model.Conflict, "a delete has come since")
+		}
 	}
 	outcome := h.Apply(command)
 	if decoded := new(logpb.Command); outcome.Err() == nil && state.IsOrder(command) && proto.Unmarshal(command, decoded) == nil {
@@ -131,14 +142,52 @@ func (h *host) untaken(t *testing.T) uint64 {
 
 func TestADeleteThatOvertakesACopyWins(t *testing.T) {
 	for _, at := range []level.Level{level.Two, level.Three, level.Four} {
-		r := newRuinAt(t, at)
-		backup := r.backUp(t)
-		r.upload(t, "wind", model.Span{Min: 1, Max: 2})
-		h := r.restore(t, backup)
-		h.beforeCommit = func() { h.erase(t, "wind", model.Span{Min: 1, Max: 1}) }
-		if h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) {
-			t.Errorf("at level %d the table shows %v", at, h.shown())
+		for _, oldLeader := range []bool{false, true} {
+			r := newRuinAt(t, at)
+			backup := r.backUp(t)
+			r.upload(t, "wind", model.Span{Min: 1, Max: 2})
+			h := r.restore(t, backup)
+			h.oldLeader, h.beforeCommit = oldLeader, func() { h.erase(t, "wind", model.Span{Min: 1, Max: 1}) }
+			if h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) {
+				t.Errorf("at level %d the table shows %v", at, h.shown())
+			}
 		}
+	}
+}
+
+func TestBelowLevel4AWriteJustAfterTheLastDeleteIsTakenBack(t *testing.T) {
+	r := newRuinAt(t, level.Three)
+	backup := r.backUp(t)
+	r.leaveReceipt(t, r.erase(t, "wind", firstHour))
+	file := r.save(t, model.Span{Min: 1, Max: 2})
+	earlier, _ := r.State.View().Jobs().CloseDelete(file, r.State.Position().Index)
+	must(r.store.Create(t.Context(), earlier.Mark(file.Key), nil))
+	r.leaveReceipt(t, r.erase(t, "wind", model.Span{Min: 1, Max: 1}))
+	h := r.restore(t, backup)
+	if h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) {
+		t.Errorf("the table shows %v", h.shown())
+	}
+}
+
+// dieInARace has the node die just after a delete has overtaken a copy of its row at time 1, and then runs take-back again.
+func dieInARace(t *testing.T, oldLeader bool) (_ *host, died error) {
+	r := newRuinAt(t, level.Three)
+	backup := r.backUp(t)
+	r.upload(t, "wind", model.Span{Min: 1, Max: 2})
+	h := r.restore(t, backup)
+	h.oldLeader, h.beforeCommit = oldLeader, func() {
+		h.erase(t, "wind", model.Span{Min: 1, Max: 1})
+		h.unreadable = errors.New("the node has died")
+	}
+	_, died = recovery.TakeBack(t.Context(), h, h.store, 0, false)
+	h.unreadable = nil
+	h.takeBack(t)
+	return h, died
+}
+
+func TestBelowLevel4ADeleteThatRacesTakeBackOutlivesItsNode(t *testing.T) {
+	if h, died := dieInARace(t, false); died == nil || !slices.Equal(h.shown(), []int64{2}) {
+		t.Errorf("the table shows %v after %v", h.shown(), died)
 	}
 }
 

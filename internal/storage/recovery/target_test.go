@@ -114,6 +114,35 @@ func TestADeleteOnATopRollupBeforeTakeBackSparesTheMiddleOne(t *testing.T) {
 	h.tookBack(t, "hours")
 }
 
+func TestAMergeOfRowsThatARestoreLeftBelowADeleteHeedsIt(t *testing.T) {
+	r := newRuin(t)
+	r.setRollup(t, "hours")
+	empty := r.backUp(t)
+	raw := r.save(t, model.Span{Min: 1, Max: 2})
+	r.land(t, "hours", firstHour)
+	made := r.backUp(t)
+	r.expire(t, raw)
+	r.erase(t, "hours", firstHour)
+	r.checkpoint(t)
+
+	h := r.restore(t, made)
+	merge := h.upload(t, "wind", model.Span{Min: 1, Max: 2})
+	claim := &logpb.Job{Id: h.ID().Bytes(), Kind: jobs.Compaction, Table: "wind", MaxTime: 2, Outputs: []string{merge.Key}}
+	check(t, h.Apply(must(state.EncodeJobs(h.ID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Claim{Claim: claim}}))).Err())
+	h.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_End{End: &logpb.JobEnd{Id: claim.Id, Result: &logpb.JobResult{
+		ReadIndex: h.State.Position().Index, Rewritten: []*logpb.JobResult_Input{jobs.InputOf(raw)},
+		Outputs: []*logpb.JobResult_Output{{Key: merge.Key, MinTime: 1, MaxTime: 2, Rows: 2, Bytes: 4}},
+	}}}})
+	merge.Index = 1
+	h.uploaded[merge.Key] = merge
+	h.checkpoint(t)
+
+	h = h.restore(t, empty)
+	if taken := h.takeBack(t); len(h.shown()) > 0 {
+		t.Errorf("the rollup will count %v after %+v", h.shown(), taken)
+	}
+}
+
 // tryErase orders a delete that may be refused.
 func (h *host) tryErase(table string, span model.Span) error {
 	rows := &logpb.RowDelete{Id: h.ID().Bytes(), MinTime: span.Min, MaxTime: span.Max}
