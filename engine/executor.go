@@ -17,6 +17,7 @@ var _ interface {
 	model.Matcher
 	model.Counter
 	model.Describer
+	model.MergeDescriber
 } = (*executor)(nil)
 
 // executor does the engine's part of maintenance.

@@ -44,7 +44,7 @@ func (e *executor) Match(ctx context.Context, objects model.Objects, files []mod
 }
 
 // Describe goes by the footer, a packed file's first row group, and a merge's versions.
-func (*executor) Describe(ctx context.Context, objects model.Objects, key string, size int64) (model.File, error) {
+func (e *executor) Describe(ctx context.Context, objects model.Objects, key string, size int64) (model.File, error) {
 	file, reader, err := describeFooter(ctx, objects, key, size)
 	if err != nil {
 		return file, err
@@ -56,13 +56,16 @@ func (*executor) Describe(ctx context.Context, objects model.Objects, key string
 		return file, notPoints(key, errors.New("it is a rollup's"))
 	case reader.Table() == "":
 		return file, notPoints(key, errors.New("it does not name its table"))
-	case file.Index == 0 || file.AsOf != 0:
+	case !e.IsMerge(file):
 		return file, nil
 	}
 	last, err := reader.LastVersion(ctx)
 	file.Index = max(file.Index, last)
 	return file, err
 }
+
+// IsMerge goes by the versions: a flush has none, or says as of which index it was made.
+func (*executor) IsMerge(file model.File) bool { return file.Index != 0 && file.AsOf == 0 }
 
 func describeFooter(ctx context.Context, objects model.Objects, key string, size int64) (model.File, *parquetfile.Reader, error) {
 	id, err := model.KeyID(key)

@@ -49,6 +49,13 @@ type Describer interface {
 	Describe(ctx context.Context, objects Objects, key string, size int64) (File, error)
 }
 
+// MergeDescriber is a Describer that can tell a rewrite's output from a write. Such an output is passed over while
+// its inputs are there, as they are the better record. Every object of any other Describer counts as a write.
+type MergeDescriber interface {
+	// IsMerge reports whether a rewrite made a file that Describe has returned. It does no I/O.
+	IsMerge(File) bool
+}
+
 // RefusedSuffix follows an object's key in that of an empty one, which says that the object will never be
 // committed. It is then not taken back after a restore.
 const RefusedSuffix = ".refused"

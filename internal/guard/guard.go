@@ -119,6 +119,11 @@ func (e *executor) Describe(ctx context.Context, objects model.Objects, key stri
 	return e.inner.(model.Describer).Describe(ctx, objects, key, size)
 }
 
+func (e *executor) IsMerge(file model.File) bool {
+	defer e.recover("IsMerge", nil)
+	return e.inner.(model.MergeDescriber).IsMerge(file)
+}
+
 func (e *executor) DescribeOrigin(ctx context.Context, objects model.Objects, file model.File) (_ string, err error) {
 	defer e.recover("DescribeOrigin", &err)
 	return e.inner.(model.OriginDescriber).DescribeOrigin(ctx, objects, file)

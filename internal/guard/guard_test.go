@@ -21,6 +21,7 @@ type (
 		model.Matcher
 		model.Counter
 		model.Describer
+		model.MergeDescriber
 		model.OriginDescriber
 	}
 )

@@ -52,8 +52,10 @@ func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error
 		return outcome{}, nil
 	}
 	var result outcome
-	if err == nil && t.wanted(o, file) {
-		result, err = t.add(ctx, now, o, file)
+	if err == nil {
+		if described := t.descriptionOf(file); t.wanted(o, described) {
+			result, err = t.add(ctx, now, o, described)
+		}
 	}
 	if isLasting(err) {
 		return outcome{left: err.Error(), lacking: t.mayHold(o, file)}, nil
@@ -97,21 +99,30 @@ func reasonOf(err error) model.Reason {
 	return ""
 }
 
-// isMerge reports whether a job made a described file out of others.
-func isMerge(file model.File) bool { return file.Index != 0 && file.AsOf == 0 }
+// description is what the executor says of an object.
+type description struct {
+	model.File
+	// merge is set only if the executor knows that a job made the file out of others.
+	merge bool
+}
+
+func (t *taker) descriptionOf(file model.File) description {
+	describer, can := guard.As[model.MergeDescriber](t.executor)
+	return description{file, can && describer.IsMerge(file)}
+}
 
 // wanted reports whether an object may hold rows that no other gives. Nothing shows which deletes a merge has heeded,
 // unless a state has listed it, so its inputs are the better record.
-func (t *taker) wanted(o Object, file model.File) bool {
+func (t *taker) wanted(o Object, described description) bool {
 	if o.Fate == Replaced {
-		return meets(t.report.Returning, file)
+		return meets(t.report.Returning, described.File)
 	}
-	return o.Fate == Listed || o.Sole || !isMerge(file)
+	return o.Fate == Listed || o.Sole || !described.merge
 }
 
 // add commits a copy of an object that heeds every delete which was saved before that commit.
-func (t *taker) add(ctx context.Context, now present, o Object, described model.File) (outcome, error) {
-	origins, err := t.originsOf(ctx, now, described)
+func (t *taker) add(ctx context.Context, now present, o Object, described description) (outcome, error) {
+	origins, err := t.originsOf(ctx, now, described.File)
 	if err != nil {
 		return outcome{}, err
 	}
@@ -252,9 +263,22 @@ func (p present) overtakes(earlier present, file model.File, before uint64) bool
 	})
 }
 
-func (t *taker) rewrite(ctx context.Context, file model.File) (model.Output, error) {
-	reader := &watched{Objects: t.reader}
-	output, err := t.executor.Rewrite(ctx, reader, []model.File{file})
+// rewrite copies a file's visible rows as a job would, and so takes no copy whose account does not add up.
+func (t *taker) rewrite(ctx context.Context, file model.File) (output model.Output, _ error) {
+	reader, task := &watched{Objects: t.reader}, model.RewriteTask{Inputs: []model.File{file}}
+	err := guard.Call(func() error {
+		var sink model.Outputs
+		account, err := model.StreamerOf(t.executor).StreamRewrite(ctx, reader, task, &sink)
+		switch outputs := sink.All(); {
+		case err != nil:
+			return err
+		case account.Unchanged || len(outputs) > 1:
+			return errors.New("the executor was to make one copy of it, and did not")
+		case len(outputs) == 1:
+			output = outputs[0]
+		}
+		return account.Check(task.Inputs, sink.All())
+	})
 	return output, reader.blame(ctx, err)
 }
 

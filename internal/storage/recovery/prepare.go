@@ -13,8 +13,8 @@ import (
 
 // prepare ranks a described file, and hides what has been deleted of it. It returns the spans in which its rows can be added:
 // those that take writes, and those in which a frozen window will not count them.
-func (p present) prepare(o Object, described model.File) (file model.File, open, frozen []model.Span, result outcome) {
-	file = described
+func (p present) prepare(o Object, described description) (file model.File, open, frozen []model.Span, result outcome) {
+	file = described.File
 	file.Index, file.AsOf = o.Index, 0
 	for _, expired := range o.Expired {
 		file.Expired = append(file.Expired, expired.span())
@@ -64,10 +64,10 @@ func (p present) drops(file model.File) bool {
 }
 
 // doubtsOf says what the facts do not decide about an object.
-func doubtsOf(o Object, described model.File) []string {
+func doubtsOf(o Object, described description) []string {
 	switch {
 	case o.Fate == Listed:
-	case isMerge(described) && o.Fate != Replaced:
+	case described.merge && o.Fate != Replaced:
 		return []string{"it is a merge that no checkpoint lists, and some of its inputs may be gone, so a write or a delete of the same seconds may rank wrongly against it"}
 	case o.Fate == Unsure:
 		return []string{"nothing shows whether its write was saved"}
@@ -78,24 +78,24 @@ func doubtsOf(o Object, described model.File) []string {
 }
 
 // hideDeleted makes each delete that came after an object pending on its file.
-func (p present) hideDeleted(file *model.File, o Object, described model.File) (doubts []string) {
+func (p present) hideDeleted(file *model.File, o Object, described description) (doubts []string) {
 	switch {
 	case o.Fate == Listed:
 	case described.AsOf != 0: // It says what a listing would have.
 		o.Fate, o.Seen = Listed, described.AsOf
-	case isMerge(described): // It may have been made of an older state than its id shows, but of none before its last row.
+	case described.merge: // It may have been made of an older state than its id shows, but of none before its last row.
 		o.Seen = described.Index
 	}
 	for i := range p.deletes {
 		d := &p.deletes[i]
 		span, reaches := d.spanIn(*file)
-		unheeded := isMerge(described) && o.Since != 0 && d.Index >= o.Since && d.Index > o.Seen // whatever the clocks say
+		unheeded := described.merge && o.Since != 0 && d.Index >= o.Since && d.Index > o.Seen // whatever the clocks say
 		spans := []model.Span{span}
 		switch {
 		case !reaches:
 			continue
 		case unheeded || d.follows(o):
-		case !isMerge(described) || d.Table == file.Table || !slices.ContainsFunc(d.Spared, file.Span.Overlaps):
+		case !described.merge || d.Table == file.Table || !slices.ContainsFunc(d.Spared, file.Span.Overlaps):
 			continue
 		default:
 			if spans = d.Spared; described.Index > d.Index {
@@ -105,7 +105,7 @@ func (p present) hideDeleted(file *model.File, o Object, described model.File) (
 		for _, span := range spans {
 			file.PendingDeletes = append(file.PendingDeletes, model.Delete{ID: d.id(), Index: d.Index, Span: span, Tags: d.Tags})
 		}
-		if o.Fate != Listed && !isMerge(described) && !d.Time.After(file.ID.Timestamp()) {
+		if o.Fate != Listed && !described.merge && !d.Time.After(file.ID.Timestamp()) {
 			doubts = append(doubts, fmt.Sprintf("the delete at index %d came within a second of its write, and counts as the later", d.Index))
 		}
 		if d.Table != file.Table && d.blind {

@@ -91,6 +91,8 @@ func (h *host) Describe(_ context.Context, _ model.Objects, key string, _ int64)
 	return file, nil
 }
 
+func (*host) IsMerge(file model.File) bool { return file.Index != 0 && file.AsOf == 0 }
+
 func (*host) DescribeOrigin(context.Context, model.Objects, model.File) (string, error) {
 	return "prod", nil
 }

@@ -1,0 +1,87 @@
+package recovery_test
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/guard"
+	"github.com/tidewell-grid/keelson/internal/storage/recovery"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+type describing interface {
+	model.Executor
+	model.Describer
+}
+
+// embedding is a host with another executor, which has only the methods that it shows.
+type embedding struct {
+	*host
+	executor model.Executor
+}
+
+func (e embedding) Format() (model.Executor, model.Objects) {
+	return guard.Executor(e.executor, slog.New(slog.DiscardHandler)), e.host
+}
+
+func (h *host) takeBackBy(t *testing.T, executor model.Executor) recovery.Taken {
+	return must(recovery.TakeBack(t.Context(), embedding{h, executor}, h.store, 0, false))
+}
+
+func TestAWriteWhoseRowsCarryRanksIsTakenBack(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	r.checkpoint(t)
+	write := r.upload(t, "wind", model.Span{Min: 1, Max: 2})
+	write.Index = 1
+	r.uploaded[write.Key] = write
+	h := r.restore(t, backup)
+	if taken := h.takeBackBy(t, struct{ describing }{h}); !slices.Equal(h.shown(), []int64{1, 2}) || len(taken.Left)+len(taken.Doubts) > 0 {
+		t.Errorf("got %+v, and the table shows %v", taken, h.shown())
+	}
+}
+
+type streamRewrite func(context.Context, model.Objects, model.RewriteTask, model.Sink) (model.Rewritten, error)
+
+// streamer has the stub of a Rewrite that model.Streamer allows.
+type streamer struct {
+	model.Streamer
+	model.Describer
+	rewrite streamRewrite
+}
+
+func (streamer) Rewrite(context.Context, model.Objects, []model.File) (model.Output, error) {
+	return model.Output{}, nil
+}
+
+func (s streamer) StreamRewrite(ctx context.Context, objects model.Objects, task model.RewriteTask, sink model.Sink) (model.Rewritten, error) {
+	return s.rewrite(ctx, objects, task, sink)
+}
+
+func TestAStreamerIsAskedAsAJobWouldAskIt(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	write := r.upload(t, "wind", model.Span{Min: 1, Max: 2})
+	h := r.restore(t, backup)
+	sound := model.StreamerOf(h)
+	for name, rewrite := range map[string]streamRewrite{
+		"panics": func(context.Context, model.Objects, model.RewriteTask, model.Sink) (model.Rewritten, error) {
+			panic("an odd file")
+		},
+		"loses the rows": func(context.Context, model.Objects, model.RewriteTask, model.Sink) (model.Rewritten, error) {
+			return model.Rewritten{}, nil
+		},
+		"makes no copy": func(context.Context, model.Objects, model.RewriteTask, model.Sink) (model.Rewritten, error) {
+			return model.Rewritten{Unchanged: true}, nil
+		},
+	} {
+		if taken := h.takeBackBy(t, streamer{sound, h, rewrite}); len(taken.Left) != 1 || taken.Left[0].Key != write.Key || h.untaken(t) != 1 {
+			t.Errorf("with one that %s, got %+v", name, taken)
+		}
+	}
+	if taken := h.takeBackBy(t, streamer{sound, h, sound.StreamRewrite}); !slices.Equal(h.shown(), []int64{1, 2}) || h.untaken(t) != 0 {
+		t.Errorf("got %+v, and the table shows %v", taken, h.shown())
+	}
+}
