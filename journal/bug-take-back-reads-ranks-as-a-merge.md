@@ -8,6 +8,9 @@
 
 **Fix.** The guess is deleted. An executor that can tell a merge says so through `model.MergeDescriber`, and the engine's convention now lives in the engine. Every object of any other executor counts as a write, as in the third release.
 
-**Weighed.** Rewording the comment would have left the loss one misreading away. A merge that counts as a write is safe: its id is older than its claim, so each delete that it has not heeded follows it.
+**Weighed.** Rewording the comment would have left the loss one misreading away.
 
-**Test.** `TestAWriteWhoseRowsCarryRanksIsTakenBack`.
+**A wrong guess.** I took it that a merge may always count as a write, since its id is older than its claim. The same tester showed the exception, with a `Describe` of the third release, which sets no rank.
+If the newest checkpoint has the merge's open claim and a later delete, its output ranked after that checkpoint, and 10 erased rows of 20 returned. The log knows that a job reserved that key, so the report now says it, whatever the executor can tell.
+
+**Test.** `TestAWriteWhoseRowsCarryRanksIsTakenBack`, `TestTheOutputOfAnOpenJobIsNoWriteWhateverItsExecutorSays`.

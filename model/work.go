@@ -50,7 +50,7 @@ type Describer interface {
 }
 
 // MergeDescriber is a Describer that can tell a rewrite's output from a write. Such an output is passed over while
-// its inputs are there, as they are the better record. Every object of any other Describer counts as a write.
+// its inputs are there, as they are the better record. With any other Describer, only the log can show one.
 type MergeDescriber interface {
 	// IsMerge reports whether a rewrite made a file that Describe has returned. It does no I/O.
 	IsMerge(File) bool

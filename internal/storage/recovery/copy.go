@@ -53,7 +53,7 @@ func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error
 	}
 	var result outcome
 	if err == nil {
-		if described := t.descriptionOf(file); t.wanted(o, described) {
+		if described := t.descriptionOf(o, file); t.wanted(o, described) {
 			result, err = t.add(ctx, now, o, described)
 		}
 	}
@@ -99,16 +99,16 @@ func reasonOf(err error) model.Reason {
 	return ""
 }
 
-// description is what the executor says of an object.
+// description is what an object holds.
 type description struct {
 	model.File
-	// merge is set only if the executor knows that a job made the file out of others.
+	// merge is set only if the log or the executor knows that a job made the file out of others.
 	merge bool
 }
 
-func (t *taker) descriptionOf(file model.File) description {
+func (t *taker) descriptionOf(o Object, file model.File) description {
 	describer, can := guard.As[model.MergeDescriber](t.executor)
-	return description{file, can && describer.IsMerge(file)}
+	return description{file, o.Reserved || can && describer.IsMerge(file)}
 }
 
 // wanted reports whether an object may hold rows that no other gives. Nothing shows which deletes a merge has heeded,

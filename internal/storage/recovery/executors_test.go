@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -33,12 +35,26 @@ func (h *host) takeBackBy(t *testing.T, executor model.Executor) recovery.Taken 
 func TestAWriteWhoseRowsCarryRanksIsTakenBack(t *testing.T) {
 	r := newRuin(t)
 	backup := r.backUp(t)
-	r.checkpoint(t)
+	must(r.store.Create(t.Context(), r.deleted.Key, []byte("rows"))) // With no file gone, no merge is wanted.
 	write := r.upload(t, "wind", model.Span{Min: 1, Max: 2})
 	write.Index = 1
 	r.uploaded[write.Key] = write
 	h := r.restore(t, backup)
 	if taken := h.takeBackBy(t, struct{ describing }{h}); !slices.Equal(h.shown(), []int64{1, 2}) || len(taken.Left)+len(taken.Doubts) > 0 {
+		t.Errorf("got %+v, and the table shows %v", taken, h.shown())
+	}
+}
+
+func TestTheOutputOfAnOpenJobIsNoWriteWhateverItsExecutorSays(t *testing.T) {
+	r := newRuin(t)
+	input := r.save(t, model.Span{Min: 1, Max: 2})
+	merge := r.upload(t, "wind", input.Span)
+	claim := &logpb.Job{Id: r.ID().Bytes(), Kind: jobs.Compaction, Table: "wind", MinTime: 1, MaxTime: 2, Outputs: []string{merge.Key}}
+	r.command(t, &logpb.JobsCommand{Change: &logpb.JobsCommand_Claim{Claim: claim}})
+	r.erase(t, "wind", model.Span{Min: 1, Max: 1})
+	r.checkpoint(t)
+	h := r.restore(t, r.backUp(t))
+	if taken := h.takeBackBy(t, struct{ describing }{h}); !slices.Equal(h.shown(), []int64{2}) {
 		t.Errorf("got %+v, and the table shows %v", taken, h.shown())
 	}
 }

@@ -86,7 +86,8 @@ func (j judge) decide() {
 	}
 	for i := range j.Unlisted {
 		if o := &j.Unlisted[i]; o.Fate == "" {
-			j.judgeUnknown(o, j.lastRank(i), reserved[o.Key])
+			o.Reserved = reserved[o.Key]
+			j.judgeUnknown(o, j.lastRank(i))
 		}
 	}
 }
@@ -253,11 +254,11 @@ func (j judge) lastOfSource() map[string]model.ID {
 	return last
 }
 
-func (j judge) judgeUnknown(o *Object, last uint64, reserved bool) {
+func (j judge) judgeUnknown(o *Object, last uint64) {
 	switch made := o.id().Timestamp(); {
-	case j.refused[o.Key], !reserved && (made.Before(j.ended().Add(-commitWithin)) || j.pastHorizon(made)):
+	case j.refused[o.Key], !o.Reserved && (made.Before(j.ended().Add(-commitWithin)) || j.pastHorizon(made)):
 		o.Fate, o.Index = NeverSaved, unranked
-	case reserved || !made.Before(j.ended()) && !j.overtaken(*o):
+	case o.Reserved || !made.Before(j.ended()) && !j.overtaken(*o):
 		o.Fate, o.Index, o.Sole = Late, last, j.thinned
 		if j.past.fork == nil {
 			o.Seen = j.past.latest.Position().Index

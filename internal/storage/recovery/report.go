@@ -163,6 +163,8 @@ type Object struct {
 	Holds *Range `json:"holds,omitempty"`
 	// Expired holds what had expired of it by the source.
 	Expired []Range `json:"expired,omitempty"`
+	// Reserved is set if a job that was open in the latest state has made it.
+	Reserved bool `json:"reserved,omitempty"`
 	// Sole is set if it may be a merge whose inputs have been deleted.
 	Sole bool `json:"sole,omitempty"`
 	// Windows is set if it stands for some files of a rollup that can be taken back.
