@@ -43,7 +43,7 @@ type Inspector interface {
 // what a restore has dropped can be taken back. That may add a row twice, as both an object and the merge
 // of it are unlisted, so it suits only a format in which a row overrides its copy.
 type Describer interface {
-	// Describe returns a *Refusal unless the object is a sound file of raw rows, and names its table.
+	// Describe returns a *Refusal unless the object is a sound file of raw rows, and names its table and shard.
 	// If the rows carry their own ranks, as those of a merge do, it sets Index to the highest, or at least to 1. If they are of one write, and
 	// the object says as of which index that was made, it also sets AsOf. With a refusal it may still give Table and Span.
 	Describe(ctx context.Context, objects Objects, key string, size int64) (File, error)

@@ -53,7 +53,7 @@ func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error
 	}
 	var result outcome
 	if err == nil {
-		if described := t.descriptionOf(o, file); t.wanted(o, described) {
+		if described := t.descriptionOf(now, o, file); t.wanted(o, described) {
 			result, err = t.add(ctx, now, o, described)
 		}
 	}
@@ -104,11 +104,20 @@ type description struct {
 	model.File
 	// merge is set only if the log or the executor knows that a job made the file out of others.
 	merge bool
+	// anyShard is set if its table has shards, and nothing shows in which of them it was.
+	anyShard bool
 }
 
-func (t *taker) descriptionOf(o Object, file model.File) description {
+func (t *taker) descriptionOf(now present, o Object, file model.File) description {
+	if o.Fate == Listed {
+		file.Shard = o.Shard
+	}
+	placed := o.Fate == Listed || file.Shard != "" || file.AsOf != 0
+	sharded := t.report.Sharded[file.Table] || slices.ContainsFunc(now.deletes, func(d Delete) bool {
+		return d.Table == file.Table && d.Shard != nil && *d.Shard != ""
+	})
 	describer, can := guard.As[model.MergeDescriber](t.executor)
-	return description{file, o.Reserved || can && describer.IsMerge(file)}
+	return description{File: file, merge: o.Reserved || can && describer.IsMerge(file), anyShard: sharded && !placed}
 }
 
 // wanted reports whether an object may hold rows that no other gives. Nothing shows which deletes a merge has heeded,

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewell-grid/keelson/internal/guard"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -99,5 +100,40 @@ func TestAStreamerIsAskedAsAJobWouldAskIt(t *testing.T) {
 	}
 	if taken := h.takeBackBy(t, streamer{sound, h, sound.StreamRewrite}); !slices.Equal(h.shown(), []int64{1, 2}) || h.untaken(t) != 0 {
 		t.Errorf("got %+v, and the table shows %v", taken, h.shown())
+	}
+}
+
+// The catalog alone knows a file's shard. An object that no checkpoint lists can only be named.
+func TestAnObjectWhoseExecutorNamesNoShardHeedsADeleteByShard(t *testing.T) {
+	for listed, shard := range map[bool]string{true: "eu", false: ""} {
+		r := newRuin(t)
+		backup := r.backUp(t)
+		write := r.upload(t, "wind", model.Span{Min: 1, Max: 2})
+		write.Shard = "eu"
+		r.Commit([]model.File{write}, nil)
+		if listed {
+			r.checkpoint(t)
+		}
+		r.Pass(2 * time.Second)
+		erasure := &logpb.RowDelete{Id: r.ID().Bytes(), MinTime: 1, MaxTime: 1, Shard: &write.Shard}
+		r.leaveReceipt(t, r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Delete{Delete: erasure}}))
+		h := r.restore(t, backup)
+		taken := h.takeBack(t)
+		copies := slices.Collect(h.State.View().Files(model.Selection{Table: "wind", Span: write.Span}))
+		if !slices.Equal(h.shown(), []int64{2}) || copies[0].Shard != shard || (len(taken.Doubts) == 0) != listed {
+			t.Errorf("listed is %v: got %+v, and the files %+v", listed, taken, copies)
+		}
+	}
+}
+
+func TestAnObjectOfAnUnknownShardIsNamedIfItsTableHasShards(t *testing.T) {
+	r := newRuin(t)
+	earlier := r.upload(t, "wind", model.Span{Min: 1, Max: 1})
+	earlier.Shard = "eu"
+	r.Commit([]model.File{earlier}, nil)
+	backup := r.backUp(t)
+	write := r.upload(t, "wind", model.Span{Min: 2, Max: 2})
+	if taken := r.restore(t, backup).takeBack(t); len(taken.Doubts) != 1 || taken.Doubts[0].Key != write.Key {
+		t.Errorf("got %+v", taken)
 	}
 }

@@ -123,6 +123,7 @@ func (j judge) noteSaved(key string, id model.ID, index uint64) {
 // list gives an object what a state knows of its file.
 func (p *past) list(o *Object, file model.File) {
 	o.Fate, o.Index, o.Seen, o.Holds = Listed, file.Index, file.Seen(), new(rangeOf(file.Table, file.Span))
+	o.Shard = file.Shard
 	for span := range p.source.Jobs().Table(file.Table).ExpiredAfter(o.Seen) {
 		if span.Overlaps(file.Span) {
 			o.Expired = append(o.Expired, rangeOf(file.Table, span))
@@ -131,8 +132,12 @@ func (p *past) list(o *Object, file model.File) {
 }
 
 func (j judge) findListed() {
+	j.Sharded = map[string]bool{}
 	for file := range filesOf(j.past.latest) {
 		j.noteSaved(file.Key, file.ID, file.Index)
+		if file.Shard != "" && file.Shard != model.RollupShard {
+			j.Sharded[file.Table] = true
+		}
 		o := j.byKey[file.Key]
 		if o == nil {
 			continue

@@ -86,8 +86,13 @@ func (p present) hideDeleted(file *model.File, o Object, described description) 
 	case described.merge: // It may have been made of an older state than its id shows, but of none before its last row.
 		o.Seen = described.Index
 	}
-	for i := range p.deletes {
-		d := &p.deletes[i]
+	if described.anyShard {
+		doubts = append(doubts, "nothing shows its shard, so it heeds the deletes of each, and is added to the one with no name")
+	}
+	for _, d := range p.deletes {
+		if described.anyShard {
+			d.Shard = nil
+		}
 		span, reaches := d.spanIn(*file)
 		unheeded := described.merge && o.Since != 0 && d.Index >= o.Since && d.Index > o.Seen // whatever the clocks say
 		spans := []model.Span{span}

@@ -70,6 +70,8 @@ type Report struct {
 	Outliving []Range `json:"outliving,omitempty"`
 	// Rollups holds, by table, what the lost history's rollups were made from.
 	Rollups map[string]Basis `json:"rollups,omitempty"`
+	// Sharded holds the tables that had raw rows in a shard with a name.
+	Sharded map[string]bool `json:"sharded,omitempty"`
 	// Doubted is set if points of any time may have been lost, so that windows before the source are not called whole either.
 	Doubted bool `json:"doubted,omitempty"`
 	// Start is where the new epoch begins.
@@ -161,6 +163,8 @@ type Object struct {
 	Since uint64 `json:"since,omitempty"`
 	// Holds is set if it is known where its rows lie.
 	Holds *Range `json:"holds,omitempty"`
+	// Shard is known if it is Listed.
+	Shard string `json:"shard,omitempty"`
 	// Expired holds what had expired of it by the source.
 	Expired []Range `json:"expired,omitempty"`
 	// Reserved is set if a job that was open in the latest state has made it.
