@@ -87,12 +87,16 @@ the proxy hid that, and C is its correction. The bytes are the same. Only a refu
 | Refuse if a file of the same table and time has landed between arrival and reservation | This one was built, and passes the test. But with no fault, 12 clients of distinct series on 3 writers got 503 for 1,698 of 5,308 writes, against none of 5,400 without. It also misses a correction that has its index and has not landed. |
 | Refuse when the reservation is slow | The same fault in a shorter time, and a 503 for each stall. |
 | Refuse only if the points overlap | C may have its index and not have landed. Each flush would wait for, and read, all that overlap it in time. |
-| Order by the time of arrival | A paused process cannot tell it. |
+| Order by the time of arrival | A frozen machine cannot tell it. Linux can tell it to a process that was merely paused, but a correction on another writer may follow sooner than two clocks agree. |
+
+A second model could not refute this. To refuse only a slow reservation beside which a file has landed would spare idle tables, but not a busy one on slow links, and would leave the shorter gaps.
 
 ## A foreign file in a new table
 
 A program with the ingest right adds its first file to a table of its own. Or it adds the same file, by the same request, to a table that points are yet to come to. It must be taken in the first history. In both, points may follow, and a query
 cannot leave out the file's rows without giving part of an answer. Refusing the points would shut out their clients just the same. Now they are saved, and the query fails aloud until the file is removed.
+
+A second model could not refute this. Only the admin right could be allowed to begin a table with a foreign file, but the documents give that to the ingest right.
 
 ## A key that nobody can seal
 
@@ -105,6 +109,8 @@ A second model could not refute this for an absent key whose job passed the gate
 
 All clocks are a day ahead of the log. Either the machines were down for a day, or the clocks are wrong and will be put right. A writer that forgets an id must refuse all ids of its time for good. In the second history that time comes again,
 and right clients would then be refused for as long as the clocks were wrong. So the ids stay until an operator says which it was.
+
+A second model could not refute this. To refuse only the forgotten ids needs a filter of them, which is smaller but grows just the same, and refuses some new ones.
 
 ## A window that no checkpoint has
 

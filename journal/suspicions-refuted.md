@@ -21,3 +21,7 @@ Each said that the writer was overloaded, which is the shedding that keeps conse
 
 **A fold takes a client's swap for a merge, since both can set `AsOf`.** A client's change cannot both remove a file and have one: `Change.Validate` refuses that, the log does not encode a file's own `AsOf`, and each change of a batch is its own entry.
 `isCopy` is asked only about an entry that removes files. `TestValidateNamesTheCause` holds the rule.
+
+**Rollups paused for 18 s while all clocks were wrong.** Rollups fall due by the cluster's time. If the store's clock is set back along with the writers', that time goes back too, since it looks just like
+clocks that were fast and have been put right. In the simulator, setting all back by 20 s costs that long and no more (`TestClocksThatAreSetBackWithTheBucketsCostOnlyThatTime`). With the store's clock right, the longest pause was 2.5 s.
+The first run was not kept, so this explains it and does not prove it.

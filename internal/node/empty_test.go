@@ -21,18 +21,23 @@ func TestAWriterWithNoStateRefusesNoOrderForItsLevel(t *testing.T) {
 	c.stop("w3")
 	c.must(os.RemoveAll(filepath.Join(c.dir, "w3")))
 	n := c.start("w3", model.Writer)
+	command := c.orderOfLevelThree()
+	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		if _, err := n.Propose(t.Context(), command); err != nil && strings.Contains(err.Error(), "at level 0") {
+			t.Fatalf("the order got %v", err)
+		}
+	}
+}
+
+func (c *cluster) orderOfLevelThree() []byte {
 	command, err := state.EncodeJobs(model.NewID(), &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{
 		Order: &logpb.Order{Table: "t", Action: &logpb.Order_Resume{Resume: jobs.Retention}},
 	}})
 	c.must(err)
 	var raised logpb.Command
 	c.must(proto.Unmarshal(command, &raised))
-	raised.Version += 2 // That of an order which needs level 3.
+	raised.Version += 2
 	command, err = proto.Marshal(&raised)
 	c.must(err)
-	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
-		if _, err := n.Propose(t.Context(), command); err != nil && strings.Contains(err.Error(), "at level 0") {
-			t.Fatalf("the order got %v", err)
-		}
-	}
+	return command
 }

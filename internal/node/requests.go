@@ -129,6 +129,9 @@ func (n *Node) Resign(ctx context.Context) error {
 
 // Submit passes any request to the Core, and waits for its answer.
 func (n *Node) Submit(ctx context.Context, op *peerpb.Op) (model.Position, error) {
+	if err := n.catchUpWithLevel(ctx, op.GetCommand()); err != nil {
+		return model.Position{}, err
+	}
 	if w := n.writer.Load(); w != nil {
 		if err := n.checkOrder(op.GetCommand()); err != nil {
 			return model.Position{}, err

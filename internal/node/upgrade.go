@@ -1,11 +1,27 @@
 package node
 
 import (
+	"context"
 	"errors"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
+	"github.com/tidewell-grid/keelson/model"
 )
+
+// catchUpWithLevel brings the replica up to date if a command needs a higher level than it shows. The refusal for
+// that is final, and this node, or the writer that feeds it, may only be behind the finish of an upgrade.
+func (n *Node) catchUpWithLevel(ctx context.Context, command []byte) error {
+	if at := n.cfg.Replica.Roster().Level; at == level.Newest || state.CheckProposal(at, command) == nil || state.CheckProposal(level.Newest, command) != nil {
+		return nil
+	}
+	err := n.confirm(ctx)
+	if _, refused := errors.AsType[*model.Refusal](err); err != nil && !refused { // The command has not been sent.
+		return model.Refuse(model.Unreachable, "%s cannot tell the cluster's level: %v", n.cfg.Name, err)
+	}
+	return err
+}
 
 // upgradeDirectory raises the directory to the cluster's level, so that an older build refuses it
 // as it starts, and rewrites a log of level 1.

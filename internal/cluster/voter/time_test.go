@@ -30,6 +30,18 @@ func TestClocksThatJumpWithTheBucketsGainNoDestructiveTime(t *testing.T) {
 	atMost(t, "the destructive time that has passed", time.Duration(s.View().Clock().Now-before), 10*time.Second+timers.Clock)
 }
 
+// Rollups fall due by the cluster's time, so this is how long they pause.
+func TestClocksThatAreSetBackWithTheBucketsCostOnlyThatTime(t *testing.T) {
+	const setBack = 20 * time.Second
+	s, _, _ := start(t, writers(3))
+	before := s.View().Clock().Wall
+	s.ExceedPromises() // The simulator takes the clocks that it has set back for the true time.
+	s.Leap(-setBack)
+	s.Run(time.Second)
+	took := s.Await("the time is made up", setBack, func() bool { return s.View().Clock().Wall >= before })
+	equal(t, "it took about that long", took > setBack-2*time.Second, true)
+}
+
 func TestAnOutageThatAWriterLivedThroughIsMadeUp(t *testing.T) {
 	s, leader, followers := start(t, writers(3))
 	leader.Crash()
