@@ -20,7 +20,7 @@ func (e *executor) Count(ctx context.Context, objects model.Objects, files []mod
 		request.Files = append(request.Files, &files[i])
 	}
 	seed, rows := maphash.MakeSeed(), sample{hashes: map[uint64]struct{}{}}
-	err := reading.Reader{Objects: objects, Cores: e.summing, Ahead: queryAheadBytes}.Each(ctx, request, func(g *reading.Group) error {
+	err := e.summingReader(objects, queryAheadBytes).Each(ctx, request, func(g *reading.Group) error {
 		if err := g.AwaitTurn(); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -28,10 +29,19 @@ type executor struct {
 	rewriteBytes   int64
 	// comparing is the memory of all comparisons, and copying that of the row groups which rewrites hold.
 	comparing, copying *sharedMemory
+	// summed is that of the row groups on the summing cores.
+	summed *reading.Allowance
 }
 
 func newExecutor(c catalog) *executor {
-	return &executor{c, quarterOfCores(), halfOfCores(), rewriteBytes, newSharedMemory(allComparisonsBytes), newSharedMemory(allGroupsBytes)}
+	return &executor{
+		catalog: c, cores: quarterOfCores(), summing: halfOfCores(), rewriteBytes: rewriteBytes,
+		comparing: newSharedMemory(allComparisonsBytes), copying: newSharedMemory(allGroupsBytes), summed: reading.NewAllowance(summedGroupsBytes),
+	}
+}
+
+func (e *executor) summingReader(objects model.Objects, ahead int64) reading.Reader {
+	return reading.Reader{Objects: objects, Cores: e.summing, Ahead: ahead, Decoded: e.summed}
 }
 
 func (*executor) Owns(file model.File) bool { return owns(file) }

@@ -328,6 +328,39 @@ func TestARewriteWaitsForRoomForItsLargestRowGroup(t *testing.T) {
 	})
 }
 
+func TestQueriesAndRollupsWaitForRoomToDecodeARowGroup(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		writeLongSeries(t, n, func(int) int { return 1 })
+		queries, task := newQueries(n, n), hourly("m", "hourly", 0)
+		task.Inputs = n.filesOf("m", model.AllTime())
+		for room, work := range map[*reading.Allowance]func(context.Context) error{
+			queries.decoded: func(ctx context.Context) error {
+				_, err := queries.Query(ctx, connect.NewRequest(&api.QueryRequest{Table: "m", Field: "f"}))
+				return err
+			},
+			n.executor.summed: func(ctx context.Context) error {
+				_, err := n.executor.Rollup(ctx, n, task)
+				return err
+			},
+		} {
+			taken := int64(0)
+			for room.TryAcquire(1 << 20) {
+				taken += 1 << 20
+			}
+			ended := make(chan error, 1)
+			go func() { ended <- work(t.Context()) }()
+			synctest.Wait()
+			early := len(ended)
+			room.Release(taken)
+			if err := <-ended; early > 0 || err != nil || !room.TryAcquire(taken) {
+				t.Errorf("%d ended with no room, or the room was kept: %v", early, err)
+			}
+		}
+	})
+}
+
 func TestAWideRollupInSharesHasFewRowGroups(t *testing.T) {
 	need.Long(t)
 	t.Parallel()

@@ -32,6 +32,8 @@ const (
 	largeQueryBytes = 192 << 20
 	queryAheadBytes = 32 << 20
 	cacheBytes      = 256 << 20
+	// queriedGroupsBytes is for the row groups that all of them are decoding, however many cores there are.
+	queriedGroupsBytes = 256 << 20
 	// A file takes listedFileBytes in a query, and more for what it hides. One that has no reservation yet keeps only a few.
 	listedFileBytes    = 768
 	pendingDeleteBytes = 128
@@ -57,13 +59,14 @@ type queries struct {
 	cores    cores
 	admitted *semaphore.Weighted
 	memory   *semaphore.Weighted
+	decoded  *reading.Allowance
 	// small and large are the memory of one query.
 	small, large int64
 }
 
 func newQueries(c catalog, objects model.Objects) *queries {
 	return &queries{
-		catalog: c, objects: objects, cache: reading.NewCache(objects, cacheBytes), cores: halfOfCores(),
+		catalog: c, objects: objects, cache: reading.NewCache(objects, cacheBytes), cores: halfOfCores(), decoded: reading.NewAllowance(queriedGroupsBytes),
 		admitted: semaphore.NewWeighted(maxQueries), memory: semaphore.NewWeighted(allQueriesBytes), small: smallQueryBytes, large: largeQueryBytes,
 	}
 }
@@ -154,7 +157,7 @@ func (s *queries) attempt(ctx context.Context, q question, answer answerer) (mod
 }
 
 func (s *queries) read(ctx context.Context, l listed, found readable, answer answerer) (err error) {
-	l.reader = reading.Reader{Objects: s.objects, Cores: s.cores, Ahead: queryAheadBytes}
+	l.reader = reading.Reader{Objects: s.objects, Cores: s.cores, Ahead: queryAheadBytes, Decoded: s.decoded}
 	if found.stored <= cacheBytes/2 { // A larger one would push out all else, and its own start too.
 		l.reader.Objects = s.cache
 	}

@@ -19,6 +19,8 @@ const (
 	ampleBytes = 64 << 20
 	// A rollup reads ahead by half as much as its sums may take, within these bounds.
 	leastAhead, mostAhead = 8 << 20, 128 << 20
+	// summedGroupsBytes is for the row groups that all rollups are decoding, however many cores there are.
+	summedGroupsBytes = 1 << 30
 )
 
 // Rollup is StreamRollup into memory.
@@ -69,5 +71,5 @@ func tallyConfig(task model.RollupTask) tally.Config {
 }
 
 func (e *executor) readerFor(objects model.Objects, task model.RollupTask) reading.Reader {
-	return reading.Reader{Objects: objects, Cores: e.summing, Ahead: min(max(tallyConfig(task).Memory/2, leastAhead), mostAhead)}
+	return e.summingReader(objects, min(max(tallyConfig(task).Memory/2, leastAhead), mostAhead))
 }

@@ -62,6 +62,23 @@ func (g *Group) Missing() (bytes int64) {
 	return bytes
 }
 
+// DecodedBytes estimates the memory of what is wanted of it.
+func (g *Group) DecodedBytes() (bytes float64) {
+	const cellBytes, entryBytes, perPackedByte = 12, 4, 16
+	for _, i := range g.wanted {
+		unpacked := float64(max(g.chunks[i].unpacked, 0))
+		switch column := g.file.columns[i]; {
+		case column == cellsColumn && g.only.Field == "":
+			bytes += perPackedByte * unpacked
+		case column.Role == tagRole:
+			bytes += unpacked + entryBytes*float64(max(g.rows, 0))
+		default:
+			bytes += unpacked + cellBytes*float64(max(g.chunks[i].values, 0))
+		}
+	}
+	return bytes
+}
+
 // Fetch gets the bytes that opening the file did not.
 func (g *Group) Fetch(ctx context.Context) (err error) {
 	ranges := make([]byteRange, len(g.wanted))

@@ -71,20 +71,8 @@ func (r *Reader) Cells() (cells uint64) {
 // DecodedBytes estimates the memory of all of the file's rows, and of its largest row group. That can be thousands
 // of times its size.
 func (r *Reader) DecodedBytes() (all, largest float64) {
-	const cellBytes, entryBytes, perPackedByte = 12, 4, 16
-	for _, group := range r.groups {
-		var bytes float64
-		for i, c := range group.chunks {
-			unpacked := float64(max(c.unpacked, 0))
-			switch column := r.columns[i]; {
-			case column == cellsColumn:
-				bytes += perPackedByte * unpacked
-			case column.Role == tagRole:
-				bytes += unpacked + entryBytes*float64(max(group.rows, 0))
-			default:
-				bytes += unpacked + cellBytes*float64(max(c.values, 0))
-			}
-		}
+	for number := range r.groups {
+		bytes := r.Group(number, Projection{}).DecodedBytes()
 		all, largest = all+bytes, max(largest, bytes)
 	}
 	return all, largest

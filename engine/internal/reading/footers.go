@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -19,7 +17,7 @@ const (
 	memoryPerFooterByte = 4
 )
 
-var longFooters = allowance{semaphore.NewWeighted(longFooterBytes), longFooterBytes}
+var longFooters = NewAllowance(longFooterBytes)
 
 // shortReads refuses to read a long footer, and notes the memory that it would take.
 type shortReads struct {

@@ -32,6 +32,9 @@ type Reader struct {
 	Cores chan struct{}
 	// Ahead bounds the bytes that are fetched before they are needed.
 	Ahead int64
+	// Decoded, if set, bounds the memory of the row groups that are being visited, by all who share it. Their
+	// visits must wait for nothing but their turn.
+	Decoded *Allowance
 }
 
 // Selection picks points.
@@ -88,8 +91,8 @@ func Blame(file *model.File, err error) error {
 func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) error) error {
 	ahead := max(r.Ahead/2, 1)
 	p := pipeline{
-		Request: request, cores: r.Cores, objects: fewAtOnce{r.Objects, make(chan struct{}, parallelRequests)},
-		tails: allowance{semaphore.NewWeighted(ahead), ahead}, chunks: allowance{semaphore.NewWeighted(ahead), ahead},
+		Request: request, cores: r.Cores, decoded: r.Decoded, objects: fewAtOnce{r.Objects, make(chan struct{}, parallelRequests)},
+		tails: NewAllowance(ahead), chunks: NewAllowance(ahead),
 		files: make(chan *openFile, min(filesAhead, len(request.Files))), groups: make(chan *Group, parallelRequests),
 	}
 	p.tasks, ctx = errgroup.WithContext(ctx)
@@ -104,10 +107,10 @@ func (r Reader) Each(ctx context.Context, request Request, visit func(*Group) er
 // what it needs in that order too, so the oldest row group never waits for something that a later one holds.
 type pipeline struct {
 	Request
-	objects       model.Objects
-	cores         chan struct{}
-	tails, chunks allowance
-	tasks         *errgroup.Group
+	objects                model.Objects
+	cores                  chan struct{}
+	tails, chunks, decoded *Allowance
+	tasks                  *errgroup.Group
 	// footers is what it holds of longFooters.
 	footers atomic.Int64
 
@@ -229,13 +232,14 @@ func (p *pipeline) decode(ctx context.Context, visit func(*Group) error) error {
 		if err := await(ctx, g.fetched); err != nil {
 			return err
 		}
-		if err := send(ctx, p.cores, struct{}{}); err != nil {
+		leave, err := p.admit(ctx, g)
+		if err != nil {
 			return err
 		}
 		turn := previous
 		g.awaitTurn, previous = func() error { return await(ctx, turn) }, g.done
 		p.run(func() error {
-			defer func() { <-p.cores }()
+			defer leave()
 			if err := g.visit(&p.Selection, p.Files[g.File], visit); err != nil {
 				return err // and no later group has its turn
 			}
@@ -250,13 +254,37 @@ func (p *pipeline) decode(ctx context.Context, visit func(*Group) error) error {
 	return nil
 }
 
-// allowance lets through, by itself, what is larger than all of it.
-type allowance struct {
+// admit waits for the memory to decode a group, and then for a core.
+func (p *pipeline) admit(ctx context.Context, g *Group) (leave func(), err error) {
+	release := func() {}
+	if p.decoded != nil {
+		const copies = 2 // A page is held beside what it decodes to.
+		held, err := p.decoded.take(ctx, int64(min(copies*g.stored.DecodedBytes(), float64(p.decoded.all))))
+		if err != nil {
+			return nil, err
+		}
+		release = func() { p.decoded.Release(held) }
+	}
+	if err := send(ctx, p.cores, struct{}{}); err != nil {
+		release()
+		return nil, err
+	}
+	return func() {
+		<-p.cores
+		release()
+	}, nil
+}
+
+// Allowance is memory that lets through, by itself, what is larger than all of it.
+type Allowance struct {
 	*semaphore.Weighted
 	all int64
 }
 
-func (a allowance) take(ctx context.Context, bytes int64) (int64, error) {
+// NewAllowance returns one of so many bytes.
+func NewAllowance(bytes int64) *Allowance { return &Allowance{semaphore.NewWeighted(bytes), bytes} }
+
+func (a *Allowance) take(ctx context.Context, bytes int64) (int64, error) {
 	bytes = min(bytes, a.all)
 	return bytes, a.Acquire(ctx, bytes)
 }
