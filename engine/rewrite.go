@@ -49,6 +49,9 @@ func (e *executor) StreamRewrite(ctx context.Context, objects model.Objects, tas
 	if !schema.Packed() {
 		r.expected = int(min(found.rows, uint64(r.memory/(rowBytes+8*len(schema)))))
 	}
+	if r.reader.Objects, err = fetchIfSmall(ctx, r.reader.Objects, task.Inputs); err != nil {
+		return account, err
+	}
 	release, err := e.copying.reserve(ctx, task.Inputs, int64(min(rowCopies*found.largestGroup, allGroupsBytes)))
 	if err != nil {
 		return account, err

@@ -3,10 +3,16 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewell-grid/keelson/engine/internal/parquetfile"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -74,4 +80,36 @@ func TestNoBacklogTakesAllOfASharedMemory(t *testing.T) {
 			}
 		})
 	}
+}
+
+// slowObjects answers each read after a second.
+type slowObjects struct{ model.Objects }
+
+func (s slowObjects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	time.Sleep(time.Second)
+	return s.Objects.GetRange(ctx, key, offset, length)
+}
+
+func TestRewritesOfSmallFilesHoldNoRoomWhileTheyWaitForTheBucket(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		n.executor.cores, n.executor.copying = make(cores, 2), newSharedMemory(1<<20) // One has room at a time.
+		var lines strings.Builder
+		for i := range parquetfile.TailBytes / 4 {
+			fmt.Fprintf(&lines, "m f=%v %d\n", math.Sqrt(float64(i)), i)
+		}
+		n.mustWrite(t, lines.String())
+		var rewrites errgroup.Group
+		began := time.Now()
+		for range 8 {
+			rewrites.Go(func() error {
+				_, err := n.executor.Rewrite(t.Context(), slowObjects{n}, n.filesOf("m", model.AllTime()))
+				return err
+			})
+		}
+		if err := rewrites.Wait(); err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("two reads each took %v in all: %v", time.Since(began), err)
+		}
+	})
 }

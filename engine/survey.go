@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"io"
 	"slices"
 	"sync"
 
@@ -90,4 +91,25 @@ func (t *tails) GetRange(ctx context.Context, key string, offset, length int64) 
 		t.kept.Store(key, data)
 	}
 	return data, err
+}
+
+// fetchIfSmall reads a lone small file whole. It may decode to hundreds of times its size, and a rewrite that held
+// that much while it waited for the bucket would make the others wait too.
+func fetchIfSmall(ctx context.Context, objects model.Objects, files []model.File) (model.Objects, error) {
+	const smallBytes = 8 << 20
+	if len(files) != 1 || files[0].Bytes > smallBytes {
+		return objects, nil
+	}
+	data, err := objects.GetRange(ctx, files[0].Key, 0, int64(files[0].Bytes))
+	return fetched(data), reading.Blame(&files[0], err)
+}
+
+// fetched is the one object that a rewrite reads.
+type fetched []byte
+
+func (f fetched) GetRange(_ context.Context, _ string, offset, length int64) ([]byte, error) {
+	if offset < 0 || length < 0 || offset+length > int64(len(f)) {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return f[offset : offset+length : offset+length], nil
 }
