@@ -290,6 +290,11 @@ func TestAQueryIsChargedForEachDifferentListOfDeletes(t *testing.T) {
 	if same, err := collect(500, 1); err != nil || len(same.files) != 500 {
 		t.Errorf("%d files with one list were kept: %v", len(same.files), err)
 	}
+	deletes = deletes[:100]
+	if cycling, err := collect(500, 100); err != nil || cycling.memory > 500*listedFileBytes+100*100*pendingDeleteBytes {
+		t.Errorf("100 lists that each come five times take %d bytes: %v", cycling.memory, err)
+	}
+	deletes = deletes[:cap(deletes)]
 	if differing, err := collect(500, 500); err != nil || len(differing.files) > 10 || differing.memory < 500*750*100 {
 		t.Errorf("%d files were kept with no reservation, and all take %d bytes: %v", len(differing.files), differing.memory, err)
 	}
@@ -380,6 +385,29 @@ func TestAWideRollupInSharesHasFewRowGroups(t *testing.T) {
 	n.eachGroup(t, "hourly", func(*points.Vectors) { groups++ })
 	if got := n.total(t, "hourly", "n0_7"); got.Count != devices || groups > devices/400 {
 		t.Errorf("%d row groups hold %v", groups, got)
+	}
+}
+
+func TestAQueryNeedsRoomForWhatItsFilesHide(t *testing.T) {
+	t.Parallel()
+	for name, hide := range map[string]func(*model.File, model.Span){
+		"deletes": func(f *model.File, span model.Span) {
+			f.PendingDeletes = append(f.PendingDeletes, model.Delete{ID: model.NewID(), Span: span})
+		},
+		"expired ranges": func(f *model.File, span model.Span) { f.Expired = append(f.Expired, span) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newFakeNode()
+			writeSeconds(t, n, 1)
+			n.queries.memory = semaphore.NewWeighted(smallQueryBytes*5/4 + int64(n.files[0].Bytes) + 2*listedFileBytes)
+			n.total(t, "wind", "kw")
+			for i := range int64(100) {
+				hide(&n.files[0], model.Span{Min: 2*i - 1000, Max: 2*i - 1000})
+			}
+			if _, err := n.query(&api.QueryRequest{Table: "wind", Field: "kw"}); connect.CodeOf(err) != connect.CodeResourceExhausted {
+				t.Errorf("with room for all but its %s: %v", name, err)
+			}
+		})
 	}
 }
 

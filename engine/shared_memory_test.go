@@ -68,6 +68,9 @@ func TestNoBacklogTakesAllOfASharedMemory(t *testing.T) {
 				}()
 			}
 			synctest.Wait()
+			if m.TryAcquire(size) {
+				t.Fatalf("%s: none of the backlog has begun", name)
+			}
 			release, err := m.reserve(ctx, []model.File{{Table: "other"}}, size/8)
 			if err != nil || ctx.Err() != nil {
 				t.Fatalf("%s: another table waited: %v", name, err)
