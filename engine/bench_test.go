@@ -52,7 +52,7 @@ func BenchmarkIngest(b *testing.B) {
 		var objects []tableObject
 		timePerPoint(b, postsPerFlush*turbines.PointsPerPost, syscall.RUSAGE_SELF, func() (err error) {
 			tables, _ := new(place).standing(parsedAll(b, texts))
-			objects, err = encode(tables, 1, nil, filesPerFlush, n.Policy)
+			objects, err = encode(b.Context(), tables, 1, nil, filesPerFlush, n.Policy)
 			return err
 		})
 		b.ReportMetric(float64(len(objects[0].Body))/postsPerFlush/turbines.PointsPerPost, "stored-B/point")

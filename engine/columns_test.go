@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -8,6 +9,9 @@ import (
 	"testing"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewell-grid/keelson/engine/internal/points"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestAWriteIsChargedForItsColumns(t *testing.T) {
@@ -41,5 +45,31 @@ func TestAWriteThatCouldNeverHaveRoomIsToBeSplit(t *testing.T) {
 	}
 	if err := c.widen(1); !errors.Is(err, errTooManyColumns) {
 		t.Error(err)
+	}
+}
+
+func TestAWideFlushHasFewerFilesAndEndsAtItsDeadline(t *testing.T) {
+	t.Parallel()
+	wide, narrow := []*points.Pile{{Vectors: points.Vectors{Columns: make([]points.Column, points.MaxColumns)}}}, []*points.Pile{{}}
+	for _, c := range []struct {
+		piles         []*points.Pile
+		tables, files int
+	}{{narrow, 1, filesPerFlush}, {narrow, 1000, minFilesPerTable}, {wide, 1, 1048}, {wide, 1000, 1}} {
+		tables := map[string][]*points.Pile{}
+		for i := range c.tables {
+			tables[fmt.Sprint(i)] = c.piles
+		}
+		if got := filesPerTable(tables, filesPerFlush); got != c.files {
+			t.Errorf("%d tables of %d fields get %d files each, not %d", c.tables, len(c.piles[0].Columns), got, c.files)
+		}
+	}
+	if cuts := cutsFor([]int64{-1 << 62, -1, 0, 1 << 62}, model.Policy{}, 1); len(cuts) > 0 {
+		t.Errorf("one file is cut at %v", cuts)
+	}
+	late, end := context.WithCancel(t.Context())
+	end()
+	point := &points.Pile{Vectors: points.Vectors{Times: []int64{1}}}
+	if _, err := encode(late, map[string][]*points.Pile{"m": {point}}, 1, nil, 1, newFakeNode().Policy); !errors.Is(err, context.Canceled) {
+		t.Errorf("past its deadline: %v", err)
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // cutsFor returns the times at which a flush's rows go to another file: one for each window that has
-// points. If there are over limit of those, it widens the windows. The limit must be at least four.
+// points. If there are over limit of those, it widens the windows.
 //
 // Adding a file makes every rollup window that it spans due again. Were a late point filed with
 // fresh ones, all the hours between them would be rolled up anew. And the catalog refuses a file that
@@ -21,11 +21,11 @@ func cutsFor(times []int64, policy model.Policy, limit int) []int64 {
 		window = time.Hour
 	}
 	starts := windowsOf(times, window, limit)
-	for starts == nil {
+	for starts == nil && window < widestWindow {
 		window = min(window, widestWindow/2) * 2
 		starts = windowsOf(times, window, limit)
 	}
-	cuts := closedEdges(starts[1:], policy.Door, model.Span{Min: slices.Min(times), Max: slices.Max(times)})
+	cuts := closedEdges(starts[min(1, len(starts)):], policy.Door, model.Span{Min: slices.Min(times), Max: slices.Max(times)})
 	slices.Sort(cuts)
 	return slices.Compact(cuts)
 }

@@ -134,7 +134,7 @@ func (f *flusher) save(ctx context.Context, at *place, writes []write) (err erro
 
 func (f *flusher) store(ctx context.Context, tables map[string][]*points.Pile, version uint64, origins map[string]string) (files, tried []model.File, _ error) {
 	objects, err := onCore(ctx, f.cores, func() ([]tableObject, error) {
-		return encode(tables, version, origins, f.rounds.files(), f.catalog.Policy)
+		return encode(ctx, tables, version, origins, f.rounds.files(), f.catalog.Policy)
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("nothing was written: %w", err)

@@ -33,7 +33,7 @@ func (e *executor) Match(ctx context.Context, objects model.Objects, files []mod
 		request.Files = append(request.Files, &files[i])
 	}
 	var rows atomic.Uint64
-	err := reading.Reader{Objects: objects, Cores: e.summing, Ahead: queryAheadBytes}.Each(ctx, request, func(g *reading.Group) error {
+	err := e.summingReader(objects, queryAheadBytes).Each(ctx, request, func(g *reading.Group) error {
 		for _, run := range g.Runs {
 			rows.Add(uint64(run.To - run.From))
 		}
