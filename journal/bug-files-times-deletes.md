@@ -14,4 +14,4 @@ A query is charged for each list that differs, and is refused past 640 MiB. List
 
 **Left.** A job's list of inputs is still not charged for its deletes. Only an administrator can make those differ.
 
-**Tests.** `TestAnEventWhoseFilesHideTooMuchSendsItsWatchBackToAListing`, `TestAQueryIsChargedForEachDifferentListOfDeletes`. The reader of the first case now peaks at 83 MiB.
+**Tests.** `TestAnEventWhoseFilesHideTooMuchSendsItsWatchBackToAListing`, `TestAQueryIsChargedForEachDifferentListOfDeletes`, `TestAQueryNeedsRoomForWhatItsFilesHide`. The reader of the first case now peaks at 83 MiB.

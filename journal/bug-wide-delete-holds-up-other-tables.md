@@ -11,7 +11,11 @@ Comparisons had the same shape.
 
 **Wrong guess.** That capping each reservation at three quarters leaves room. It does only until a second one waits.
 
-**Cost.** A wide table that is alone has 768 MiB for its rewrites, not 1 GiB. In the case, with 3 s for each read, its delete takes 94 s. It took 50 s before this fix, and 14 s before rewrites were charged.
+**Cost.** A wide table that is alone has 768 MiB for its rewrites, not 1 GiB.
 A large rewrite, or any beside two backlogs, may wait for those that are running.
 
-**Tests.** `TestABacklogOfWideRewritesHoldsUpNoOtherTable`, `TestNoBacklogTakesAllOfASharedMemory`.
+**What it broke.** With 3 s for each read, the wide delete took 94 s in place of 14, and `status` raised `delete_late`. Two rewrites at a time held all of the room while they waited for the bucket.
+A rewrite now reads a lone file of up to 8 MiB whole before it reserves, and the delete takes 13 s. A larger file is still read within its reservation.
+Reserving at the first decoding was rejected: a rewrite would then wait while it held a long footer, which one that has the room may need.
+
+**Tests.** `TestRewritesOfSmallFilesHoldNoRoomWhileTheyWaitForTheBucket`, `TestABacklogOfWideRewritesHoldsUpNoOtherTable`, `TestNoBacklogTakesAllOfASharedMemory`.

@@ -7,6 +7,4 @@ Testers (models) saw each of these once, or read it in the code. None has a test
 | The lead | Ingest of 2 million series at the full rate moved the lead over ten times in three minutes, on separate machines. At 1.1 million points a second on five cores of one machine it stayed. |
 | The lead | One gap of 12.2 s with syncs of 0.9 s and a round trip of 1.2 s. The worst of 30 seeds of the simulator takes 8.1 s. |
 | The lead | A starved writer ended its successor's term. The simulator does not show it. |
-| Merges | Beside a file with sparse tags, a pile spells out the series of a whole row group at once. With 100,000 series of long tag values, that could be gigabytes. Read in the code. |
-| Queries | One over 800,000 series with 3 KB of tags failed, for a reason that was not seen. A write of 1,000 tables of 1,000 fields got its 503 after 27 s, on a busy machine. |
 | The lead | With syncs of 2.4 s on every writer and no other fault, the case `nothing-is-confirmed-on-disks-of-over-2-s` confirms nothing for 4 to 17 s, where 10 are allowed. That is from nine runs on a busy machine, at 05cc487 and since. |
