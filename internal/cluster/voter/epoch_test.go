@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
@@ -74,6 +75,14 @@ func TestWritersThatStoodStillForAsLongAsARestoreWatchesWaitForTheBucket(t *test
 			})
 		}
 	}
+}
+
+func TestALongLackOfAMajorityIsNotBlamedOnTheBucket(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	followers[0].Crash()
+	followers[1].Crash()
+	s.Run(timers.RestoreWatch)
+	equal[error](t, "the refusal", s.Commit(leader).Wait().Err, requests.ErrNoMajority)
 }
 
 func TestAWriterThatAloneStoodStillNeedsNoBucket(t *testing.T) {
