@@ -16,4 +16,19 @@ Another rollup of the same rows freezes first, and keeps them.
 **Cost.** Until then those lack the series. The restore names the rollup.
 
 **Test.** `TestARestoreRepeatsADeleteFromARollupWhoseRawRowsAreBack`, whose last case had demanded that the delete be only named; `restore-repeats-a-delete-in-a-window-yet-to-be-made.txt`; `TestManyRestores`;
-`TestARepeatedDeleteSparesAnotherRollupThatIsYetToBeMade`, `TestRollupsOutliveTheirRawRowsThroughARestore`. `TestARepeatedDeleteSparesAnotherRollupBeforeTakeBack` is expected to fail: it is the first form of that test, which runs no `take-back`.
+`TestARepeatedDeleteSparesAnotherRollupThatIsYetToBeMade`, `TestRollupsOutliveTheirRawRowsThroughARestore`.
+
+## A delete that stands
+
+**Cause.** Where both rollups had yet to count the raw rows, the restore could only take those from both or from neither.
+
+**Fix.** At level 4 the state keeps the delete, and hides its series in each of those windows as it lands, also in a rollup that is set later. The raw rows stay. This is done only where another restored rollup waits for them.
+
+**Found on the way.** If the rollup was set after the newest checkpoint, the restore took its table for a raw one, and the series came back. It now follows the receipts too.
+
+**Cost.** One stored field. Those windows take no write until they are reopened or a table is dropped, as the delete could not tell a later point from the others. Past 256 such deletes the raw rows go, as before.
+
+**Still open.** Level 3 has no such field. There the restore could copy the newest checkpoint's files of the other rollup, but it has no executor to cut a file that reaches beyond those windows. That was not built.
+
+**Test.** `TestARepeatedDeleteSparesAnotherRollupBeforeTakeBack`, `TestAStandingDeleteTakesNoLaterPoint`, `TestADeleteThatIsUndoneStandsNoLonger`, `TestARepeatedDeleteLeavesItsSeriesToARollupThatHasYetToCountIt`,
+`TestHistoriesWhoseBackupIsBehindItsRollups`. The model of points learned of such deletes, and of the rows that a restore names as perhaps lacking their later changes, which it had demanded to be whole. `TestAtLevel3ARepeatedDeleteSparesAnotherRollup` is expected to fail.

@@ -41,6 +41,14 @@ func (s *State) DeleteBelow(order *logpb.Order, rollup string, through []string)
 	return s.jobs.DeleteBelow(order, rollup, through, s.nextEnv())
 }
 
+// Stand is jobs.State.Stand, at an index of its own.
+func (s *State) Stand(order *logpb.Order, window time.Duration, through []string) bool {
+	return s.jobs.Stand(order, window, through, s.nextEnv())
+}
+
+// UndoStanding is jobs.State.UndoStanding.
+func (s *State) UndoStanding(id model.ID) { s.jobs.UndoStanding(id) }
+
 // Forgo is jobs.State.Forgo, at an index of its own. It needs level 3.
 func (s *State) Forgo(rollup string) { s.jobs.Forgo(rollup, s.nextEnv()) }
 

@@ -70,6 +70,36 @@ func DrawVouched(seed uint64) History {
 	return d.history
 }
 
+// DrawBehind returns a history whose backup has raw rows that its rollups have yet to count. Those rows expire, the rollups
+// are deleted from, and the backup is restored.
+func DrawBehind(seed uint64) History {
+	d := newDrawer(seed)
+	beside := tier{source: raw, into: "beside", window: pick(d, windows...)}
+	d.set(beside)
+	for range d.IntN(3) {
+		d.addTier()
+	}
+	d.say("hold")
+	for range 1 + d.IntN(4) {
+		d.write()
+	}
+	d.say("backup")
+	d.say("heal")
+	d.addTier()
+	d.tiers = append(d.tiers, beside)
+	d.draw(d.IntN(3))
+	d.expire(raw, d.table())
+	for range 1 + d.IntN(3) {
+		d.say("delete %s %s%s%s", pick(d, d.tiers...).into, d.span(), pick(d, "", " site=north", " turbine=a"), pick(d, "", "", " widen", " keep"))
+		d.draw(d.IntN(2))
+	}
+	d.say("restore old")
+	d.moves = append(d.moves, d.backfill, d.reopen, d.delete, d.setAgain, d.restore)
+	d.draw(d.IntN(20))
+	d.windUp()
+	return d.history
+}
+
 // DrawOld returns a history that stays at an old level, and uses only what that level has.
 func DrawOld(seed uint64, level int) History {
 	d := newDrawer(seed)

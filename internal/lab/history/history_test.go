@@ -70,6 +70,14 @@ func TestHistoriesInWhichAnOperatorVouches(t *testing.T) {
 	search(t, DrawVouched, *first, *seeds/2)
 }
 
+func TestHistoriesWhoseBackupIsBehindItsRollups(t *testing.T) {
+	need.Long(t)
+	const stands = "a restore lets a delete stand"
+	if reached := search(t, DrawBehind, *first, *seeds/2); reached[stands] == 0 && *seeds >= longSeeds && !t.Failed() {
+		t.Errorf("no seed reached %q", stands)
+	}
+}
+
 // search plays a range of seeds on every core, and counts those that reached each thing.
 func search(t *testing.T, draw func(seed uint64) History, from, count uint64) map[string]int {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))

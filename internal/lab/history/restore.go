@@ -80,6 +80,9 @@ func (p *player) restore(w words) error {
 	}
 	from.model.Forget(p.model, lost, from.lag)
 	if err == nil {
+		for _, rows := range report.Lapsed {
+			from.model.Lapse(p.spanOf(rows))
+		}
 		err = from.model.Ease(p.model, awaited(report))
 	}
 	p.backup, p.model, p.node = nil, from.model, newNode(p.cluster, p.options.Logger)
@@ -101,6 +104,11 @@ func (p *player) restore(w words) error {
 	}
 	// Destructive time is that of the backup, and would take as long again to catch up.
 	return p.order("ConfirmClock", fields{"time": p.instant(p.now())})
+}
+
+// spanOf cuts a range to the times that a history can have.
+func (p *player) spanOf(r recovery.Range) meaning.Span {
+	return meaning.Span{From: max(r.From.Sub(p.start), meaning.Always/2), To: min(r.To.Sub(p.start), meaning.Never/2) + 1}
 }
 
 // awaited returns, by table, the rollups for which a restore has paused its retention.
@@ -147,7 +155,13 @@ func (p *player) lose(missing []recovery.MissingFile, victims []string) error {
 
 // eraseAgain holds a restore to its report: it repeats every delete, and says where that fails.
 func (p *player) eraseAgain(e erasure, report *recovery.Report) error {
-	switch i := slices.IndexFunc(report.Deletes, func(d recovery.Delete) bool { return d.ID == e.id }); {
+	i := slices.IndexFunc(report.Deletes, func(d recovery.Delete) bool { return d.ID == e.id })
+	if i >= 0 && report.Deletes[i].Stands {
+		d := report.Deletes[i]
+		p.model.Stand(e.table, d.Below[len(d.Below)-1], d.Window, e.windows(d.Window), e.picks)
+		p.Reached["a restore lets a delete stand"] = true
+	}
+	switch {
 	case i < 0:
 		return fmt.Errorf("the restore forgot a delete from %s", e.table)
 	case report.Deletes[i].NotApplied != "":

@@ -52,6 +52,17 @@ func TestARestoreThatLosesNoPointLeavesThePastWhole(t *testing.T) {
 	}
 }
 
+// The model would let the other rollup go without the series, if the restore took it from the raw rows and said so.
+func TestARepeatedDeleteLeavesItsSeriesToARollupThatHasYetToCountIt(t *testing.T) {
+	eachKnown(t, "testdata/restore-lets-a-delete-stand-*.txt", func(t *testing.T, h History) {
+		afterPlaying(t, h.String(), func(p *player) {
+			if deleted, other := p.sights["t1"].Points, p.sights["t3"].Points; len(deleted) != 1 || len(other) != 2 {
+				t.Errorf("the delete's rollup counts %v, and the other %v", deleted, other)
+			}
+		})
+	})
+}
+
 const oldDelete = "level 2\nrollup raw t1 4s 0s\nwrite raw a@-8s\nsettle\nretain raw 2s\nsleep 5s\ndelete raw -1h 1h turbine=a\nraise\nsettle"
 
 // The finish cannot tell this delete from one that was meant to spare the rollup: see journal/no-fix.md.

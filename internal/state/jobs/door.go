@@ -39,7 +39,7 @@ func (s *State) admit(add, _ []model.File, env Env) error {
 				return err
 			}
 		}
-		if t == blank {
+		if t == blank && len(s.standing) == 0 {
 			continue
 		}
 		for i := range files {
@@ -75,7 +75,7 @@ func (v *View) uncountable(table string, span model.Span, files Lister) (model.S
 				r.Into, formatSpan(held), r.Source)
 		}
 	}
-	return model.Span{}, nil
+	return v.standingIn(table, span)
 }
 
 // closedIn returns windows of a span in which a rollup could count no more points. A frozen window that has

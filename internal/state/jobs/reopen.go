@@ -37,6 +37,7 @@ func (v *View) planReopen(table string, span model.Span, files Lister, clock Clo
 	return plan{reaches, func(s *State, env Env) {
 		s.edit(table).gone.cut(span)
 		s.edit(table).unreserve(span)
+		s.reopenStanding(table, span)
 		for _, reach := range reaches {
 			s.reopen(s.edit(reach.Table).Rollup, span, env)
 		}
@@ -99,6 +100,7 @@ func (v *View) planDrop(table string, id []byte) (plan, error) {
 		if s.erase(d, reaches, env); !s.restoring { // The lost history may have set it again.
 			s.endReservation(s.Root(table), table)
 		}
+		s.dropStanding(table)
 		s.unlink(table, env)
 		s.forgetSetbacks(Retention, table, "")
 		t := s.edit(table)

@@ -48,13 +48,12 @@ func (s *State) DeleteBelow(order *logpb.Order, rollup string, through []string,
 	}
 	spared := map[string]bool{}
 	for _, r := range slices.Collect(s.above(order.Table)) {
-		chain := slices.Collect(s.chain(r.Into))
-		reached := slices.Contains(through, r.Into) || slices.ContainsFunc(chain, func(below *Tier) bool { return below.Into == rollup })
+		reached := s.isReached(r, rollup, through)
 		if spared[r.Into] = !reached; reached || spared[r.Source] {
 			continue
 		}
 		var waiting timeline
-		for _, below := range chain {
+		for below := range s.chain(r.Into) {
 			waiting.addAll(below.dirty.spans(r.align(SpanOf(d))))
 		}
 		for current := range waiting.gaps(r.align(SpanOf(d)), r.Window) {
@@ -64,6 +63,11 @@ func (s *State) DeleteBelow(order *logpb.Order, rollup string, through []string,
 	s.erase(d, slices.DeleteFunc(reaches, func(reach Reach) bool { return spared[reach.Table] }), env)
 	s.recordOrder(order, env)
 	return nil
+}
+
+// isReached reports whether a rollup lacked the rows of a delete on another, which is made through some tables.
+func (v *View) isReached(r *Tier, rollup string, through []string) bool {
+	return slices.Contains(through, r.Into) || slices.ContainsFunc(slices.Collect(v.chain(r.Into)), func(below *Tier) bool { return below.Into == rollup })
 }
 
 // Forgo lets a rollup be cleared before it has made its owed windows again, as its source is about to be dropped. The
@@ -100,12 +104,16 @@ func (s *State) widen(r *Tier, d *logpb.RowDelete, span model.Span, env Env) {
 	}
 	for _, cut := range cuts {
 		if cut.Overlaps(span) {
-			cut = Clip(cut, span)
-			// The third release's client takes two pending deletes of one index and id for the same.
-			id := slices.Clone(d.Id)
-			tail := id[len(id)-4:]
-			binary.BigEndian.PutUint32(tail, binary.BigEndian.Uint32(tail)+uint32(len(s.Table(r.Into).Deletes)))
-			s.hide(r.Into, &logpb.RowDelete{Id: id, MinTime: cut.Min, MaxTime: cut.Max, Tags: tags, Revision: true, Erases: true}, env)
+			s.hideAgain(r, d.Id, Clip(cut, span), tags, env)
 		}
 	}
+}
+
+// hideAgain takes a delete's series from some more windows of a rollup.
+func (s *State) hideAgain(r *Tier, id []byte, windows model.Span, tags []*logpb.RowDelete_Tag, env Env) {
+	// The third release's client takes two pending deletes of one index and id for the same.
+	id = slices.Clone(id)
+	tail := id[len(id)-4:]
+	binary.BigEndian.PutUint32(tail, binary.BigEndian.Uint32(tail)+uint32(len(s.Table(r.Into).Deletes)))
+	s.hide(r.Into, &logpb.RowDelete{Id: id, MinTime: windows.Min, MaxTime: windows.Max, Tags: tags, Revision: true, Erases: true}, env)
 }

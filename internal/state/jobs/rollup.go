@@ -98,7 +98,8 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env Env) err
 		return err
 	}
 	remove, more := earlierRollups(env.Catalog, r.Into, span, striping)
-	if pending := len(s.Table(r.Into).Deletes); more && pending >= maxPending {
+	standing := s.standingAt(r, span)
+	if pending := len(s.Table(r.Into).Deletes); (more || len(standing) > 0) && pending >= maxPending {
 		return model.Refuse(model.Overloaded, "table %q has %d pending deletes and revisions, which is the limit", r.Into, pending)
 	}
 	if err := s.swap(add, remove, env); err != nil {
@@ -113,6 +114,9 @@ func (s *State) landRollup(job *logpb.Job, result *logpb.JobResult, env Env) err
 	}
 	if len(add) > 0 {
 		s.gotRows(r, r.align(HullOf(add)), result.Untagged)
+		for _, d := range standing {
+			s.hideAgain(r, d.Id, Clip(SpanOf(d), span), d.Tags, env)
+		}
 	}
 	changed := more || len(add)+len(remove) > 0
 	for _, made := range s.settle(r, job, result.ReadIndex) {

@@ -48,7 +48,7 @@ func (v *View) Parts() []Part {
 
 func (v *View) proto(chunks int) *logpb.JobsState {
 	stored := &logpb.JobsState{Open: v.open, Setbacks: v.setbacks, Intents: v.intents, Sweep: v.sweep, Gated: v.gated, Halt: v.halt, Checkpoints: v.checkpoints}
-	stored.Requeued, stored.KeepsWhole = v.requeued, !v.trusting
+	stored.Requeued, stored.KeepsWhole, stored.Standing = v.requeued, !v.trusting, v.standing
 	stored.UncheckedUntil, stored.UntracedUntil, stored.RoundedUntil = v.uncheckedUntil, v.untracedUntil, v.roundedUntil
 	for _, h := range v.holds {
 		stored.Holds = append(stored.Holds, h.Hold)
@@ -85,6 +85,7 @@ func (s *State) load(parts [][]byte) (err error) {
 		return err
 	}
 	s.requeued, s.uncheckedUntil, s.untracedUntil, s.roundedUntil = stored.Requeued, stored.UncheckedUntil, stored.UntracedUntil, stored.RoundedUntil
+	s.standing = stored.Standing
 	for _, h := range stored.Holds {
 		s.holds = append(s.holds, hold{Hold: h})
 	}

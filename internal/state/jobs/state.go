@@ -133,6 +133,7 @@ type View struct {
 	erasures []*logpb.Erasure
 	erased   queue
 	mixed    []string
+	standing []*logpb.StandingDelete
 
 	open     []*logpb.Job
 	setbacks []*logpb.Setback

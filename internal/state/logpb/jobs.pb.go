@@ -2322,7 +2322,8 @@ type JobsState struct {
 	// From level 4, at which a rollup keeps its whole windows, and not its short ones.
 	KeepsWhole bool `protobuf:"varint,50,opt,name=keeps_whole,json=keepsWhole,proto3" json:"keeps_whole,omitempty"`
 	// Unless it is zero, a restore has left objects that may hold points of any table up to this time.
-	UncheckedUntil int64 `protobuf:"varint,55,opt,name=unchecked_until,json=uncheckedUntil,proto3" json:"unchecked_until,omitempty"`
+	UncheckedUntil int64             `protobuf:"varint,55,opt,name=unchecked_until,json=uncheckedUntil,proto3" json:"unchecked_until,omitempty"`
+	Standing       []*StandingDelete `protobuf:"bytes,65,rep,name=standing,proto3" json:"standing,omitempty"`
 	// Unless it is zero, any table may have lost rows up to this time, below level 4, of which no trace is left.
 	UntracedUntil int64 `protobuf:"varint,56,opt,name=untraced_until,json=untracedUntil,proto3" json:"untraced_until,omitempty"`
 	// Unless it is zero, a rollup's windows before this time may stem from below level 3.
@@ -2471,6 +2472,13 @@ func (x *JobsState) GetUncheckedUntil() int64 {
 		return x.UncheckedUntil
 	}
 	return 0
+}
+
+func (x *JobsState) GetStanding() []*StandingDelete {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
 }
 
 func (x *JobsState) GetUntracedUntil() int64 {
@@ -2693,6 +2701,76 @@ func (x *TableRecord) GetReserved() []*Reservation {
 	return nil
 }
 
+// StandingDelete takes its series from some windows of a rollup whenever they land.
+type StandingDelete struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The raw table and the window that the rollup had.
+	Root          string     `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	Window        int64      `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`
+	Delete        *RowDelete `protobuf:"bytes,4,opt,name=delete,proto3" json:"delete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandingDelete) Reset() {
+	*x = StandingDelete{}
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandingDelete) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandingDelete) ProtoMessage() {}
+
+func (x *StandingDelete) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandingDelete.ProtoReflect.Descriptor instead.
+func (*StandingDelete) Descriptor() ([]byte, []int) {
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *StandingDelete) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *StandingDelete) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *StandingDelete) GetWindow() int64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *StandingDelete) GetDelete() *RowDelete {
+	if x != nil {
+		return x.Delete
+	}
+	return nil
+}
+
 // Reservation holds the frozen windows of one rollup that take-back has yet to put back.
 type Reservation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2705,7 +2783,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2795,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[19]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2808,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{19}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reservation) GetInto() string {
@@ -2776,7 +2854,7 @@ type RollupRecord struct {
 
 func (x *RollupRecord) Reset() {
 	*x = RollupRecord{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2866,7 @@ func (x *RollupRecord) String() string {
 func (*RollupRecord) ProtoMessage() {}
 
 func (x *RollupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[20]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2879,7 @@ func (x *RollupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollupRecord.ProtoReflect.Descriptor instead.
 func (*RollupRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{20}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RollupRecord) GetPolicy() *Policy {
@@ -2895,7 +2973,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +2985,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[21]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +2998,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{21}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Stretch) GetMinTime() int64 {
@@ -2984,7 +3062,7 @@ type TableState struct {
 
 func (x *TableState) Reset() {
 	*x = TableState{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3074,7 @@ func (x *TableState) String() string {
 func (*TableState) ProtoMessage() {}
 
 func (x *TableState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[22]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3087,7 @@ func (x *TableState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableState.ProtoReflect.Descriptor instead.
 func (*TableState) Descriptor() ([]byte, []int) {
-	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{22}
+	return file_keelson_log_v1_jobs_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TableState) GetName() string {
@@ -3092,7 +3170,7 @@ type JobsCommand_Ends struct {
 
 func (x *JobsCommand_Ends) Reset() {
 	*x = JobsCommand_Ends{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3182,7 @@ func (x *JobsCommand_Ends) String() string {
 func (*JobsCommand_Ends) ProtoMessage() {}
 
 func (x *JobsCommand_Ends) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[23]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3216,7 @@ type JobsCommand_Halt struct {
 
 func (x *JobsCommand_Halt) Reset() {
 	*x = JobsCommand_Halt{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3228,7 @@ func (x *JobsCommand_Halt) String() string {
 func (*JobsCommand_Halt) ProtoMessage() {}
 
 func (x *JobsCommand_Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[24]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3268,7 @@ type RowDelete_Tag struct {
 
 func (x *RowDelete_Tag) Reset() {
 	*x = RowDelete_Tag{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3280,7 @@ func (x *RowDelete_Tag) String() string {
 func (*RowDelete_Tag) ProtoMessage() {}
 
 func (x *RowDelete_Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[25]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3326,7 @@ type Erasure_Part struct {
 
 func (x *Erasure_Part) Reset() {
 	*x = Erasure_Part{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3260,7 +3338,7 @@ func (x *Erasure_Part) String() string {
 func (*Erasure_Part) ProtoMessage() {}
 
 func (x *Erasure_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[26]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3406,7 @@ type JobResult_Removal struct {
 
 func (x *JobResult_Removal) Reset() {
 	*x = JobResult_Removal{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3418,7 @@ func (x *JobResult_Removal) String() string {
 func (*JobResult_Removal) ProtoMessage() {}
 
 func (x *JobResult_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[27]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3460,7 @@ type JobResult_Pass struct {
 
 func (x *JobResult_Pass) Reset() {
 	*x = JobResult_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3472,7 @@ func (x *JobResult_Pass) String() string {
 func (*JobResult_Pass) ProtoMessage() {}
 
 func (x *JobResult_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[28]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3513,7 @@ type JobResult_Input struct {
 
 func (x *JobResult_Input) Reset() {
 	*x = JobResult_Input{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3525,7 @@ func (x *JobResult_Input) String() string {
 func (*JobResult_Input) ProtoMessage() {}
 
 func (x *JobResult_Input) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[29]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3578,7 @@ type JobResult_Output struct {
 
 func (x *JobResult_Output) Reset() {
 	*x = JobResult_Output{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3590,7 @@ func (x *JobResult_Output) String() string {
 func (*JobResult_Output) ProtoMessage() {}
 
 func (x *JobResult_Output) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[30]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3673,7 @@ type Sweep_Pass struct {
 
 func (x *Sweep_Pass) Reset() {
 	*x = Sweep_Pass{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3685,7 @@ func (x *Sweep_Pass) String() string {
 func (*Sweep_Pass) ProtoMessage() {}
 
 func (x *Sweep_Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[31]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3725,7 @@ type JobsState_Queue struct {
 
 func (x *JobsState_Queue) Reset() {
 	*x = JobsState_Queue{}
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3737,7 @@ func (x *JobsState_Queue) String() string {
 func (*JobsState_Queue) ProtoMessage() {}
 
 func (x *JobsState_Queue) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_log_v1_jobs_proto_msgTypes[32]
+	mi := &file_keelson_log_v1_jobs_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3937,7 +4015,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\bset_back\x18- \x01(\x04R\asetBack\x1a>\n" +
 	"\x04Pass\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\x03R\ahorizon\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\xce\x06\n" +
+	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\"\x8a\a\n" +
 	"\tJobsState\x122\n" +
 	"\x06tables\x18\x01 \x03(\v2\x1a.keelson.log.v1.TableStateR\x06tables\x12'\n" +
 	"\x04open\x18\x02 \x03(\v2\x13.keelson.log.v1.JobR\x04open\x123\n" +
@@ -3955,7 +4033,8 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x05mixed\x18\x1e \x03(\tR\x05mixed\x12\x1f\n" +
 	"\vkeeps_whole\x182 \x01(\bR\n" +
 	"keepsWhole\x12'\n" +
-	"\x0funchecked_until\x187 \x01(\x03R\x0euncheckedUntil\x12%\n" +
+	"\x0funchecked_until\x187 \x01(\x03R\x0euncheckedUntil\x12:\n" +
+	"\bstanding\x18A \x03(\v2\x1e.keelson.log.v1.StandingDeleteR\bstanding\x12%\n" +
 	"\x0euntraced_until\x188 \x01(\x03R\runtracedUntil\x12#\n" +
 	"\rrounded_until\x18= \x01(\x03R\froundedUntil\x1a/\n" +
 	"\x05Queue\x12\x14\n" +
@@ -3981,7 +4060,12 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\tunchecked\x187 \x03(\v2\x17.keelson.log.v1.StretchR\tunchecked\x125\n" +
 	"\tuntouched\x188 \x03(\v2\x17.keelson.log.v1.StretchR\tuntouched\x12(\n" +
 	"\x10awaits_take_back\x189 \x01(\bR\x0eawaitsTakeBack\x127\n" +
-	"\breserved\x18: \x03(\v2\x1b.keelson.log.v1.ReservationR\breserved\"l\n" +
+	"\breserved\x18: \x03(\v2\x1b.keelson.log.v1.ReservationR\breserved\"\x85\x01\n" +
+	"\x0eStandingDelete\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\tR\x04root\x12\x16\n" +
+	"\x06window\x18\x03 \x01(\x03R\x06window\x121\n" +
+	"\x06delete\x18\x04 \x01(\v2\x19.keelson.log.v1.RowDeleteR\x06delete\"l\n" +
 	"\vReservation\x12\x12\n" +
 	"\x04into\x18\x01 \x01(\tR\x04into\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x121\n" +
@@ -4041,7 +4125,7 @@ func file_keelson_log_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_log_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_keelson_log_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(JobKind)(0),              // 0: keelson.log.v1.JobKind
 	(RowDelete_Cut)(0),        // 1: keelson.log.v1.RowDelete.Cut
@@ -4064,109 +4148,112 @@ var file_keelson_log_v1_jobs_proto_goTypes = []any{
 	(*JobsState)(nil),         // 18: keelson.log.v1.JobsState
 	(*TableChunk)(nil),        // 19: keelson.log.v1.TableChunk
 	(*TableRecord)(nil),       // 20: keelson.log.v1.TableRecord
-	(*Reservation)(nil),       // 21: keelson.log.v1.Reservation
-	(*RollupRecord)(nil),      // 22: keelson.log.v1.RollupRecord
-	(*Stretch)(nil),           // 23: keelson.log.v1.Stretch
-	(*TableState)(nil),        // 24: keelson.log.v1.TableState
-	(*JobsCommand_Ends)(nil),  // 25: keelson.log.v1.JobsCommand.Ends
-	(*JobsCommand_Halt)(nil),  // 26: keelson.log.v1.JobsCommand.Halt
-	(*RowDelete_Tag)(nil),     // 27: keelson.log.v1.RowDelete.Tag
-	(*Erasure_Part)(nil),      // 28: keelson.log.v1.Erasure.Part
-	(*JobResult_Removal)(nil), // 29: keelson.log.v1.JobResult.Removal
-	(*JobResult_Pass)(nil),    // 30: keelson.log.v1.JobResult.Pass
-	(*JobResult_Input)(nil),   // 31: keelson.log.v1.JobResult.Input
-	(*JobResult_Output)(nil),  // 32: keelson.log.v1.JobResult.Output
-	(*Sweep_Pass)(nil),        // 33: keelson.log.v1.Sweep.Pass
-	(*JobsState_Queue)(nil),   // 34: keelson.log.v1.JobsState.Queue
-	(*Hold)(nil),              // 35: keelson.log.v1.Hold
-	(*SweptPrefix)(nil),       // 36: keelson.log.v1.SweptPrefix
-	(*Priority)(nil),          // 37: keelson.log.v1.Priority
-	(*Collection)(nil),        // 38: keelson.log.v1.Collection
-	(*Requeued)(nil),          // 39: keelson.log.v1.Requeued
+	(*StandingDelete)(nil),    // 21: keelson.log.v1.StandingDelete
+	(*Reservation)(nil),       // 22: keelson.log.v1.Reservation
+	(*RollupRecord)(nil),      // 23: keelson.log.v1.RollupRecord
+	(*Stretch)(nil),           // 24: keelson.log.v1.Stretch
+	(*TableState)(nil),        // 25: keelson.log.v1.TableState
+	(*JobsCommand_Ends)(nil),  // 26: keelson.log.v1.JobsCommand.Ends
+	(*JobsCommand_Halt)(nil),  // 27: keelson.log.v1.JobsCommand.Halt
+	(*RowDelete_Tag)(nil),     // 28: keelson.log.v1.RowDelete.Tag
+	(*Erasure_Part)(nil),      // 29: keelson.log.v1.Erasure.Part
+	(*JobResult_Removal)(nil), // 30: keelson.log.v1.JobResult.Removal
+	(*JobResult_Pass)(nil),    // 31: keelson.log.v1.JobResult.Pass
+	(*JobResult_Input)(nil),   // 32: keelson.log.v1.JobResult.Input
+	(*JobResult_Output)(nil),  // 33: keelson.log.v1.JobResult.Output
+	(*Sweep_Pass)(nil),        // 34: keelson.log.v1.Sweep.Pass
+	(*JobsState_Queue)(nil),   // 35: keelson.log.v1.JobsState.Queue
+	(*Hold)(nil),              // 36: keelson.log.v1.Hold
+	(*SweptPrefix)(nil),       // 37: keelson.log.v1.SweptPrefix
+	(*Priority)(nil),          // 38: keelson.log.v1.Priority
+	(*Collection)(nil),        // 39: keelson.log.v1.Collection
+	(*Requeued)(nil),          // 40: keelson.log.v1.Requeued
 }
 var file_keelson_log_v1_jobs_proto_depIdxs = []int32{
 	3,  // 0: keelson.log.v1.JobsCommand.order:type_name -> keelson.log.v1.Order
 	9,  // 1: keelson.log.v1.JobsCommand.intent:type_name -> keelson.log.v1.Intent
 	10, // 2: keelson.log.v1.JobsCommand.claim:type_name -> keelson.log.v1.Job
 	11, // 3: keelson.log.v1.JobsCommand.end:type_name -> keelson.log.v1.JobEnd
-	26, // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
-	25, // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
+	27, // 4: keelson.log.v1.JobsCommand.halt:type_name -> keelson.log.v1.JobsCommand.Halt
+	26, // 5: keelson.log.v1.JobsCommand.ends:type_name -> keelson.log.v1.JobsCommand.Ends
 	6,  // 6: keelson.log.v1.Order.set:type_name -> keelson.log.v1.Policy
 	0,  // 7: keelson.log.v1.Order.clear:type_name -> keelson.log.v1.JobKind
 	0,  // 8: keelson.log.v1.Order.pause:type_name -> keelson.log.v1.JobKind
 	0,  // 9: keelson.log.v1.Order.resume:type_name -> keelson.log.v1.JobKind
 	7,  // 10: keelson.log.v1.Order.delete:type_name -> keelson.log.v1.RowDelete
-	35, // 11: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
-	36, // 12: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
+	36, // 11: keelson.log.v1.Order.hold:type_name -> keelson.log.v1.Hold
+	37, // 12: keelson.log.v1.Order.swept_prefix:type_name -> keelson.log.v1.SweptPrefix
 	4,  // 13: keelson.log.v1.Order.reopen:type_name -> keelson.log.v1.Span
-	31, // 14: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
-	37, // 15: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
+	32, // 14: keelson.log.v1.Order.lost:type_name -> keelson.log.v1.JobResult.Input
+	38, // 15: keelson.log.v1.Order.priority:type_name -> keelson.log.v1.Priority
 	4,  // 16: keelson.log.v1.Order.vouch:type_name -> keelson.log.v1.Span
 	4,  // 17: keelson.log.v1.Order.left_behind:type_name -> keelson.log.v1.Span
 	0,  // 18: keelson.log.v1.Policy.kind:type_name -> keelson.log.v1.JobKind
-	27, // 19: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
+	28, // 19: keelson.log.v1.RowDelete.tags:type_name -> keelson.log.v1.RowDelete.Tag
 	1,  // 20: keelson.log.v1.RowDelete.cut:type_name -> keelson.log.v1.RowDelete.Cut
 	5,  // 21: keelson.log.v1.RowDelete.striping:type_name -> keelson.log.v1.Striping
 	7,  // 22: keelson.log.v1.Erasure.delete:type_name -> keelson.log.v1.RowDelete
-	28, // 23: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
+	29, // 23: keelson.log.v1.Erasure.parts:type_name -> keelson.log.v1.Erasure.Part
 	10, // 24: keelson.log.v1.Intent.jobs:type_name -> keelson.log.v1.Job
 	0,  // 25: keelson.log.v1.Job.kind:type_name -> keelson.log.v1.JobKind
-	38, // 26: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
+	39, // 26: keelson.log.v1.Job.collection:type_name -> keelson.log.v1.Collection
 	5,  // 27: keelson.log.v1.Job.striping:type_name -> keelson.log.v1.Striping
 	12, // 28: keelson.log.v1.JobEnd.result:type_name -> keelson.log.v1.JobResult
-	31, // 29: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
-	31, // 30: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
-	32, // 31: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
+	32, // 29: keelson.log.v1.JobResult.dropped:type_name -> keelson.log.v1.JobResult.Input
+	32, // 30: keelson.log.v1.JobResult.rewritten:type_name -> keelson.log.v1.JobResult.Input
+	33, // 31: keelson.log.v1.JobResult.outputs:type_name -> keelson.log.v1.JobResult.Output
 	13, // 32: keelson.log.v1.JobResult.checkpoint:type_name -> keelson.log.v1.Checkpoint
-	31, // 33: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
-	29, // 34: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
-	30, // 35: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
+	32, // 33: keelson.log.v1.JobResult.unchanged:type_name -> keelson.log.v1.JobResult.Input
+	30, // 34: keelson.log.v1.JobResult.removed:type_name -> keelson.log.v1.JobResult.Removal
+	31, // 35: keelson.log.v1.JobResult.passes:type_name -> keelson.log.v1.JobResult.Pass
 	10, // 36: keelson.log.v1.Setback.job:type_name -> keelson.log.v1.Job
 	0,  // 37: keelson.log.v1.Run.kind:type_name -> keelson.log.v1.JobKind
 	5,  // 38: keelson.log.v1.Run.striping:type_name -> keelson.log.v1.Striping
-	33, // 39: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
-	24, // 40: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
+	34, // 39: keelson.log.v1.Sweep.passes:type_name -> keelson.log.v1.Sweep.Pass
+	25, // 40: keelson.log.v1.JobsState.tables:type_name -> keelson.log.v1.TableState
 	10, // 41: keelson.log.v1.JobsState.open:type_name -> keelson.log.v1.Job
 	14, // 42: keelson.log.v1.JobsState.setbacks:type_name -> keelson.log.v1.Setback
 	16, // 43: keelson.log.v1.JobsState.intents:type_name -> keelson.log.v1.LastIntent
 	17, // 44: keelson.log.v1.JobsState.sweep:type_name -> keelson.log.v1.Sweep
-	34, // 45: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
+	35, // 45: keelson.log.v1.JobsState.queues:type_name -> keelson.log.v1.JobsState.Queue
 	13, // 46: keelson.log.v1.JobsState.checkpoints:type_name -> keelson.log.v1.Checkpoint
-	35, // 47: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
-	39, // 48: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
+	36, // 47: keelson.log.v1.JobsState.holds:type_name -> keelson.log.v1.Hold
+	40, // 48: keelson.log.v1.JobsState.requeued:type_name -> keelson.log.v1.Requeued
 	8,  // 49: keelson.log.v1.JobsState.erasures:type_name -> keelson.log.v1.Erasure
-	20, // 50: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
-	6,  // 51: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
-	7,  // 52: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
-	23, // 53: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
-	22, // 54: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
-	23, // 55: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
-	23, // 56: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
-	23, // 57: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
-	21, // 58: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
-	23, // 59: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
-	6,  // 60: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
-	23, // 61: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
-	23, // 62: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
-	23, // 63: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
-	23, // 64: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
-	23, // 65: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
-	23, // 66: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
-	23, // 67: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
-	5,  // 68: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
-	6,  // 69: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
-	6,  // 70: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
-	7,  // 71: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
-	23, // 72: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
-	23, // 73: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
-	23, // 74: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
-	11, // 75: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
-	5,  // 76: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	21, // 50: keelson.log.v1.JobsState.standing:type_name -> keelson.log.v1.StandingDelete
+	20, // 51: keelson.log.v1.TableChunk.tables:type_name -> keelson.log.v1.TableRecord
+	6,  // 52: keelson.log.v1.TableRecord.retention:type_name -> keelson.log.v1.Policy
+	7,  // 53: keelson.log.v1.TableRecord.deletes:type_name -> keelson.log.v1.RowDelete
+	24, // 54: keelson.log.v1.TableRecord.expired:type_name -> keelson.log.v1.Stretch
+	23, // 55: keelson.log.v1.TableRecord.rollup:type_name -> keelson.log.v1.RollupRecord
+	24, // 56: keelson.log.v1.TableRecord.gone:type_name -> keelson.log.v1.Stretch
+	24, // 57: keelson.log.v1.TableRecord.unchecked:type_name -> keelson.log.v1.Stretch
+	24, // 58: keelson.log.v1.TableRecord.untouched:type_name -> keelson.log.v1.Stretch
+	22, // 59: keelson.log.v1.TableRecord.reserved:type_name -> keelson.log.v1.Reservation
+	7,  // 60: keelson.log.v1.StandingDelete.delete:type_name -> keelson.log.v1.RowDelete
+	24, // 61: keelson.log.v1.Reservation.windows:type_name -> keelson.log.v1.Stretch
+	6,  // 62: keelson.log.v1.RollupRecord.policy:type_name -> keelson.log.v1.Policy
+	24, // 63: keelson.log.v1.RollupRecord.dirty:type_name -> keelson.log.v1.Stretch
+	24, // 64: keelson.log.v1.RollupRecord.frozen:type_name -> keelson.log.v1.Stretch
+	24, // 65: keelson.log.v1.RollupRecord.short:type_name -> keelson.log.v1.Stretch
+	24, // 66: keelson.log.v1.RollupRecord.lapsed:type_name -> keelson.log.v1.Stretch
+	24, // 67: keelson.log.v1.RollupRecord.whole:type_name -> keelson.log.v1.Stretch
+	24, // 68: keelson.log.v1.RollupRecord.taken:type_name -> keelson.log.v1.Stretch
+	24, // 69: keelson.log.v1.RollupRecord.sealed:type_name -> keelson.log.v1.Stretch
+	5,  // 70: keelson.log.v1.Stretch.striping:type_name -> keelson.log.v1.Striping
+	6,  // 71: keelson.log.v1.TableState.retention:type_name -> keelson.log.v1.Policy
+	6,  // 72: keelson.log.v1.TableState.rollup:type_name -> keelson.log.v1.Policy
+	7,  // 73: keelson.log.v1.TableState.deletes:type_name -> keelson.log.v1.RowDelete
+	24, // 74: keelson.log.v1.TableState.dirty:type_name -> keelson.log.v1.Stretch
+	24, // 75: keelson.log.v1.TableState.expired:type_name -> keelson.log.v1.Stretch
+	24, // 76: keelson.log.v1.TableState.frozen:type_name -> keelson.log.v1.Stretch
+	11, // 77: keelson.log.v1.JobsCommand.Ends.ends:type_name -> keelson.log.v1.JobEnd
+	5,  // 78: keelson.log.v1.JobResult.Output.striping:type_name -> keelson.log.v1.Striping
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_keelson_log_v1_jobs_proto_init() }
@@ -4217,7 +4304,7 @@ func file_keelson_log_v1_jobs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_log_v1_jobs_proto_rawDesc), len(file_keelson_log_v1_jobs_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,8 @@ type Delete struct {
 	TookBelow bool `json:"tookBelow,omitempty"`
 	// Spared says where a restore has repeated it and left the rows below. Their merges are newer than it, and have not heeded it.
 	Spared []model.Span `json:"spared,omitempty"`
+	// Stands is set if the restored state takes them from the rollup when that is made, since another has yet to count them.
+	Stands bool `json:"stands,omitempty"`
 	// Widened are the rollups of a dropped table that had yet to make a window again after an earlier delete. They
 	// cannot any more, so that delete's series go from all of the window.
 	Widened []string `json:"widened,omitempty"`
@@ -250,6 +252,9 @@ func (p *past) deletesOfLatest() (found map[string]Delete, knownUpTo uint64) {
 		}
 		if !d.obeyed {
 			tiers.follow(order)
+		}
+		if order.Index > p.latest.Position().Index {
+			last.follow(order)
 		}
 	}
 	if !remembersAll(p.latest, ordersAfter(p.latest, source)) {

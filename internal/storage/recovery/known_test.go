@@ -37,14 +37,11 @@ func TestUnderAnEarlierReleaseADeleteThatRacesTakeBackOutlivesItsNode(t *testing
 	known.Bug(t, wrongIf(slices.Contains(h.shown(), 1), "the deleted row is back"))
 }
 
-// See journal/bug-restore-revives-a-rollups-deleted-rows.md.
-func TestARepeatedDeleteSparesAnotherRollupBeforeTakeBack(t *testing.T) {
-	h := deletedBeside(t)
-	if until, _ := h.State.View().Jobs().WholeUntil("beside", firstHour, h.Log.Now.UnixNano()); until > firstHour.Max {
-		t.Error("the other rollup is called whole")
-	}
-	_, made := h.State.View().Catalog().Extent("beside")
-	known.Bug(t, wrongIf(!made && len(h.shown()) == 0, "the other rollup has no rows left to be made from"))
+// Level 3 cannot let a delete stand: see journal/bug-restore-revives-a-rollups-deleted-rows.md.
+func TestAtLevel3ARepeatedDeleteSparesAnotherRollup(t *testing.T) {
+	h := deletedBesideAt(t, level.Three)
+	h.takeBack(t)
+	known.Bug(t, wrongIf(h.counted("beside") == 0 && len(h.shown()) == 0, "the other rollup has no rows left to be made from"))
 }
 
 // See journal/no-fix.md.

@@ -19,8 +19,10 @@ type repeater struct{ *state.State }
 func (s repeater) repeatAll(deletes []Delete) {
 	s.Repeat(func() {
 		for i := range deletes {
-			if d := &deletes[i]; !d.obeyed && d.NotApplied != undone {
-				d.TookBelow, d.Widened = false, nil
+			if d := &deletes[i]; d.NotApplied == undone {
+				s.UndoStanding(d.id())
+			} else if !d.obeyed {
+				d.TookBelow, d.Stands, d.Widened = false, false, nil
 				// The rows that an earlier restore brought back may have been merged since.
 				d.NotApplied = cmp.Or(s.repeat(d), d.NotApplied)
 			}
@@ -104,12 +106,16 @@ func (d *Delete) order(cut logpb.RowDelete_Cut) *logpb.Order {
 }
 
 // deleteFromRollup leaves the raw rows if it can. Where the restored state has yet to make the windows, or has no such
-// rollup, they would bring the series back, so it takes it from them.
+// rollup, they would bring the series back, so it takes it from them, unless another rollup needs them.
 func (s repeater) deleteFromRollup(d *Delete) error {
 	restored := s.View().Jobs()
 	if restored.Table(d.Table).Grain == d.Window && restored.Root(d.Table) == d.root() && s.obey(d.order(d.Cut)) == nil {
 		s.noteSpared(d)
 		return nil
+	}
+	if d.Stands = s.Level() >= level.Four && s.Stand(d.order(d.Cut), d.Window, d.Below); d.Stands {
+		s.noteSpared(d)
+		return s.checkCuts(d)
 	}
 	if windows := d.windows(d.Window); windows.Min <= windows.Max {
 		rows := d.rows(windows, nil)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/recovery"
@@ -259,8 +260,10 @@ func TestAWindowThatIsTakenBackUndoesNothingThatOvertakesIt(t *testing.T) {
 }
 
 // deletedBeside restores a backup from before two rollups were made, and one of them was deleted from.
-func deletedBeside(t *testing.T) *host {
-	r := newRuin(t)
+func deletedBeside(t *testing.T) *host { return deletedBesideAt(t, level.Four) }
+
+func deletedBesideAt(t *testing.T, at level.Level) *host {
+	r := newRuinAt(t, at)
 	raw := r.save(t, firstHour)
 	r.setRollup(t, "beside")
 	backup := r.backUp(t)

@@ -1,6 +1,9 @@
 package meaning
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // This file holds every way in which a saved point may go uncounted. Each begins with an operator:
 // a cleared rollup, a restore that names a lost file, or a cluster that is kept at an old level.
@@ -115,6 +118,51 @@ func (m *Model) DeleteBelow(name string, below, named []string, windows Span, pi
 			}
 		})
 	}
+}
+
+// standingDelete keeps some series out of some windows of a rollup, whenever that is made from a raw table.
+type standingDelete struct {
+	rollup, root string
+	window       time.Duration
+	windows      Span
+	picks        func(series string) bool
+	// last is the serial of the last point that it takes.
+	last int
+	// reopened holds the spans in which an operator has given that up.
+	reopened []Span
+}
+
+// Stand comes before a delete on a rollup that a restore repeats without taking any point from another table. The
+// windows may take no more writes.
+func (m *Model) Stand(name, root string, window time.Duration, windows Span, picks func(series string) bool) {
+	var last int
+	for p := range m.table(root).points {
+		last = max(last, p.Serial)
+	}
+	m.standing = append(m.standing, standingDelete{name, root, window, windows, picks, last, nil})
+	m.table(name).sealed = append(m.table(name).sealed, windows)
+}
+
+// obeyStanding follows the setting of a rollup.
+func (m *Model) obeyStanding() {
+	for _, d := range m.standing {
+		t := m.table(d.rollup)
+		if t.Window != d.window || m.root(t).name != d.root {
+			continue
+		}
+		for _, above := range m.upward(t) {
+			above.change(func(p Point, s *standing) {
+				if d.windows.holds(p.Time) && d.picks(p.Series) && p.Serial <= d.last && !slices.ContainsFunc(d.reopened, t.row(p.Time).overlaps) {
+					s.duty, s.cause = barred, deleted
+				}
+			})
+		}
+	}
+}
+
+// isStoodOn reports whether a standing delete could take a new point of a raw table.
+func (m *Model) isStoodOn(root string, p Point) bool {
+	return slices.ContainsFunc(m.standing, func(d standingDelete) bool { return d.root == root && d.windows.holds(p.Time) })
 }
 
 // Seal comes before a delete that a restore repeats. If that names a rollup whose source has its rows back,

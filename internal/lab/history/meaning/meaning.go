@@ -180,6 +180,8 @@ type Model struct {
 	rules  Rules
 	// doubted holds the times that restores have gone back over.
 	doubted []Span
+	// standing holds the deletes that restores have repeated on rollups which had yet to count their points.
+	standing []standingDelete
 	// ended holds the histories of which take-back may yet put back windows.
 	ended []*Model
 	// now is the time of the last sight, and skew how far the writers' clocks are from it.
@@ -217,6 +219,7 @@ func (m *Model) Skew(skew time.Duration) { m.skew = skew }
 func (m *Model) Clone() *Model {
 	clone := new(*m)
 	clone.tables, clone.doubted = map[string]*table{}, slices.Clone(m.doubted)
+	clone.standing = slices.Clone(m.standing)
 	for name, t := range m.tables {
 		copied := *t
 		copied.points, copied.lost, copied.sealed, copied.cuts = maps.Clone(t.points), slices.Clone(t.lost), slices.Clone(t.sealed), slices.Clone(t.cuts)

@@ -184,6 +184,7 @@ func (m *Model) SetRollup(into string, r Rollup) error {
 			above.unsure = max(above.unsure, m.now+max(0, m.skew)+1)
 		}
 	}
+	m.obeyStanding()
 	return nil
 }
 
@@ -233,6 +234,7 @@ func (m *Model) Drop(name string) error {
 	t.change(func(_ Point, s *standing) { *s = standing{cause: dropped} })
 	t.Rollup, t.filling, t.expiring, t.lost = Rollup{}, Cleared, Cleared, append(t.lost, t.hull())
 	t.dropped = m.rules == Trusting
+	m.standing = slices.DeleteFunc(m.standing, func(d standingDelete) bool { return d.rollup == name || d.root == name })
 	return nil
 }
 
@@ -254,6 +256,11 @@ func (m *Model) Reopen(name string, span Span, now Time) error {
 	for _, above := range m.upward(m.table(name))[1:] {
 		if source := m.source(above); !m.halted(above, Cleared) && source.row(span.From).To <= source.cutoff(now) {
 			return fmt.Errorf("%s was reopened, though %s would drop what is loaded", name, source.name)
+		}
+	}
+	for i, d := range m.standing {
+		if d.root == name {
+			m.standing[i].reopened = append(slices.Clip(d.reopened), span)
 		}
 	}
 	m.table(name).change(func(p Point, s *standing) {
@@ -284,7 +291,7 @@ func (m *Model) Reopen(name string, span Span, now Time) error {
 func (m *Model) MustTakeWrite(name string, p Point, now Time) bool {
 	t := m.table(name)
 	closed := func(history *Model) bool { return !history.isOpen(history.table(name), p, now) }
-	return t.raw() && m.rules != Lenient && p.Time >= now-m.keptFor(t) && !closed(m) && !slices.ContainsFunc(m.ended, closed)
+	return t.raw() && m.rules != Lenient && p.Time >= now-m.keptFor(t) && !closed(m) && !m.isStoodOn(name, p) && !slices.ContainsFunc(m.ended, closed)
 }
 
 // isOpen reports whether no window of a point may be the only record of its rows.

@@ -93,3 +93,6 @@ func (m *Model) Forget(later *Model, span Span, lag time.Duration) {
 		}
 	}
 }
+
+// Lapse is for rows that a restore brings back, and of which it says that their later changes may be lost.
+func (m *Model) Lapse(span Span) { m.doubted = append(m.doubted, span) }

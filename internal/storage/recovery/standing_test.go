@@ -1,0 +1,60 @@
+package recovery_test
+
+import (
+	"testing"
+
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+)
+
+func TestARepeatedDeleteSparesAnotherRollupBeforeTakeBack(t *testing.T) {
+	h := deletedBeside(t)
+	if until, _ := h.State.View().Jobs().WholeUntil("beside", firstHour, h.Log.Now.UnixNano()); until > firstHour.Max {
+		t.Error("the other rollup is called whole")
+	}
+	if len(h.shown()) == 0 {
+		t.Fatal("the other rollup has no rows left to be made from")
+	}
+	h.State = h.backUp(t)
+	h.land(t, "beside", firstHour)
+	h.rollUp(t, "hours", firstHour)
+	if h.counted("beside") != 1 || h.counted("hours") != 0 {
+		t.Errorf("the other rollup counts the hour %d times, and the delete's %d", h.counted("beside"), h.counted("hours"))
+	}
+}
+
+func TestAStandingDeleteTakesNoLaterPoint(t *testing.T) {
+	for name, end := range map[string]func(*host){
+		"a reopen": func(h *host) { h.reopen(t) },
+		"a drop": func(h *host) {
+			h.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Drop{Drop: h.ID().Bytes()}})
+		},
+	} {
+		h := deletedBeside(t)
+		if h.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}}); h.trySave(t, firstHour) == nil {
+			t.Fatal("a point was saved that the delete would take")
+		}
+		end(h)
+		h.save(t, firstHour)
+		if h.rollUp(t, "hours", firstHour); h.counted("hours") != 1 {
+			t.Errorf("after %s the hour is counted %d times", name, h.counted("hours"))
+		}
+	}
+}
+
+func TestADeleteThatIsUndoneStandsNoLonger(t *testing.T) {
+	r := newRuin(t)
+	raw := r.save(t, firstHour)
+	r.setRollup(t, "beside")
+	backup, again := r.backUp(t), r.backUp(t)
+	r.rollUp(t, "beside", firstHour)
+	r.rollUp(t, "hours", firstHour)
+	r.expire(t, raw)
+	index := r.erase(t, "hours", firstHour)
+	r.checkpoint(t)
+	h := r.restore(t, backup)
+	standing := h.backUp(t)
+	h = h.undo(t, again, index).restore(t, standing)
+	if h.rollUp(t, "hours", firstHour); h.counted("hours") != 1 {
+		t.Errorf("the hour is counted %d times", h.counted("hours"))
+	}
+}
