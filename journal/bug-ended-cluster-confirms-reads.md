@@ -11,5 +11,5 @@ The replica keeps that apart, as its lag.
 
 **Cost.** Wherever that doubt stops changes it now stops linearizable reads too, and watches end after 30 s of it.
 
-**Tests.** `TestAnEndedClusterWithNoBucketConfirmsNoCommit`, `TestWritersThatStoodStillForAsLongAsARestoreWatchesWaitForTheBucket`. Two tests demanded the very read that is wrong here.
+**Tests.** `TestAnEndedClusterWithNoBucketConfirmsNoCommit`, `TestWritersThatStoodStillForAsLongAsARestoreWatchesWaitForTheBucket`, `TestALeaderThatWakesAmongRestartedWritersConfirmsNoReadBeforeTheirPulses`. Two tests demanded the very read that is wrong here.
 `TestWritersThatStartedWithoutTheBucketTakeOrdersOnceItIsBack` now demands a refusal and an unknown staleness. `TestAReaderThatHoldsLostChangesConfirmsNoRead` now has its outage before the writers restart, and still fails without either guard of the reader.

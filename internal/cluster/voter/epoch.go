@@ -72,6 +72,9 @@ func (c *Core) epochInDoubt(in func(id uint64) bool) bool {
 	return !c.epoch.stands || slices.ContainsFunc(c.peers.all, doubts) && !c.quorums.Quorum(sure)
 }
 
+// mayAnswer holds for more writers than live does: a peer's answer can overtake the pulse that shows it cleared.
+func (c *Core) mayAnswer(id uint64) bool { return id == c.Self.ID || c.peers.byID[id].present() }
+
 // mayBeLostToARestore reports whether a client must not be told that those voters have saved a command.
 func (c *Core) mayBeLostToARestore(command []byte, in func(id uint64) bool) bool {
 	return c.epochInDoubt(in) && (state.IsChange(command) || state.IsOrder(command))

@@ -4,9 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 // With the bucket down, the writers in these tests see just what they would if a restore had ended their cluster.
@@ -47,6 +51,30 @@ func TestALeaderThatWakesAmongRestartedWritersConfirmsNoChangeThatItHadTaken(t *
 	s.Run(time.Second)
 	equal(t, "its retry is confirmed", s.Send(leader, change).Wait().Err == nil, false)
 	mustWaitForTheBucket(t, s, leader)
+}
+
+func TestALeaderThatWakesAmongRestartedWritersConfirmsNoReadBeforeTheirPulses(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	setBucket(false, s.Nodes...)
+	leader.Pause()
+	for _, n := range followers {
+		n.Crash()
+		n.Start()
+	}
+	s.Run(time.Second)
+	s.Intercept = func(_, to *sim.Node, m proto.Message) bool {
+		pulse, _ := m.(*peerpb.Pulse)
+		return to == leader && (pulse.GetTrusted() || pulse.GetLeader() != 0)
+	}
+	leader.Resume()
+	for range time.Second / ms {
+		leader.ReadIndex(func(_ model.Position, err error) {
+			if err == nil {
+				t.Error("it has confirmed a read")
+			}
+		})
+		s.Run(ms)
+	}
 }
 
 func TestWritersThatStoodStillForAsLongAsARestoreWatchesWaitForTheBucket(t *testing.T) {
