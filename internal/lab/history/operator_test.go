@@ -68,6 +68,8 @@ type operator struct {
 	named map[string][]string
 	// mayName is set once the facts may no longer decide everything.
 	mayName bool
+	// lostFiles is set once a restore has named files that are gone, or rows that may be out of date.
+	lostFiles bool
 	// refused is set once a frozen window has refused some lines of a write.
 	refused bool
 }
@@ -277,6 +279,7 @@ func (o *operator) restoreFrom(from, kind, undo int, failing int64) error {
 	if err := restore.Apply(ctx, 1); err != nil {
 		return err
 	}
+	o.lostFiles = o.lostFiles || len(restore.Missing)+len(restore.Vanished) > 0 || slices.ContainsFunc(restore.Lapsed, func(r recovery.Range) bool { return r.Table == wind })
 	for _, d := range restore.Deletes {
 		if d.NotApplied != "" && !strings.Contains(d.NotApplied, "undone") {
 			o.named[d.Table] = append(o.named[d.Table], d.NotApplied)
@@ -419,8 +422,45 @@ func (o *operator) judge() error {
 	if undecided && o.level < level.Four || o.refused {
 		return nil
 	}
+	if o.rollsUp && o.level >= level.Four {
+		if err := o.judgeWholeness(want); err != nil {
+			return err
+		}
+	}
 	o.rollsUp = o.rollsUp && !slices.ContainsFunc(o.named[wind], func(reason string) bool { return strings.Contains(reason, "frozen") })
 	return o.compare(want)
+}
+
+// judgeWholeness has no excuse for a whole window that is wrong. The points are from long before any restore, so once
+// they have been taken back with nothing named, the doubt must be over too.
+func (o *operator) judgeWholeness(want map[reading]int) error {
+	for from := time.Duration(0); from < windSeconds*time.Second; from += window {
+		var answer struct {
+			Rows       []struct{ Sum float64 }
+			WholeUntil time.Time
+		}
+		query := o.over(windSums, meaning.Span{From: origin + from, To: origin + from + window})
+		query["field"], query["groupBy"] = "v", []string{"turbine"}
+		if err := o.node.call("QueryService/Query", query, &answer); err != nil {
+			return err
+		}
+		lacks := 0
+		for r, value := range want {
+			if (time.Duration(r.second) * time.Second).Truncate(window) == from {
+				lacks += value
+			}
+		}
+		for _, row := range answer.Rows {
+			lacks -= int(row.Sum)
+		}
+		switch whole := answer.WholeUntil.After(o.instant(origin + from)); {
+		case whole && lacks != 0:
+			return fmt.Errorf("the window at %v has a sum that is %d too low, and is called whole", from, lacks)
+		case !whole && len(o.named[wind]) == 0 && !o.lostFiles:
+			return fmt.Errorf("the window at %v is not called whole, and nothing names it", from)
+		}
+	}
+	return nil
 }
 
 func (o *operator) compare(want map[reading]int) error {

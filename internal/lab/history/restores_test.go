@@ -112,7 +112,7 @@ func inTurn(steps ...func() error) error {
 
 const recoveryCode = "internal/storage/recovery/"
 
-// Each is a mistake that a release has made.
+// Most are mistakes that a release has made.
 var restorePlants = []plant{
 	{"an object's rank is guessed", "has", []edit{{recoveryCode + "fates.go", "o.Fate, o.Index, o.Seen, o.Holds = Listed, file.Index,", "o.Fate, o.Index, o.Seen, o.Holds = Listed, p.latest.Position().Index+1,"}}},
 	{"no earlier report is read", "has", []edit{{recoveryCode + "later.go", "epoch > 1; {", "epoch > 1 && false; {"}}},
@@ -121,6 +121,7 @@ var restorePlants = []plant{
 	{"an unreadable checkpoint counts as none", "has|names", []edit{{recoveryCode + "later.go", "(r.source == nil || !isGone(err))", "r.source == nil"}}},
 	{"a fork is trusted", "has|names", []edit{{recoveryCode + "later.go", "if isFork(r.past.source, head) {", "if false && isFork(r.past.source, head) {"}}},
 	{"a delete overtakes a copy", "has", []edit{{recoveryCode + "copy.go", "return reaches && earlier", "return false && reaches && earlier"}}},
+	{"the doubt outlasts take-back", "not called whole", []edit{{recoveryCode + "takeback.go", "t.report.Doubted &&", "false &&"}}},
 	{"a refused write is taken back", "has", []edit{{recoveryCode + "fates.go", "case j.refused[o.Key], ", "case "}}},
 }
 
