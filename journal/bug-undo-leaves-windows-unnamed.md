@@ -21,7 +21,7 @@ A window is left out if it has been made again since. If the raw retention does 
 
 **Not built.** For that last kind, telling a later write from the backup's own part of the window. A write of the last seconds is in no state, and would be dropped from the rollup unnamed.
 
-**Cost.** Level 4. A restore loads one more checkpoint for each such order, and fails if that is there and cannot be read. A delete that is first undone at a later restore has its windows only named.
+**Cost.** Level 4. A restore loads one more checkpoint for each such order, and fails if that is there and cannot be read.
 
-**Test.** `TestARestoreBringsBackAWindowThatAMistakeTook`, `TestARestoreBringsBackTheWindowsThatAMistakeTook`, `TestAnUndoBringsBackTheSeriesThatTheLatestWindowLacks`, `TestAnEarlierWindowTakesThePlaceOfNoLaterPoint`.
+**Test.** `TestARestoreBringsBackAWindowThatAMistakeTook`, `TestARestoreBringsBackTheWindowsThatAMistakeTook`, `TestAnUndoBringsBackTheSeriesThatTheLatestWindowLacks`, `TestAnEarlierWindowTakesThePlaceOfNoLaterPoint`, `TestAnUndoAtASecondRestoreBringsBackAWindow`.
 The test that was expected to fail has no checkpoint between the window and its drop, and still does, as `TestAnUndoBringsBackAWindowThatNoCheckpointHas`.

@@ -80,12 +80,11 @@ func (p *past) madeAfter(table string, index uint64) (spans []model.Span) {
 func (r *Restore) findEarlier(ctx context.Context) error {
 	var before *state.View
 	for _, regret := range r.regrets {
-		// Only the last epoch's states tell what has been written since.
-		last := r.past.latest.Position().Index
-		if r.source.Level() < level.Four || regret.index > last || regret.index/indexLeap != last/indexLeap {
+		epoch := r.past.epochAt(regret.index)
+		if r.source.Level() < level.Four || regret.index > r.past.latest.Position().Index || epoch != r.past.latest.Roster().Epoch && r.past.released {
 			continue
 		}
-		loaded, err := checkpoint.LoadBetween(ctx, machine.System(), r.store, r.past.latest.Roster().Epoch, r.past.sourceWhole(), regret.index, cmp.Or(before, r.past.latest))
+		loaded, err := checkpoint.LoadBetween(ctx, machine.System(), r.store, epoch, r.past.sourceWhole(), regret.index, cmp.Or(before, r.past.latest))
 		if isGone(err) {
 			continue
 		}
@@ -96,6 +95,17 @@ func (r *Restore) findEarlier(ctx context.Context) error {
 		r.addEarlier(before, regret.took)
 	}
 	return nil
+}
+
+// epochAt returns the epoch of an index after the source, as far as the reports tell.
+func (p *past) epochAt(index uint64) uint64 {
+	epoch := p.latest.Roster().Epoch
+	for _, report := range p.reports {
+		if index < report.Start.Index {
+			epoch = report.Source.Epoch
+		}
+	}
+	return epoch
 }
 
 // addEarlier adds a set for each run of a state's final windows that have since been taken, and have not been made again.
@@ -140,7 +150,8 @@ func (p *past) closedSince(before *state.View, w *Windows) []model.Span {
 		return order.Table == w.root() && order.Index > before.Position().Index &&
 			(order.GetSet().GetKind() == jobs.Retention || order.GetClear() == jobs.Retention || order.GetDrop() != nil)
 	}
-	if retention == nil || slices.ContainsFunc(slices.Concat(ordersAfter(p.latest, before.Position().Index), p.receipts), changes) {
+	// A restore brings another retention, with no order.
+	if retention == nil || before.Roster().Epoch != p.latest.Roster().Epoch || slices.ContainsFunc(slices.Concat(ordersAfter(p.latest, before.Position().Index), p.receipts), changes) {
 		return nil
 	}
 	return []model.Span{jobs.WholeWindows(jobs.Through(jobs.Cutoff(retention, before.Clock().Now)-1), w.Size, false)}

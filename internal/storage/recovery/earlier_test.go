@@ -116,6 +116,17 @@ func TestAnUndoBringsBackTheSeriesThatTheLatestWindowLacks(t *testing.T) {
 	h.tookBack(t, "hours")
 }
 
+func TestAnUndoAtASecondRestoreBringsBackAWindow(t *testing.T) {
+	r := newRuin(t)
+	r.setRollup(t, "hours")
+	backup, again, sums := r.backUp(t), r.backUp(t), r.outlive(t)
+	r.checkpoint(t)
+	index := r.erase(t, "wind", firstHour)
+	r.purge(t, index, sums)
+	r.checkpoint(t)
+	r.restore(t, backup).undoing(t, again, index).tookBack(t, "hours")
+}
+
 func TestAnOrderThatIsRepeatedWasNoMistake(t *testing.T) {
 	for name, repeat := range map[string]func(*host){
 		"a retention": func(h *host) { h.retain(t, "hours", hour) },
