@@ -59,26 +59,29 @@ func (o *operator) mistake() error {
 		maps.DeleteFunc(want, func(r reading, _ int) bool { return r.turbine == "c" })
 		return order("Delete", ofTurbine(wind, "c"))()
 	}
-	restore := func(from []byte) (err error) {
+	restore := func(undo *[]uint64) (err error) {
 		o.node.stop()
 		defer o.startNode()
 		defer o.refound()
-		r, err := recovery.Survey(context.Background(), o.cluster.store, must(snapshot.Read(bytes.NewReader(from))), recovery.Watch{})
-		for i := 0; i < len(undone) && err == nil; i++ {
-			err = r.Undo(undone[i])
+		r, err := recovery.Survey(context.Background(), o.cluster.store, must(snapshot.Read(bytes.NewReader(o.backups[0]))), recovery.Watch{})
+		for i := 0; i < len(*undo) && err == nil; i++ {
+			err = r.Undo((*undo)[i])
 		}
-		if undone = nil; err != nil {
+		if *undo = nil; err != nil {
 			return err
 		}
 		o.say("restore")
 		return r.Apply(context.Background(), 1)
 	}
-	fromFirst := func() error { return restore(o.backups[0]) }
+	undoing, forgetting := func() error { return restore(&undone) }, func() error { return restore(new([]uint64)) }
 	steps := slices.Insert([]func() error{write, o.setOutlivers, write, wait, write, wait}, backupAt, o.backUp)
 	steps = append(steps, order("SetRetention", fields{"table": wind, "keep": "600s"}), wait, wait, wait)
-	steps = append(slices.Concat(steps, mistakes), o.briefPause, oneOf(o.rand, eraseForGood, o.briefPause), o.briefPause, fromFirst)
+	steps = append(slices.Concat(steps, mistakes), o.briefPause, oneOf(o.rand, eraseForGood, o.briefPause), o.briefPause, undoing)
 	if o.rand.IntN(3) == 0 {
-		steps = append(steps, oneOf(o.rand, wait, o.setOutlivers), oneOf(o.rand, wait, o.takeAllBack), wait, fromFirst)
+		if backupAt == 0 { // The same goes for an undo that comes late.
+			steps[len(steps)-1] = oneOf(o.rand, undoing, forgetting)
+		}
+		steps = append(steps, oneOf(o.rand, wait, o.setOutlivers), oneOf(o.rand, wait, o.takeAllBack), wait, undoing)
 	}
 	err := inTurn(append(steps, o.setOutlivers, oneOf(o.rand, wait, o.briefPause), o.takeAllBack, o.confirmClock, wait, o.takeAllBack, wait)...)
 	for _, rollup := range outlivers {
