@@ -13,7 +13,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"strings"
 	"sync/atomic"
@@ -47,7 +46,7 @@ type Client struct {
 	Recovery    api.RecoveryServiceClient
 
 	catalog   api.CatalogServiceClient
-	transport *http.Transport
+	transport *rpc.Transport
 	// given holds the nodes of Config.URLs. Changes go to the same route, until a node names the writers.
 	given   *route
 	changes atomic.Pointer[route]

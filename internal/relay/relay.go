@@ -45,7 +45,7 @@ func New(node *service.Service, credentials *identity.Credentials) *Relay {
 	return &Relay{node, credentials, &http.Client{Transport: Within(node, transportToWriters(node, credentials.WriterTLS()))}}
 }
 
-func transportToWriters(node *service.Service, config *tls.Config) *http.Transport {
+func transportToWriters(node *service.Service, config *tls.Config) *rpc.Transport {
 	transport := rpc.NewPatientTransport(config, func() bool { return node.Status().Leader != "" })
 	transport.ExpectContinueTimeout = maxWait
 	return transport

@@ -10,8 +10,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 // narrow takes all that is written to it at once, as a socket does, and carries so many bits a second.
@@ -67,8 +65,13 @@ func TestAPingThatQueuesBehindABodyCutsNoConnection(t *testing.T) {
 }
 
 func TestABodyPassesALinkThatNeedsSecondsForOneFrame(t *testing.T) {
-	_, err := sendOverNarrowLink(t, ofNodes, 50_000, time.Hour)
-	known.Bug(t, err)
+	for _, p := range []patience{ofClients, ofNodes} {
+		for _, rate := range []int{50_000, 25_000} {
+			if took, err := sendOverNarrowLink(t, p, rate, time.Hour); err != nil {
+				t.Errorf("%v at %d bit/s: after %v: %v", p, rate, took, err)
+			}
+		}
+	}
 }
 
 func TestANodeThatFreezesDuringALongBodyIsLeftWithinTwoSeconds(t *testing.T) {

@@ -32,14 +32,14 @@ const (
 
 // NewTransport returns an HTTP/2 transport that soon gives up on a frozen node, and whose failure to
 // connect is a refusal.
-func NewTransport(config *tls.Config) *http.Transport {
+func NewTransport(config *tls.Config) *Transport {
 	limit := func() time.Duration { return connectTimeout }
 	return newTransport(config, limit, ofClients)
 }
 
 // NewPatientTransport is NewTransport between nodes, whose links may have the longest round trip. It pings sooner, so
 // it still leaves a frozen node within 2 s. It gives a handshake its two round trips only while the node is hopeful.
-func NewPatientTransport(config *tls.Config, hopeful func() bool) *http.Transport {
+func NewPatientTransport(config *tls.Config, hopeful func() bool) *Transport {
 	limit := func() time.Duration {
 		if hopeful() {
 			return connectTimeout + timers.MaxRoundTrip
@@ -55,7 +55,7 @@ func dialWithin(limit func() time.Duration) dialFunc {
 	}
 }
 
-func newTransport(config *tls.Config, limit func() time.Duration, p patience) *http.Transport {
+func newTransport(config *tls.Config, limit func() time.Duration, p patience) *Transport {
 	dial := p.watching(dialWithin(limit))
 	secure := cmp.Or(config, &tls.Config{}).Clone()
 	secure.NextProtos = []string{"h2"}
@@ -78,7 +78,7 @@ func newTransport(config *tls.Config, limit func() time.Duration, p patience) *h
 	}
 	t.Protocols.SetHTTP2(true)
 	t.Protocols.SetUnencryptedHTTP2(true)
-	return t
+	return &Transport{Transport: t}
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
