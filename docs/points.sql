@@ -42,7 +42,7 @@ insert into stored select * replace (regexp_replace(name, '_[a-z]+$', '') as nam
 
 -- DuckDB's names ignore case. Tags and fields that it would mix up, or take for this script's, are numbered: "kW::1", "kw::2".
 create table labels as
-select name, kind, name || if(kind in ('tag', 'field') and (count(*) over alike > 1 or lower(name) in ('time', '_version', '_file', '_row', '_tags')),
+select name, kind, name || if(kind in ('tag', 'field') and (count(*) over alike > 1 or lower(name) in ('time', '_version', '_file', '_row', '_tags', '_field')),
     '::' || row_number() over (alike order by name, kind), '') as label, filled, mixed
 from (
     select name, kind, bool_or(filled) as filled, bool_or(filled and role = 'string') and bool_or(filled and role != 'string') as mixed
@@ -59,11 +59,15 @@ set variable reads = (
             for p in list(position order by position)], ', '), quoted(any_value(label) || if(apart, '::string', ''), '"')) as part
         from (select stored.*, label, mixed and role = 'string' as apart from stored join labels using (name, kind) where stored.filled or not labels.filled)
         group by path, footer, label, apart),
-    layouts as (select path, footer, string_agg(part, ', ' order by part) as layout from parts group by path, footer)
+    layouts as (
+        select path, footer, string_agg(part, ', ' order by part) as layout,
+            -- Asked to add each row's path, DuckDB tests that in place of a column "filename". Such a file is read by itself.
+            if(path in (select path from stored where lower(name) in ('filename', '_file')), path, null) as alone
+        from parts group by path, footer)
     select string_agg(read, ' union all by name ') from (
-        select format('select {}, "keelson file" as _file from read_parquet([{}], filename = ''keelson file'', hive_partitioning = false)',
-            layout, string_agg(quoted(path, ''''), ', ')) as read
-        from layouts group by footer, layout));
+        select format('select {}, {} as _file from read_parquet([{}], filename = {}, hive_partitioning = false)', layout,
+            coalesce(quoted(alone, ''''), '_file'), string_agg(quoted(path, ''''), ', '), if(alone is null, '''_file''', 'false')) as read
+        from layouts group by footer, layout, alone));
 
 set variable tags = (
     select format('map([{}]::text[], [{}]::text[])', coalesce(string_agg(quoted(name, ''''), ', ' order by name), ''),
@@ -83,8 +87,8 @@ anti join hidden h on h.path = _row._file and _row.time between h.minTime and h.
     and (h.striping is null or h.striping.stripes >> stripe_of(tag_of(_row, h.striping.tag)) & 1 = 1);
 
 -- The rows that hold the last value of a field. After a take-back, two files may hold the same version of a point.
-create macro last_values(field) as table
-from (from visible where list_bool_or(list_value(unpack(columns(lambda name: name in (field, field || '::string')) is distinct from null))))
+create macro last_values(_field) as table
+from (from visible where list_bool_or(list_value(unpack(columns(lambda name: name in (_field, _field || '::string')) is distinct from null))))
 qualify rank() over (partition by _tags, time order by _version desc, _file) = 1;
 
 -- A field whose numbers were all overwritten or hidden has only strings, which take its name again.
@@ -93,6 +97,6 @@ set variable searches = (
     from labels where mixed);
 set variable texts = (select list(label) from query(coalesce(getvariable('searches'), 'select null::text as label where false')));
 
-create macro points(field) as table
-from query(format(if(list_contains(getvariable('texts'), field), 'select * replace ({1} as {2}) from last_values({0})', 'from last_values({0})'),
-    quoted(field, ''''), quoted(field || '::string', '"'), quoted(field, '"')));
+create macro points(_field) as table
+from query(format(if(list_contains(getvariable('texts'), _field), 'select * replace ({1} as {2}) from last_values({0})', 'from last_values({0})'),
+    quoted(_field, ''''), quoted(_field || '::string', '"'), quoted(_field, '"')));

@@ -194,3 +194,24 @@ func TestTheDocumentedScriptGivesAFieldTheTypeOfItsLastValues(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDocumentedScriptTakesNoTagOrFieldForANameOfItsOwn(t *testing.T) {
+	need.Program(t, "duckdb")
+	names := strings.Split("filename,FileName,keelson file,file_row_number,file_index,rowid,field,name,path,index,files,h,r,tags,label,value,text,mark,crc,byte,_tag", ",")
+	for _, name := range names {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newFakeNode()
+			n.mustWrite(t, strings.ReplaceAll("t,N=a kw=1 1000\nt,N=b kw=2 1000\nt,N=c kw=4 1000\nf N=1 1000\nf N=2 2000\nf kw=1 3000", "N", strings.ReplaceAll(name, " ", `\ `)))
+			for i := range n.files {
+				n.files[i].PendingDeletes = []model.Delete{{ID: model.NewID(), Span: model.AllTime(), Tags: map[string]string{name: "c"}, Striping: model.Striping{Tag: name, Stripes: model.StripeOf("c")}}}
+			}
+			if got := askDuckDB(t, n, "t", fmt.Sprintf("select (select sum(kw) from visible where %q != 'a'), sum(kw) from points('kw')", name)); got != "2.0,3.0\n" {
+				t.Errorf("as a tag: %s", got)
+			}
+			if got := askDuckDB(t, n, "f", fmt.Sprintf("select count(*), sum(%q) from points('%[1]s')", name)); got != "2,3.0\n" {
+				t.Errorf("as a field: %s", got)
+			}
+		})
+	}
+}
