@@ -14,7 +14,11 @@ The limits on silence are as they were. All writes now pass on both links.
 
 **Cost.** A large body has more frames, which was not measured. A node that keeps sending but hears nothing, as behind a proxy that drops one direction, is left after a minute.
 
-**Still open.** Below about 0.1 Mbit/s one frame takes longer than a frozen node may be silent, and HTTP/2 has no smaller limit. A node of an earlier release still takes large frames.
-`TestABodyPassesALinkThatNeedsSecondsForOneFrame` shows the first. Sending frames of 4 KiB would only move the bound, and cost every large body four times the writes. Signs of life while a frame arrives would need a new exchange between nodes. Neither was built.
+**Smaller frames.** Below about 0.1 Mbit/s one frame still took longer than a frozen node may be silent. HTTP/2 lets no node ask for less, but a sender may send less, and a node
+acknowledges each 4 KiB. Sending all bodies so cost a reader 75% more processor time, and a writer 30%. So the transport does it until a long body has reached that node quickly, and again after one that has not.
+That costs nothing that could be measured, and helps with nodes of earlier releases too.
 
-**Tests.** `TestAPingThatQueuesBehindABodyCutsNoConnection`, `TestANodeThatFreezesDuringALongBodyIsLeftWithinTwoSeconds`, `TestANodeAsksForFramesThatANarrowLinkSoonCarries`.
+**Left.** At 20 kbit/s even 4 KiB take too long. A link that was quick, and then falls below 0.1 Mbit/s, fails one request.
+
+**Tests.** `TestABodyPassesALinkThatNeedsSecondsForOneFrame`, `TestFramesAreSmallUnlessTheLastLongBodyArrivedQuickly`,
+`TestAPingThatQueuesBehindABodyCutsNoConnection`, `TestANodeThatFreezesDuringALongBodyIsLeftWithinTwoSeconds`, `TestANodeAsksForFramesThatANarrowLinkSoonCarries`.
