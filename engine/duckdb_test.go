@@ -197,8 +197,8 @@ func TestTheDocumentedScriptGivesAFieldTheTypeOfItsLastValues(t *testing.T) {
 
 func TestTheDocumentedScriptTakesNoTagOrFieldForANameOfItsOwn(t *testing.T) {
 	need.Program(t, "duckdb")
-	names := strings.Split("filename,FileName,keelson file,file_row_number,file_index,rowid,field,name,path,index,files,h,r,tags,label,value,text,mark,crc,byte,_tag", ",")
-	for _, name := range names {
+	names := strings.SplitSeq("filename,FileName,keelson file,file_row_number,file_index,rowid,field,name,path,index,files,h,r,tags,label,value,text,mark,crc,byte,_tag", ",")
+	for name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := newFakeNode()
