@@ -120,7 +120,8 @@ func TestADirectoryServesOnlyItsRoleAndCluster(t *testing.T) {
 		defer other.Close()
 		stranger := other.Nodes()[0]
 		stranger.Kill()
-		expectRefusedStart(s, writer, "cluster", "--data", stranger.Data)
+		// Until its bucket answers, it is a node of the other cluster, whose status does not belong in this record.
+		expectRefusedStart(s, writer, "cluster", "--data", stranger.Data, "--listen", "127.0.0.1:0")
 		s.Expect(other.Start(t.Context()) == nil, "the other cluster's directory was harmed")
 	})
 }
