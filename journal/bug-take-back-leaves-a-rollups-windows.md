@@ -57,11 +57,11 @@ A write touches only its files' spans, up to 1,024 gaps. A window that a delete 
 
 **Cause.** Such a window might be worse than the restored one, so it was never taken. Nor was one whose raw objects went after the newest checkpoint.
 
-**Fix.** Both are put back where no file of the chain reaches into them. And where a lost delete cut a frozen window, its caller's `keep` or `widen` now stands: the series had always been left out.
+**Fix.** Both are put back where no file of the chain reaches into them. The first also replaces the restored rows if its chain has stood since the backup and lost no file, as it has then counted them. And where a lost delete cut a frozen window, its caller's `keep` or `widen` now stands: the series had always been left out.
 
 **Cost.** None.
 
-**Test.** `TestAWindowThatWasNotWholeIsTakenBackWhereNothingElseIs`, `TestAWindowIsTakenBackThoughNoCheckpointHasItsExpiry`, `TestAWindowHeedsTheChoiceOfALostDeleteThatCutIt`.
+**Test.** `TestAWindowThatWasNotWholeIsTakenBackWhereNothingElseIs`, `TestAWindowThatWasNotWholeTakesThePlaceOnlyOfRowsThatItHasCounted`, `TestAWindowIsTakenBackThoughNoCheckpointHasItsExpiry`, `TestAWindowHeedsTheChoiceOfALostDeleteThatCutIt`.
 
 ## A window whose expiry no checkpoint had
 

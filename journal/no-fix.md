@@ -116,4 +116,6 @@ A second model could not refute this. To refuse only the forgotten ids needs a f
 
 Two dead objects of a rollup have rows of one window, and its raw rows are gone. In one history they are two parts of it, and both must be added. In the other the second is a revision of the first, and to add both counts its points twice.
 A rollup's object does not say what it replaced, a tombstone does not say what hid its file, and a series that the second lacks may be in another stripe or have been erased. Only a state that lists the files tells, so without one the objects are named.
-This argument has not been put to a second model.
+
+If a state does list them, the backup has some raw rows of the window, and the lost history lost a file or cleared the rollup meanwhile, the sums may or may not count those rows. To add the two can count a point twice, and to take the sums can drop one that the backup has.
+So the backup's rows stay, and the objects are named. Neither argument has been put to a second model.

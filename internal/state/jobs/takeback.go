@@ -106,26 +106,26 @@ func (v *View) Spent(r *Tier, span model.Span) []model.Span {
 }
 
 // Settled returns the windows of a span that lie within some spent parts and can be taken back, and those of the span
-// that may lack points. None can that counts deleted rows, or whose rows a delete could not tell by their tags.
-func (v *View) Settled(r *Tier, span model.Span, spent []model.Span) (settled, imperfect []model.Span) {
+// that wait for points. None can that counts deleted rows, or whose rows a delete could not tell by their tags.
+func (v *View) Settled(r *Tier, span model.Span, spent []model.Span) (settled, waiting []model.Span) {
 	if r.untagged {
 		return nil, nil
 	}
 	done := timelineOf(slices.Values(spent))
-	unfit, lacking := timelineOf(done.gaps(span, 1)), timelineOf(r.whole.gaps(span, 1))
+	unfit := timelineOf(done.gaps(span, 1))
 	unfit.addAll(v.Table(r.Into).expired.spans(span))
 	for below := range v.chain(r.Into) {
-		for waiting := range below.dirty.within(span) {
-			if lacking.add(waiting.Span); waiting.isOwed() {
-				unfit.add(waiting.Span)
+		for dirty := range below.dirty.within(span) {
+			if waiting = append(waiting, r.align(Clip(dirty.Span, span))); dirty.isOwed() {
+				unfit.add(dirty.Span)
 			}
 		}
 	}
-	for part := range lacking.spans(span) {
-		imperfect = append(imperfect, r.align(part))
-	}
-	return slices.Collect(unfit.gaps(span, r.Window)), imperfect
+	return slices.Collect(unfit.gaps(span, r.Window)), waiting
 }
+
+// NotWhole returns the parts of a span in which a rollup may lack points for good.
+func (r *Tier) NotWhole(span model.Span) []model.Span { return slices.Collect(r.whole.gaps(span, 1)) }
 
 // Frozen returns the frozen windows among those that a span touches.
 func (r *Tier) Frozen(span model.Span) []model.Span { return slices.Collect(r.frozenWithin(span)) }

@@ -123,9 +123,10 @@ func (r *Restore) addEarlier(before *state.View, took []Range) {
 			continue
 		}
 		r.Rollups[took.Table] = cmp.Or(r.Rollups[took.Table], Basis{before.Jobs().Root(took.Table), tiers[took.Table].window})
-		remade := r.past.madeAfter(took.Table, seen)
+		remade, root := r.past.madeAfter(took.Table, seen), r.past.latest.Jobs().Table(before.Jobs().Root(took.Table))
+		fortune := fortune{goneSince: slices.Collect(root.ExpiredAfter(seen)), unbroken: r.past.isUnbroken(before, took.Table)}
 		for w, hull := range setsOf(before, tiers, took.Table, r.Deletes) {
-			w.settle(before.Jobs(), hull, false, slices.Collect(r.past.latest.Jobs().Table(w.root()).ExpiredAfter(seen)))
+			w.settle(before.Jobs(), hull, fortune)
 			spans := withoutAll(within(w.Settled, w.touched(took.span())), remade...)
 			for _, file := range w.Files {
 				if _, restored := r.past.source.Catalog().Lookup(file.Table, file.ID, file.Span); !unlisted[file.Key] && (!restored || lost[file.Key]) {

@@ -162,26 +162,46 @@ func TestAnEarlierWindowTakesThePlaceOfNoLaterPoint(t *testing.T) {
 	}
 }
 
+// notWhole restores a backup that may have a part of an hour, of which only a window is left that is not called whole.
+func notWhole(t *testing.T, inPart bool, meanwhile func(ruin)) *host {
+	r := newRuin(t)
+	if r.setRollup(t, "hours"); inPart {
+		r.save(t, firstHour)
+	}
+	backup := r.backUp(t)
+	meanwhile(r)
+	r.outlive(t)
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_LeftBehind{LeftBehind: &logpb.Span{MaxTime: firstHour.Max}}})
+	r.checkpoint(t)
+	return r.restore(t, backup)
+}
+
+// losing takes every raw file out of the catalog.
+func losing(t *testing.T) func(ruin) {
+	return func(r ruin) {
+		for _, file := range slices.Collect(r.State.View().Files(model.Selection{Table: "wind", Span: firstHour})) {
+			r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Lost{Lost: jobs.InputOf(file)}})
+		}
+	}
+}
+
+func clearing(t *testing.T) func(ruin) {
+	return func(r ruin) { r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Rollup}}) }
+}
+
 func TestAWindowThatWasNotWholeIsTakenBackWhereNothingElseIs(t *testing.T) {
-	for _, restored := range []bool{false, true} {
-		r := newRuin(t)
-		r.setRollup(t, "hours")
-		var old []model.File
-		if restored {
-			old = append(old, r.save(t, firstHour))
-		}
-		backup := r.backUp(t)
-		r.outlive(t)
-		r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_LeftBehind{LeftBehind: &logpb.Span{MaxTime: firstHour.Max}}})
-		r.checkpoint(t)
-		h := r.restore(t, backup)
-		if !restored {
-			h.tookBack(t, "hours")
-		} else if taken := h.takeBack(t); h.counted("hours") != 0 || len(taken.Left) != 1 {
-			t.Errorf("got %+v, though the window can be made of %v", taken, old)
-		}
-		if h.isWhole(firstHour) {
-			t.Error("the hour is whole")
+	h := notWhole(t, false, clearing(t))
+	if h.tookBack(t, "hours"); h.isWhole(firstHour) {
+		t.Error("the hour is whole")
+	}
+}
+
+func TestAWindowThatWasNotWholeTakesThePlaceOnlyOfRowsThatItHasCounted(t *testing.T) {
+	notWhole(t, true, func(ruin) {}).tookBack(t, "hours")
+	for name, meanwhile := range map[string]func(ruin){"a loss": losing(t), "a clear": clearing(t)} {
+		h := notWhole(t, true, meanwhile)
+		if taken := h.takeBack(t); h.counted("hours") != 0 || len(taken.Left) != 1 {
+			t.Errorf("after %s, got %+v", name, taken)
 		}
 	}
 }

@@ -50,3 +50,10 @@ func TestAnUndoBringsBackAWindowThatNoCheckpointHas(t *testing.T) {
 	h.takeBack(t)
 	known.Bug(t, wrongIf(h.counted("hours") == 0, "the only record of the hour is left"))
 }
+
+// See journal/no-fix.md.
+func TestAWindowThatLacksPointsIsTakenBackBesideAnotherPartOfIt(t *testing.T) {
+	h := notWhole(t, true, losing(t))
+	h.takeBack(t)
+	known.Bug(t, wrongIf(h.counted("hours") == 0, "the only record of the later points is left"))
+}

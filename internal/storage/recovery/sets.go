@@ -72,20 +72,52 @@ func setsOf(view *state.View, tiers chains, table string, deletes []Delete) iter
 	}
 }
 
-// settle notes what a state knows of a set's windows. With ended, the rollup reads no more raw rows. Those of some
-// windows have gone since that state, and may have got points in between.
-func (w *Windows) settle(view *jobs.View, hull model.Span, ended bool, goneSince []model.Span) {
+// fortune is what has become of a rollup in the lost history, beyond what its record says.
+type fortune struct {
+	// ended is set if it read no more raw rows.
+	ended bool
+	// goneSince holds the times whose raw rows have gone since the record, and may have got points in between.
+	goneSince []model.Span
+	// unbroken is set if it has counted all that the source has, so that a window is no worse for not being whole.
+	unbroken bool
+}
+
+// settle notes what a state knows of a set's windows.
+func (w *Windows) settle(view *jobs.View, hull model.Span, f fortune) {
 	rollup := view.Table(w.table()).Rollup
 	done := []model.Span{hull}
-	if !ended {
+	if !f.ended {
 		done = view.Spent(rollup, hull)
 	}
-	unsure := withoutAll(within(goneSince, hull), done...)
+	unsure := withoutAll(within(f.goneSince, hull), done...)
 	w.Settled, w.Imperfect = view.Settled(rollup, hull, slices.Concat(done, unsure))
+	if !f.unbroken {
+		unsure = append(unsure, rollup.NotWhole(hull)...)
+	}
 	for _, span := range unsure {
 		w.Imperfect = append(w.Imperfect, w.touched(span))
 	}
 	w.Frozen = rollup.Frozen(hull)
+}
+
+// isUnbroken reports whether a rollup's chain has stood from the source to a later state, and has lost no file.
+func (p *past) isUnbroken(later *state.View, table string) bool {
+	orders := ordersAfter(later, p.source.Position().Index)
+	if p.fork != nil || later.Roster().Epoch != p.source.Roster().Epoch || !remembersAll(later, orders) {
+		return false
+	}
+	for {
+		was, is := p.source.Jobs().Table(table).Rollup, later.Jobs().Table(table).Rollup
+		switch {
+		case slices.ContainsFunc(orders, func(order *logpb.Order) bool { return order.Table == table && order.GetLost() != nil }):
+			return false
+		case was == nil || is == nil:
+			return was == is
+		case was.Index != is.Index || is.Cleared:
+			return false
+		}
+		table = is.Source
+	}
 }
 
 // findWindows finds the latest state's sets.
@@ -103,9 +135,9 @@ func (j judge) findWindows() {
 	latest, tiers, reopens := j.past.latest, chainsOf(j.past.latest), j.past.reopensUpTo(j.past.latest)
 	for table, link := range tiers {
 		j.Rollups[table] = Basis{latest.Jobs().Root(table), link.window}
-		ended, vanished := j.past.endsRollup(table), j.vanishedBelow(table)
+		fortune := fortune{j.past.endsRollup(table), j.vanishedBelow(table), j.past.isUnbroken(latest, table)}
 		for w, hull := range setsOf(latest, tiers, table, j.deletes) {
-			w.settle(latest.Jobs(), hull, ended, vanished)
+			w.settle(latest.Jobs(), hull, fortune)
 			w.Reopened = within(w.reopenedBy(reopens), hull)
 			if len(w.Settled) > 0 || len(w.Below) > 1 || meets(carried, model.File{Table: table, Span: hull}) {
 				j.join(w, hull)
