@@ -20,6 +20,8 @@ type Election struct {
 	paused bool
 	// deposed is the last short silence that has cost a live leader its term.
 	deposed jitter
+	// held is for how long this writer has lately been paused while it did not lead.
+	held jitter
 
 	vacancy
 }
@@ -45,7 +47,10 @@ func (e *Election) Heard(now time.Duration) { e.heard, e.paused, e.vacancy = now
 
 // Deposed reports a silence that cost a leader its term, after which it proved to be alive. Leading may
 // bring such pauses on, so its successors are given as long. Otherwise each would have to lose a term first.
-func (e *Election) Deposed(now, silence time.Duration) { e.deposed.learn(now, silence) }
+// A long one counts if this writer has had the like as a follower: no successor would be free of them.
+func (e *Election) Deposed(now, silence time.Duration) {
+	e.deposed.learn(now, silence, max(timers.ShortPause, e.held.patience(now)))
+}
 
 // gone reports whether the leader has been silent for longer than it asks for. What has held this writer up
 // may hold the leader a little longer. Where every candidate is starved of CPU, the leader is probably no

@@ -128,6 +128,7 @@ type Policy struct {
 	// These are as of the last observation.
 	now, trip time.Duration
 	term      uint64
+	led       bool
 	// stray is a writer that has the bucket and no leader, or zero.
 	stray  uint64
 	chores Chores
@@ -144,6 +145,9 @@ func (p *Policy) Tick(s Sample) {
 	if p.opens != 0 && p.now >= p.opens {
 		p.slept += s.Elapsed - s.Awake
 	}
+	if !p.led {
+		p.held.learn(p.now, s.Elapsed, timers.MaxSilence)
+	}
 	p.paused = p.paused || s.Elapsed > timers.Hiccup
 	if p.silences.length += s.Elapsed; p.office == nil { // The last silence of a term may be what ended it.
 		p.silences.end(p.now)
@@ -156,7 +160,7 @@ func (p *Policy) Decide(o *Observation) []Action {
 	if o.Term != p.term || !leader.GetBehind() {
 		p.pass = Pass{}
 	}
-	p.now, p.trip, p.term = o.Now, o.roundTrip(), o.Term
+	p.now, p.trip, p.term, p.led = o.Now, o.roundTrip(), o.Term, p.office != nil
 	if p.office != nil {
 		leader = o.Self
 	}

@@ -47,19 +47,19 @@ func (s *silences) review(o *Observation, began time.Duration) {
 
 func (s *silences) end(now time.Duration) {
 	if s.since != 0 {
-		s.learn(now, s.length)
+		s.learn(now, s.length, timers.ShortPause)
 	}
 	s.since, s.length = 0, 0
 }
 
-// jitter is the longest recent silence of a leader that was alive, as of some time.
+// jitter is the longest recent silence of a writer that was alive, as of some time.
 type jitter struct{ longest, at time.Duration }
 
-// learn takes a silence, so that the next one like it costs no election. One far beyond the patience was a
-// real fault, and teaches nothing. That margin must not grow with the patience, or each fault that heals soon
-// after its failover would double the wait for the next.
-func (j *jitter) learn(now, silence time.Duration) {
-	if patience := j.patience(now); 2*silence > patience && silence < max(patience, timers.ShortPause)+timers.ShortPause/2 {
+// learn takes a silence, so that the next one like it costs no election. One far beyond both the patience and
+// what is ordinary was a real fault, and teaches nothing. That margin must not grow with the patience, or each
+// fault that heals soon after its failover would double the wait for the next.
+func (j *jitter) learn(now, silence, ordinary time.Duration) {
+	if patience := j.patience(now); 2*silence > patience && silence < max(patience, ordinary)+timers.ShortPause/2 {
 		*j = jitter{silence, now}
 	}
 }

@@ -246,6 +246,43 @@ func TestFollowersThatCannotElectHearALeaderThatWakes(t *testing.T) {
 	}
 }
 
+// The hosts take every writer's cores away now and then. That is too seldom to count as a strain.
+func TestPausesThatAllWritersShareSoonCostNoTerm(t *testing.T) {
+	for _, pause := range []time.Duration{200 * ms, 600 * ms} {
+		t.Run(fmt.Sprint(pause), func(t *testing.T) {
+			s, _, _ := start(t, writers(5))
+			term := s.View().Position().Term
+			for range 12 {
+				all(s, func(n *sim.Node) {
+					n.Pause()
+					s.Run(pause)
+					n.Resume()
+					s.Run(time.Second)
+				})
+			}
+			atMost(t, "new terms", int(s.View().Position().Term-term), 3)
+		})
+	}
+}
+
+// Its peers had given up on the leader when they granted those, and follow it again.
+func TestAWriterThatWakesToOldPreVotesEndsNoTerm(t *testing.T) {
+	s, leader, _ := start(t, writers(3))
+	var candidate *sim.Node
+	s.Watch(func(_, to *sim.Node, m *raftpb.Message) bool {
+		if m.GetType() == raftpb.MsgPreVoteResp && !m.GetReject() && candidate == nil {
+			candidate = to
+			candidate.Pause()
+			leader.Resume()
+		}
+		return false
+	})
+	leader.Pause()
+	s.Run(2 * time.Second)
+	candidate.Resume()
+	s.HoldTerm(time.Second)
+}
+
 func TestSlowDisksHideNoOtherStrainFromTheRanking(t *testing.T) {
 	for sick := range 2 {
 		t.Run(fmt.Sprint(sick), func(t *testing.T) {
