@@ -145,6 +145,10 @@ func (p *Policy) Tick(s Sample) {
 	if p.opens != 0 && p.now >= p.opens {
 		p.slept += s.Elapsed - s.Awake
 	}
+	// Those who have granted its pre-vote may have a leader again by now, whose words are about to be read.
+	if p.again != 0 && s.Elapsed > timers.ShortPause+4*p.trip {
+		p.Yield(p.now+s.Awake, 0)
+	}
 	if !p.led {
 		p.held.learn(p.now, s.Elapsed, timers.MaxSilence)
 	}

@@ -165,6 +165,16 @@ func (c *Core) back(candidate *peer) {
 	}
 }
 
+// countPreVotes comes after the Tick that would show a pause, during which they may have gone out of date.
+func (c *Core) countPreVotes() {
+	for _, m := range c.preVotes {
+		if !c.counting() && !c.Lead.Yielding(c.awake) {
+			c.step(m)
+		}
+	}
+	c.preVotes = nil
+}
+
 // receiveCandidacy takes a request for a vote or a pre-vote.
 func (c *Core) receiveCandidacy(m *raftpb.Message) {
 	term := c.term()

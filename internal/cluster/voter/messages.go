@@ -71,9 +71,7 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		c.receiveCandidacy(m)
 	case raftpb.MsgPreVoteResp:
-		if !c.counting() && !c.Lead.Yielding(c.awake) {
-			c.step(m)
-		}
+		c.preVotes = append(c.preVotes, m)
 	case raftpb.MsgVoteResp:
 		// This process may be a restored copy of the one that asked, with a shorter log. The vote was
 		// for the longer one. The first release does not say whom it answers.
