@@ -35,7 +35,7 @@ With those rows, the 1,500 lasting seeds from 720,000,000 are clean, in the only
 - **The ledger at eight writes a second.** No seed was kept, and none of the later ones shows it. One process makes five a second and 20 more in each term, and only a write on the last ETag lands, so copies add nothing.
   Eight takes seven terms in 45 s. `TestOnlyNewTermsAddToTheLedgersPace` holds that bound.
 - **A writer that is starved and paused ends its successor's term.** 2,880 pauses of up to 600 ms in the simulator, with the lead given back 72 times, ended none. By reading, a candidate that is paused
-  after a majority has granted its pre-vote does so when it wakes. That majority had given up on the successor, so it too must have been held up.
+  after a majority has granted its pre-vote does so when it wakes. That majority had given up on the successor, so it too must have been held up. That [is fixed](bug-old-pre-votes-end-a-term.md).
 
 ## Checks
 
