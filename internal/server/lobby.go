@@ -79,7 +79,7 @@ func (l *lobby) makeRoom(b *budget) {
 			stays = append(stays, s)
 		}
 	}
-	for _, s := range costliestFirst(stays) {
+	for _, s := range costliestFirst(unspared(stays, b.limit/2)) {
 		if b.held.Load() <= b.limit-b.limit/8 {
 			return
 		}
@@ -87,16 +87,36 @@ func (l *lobby) makeRoom(b *budget) {
 	}
 }
 
-// stay is what a visitor has cost: the bytes that it holds, times the seconds that it has waited.
+// stay is what a visitor holds, and how long it has waited.
 type stay struct {
 	visitor *visitor
+	bytes   int64
+	waited  time.Duration
 	cost    float64
 }
 
-// costliestFirst adds to each stay the cheaper ones of its host. So a host that floods loses its own
-// connections. Behind one address, or among many, a caller that sends little and is quick goes last.
+// unspared leaves out the first to have come of those that are still within their time, up to so many bytes. In a crowd
+// of slow callers each would otherwise be closed just before it was admitted, and would come again.
+func unspared(stays []stay, spare int64) (others []stay) {
+	slices.SortFunc(stays, func(a, b stay) int { return cmp.Compare(b.waited, a.waited) })
+	for _, s := range stays {
+		if s.waited < headerTimeout {
+			if spare -= s.bytes; spare >= 0 {
+				continue
+			}
+		}
+		others = append(others, s)
+	}
+	return others
+}
+
+// costliestFirst goes by bytes times seconds, and adds to each stay the cheaper ones of its host.
+// So a host that floods loses its own connections. Behind one address, or among many, a caller that sends little and is quick goes last.
 func costliestFirst(stays []stay) []stay {
 	byCost := func(a, b stay) int { return cmp.Compare(b.cost, a.cost) }
+	for i, s := range stays {
+		stays[i].cost = float64(s.bytes) * s.waited.Seconds()
+	}
 	slices.SortFunc(stays, byCost)
 	ofHost := map[string]float64{}
 	for i, s := range slices.Backward(stays) {

@@ -3,11 +3,13 @@ package server
 import (
 	"bufio"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -132,11 +134,11 @@ func TestAFloodOfStrangersClosesNoClientAndKeepsOutNoProbe(t *testing.T) {
 type from struct {
 	net.Conn
 	host   string
-	closed bool
+	closed atomic.Bool
 }
 
 func (c *from) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.host)} }
-func (c *from) Close() error         { c.closed = true; return nil }
+func (c *from) Close() error         { c.closed.Store(true); return nil }
 
 func TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -146,19 +148,45 @@ func TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest(t *testing.T) {
 		l.enter(reader)
 		follow(l.enter(peer), http.StateHijacked)
 		l.enter(busy).admit()
+		time.Sleep(headerTimeout) // They are past their grace.
 		var flood []*from
 		for range 10 * room / connectionBytes {
-			time.Sleep(time.Millisecond)
+			time.Sleep(time.Second)
 			flood = append(flood, &from{host: "10.0.0.2"})
 			l.enter(flood[len(flood)-1])
 		}
 		synctest.Wait()
-		if reader.closed || peer.closed || busy.closed {
-			t.Errorf("closed: another host's %v, a peer's %v, one with a request %v", reader.closed, peer.closed, busy.closed)
+		if reader.closed.Load() || peer.closed.Load() || busy.closed.Load() {
+			t.Errorf("closed: another host's %v, a peer's %v, one with a request %v", reader.closed.Load(), peer.closed.Load(), busy.closed.Load())
 		}
-		open := slices.IndexFunc(flood, func(c *from) bool { return !c.closed })
-		if kept := flood[open:]; len(kept) > room/connectionBytes || len(kept) < room/connectionBytes/2 || slices.ContainsFunc(kept, func(c *from) bool { return c.closed }) {
+		open := slices.IndexFunc(flood, func(c *from) bool { return !c.closed.Load() })
+		if kept := flood[open:]; len(kept) > room/connectionBytes || len(kept) < room/connectionBytes/2 || slices.ContainsFunc(kept, func(c *from) bool { return c.closed.Load() }) {
 			t.Errorf("of %d, the first that is open is %d", len(flood), open)
 		}
 	})
+}
+
+// Each caller needs a second to be admitted, and ten times as many come in that time as there is room for.
+func TestSomeOfACrowdAlwaysGetIn(t *testing.T) {
+	for name, hosts := range map[string]int{"behind one address": 1, "each with its own": 1 << 16} {
+		synctest.Test(t, func(t *testing.T) {
+			const places, seconds = room / connectionBytes, 5
+			l, admitted := newLobby(), new(atomic.Int64)
+			l.shrink()
+			for i := range 10 * places * seconds {
+				conn := &from{host: fmt.Sprint("10.0.", i%hosts/256, ".", i%hosts%256)}
+				v := l.enter(conn)
+				time.AfterFunc(time.Second, func() {
+					if !conn.closed.Load() {
+						v.admit()
+						admitted.Add(1)
+					}
+				})
+				time.Sleep(time.Second / (10 * places))
+			}
+			if got := admitted.Load(); got < (seconds-1)*places/3 {
+				t.Errorf("%s: %d got in", name, got)
+			}
+		})
+	}
 }

@@ -119,7 +119,7 @@ func follow(conn net.Conn, state http.ConnState) {
 func (v *visitor) stayIn(b *budget) (s stay, ok bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return stay{v, float64(v.held.taken) * time.Since(v.since).Seconds()}, v.waitsIn(b)
+	return stay{visitor: v, bytes: v.held.taken, waited: time.Since(v.since)}, v.waitsIn(b)
 }
 
 func (v *visitor) waitsIn(b *budget) bool { return v.held.budget == b && v.held.taken > 0 }
