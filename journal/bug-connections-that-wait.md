@@ -17,9 +17,12 @@ for the largest headers when net/http reads under its short deadline.
 **Wrong guesses.** Closing the oldest first: a flood of large headers then leaves a handshake only a moment. Closing the largest first: a silent flood then closes every handshake.
 Pausing the reads of large strangers saved too little processor time to keep.
 
+**What it broke.** 14,000 clients that connected at once, 300 ms away, never got in (`fleet-that-reconnects-never-gets-in`, by a tester, a model). The costliest connections were the handshakes that had nearly ended.
+Half of the room now goes to the first that came, until their deadline. The other half turns over as before, so a flood still keeps out no quick probe, which pausing the listener would. All get in within 23 s, against 12 s and 750 MiB with no bound.
+
 **Cost.** Two uncontended locks for each read. A node keeps at most 16,384 idle connections of clients. Of over about 2,000 TLS handshakes at one instant, some must be repeated.
 Processor time is not bounded: a flood that reopens each connection at once keeps the node parsing, as one that hangs up by itself always could. With 10,000 such connections and the flood on the
 writers' four cores, probes waited for seconds, some for over 5, and the lead moved. Under TLS, with the flood on a core of its own, they took 40 ms at most.
 
 **Tests.** `TestUnfinishedHeadersOverHTTP1AreCharged`, `TestConnectionsThatWaitAreBoundedInEveryState`, `TestAFloodOfStrangersClosesNoClientAndKeepsOutNoProbe`,
-`TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest`. On a real writer, seven kinds of flood took 160 to 530 MiB, and a reader and a restarted writer joined during each.
+`TestSomeOfACrowdAlwaysGetIn`, `TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest`. On a real writer, seven kinds of flood took 160 to 530 MiB, and a reader and a restarted writer joined during each.
