@@ -8,7 +8,7 @@ Found by a tester (a model) of [the fix for ended clusters](bug-ended-cluster-re
 before it hung. And a hung peer that read the records for a restarted writer did not read the claim, though that writer took it to have.
 
 **Fix** (`voter/epoch.go`).
-- A doubt ends only with a sight of the claim, or on the word of a majority. That needs no clock.
+- A doubt ends only with a sight of the claim, or on the word of a majority. That needs no clock. Two peers will do if their clocks are not 5 s behind, since a machine that was frozen with its clocks shows by that.
 - A writer that has applied nothing for 40 s, by either of its clocks, doubts again. A restore watches for 45 s if any writer may still run. A sight from within the standstill does not count, since the restore may end just after it.
 - A leader asks again when it answers: the writers that acknowledged the entry must have no doubt, or include a majority with none. Otherwise the outcome is unknown.
 - A writer in doubt asks for the claim to be read along with the records.
@@ -16,6 +16,7 @@ before it hung. And a hung peer that read the records for a restarted writer did
 | Tried | Why it failed |
 |---|---|
 | Read the claim before a ledger is created, since a restore deletes the old one | It adds a call to a bare majority's first save, and two tests of failover missed their limits. The standstill covers the same writers, unless their clocks were frozen. |
+| Take only a majority's word | A tester (a model) found that with one of five writers dead, a restart of two stopped all saves until the bucket was back (`TestAStrongQuorumOfWhichUnderHalfRestartsNeedsNoBucket`). |
 | Notice a standstill at the next tick | A suspended machine's tick is not due when it wakes, and it confirmed a change first. The loop now ticks at once when the wall clock has leapt. |
 
 **Cost.** During an outage of the bucket, changes stop until it is back if half of the writers restart at once, or if nothing can be saved for 40 s. One writer of three that is down for that long is enough.

@@ -8,6 +8,9 @@
 
 **Fix.** A writer in a new place records both as soon as most voters are shown to use it, and uploads wait for that. So a writer that is alone on a copy no longer uploads to it either.
 
-**Cost.** The first writes after a move, or a change of endpoint, wait for a second or two. They are refused after 5 s.
+A tester (a model) of that fix found two gaps, in `rollup-lands-before-a-move-is-recorded`. Maintenance did not wait. And a majority that had not yet recorded the move could go back without the writer that had.
+So a writer now stays in doubt of its epoch until it has recorded the move. Changes need a majority with no doubt, and uploads, maintenance and merges wait for the same.
 
-**Test.** `TestAWriterThatMayUploadInANewPlaceRefusesTheOldOne`.
+**Cost.** After a move, or a change of endpoint, a writer is ready a second or two later.
+
+**Tests.** `TestAWriterThatMayUploadInANewPlaceRefusesTheOldOne`, `TestNothingLandsInANewPlaceUntilAMajorityRefusesTheOldOne`.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/cluster/voter"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -57,14 +58,25 @@ func (w *writer) recordMove(ctx context.Context) error {
 			return users.Has(m)
 		}
 		if members.Voters().Quorum(shown) && w.node.recordPlace(w.witnessed.Load()) {
-			w.node.moving.Store(false)
+			w.movedHere.Store(true)
 			break
 		}
 	}
 	return nil
 }
 
-// awaitMove keeps uploads out of a new place until the move is recorded. Otherwise the writers could go back, and leave saved files behind.
+// vouchForEpoch leaves a writer in doubt of its epoch until it has recorded its move. So once the Core has no doubt, a
+// majority would refuse the old place, and the rest could not go back without them.
+func (w *writer) vouchForEpoch(core *voter.Core) {
+	if !w.node.confirmed() || w.node.moving.Load() && !w.movedHere.Load() {
+		return
+	}
+	if core.SawEpoch(); core.EpochStands() {
+		w.node.moving.Store(false)
+	}
+}
+
+// awaitMove keeps all new objects out of the catalog until a move is recorded. Otherwise the writers could go back, and leave saved files behind.
 func (n *Node) awaitMove(ctx context.Context) error {
 	for began := n.cfg.Runtime.Now(); n.moving.Load(); {
 		if n.cfg.Runtime.Now().Sub(began) >= movePatience || n.cfg.Runtime.Sleep(ctx, timers.Pulse) != nil {

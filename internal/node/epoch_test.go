@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -365,6 +367,46 @@ func TestAWriterThatMayUploadInANewPlaceRefusesTheOldOne(t *testing.T) {
 	}
 	if err := <-n.ended; err == nil || !strings.Contains(err.Error(), "older copy") {
 		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestNothingLandsInANewPlaceUntilAMajorityRefusesTheOldOne(t *testing.T) {
+	for name, hasLanded := range map[string]func(moved *cluster, head string) bool{
+		"a commit": func(moved *cluster, _ string) bool {
+			_, command := moved.newChange()
+			_, err := moved.nodes["w1"].Propose(moved.Context(), command)
+			return err == nil
+		},
+		"maintenance": func(moved *cluster, head string) bool {
+			_, etag, _ := maintenance.ReadHead(moved.Context(), moved.bucket)
+			return etag != head
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newSettledCluster(t)
+			c.stopAll()
+			moved := c.copyBucket()
+			_, head, _ := maintenance.ReadHead(t.Context(), moved.bucket)
+			witnessed := func() (indexes []string) {
+				for _, name := range threeWriters {
+					identity, err := os.ReadFile(filepath.Join(c.dir, name, "identity.json"))
+					c.must(err)
+					indexes = append(indexes, regexp.MustCompile(`"witnessed":"\d+"`).FindString(string(identity)))
+				}
+				return indexes
+			}
+			before, recorded := witnessed(), 0
+			moved.startWriters(threeWriters...)
+			moved.await("it has landed", func() bool { return hasLanded(moved, head) })
+			for i, index := range witnessed() {
+				if index != before[i] {
+					recorded++
+				}
+			}
+			if recorded < 2 {
+				t.Errorf("%d writers have recorded the move", recorded)
+			}
+		})
 	}
 }
 

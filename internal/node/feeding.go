@@ -191,6 +191,9 @@ func (l *landings) conclude(command []byte, verdict error) {
 
 // confirm turns to the other writers if this one cannot read the bucket, since a compactor keeps its feed for that.
 func (w *writer) confirm(command []byte) error {
+	if err := w.node.awaitMove(w.ctx); err != nil {
+		return model.Refuse(model.NoMajority, "%v", err)
+	}
 	byPeer := func() bool {
 		return slices.ContainsFunc(w.helpers.heard(w.node.Status().Near), func(m roster.Member) bool {
 			result, err := w.sendErrand(w.ctx, m, errand{Landing: command})

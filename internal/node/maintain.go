@@ -49,7 +49,15 @@ func newMaintainer(n *Node, database Database) *maintainer {
 
 // lead starts a leader's maintenance, which runs until ctx ends.
 func (m *maintainer) lead(ctx context.Context, t *term) {
-	m.start(func() error { return m.runner.Lead(ctx, t) })
+	m.start(func() error {
+		for err := m.node.awaitMove(ctx); err != nil && ctx.Err() == nil; {
+			t.Behind(err.Error())
+			if err = m.node.awaitMove(ctx); err == nil {
+				t.Behind("")
+			}
+		}
+		return m.runner.Lead(ctx, t)
+	})
 }
 
 // compact starts a compactor's maintenance, which runs until ctx ends.

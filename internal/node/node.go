@@ -49,7 +49,7 @@ type Node struct {
 	moved atomic.Pointer[identity]
 	// home is the place that the identity names by now, which may be "". A copy of the identity does not follow a move.
 	home atomic.Pointer[string]
-	// moving is set on a writer in a new place until its directory would refuse the old one.
+	// moving is set on a writer in a new place until its directory, and those of a majority, would refuse the old one.
 	moving atomic.Bool
 	// The one for the node's role is set, except while the node starts or starts over.
 	writer atomic.Pointer[writer]

@@ -14,17 +14,18 @@ import (
 // without the bucket it looks like a power cut or a partition, and the changes and reads that they confirmed would be wrong.
 //
 // So a writer doubts its epoch when it starts, and whenever it has applied nothing for as long as a restore watches.
-// The doubt ends with a sight of the bucket, or on the word of a majority that has none. One writer's word is not
-// enough: it may have been frozen through the restore, along with its clocks.
+// The doubt ends with a sight of the bucket, or on the word of peers that have none: a majority, or two whose clocks
+// are not behind. One that is behind may have been frozen through the restore, along with its clocks.
 
 var (
-	errEpochInDoubt = model.Refuse(model.NoMajority, "most writers have restarted or stood still, and the bucket has not yet shown that no restore has ended the cluster")
+	errEpochInDoubt = model.Refuse(model.NoMajority, "too many writers have restarted or stood still, and the bucket has not yet shown that no restore has ended the cluster")
 	errSavedInDoubt = errors.New("the outcome is unknown: " + errEpochInDoubt.Error())
 )
 
 // epoch is what a writer knows of whether a restore has ended its cluster.
 type epoch struct {
 	stands bool
+	moved  bool
 	// still is set from timers.Standstill after the last entry was applied until the next is. A restore may
 	// end the epoch at any moment of that time, so nothing that is learnt in it counts.
 	still bool
@@ -37,6 +38,9 @@ type epoch struct {
 
 // SawEpoch tells the Core that the bucket has shown its epoch since this process started, and since any World.DoubtEpoch.
 func (c *Core) SawEpoch() { c.epoch.stands = !c.epoch.still }
+
+// Moved tells the Core that this run began on another bucket than the last. Only a majority can then vouch for the epoch.
+func (c *Core) Moved() { c.epoch.moved = true }
 
 // Overslept reports whether a Tick must come before the next Flush, though none is due: the machine has been suspended.
 func (c *Core) Overslept(wall time.Time) bool { return wall.Round(0).Sub(c.wall) >= timers.Standstill }
@@ -53,9 +57,19 @@ func (c *Core) reviewEpoch() {
 		}
 		e.still, e.applied, e.now, e.wall = false, c.applied, c.now, c.wall.Round(0)
 	}
-	if !e.stands && c.quorums.Quorum(c.vouchesForEpoch) {
+	if !e.stands && c.epochIsVouchedFor() {
 		c.SawEpoch()
 	}
+}
+
+func (c *Core) epochIsVouchedFor() bool {
+	punctual := 0
+	for _, id := range c.quorums.New {
+		if c.vouchesForEpoch(id) && c.wall.Sub(time.Unix(0, c.peers.byID[id].pulse.GetWall())) < timers.RestoreWatch-timers.Standstill {
+			punctual++
+		}
+	}
+	return punctual >= 2 && !c.epoch.moved || c.quorums.Quorum(c.vouchesForEpoch)
 }
 
 // vouchesForEpoch reports whether a peer has said, since this writer's doubt began, that it has none.
@@ -71,6 +85,9 @@ func (c *Core) epochInDoubt(in func(id uint64) bool) bool {
 	sure := func(id uint64) bool { return in(id) && !doubts(c.peers.byID[id]) }
 	return !c.epoch.stands || slices.ContainsFunc(c.peers.all, doubts) && !c.quorums.Quorum(sure)
 }
+
+// EpochStands reports whether this writer would confirm a change, as far as a restore goes.
+func (c *Core) EpochStands() bool { return !c.epochInDoubt(c.mayAnswer) }
 
 // mayAnswer holds for more writers than live does: a peer's answer can overtake the pulse that shows it cleared.
 func (c *Core) mayAnswer(id uint64) bool { return id == c.Self.ID || c.peers.byID[id].present() }

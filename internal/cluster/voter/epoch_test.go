@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -130,4 +131,40 @@ func TestAClusterThatStoodStillForLessThanARestoreWatchesNeedsNoBucket(t *testin
 	s.Run(30 * time.Second)
 	leader.Start()
 	mustSave(t, s)
+}
+
+func TestAStrongQuorumOfWhichUnderHalfRestartsNeedsNoBucket(t *testing.T) {
+	for size, restarted := range map[int]int{4: 1, 5: 2} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			s, _, followers := start(t, writers(size))
+			followers[0].Crash()
+			setBucket(false, s.Nodes...)
+			for _, n := range followers[1:][:restarted] {
+				n.Crash()
+				n.Start()
+			}
+			mustSave(t, s)
+		})
+	}
+}
+
+func TestAMinorityThatWasFrozenWithItsClocksVouchesForNoEpoch(t *testing.T) {
+	s, leader, followers := start(t, writers(5))
+	setBucket(false, s.Nodes...)
+	frozen, restarted := []*sim.Node{leader, followers[0]}, followers[1:]
+	for _, n := range frozen {
+		n.Suspend()
+	}
+	for _, n := range restarted {
+		n.Crash()
+	}
+	s.Run(timers.RestoreWatch)
+	for _, n := range frozen {
+		n.Skew = -timers.RestoreWatch
+		n.Resume()
+	}
+	for _, n := range restarted {
+		n.Start()
+	}
+	mustWaitForTheBucket(t, s, leader)
 }

@@ -78,7 +78,7 @@ func (c *Core) finishRead(context []byte, at model.Position) {
 		return
 	}
 	confirm := c.Replica.Confirm
-	if c.epochInDoubt(c.mayAnswer) { // A restored cluster may have saved more.
+	if !c.EpochStands() { // A restored cluster may have saved more.
 		c.reads.Expire(c.awake, errEpochInDoubt)
 		confirm = c.Replica.ConfirmLag
 	}
