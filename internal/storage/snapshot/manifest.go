@@ -7,7 +7,6 @@ package snapshot
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -42,7 +41,8 @@ func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
 }
 
-// A stored manifest is the magic, the format, the length and checksum of the body, and the body.
+// A stored manifest is the magic, the format, the length and checksum of the body, and the body. That holds in every
+// format, so that damage can be told from a newer one.
 const (
 	magic       = "KEELSNAP"
 	headerBytes = len(magic) + 4 + 4 + 8
@@ -142,7 +142,7 @@ func ParseManifest(data []byte) (*Manifest, error) {
 	}
 	var p logpb.Manifest
 	if body := data[headerBytes:]; len(body) != int(h.length) || xxhash.Sum64(body) != h.checksum || proto.Unmarshal(body, &p) != nil {
-		return nil, cmp.Or(err, damaged("the manifest fails its checksum"))
+		return nil, damaged("the manifest fails its checksum")
 	}
 	// A newer build writes a newer format only for a newer level. With a level that is known, the header is damaged.
 	if members := p.GetSummary().GetRoster(); err != nil && (members.GetCluster() == "" || level.FromStored(members.GetLevel()).Check() != nil) {

@@ -157,6 +157,10 @@ func TestAFlippedFormatIsToldFromANewerOne(t *testing.T) {
 			if _, err := ParseManifest(data); !errors.Is(err, want) {
 				t.Fatalf("level %d, bit %d: %v", at, bit, err)
 			}
+			data[len(data)-1] ^= 1
+			if _, err := ParseManifest(data); !errors.Is(err, ErrDamaged) {
+				t.Fatalf("level %d, bit %d and one of the body: %v", at, bit, err)
+			}
 		}
 	}
 }
