@@ -7,4 +7,7 @@
 **Fix.** The checksummed body holds the level, and a newer build writes a newer format only for a newer level. An unknown format over a known level is therefore damage, on a
 disk and in a checkpoint. The simulator no longer excuses such an exit.
 
+**Again.** Lasting seed 942,000,904 at c70d976 flipped a bit of the format, and later one of the body. With no level to go by, that was still taken for a newer format. A body that fails its checksum is now damage in any
+format, so later builds must keep the header's layout.
+
 **Test.** `TestAFlippedFormatIsToldFromANewerOne`.

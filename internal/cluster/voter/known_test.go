@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 )
@@ -39,4 +40,19 @@ func TestAStopDelaysNoChangeByMoreThanAHandover(t *testing.T) {
 			known.Race(t, late)
 		})
 	}
+}
+
+// The look at the bucket may begin only once the standstill has ended, and changes are refused until it is answered.
+func TestAMajorityThatReturnsToASlowBucketSavesInTime(t *testing.T) {
+	s, leader, f := start(t, writers(3))
+	all(s, func(n *sim.Node) { n.BucketLatency = 1500 * ms })
+	leader.Crash()
+	f[0].Crash()
+	s.Run(timers.Standstill + 4*time.Second)
+	leader.Start()
+	var late error
+	if took := outage(s, 100*ms, time.Minute, leader, f[1]); took > promised {
+		late = fmt.Errorf("no change was saved for %v", took)
+	}
+	known.Race(t, late)
 }
