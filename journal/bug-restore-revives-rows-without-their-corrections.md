@@ -10,8 +10,11 @@ With a late point, and too short a retention on both tables or an undone delete,
 **Fix.** The corrections cannot return, and the rows must, since that is what such a restore is for. It now goes by the removal itself. Where the newest state has expired rows since the source, or a delete is undone, and the grace
 may have passed, the report names those rows. No new rollup of them is whole. Nor is a restored one, unless the newest state still has its windows, which then tell of every late point. Rows that the restored retention takes again are not named.
 
+**A second fix.** The model of points had let a late point leave no trace, and had excused all of the past whenever the report raised a doubt. It now counts every such point as lost, and takes its excuses from the objects that are left and from
+the history that ended. That showed a window which was whole, without its late point, until its restored retention took it again. Such a window is now withheld too, in its own table only.
+
 **Weighed.** Expiring the rows again would defeat a restore after a mistaken retention. Doubting every expiry would stop `wholeUntil` a retention ago after each ordinary restore.
 
 **Cost.** After such a restore the operator must vouch for those windows, even if no late point came.
 
-**Test.** `TestRowsThatReturnWithoutTheirCorrectionAreNamedAndNotWhole`, `TestANewRollupOfRowsThatHadExpiredIsNotWhole`, `TestAnUndoIsInDoubtOnlyOnceTheGraceHasPassed`, `TestRowsThatExpireAgainAreNotNamed`.
+**Test.** `TestRowsThatReturnWithoutTheirCorrectionAreNamedAndNotWhole`, `TestANewRollupOfRowsThatHadExpiredIsNotWhole`, `TestAnUndoIsInDoubtOnlyOnceTheGraceHasPassed`, `TestRowsThatExpireAgainAreNotNamed`, `restore-revives-a-window-that-is-to-expire-again.txt`.

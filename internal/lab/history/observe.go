@@ -116,7 +116,7 @@ func (p *player) settle(w words) error {
 func (p *player) releaseForRetention(by meaning.Time) error {
 	awaiting := p.model
 	p.model = awaiting.Clone()
-	p.model.AwaitTakeBack(meaning.Span{})
+	p.model.ReleaseSweep()
 	waits := p.undone(by)
 	if waits == nil {
 		p.model = awaiting

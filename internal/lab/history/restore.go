@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"time"
@@ -71,18 +72,18 @@ func (p *player) restore(w words) error {
 	p.node.stop()
 	report, err := p.restoreCluster(from, victims)
 	lost := meaning.Span{From: from.taken, To: p.now() - time.Second}
-	if err == nil && report.Doubted { // Nothing here takes the objects back, and they may hold late points.
-		lost.From = meaning.Always / 2
-		from.model.AwaitTakeBack(meaning.Span{From: meaning.Always, To: p.now() + max(0, p.skew) + 1})
+	if err == nil && len(report.Unlisted) > 0 { // Nothing here takes the objects back, and they may hold late points.
+		var tables []string
+		for _, o := range report.Unlisted {
+			tables = append(tables, path.Base(path.Dir(o.Key)))
+		}
+		from.model.Leave(tables, lost.To, p.now()+max(0, p.skew)+1)
 	}
 	if err == nil && slices.ContainsFunc(report.Unlisted, func(o recovery.Object) bool { return o.Windows != nil }) {
 		from.model.AwaitWindows(p.model)
 	}
 	from.model.Forget(p.model, lost, from.lag)
 	if err == nil {
-		for _, rows := range report.Lapsed {
-			from.model.Lapse(p.spanOf(rows))
-		}
 		err = from.model.Ease(p.model, awaited(report))
 	}
 	p.backup, p.model, p.node = nil, from.model, newNode(p.cluster, p.options.Logger)
@@ -104,11 +105,6 @@ func (p *player) restore(w words) error {
 	}
 	// Destructive time is that of the backup, and would take as long again to catch up.
 	return p.order("ConfirmClock", fields{"time": p.instant(p.now())})
-}
-
-// spanOf cuts a range to the times that a history can have.
-func (p *player) spanOf(r recovery.Range) meaning.Span {
-	return meaning.Span{From: max(r.From.Sub(p.start), meaning.Always/2), To: min(r.To.Sub(p.start), meaning.Never/2) + 1}
 }
 
 // awaited returns, by table, the rollups for which a restore has paused its retention.

@@ -45,9 +45,11 @@ func (v *View) ExpiredRows(table string, after uint64) (spans []model.Span) {
 	return spans
 }
 
-// MarkGone is for the first state of an epoch, whose raw table may lack points that its whole windows count.
+// MarkGone is for the first state of an epoch, in which a table may lack points that the whole windows above it count.
 func (s *State) MarkGone(table string, span model.Span) {
-	if s.checkRoom(table) == nil {
+	if r := s.Table(table).Rollup; r != nil {
+		s.edit(table).Rollup.whole.cut(r.align(span))
+	} else if s.checkRoom(table) == nil {
 		s.markGone(table, span)
 	}
 }

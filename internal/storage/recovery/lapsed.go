@@ -31,14 +31,10 @@ func (r *Restore) findLapsed() {
 	for _, table := range latest.SortedTables() {
 		root := latest.Root(table.Name)
 		raw := withoutAll(latest.ExpiredRows(root, r.Source.Index), slices.Collect(source.Table(root).ExpiredAfter(0))...)
-		// Where a rollup still has its windows, those tell of every late point.
+		// A rollup that still has its windows is left out, since those tell of every late point.
 		spans := withoutAll(raw, withoutAll(raw, latest.ExpiredRows(table.Name, r.Source.Index)...)...)
-		named := rangesOf(table.Name, withoutAll(spans, r.expiresAgain(table.Name)...))
-		if r.Lapsed = append(r.Lapsed, named...); table.Rollup != nil {
-			r.doubts = append(r.doubts, named...)
-		} else {
-			r.gone = append(r.gone, rangesOf(root, raw)...)
-		}
+		r.gone = append(r.gone, rangesOf(table.Name, spans)...)
+		r.Lapsed = append(r.Lapsed, rangesOf(table.Name, withoutAll(spans, r.expiresAgain(table.Name)...))...)
 	}
 	r.Lapsed = joined(r.Lapsed)
 }

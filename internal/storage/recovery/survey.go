@@ -43,7 +43,7 @@ type Restore struct {
 	revived []*logpb.Hold
 	// stays are the holds that stood, and that the source cannot have.
 	stays []*logpb.Hold
-	// gone says where no new window is to be called whole, and doubts where none at all is.
+	// gone says where one table may lack points, and doubts where all of its chain may.
 	gone, doubts []Range
 
 	watch     Watch

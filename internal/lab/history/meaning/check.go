@@ -127,14 +127,29 @@ func (m *Model) Settled(name string, sight Sight, by Time) error {
 	return nil
 }
 
-// AwaitTakeBack follows a restore that has left objects. With the zero Span it follows the release of the sweep.
-func (m *Model) AwaitTakeBack(past Span) {
+// Leave follows a restore that has left objects of some tables. It cannot read them, so they may hold late points of any
+// time up to lost. Only those tables' families wait for take-back, up to until, unless one has no file to tell its objects by.
+func (m *Model) Leave(tables []string, lost, until Time) {
+	if m.rules != Full {
+		return
+	}
+	m.doubted = append(m.doubted, Span{Always / 2, lost + 1})
 	for _, t := range m.tables {
-		t.unchecked = past
+		if slices.ContainsFunc(tables, func(name string) bool {
+			left := m.tables[name]
+			return left == nil || !left.shows(Span{Always, Never}) || m.root(left) == m.root(t)
+		}) {
+			t.unchecked = Span{Always, until}
+		}
 	}
-	if (past == Span{}) {
-		m.ended = nil
+}
+
+// ReleaseSweep ends the wait for take-back.
+func (m *Model) ReleaseSweep() {
+	for _, t := range m.tables {
+		t.unchecked = Span{}
 	}
+	m.ended = nil
 }
 
 // AwaitWindows follows a restore that has left windows of a later history's rollups. What could not be counted in those

@@ -180,6 +180,8 @@ type Model struct {
 	rules  Rules
 	// doubted holds the times that restores have gone back over.
 	doubted []Span
+	// disowning holds the histories that restores have ended.
+	disowning []*Model
 	// standing holds the deletes that restores have repeated on rollups which had yet to count their points.
 	standing []standingDelete
 	// ended holds the histories of which take-back may yet put back windows.

@@ -57,6 +57,17 @@ func (m *Model) mayLack(t *table, row Span) bool {
 		remade := below != t && row.From < min(t.reached, below.reached) && below.hull().From < row.To // between expired rows
 		return !below.raw() && row.From < max(below.From, below.missed) || (len(below.lost) > 0 || below.interrupted) && m.worn(t, row) ||
 			m.rules == Full && (remade || slices.ContainsFunc(m.doubted, row.overlaps))
+	}) || m.rules == Full && m.disowned(t, row)
+}
+
+// disowned reports whether a history that a restore has ended may have expired a row's points, along with any trace of a
+// late one, or may not have called some window over them whole.
+func (m *Model) disowned(t *table, row Span) bool {
+	return slices.ContainsFunc(m.disowning, func(later *Model) bool {
+		root := later.tables[m.root(t).name]
+		return root != nil && (row.From < root.reached || slices.ContainsFunc(later.upward(root)[1:], func(u *table) bool {
+			return later.mayLack(u, Span{u.row(row.From).From, u.row(row.To - 1).To})
+		}))
 	})
 }
 
@@ -71,8 +82,8 @@ func (t *table) hull() Span {
 }
 
 // Forget follows a restore that went back to this model from a later one, and lost a span of time. The points
-// that were saved in that span are lost, and so no window of theirs is whole. A later point for an earlier
-// time may leave no trace. The doubt begins earlier by the lag of the backup's clocks.
+// that were saved in that span are lost, and so no window of theirs is whole. Only below level 4 may a later point for an earlier
+// time leave no trace. The doubt begins earlier by the lag of the backup's clocks.
 func (m *Model) Forget(later *Model, span Span, lag time.Duration) {
 	var delay time.Duration // Points may have been on their way for so long.
 	for _, t := range m.tables {
@@ -81,18 +92,17 @@ func (m *Model) Forget(later *Model, span Span, lag time.Duration) {
 		}
 	}
 	m.doubted = append(m.doubted, Span{span.From - lag - delay, span.To + 1})
+	m.disowning = slices.Concat(m.disowning, []*Model{later})
 	m.Skew(later.skew)
 	for name, t := range m.tables {
 		if !t.raw() || t.empty() && len(m.upward(t)) == 1 {
 			continue
 		}
 		for p, s := range later.table(name).points {
-			if _, told := t.points[p]; !told && s.shown && later.table(name).raw() && span.holds(p.Time) {
+			traced := s.shown && span.holds(p.Time) || m.rules == Full && (s.shown || s.cause == expired) && p.Time < span.To
+			if _, told := t.points[p]; !told && traced && later.table(name).raw() {
 				t.points[p] = standing{cause: lost}
 			}
 		}
 	}
 }
-
-// Lapse is for rows that a restore brings back, and of which it says that their later changes may be lost.
-func (m *Model) Lapse(span Span) { m.doubted = append(m.doubted, span) }
