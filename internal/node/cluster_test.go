@@ -69,7 +69,7 @@ type flakyBucket struct {
 }
 
 func (b *flakyBucket) Get(ctx context.Context, key string) ([]byte, string, error) {
-	if b.down.Load() || b.witnessesDown.Load() && strings.Contains(key, "witness") {
+	if b.down.Load() || b.witnessesDown.Load() && strings.HasPrefix(key, "_keelson/writers/") {
 		return nil, "", bucket.ErrThrottled
 	}
 	return b.Store.Get(ctx, key)

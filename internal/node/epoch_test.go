@@ -355,6 +355,7 @@ func TestAWriterThatMayUploadInANewPlaceRefusesTheOldOne(t *testing.T) {
 	moved := c.copyBucket()
 	moved.sockets = c.sockets
 	moved.startWriters(threeWriters...)
+	moved.await("w1 has started", func() bool { return moved.nodes["w1"].Status().Leader != "" })
 	moved.await("w1 may upload", func() bool { return moved.nodes["w1"].ConfirmEpoch(t.Context()) == nil })
 	identity, err := os.ReadFile(filepath.Join(c.dir, "w1", "identity.json"))
 	c.must(err)
