@@ -72,3 +72,8 @@ A write touches only its files' spans, up to 1,024 gaps. A window that a delete 
 **Cost.** While checkpoints fail, deletion stops at the first such object, for all tables. Under a grace of less than 30 s, an object may stay 3 s longer, and checkpoints come more often.
 
 **Test.** `TestARolledUpObjectOutlastsTheLastCheckpointThatListsIt`, `TestRollupsOutliveRawObjectsThatGoBetweenTwoCheckpoints`.
+
+## Reserved for a rollup that nobody wants
+
+**Found** by a tester (a model), in the fix above: `reserved-windows-of-an-unwanted-rollup-stay-closed`. The refusal named `policy reopen`, which was itself refused as the table had no rollup. It is now accepted wherever the table is closed.
+`TestWindowsOfARollupThatIsNotSetAgainCanBeReopened` shows it.

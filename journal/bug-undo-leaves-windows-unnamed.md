@@ -19,6 +19,8 @@
 **Fix.** For each such order the restore loads the last checkpoint before it. A checkpoint's objects wait out the same grace as the files, so it is there about as long as they are. Its final windows are taken back like the newest one's, and in their place.
 A window is left out if it has been made again since. If the raw retention does not show that it took no write, it is put only where nothing else is back.
 
+A tester found that a delete which only a second restore undid still lost its windows, unnamed: `undo-at-a-second-restore-loses-windows`. The checkpoint is now sought in the delete's own epoch, and without one the objects are named.
+
 **Not built.** For that last kind, telling a later write from the backup's own part of the window. A write of the last seconds is in no state, and would be dropped from the rollup unnamed.
 
 **Cost.** Level 4. A restore loads one more checkpoint for each such order, and fails if that is there and cannot be read.

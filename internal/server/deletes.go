@@ -153,12 +153,18 @@ func (s maintenanceService) Reopen(ctx context.Context, req *connect.Request[api
 		return respond(&api.ReopenResponse{Index: index}, err)
 	}
 	rollups, err := s.rehearse(ctx, "a reopen", order)
-	res := &api.ReopenResponse{Impact: &api.Impact{Table: order.Table}, Rollups: rollups}
+	if err != nil {
+		return nil, err
+	}
+	res := &api.ReopenResponse{Rollups: rollups}
+	if res.Impact, err = s.measureReach(ctx, s.node.Replica().View(), jobs.Reach{Table: order.Table}); err != nil {
+		return nil, err
+	}
 	for _, rollup := range rollups {
 		rollup.Large = rollup.Files > 0 // its rows may be all that is left of the span
 		res.Impact.Large = res.Impact.Large || rollup.Large
 	}
-	return respond(res, err)
+	return connect.NewResponse(res), nil
 }
 
 // screenReopen refuses what the log of level 3 would take. It leaves a retry to the log, which has its first answer.

@@ -31,7 +31,7 @@ func (v *View) planReopen(table string, span model.Span, files Lister, clock Clo
 		}
 		reaches = append(reaches, Reach{Table: r.Into, Remade: []model.Span{r.align(span)}})
 	}
-	if len(reaches) == 0 {
+	if _, closed := v.closed(table, span, files); len(reaches) == 0 && closed == nil { // A restore may have closed it for a rollup that is not set.
 		return plan{}, errNoPolicy(table, Rollup)
 	}
 	return plan{reaches, func(s *State, env Env) {

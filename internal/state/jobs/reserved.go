@@ -87,7 +87,7 @@ func (v *View) checkReserved(table string, d *logpb.RowDelete) error {
 		}
 		for _, cut := range cuts {
 			for held := range r.windows.spans(cut) {
-				return model.Refuse(model.Precondition, "the delete cuts the windows %s of rollup %q, which were frozen before the restore; run take-back first, or give whole windows of %s",
+				return model.Refuse(model.Precondition, "the delete cuts the windows %s of rollup %q, which were frozen before the restore; run take-back first, with that rollup set, or give whole windows of %s",
 					formatSpan(align(held, r.window)), r.into, time.Duration(r.window))
 			}
 		}

@@ -41,14 +41,7 @@ func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error
 	reader := &watched{Objects: t.reader}
 	file, err := t.describer.Describe(ctx, reader, o.Key, o.Bytes)
 	err = reader.blame(ctx, err)
-	ofRollup := slices.ContainsFunc(t.tables[path.Dir(o.Key)], func(table string) bool { return now.view.Jobs().Table(table).Rollup != nil })
-	switch { // A rollup's object is named only if it may be the only record of its rows.
-	case !isRefusal(err):
-	case o.Fate == Replaced:
-		if !t.isRegretted(now, file) || !t.mayOutlive(now, file) {
-			return outcome{}, nil
-		}
-	case o.Fate != Listed && ofRollup && (!o.Sole || !t.mayOutlive(now, file)):
+	if isRefusal(err) && !t.isMissed(now, o, file) {
 		return outcome{}, nil
 	}
 	var result outcome
@@ -61,6 +54,23 @@ func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error
 		return outcome{left: err.Error(), lacking: t.mayHold(o, file)}, nil
 	}
 	return result, err
+}
+
+// isMissed reports whether an object that is no sound file of raw rows may be the only record of some. If it does not say
+// which table it is of, it may be of any that shares its folder.
+func (t *taker) isMissed(now present, o Object, described model.File) bool {
+	tables := t.tables[path.Dir(o.Key)]
+	if described.Table != "" {
+		tables = []string{described.Table}
+	}
+	raw := slices.DeleteFunc(slices.Clone(tables), func(table string) bool { return now.view.Jobs().Table(table).Rollup != nil })
+	switch {
+	case o.Fate == Replaced && described.Table == "":
+		return slices.ContainsFunc(t.report.Returning, func(r Range) bool { return slices.Contains(raw, r.Table) })
+	case o.Fate == Replaced:
+		return t.isRegretted(now, described) && t.mayOutlive(now, described)
+	}
+	return o.Fate == Listed || len(tables) == 0 || len(raw) > 0 || o.Sole && t.mayOutlive(now, described)
 }
 
 // mayHold returns where an object's rows may lie, given what it has said of itself.

@@ -33,7 +33,7 @@ func (r *Restore) regret(index uint64, took []Range) {
 			root = r.past.source.Jobs().Root(took.Table)
 		}
 		gone := slices.Collect(r.past.latest.Jobs().Table(root).ExpiredAfter(0))
-		if root == took.Table {
+		if root == took.Table || r.past.epochAt(index) != r.past.latest.Roster().Epoch { // It does not know what had expired.
 			gone = []model.Span{model.AllTime()}
 		}
 		r.Outliving = append(r.Outliving, rangesOf(took.Table, gone)...)

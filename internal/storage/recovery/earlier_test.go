@@ -117,14 +117,22 @@ func TestAnUndoBringsBackTheSeriesThatTheLatestWindowLacks(t *testing.T) {
 }
 
 func TestAnUndoAtASecondRestoreBringsBackAWindow(t *testing.T) {
-	r := newRuin(t)
-	r.setRollup(t, "hours")
-	backup, again, sums := r.backUp(t), r.backUp(t), r.outlive(t)
-	r.checkpoint(t)
-	index := r.erase(t, "wind", firstHour)
-	r.purge(t, index, sums)
-	r.checkpoint(t)
-	r.restore(t, backup).undoing(t, again, index).tookBack(t, "hours")
+	for _, checkpointed := range []bool{true, false} {
+		r := newRuin(t)
+		r.setRollup(t, "hours")
+		backup, again, sums := r.backUp(t), r.backUp(t), r.outlive(t)
+		if checkpointed {
+			r.checkpoint(t)
+		}
+		index := r.erase(t, "wind", firstHour)
+		r.purge(t, index, sums)
+		r.checkpoint(t)
+		if h := r.restore(t, backup).undoing(t, again, index); checkpointed {
+			h.tookBack(t, "hours")
+		} else if taken := h.takeBack(t); len(taken.Left) != 1 || h.untaken(t) != 1 {
+			t.Errorf("with no checkpoint, got %+v", taken)
+		}
+	}
 }
 
 func TestAnOrderThatIsRepeatedWasNoMistake(t *testing.T) {

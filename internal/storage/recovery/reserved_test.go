@@ -69,3 +69,16 @@ func TestNoWindowWaitsForARollupThatOnlyAReceiptHasDropped(t *testing.T) {
 	r.leaveReceipt(t, r.order(t, &logpb.Order{Table: "hours", Action: &logpb.Order_Drop{Drop: r.ID().Bytes()}}))
 	check(t, r.restore(t, backup).trySave(t, firstHour))
 }
+
+func TestWindowsOfARollupThatIsNotSetAgainCanBeReopened(t *testing.T) {
+	h := outlivedUnset(t)
+	h.takeBack(t)
+	h.reopen(t)
+	h.save(t, firstHour)
+
+	h = deletedBeside(t)
+	h.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}})
+	h.order(t, &logpb.Order{Table: "beside", Action: &logpb.Order_Drop{Drop: h.ID().Bytes()}})
+	h.reopen(t)
+	h.save(t, firstHour)
+}

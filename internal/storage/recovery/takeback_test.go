@@ -84,7 +84,10 @@ func (h *host) GetRange(ctx context.Context, key string, offset, length int64) (
 }
 
 func (h *host) Describe(_ context.Context, _ model.Objects, key string, _ int64) (model.File, error) {
-	file := h.uploaded[key]
+	file, readable := h.uploaded[key]
+	if !readable {
+		return file, model.Refuse(model.Invalid, "its footer is damaged")
+	}
 	if file.Shard == model.RollupShard {
 		return file, model.Refuse(model.Invalid, "it is a rollup's")
 	}
@@ -445,5 +448,25 @@ func TestTakingBackAgainNamesTheSameDoubts(t *testing.T) {
 	h := r.restore(t, backup)
 	if first, again := h.takeBack(t).Doubts, h.takeBack(t).Doubts; len(first) != 1 || !slices.Equal(first, again) {
 		t.Errorf("it names %v, and then %v", first, again)
+	}
+}
+
+func TestAnObjectThatCannotSayWhatItIsIsNamedWhereItMayHoldRawRows(t *testing.T) {
+	for _, expired := range []bool{false, true} {
+		r := newRuin(t)
+		if !expired {
+			r.setRollup(t, "x/../wind") // The two tables share a folder.
+		}
+		backup := r.backUp(t)
+		damaged := r.save(t, firstHour)
+		if delete(r.uploaded, damaged.Key); expired {
+			r.expire(t, damaged)
+			r.checkpoint(t)
+		}
+		h := r.restore(t, backup)
+		h.retain(t, "wind", 100*365*24*hour)
+		if taken := h.takeBack(t); len(taken.Left) != 1 || taken.Left[0].Key != damaged.Key {
+			t.Errorf("expired: %v; got %+v", expired, taken)
+		}
 	}
 }
