@@ -13,8 +13,14 @@ may have passed, the report names those rows. No new rollup of them is whole. No
 **A second fix.** The model of points had let a late point leave no trace, and had excused all of the past whenever the report raised a doubt. It now counts every such point as lost, and takes its excuses from the objects that are left and from
 the history that ended. That showed a window which was whole, without its late point, until its restored retention took it again. Such a window is now withheld too, in its own table only.
 
+**A third fix.** A tester (a model) then hid the expiry from the newest state's records: by a reopen, by a drop that was undone, and by an expiry before the backup (`reopen-hides-a-lost-late-point`). An undone delete was also doubted
+only up to the present (`undo-of-future-rows-is-called-whole`). A restore now also goes by the rows that the source has, and by the orders since.
+
+**What is left.** A lost point that is dated ahead of both the restore and all of the source's rows leaves no trace. To doubt all that an undone delete covers would stop `wholeUntil` for good after each undone drop.
+
 **Weighed.** Expiring the rows again would defeat a restore after a mistaken retention. Doubting every expiry would stop `wholeUntil` a retention ago after each ordinary restore.
 
 **Cost.** After such a restore the operator must vouch for those windows, even if no late point came.
 
-**Test.** `TestRowsThatReturnWithoutTheirCorrectionAreNamedAndNotWhole`, `TestANewRollupOfRowsThatHadExpiredIsNotWhole`, `TestAnUndoIsInDoubtOnlyOnceTheGraceHasPassed`, `TestRowsThatExpireAgainAreNotNamed`, `restore-revives-a-window-that-is-to-expire-again.txt`.
+**Test.** `TestRowsThatReturnWithoutTheirCorrectionAreNamedAndNotWhole`, `TestANewRollupOfRowsThatHadExpiredIsNotWhole`, `TestAnUndoIsInDoubtOnlyOnceTheGraceHasPassed`, `TestRowsThatExpireAgainAreNotNamed`,
+`TestAReopenHidesNoExpiry`, `TestABackfillUnderAnEarlierExpiryIsNamed`, `TestAnUndoneDropHidesNoExpiry`, `TestAnUndoneDeleteOfRowsThatAreDatedAheadIsNamed`, `restore-revives-a-window-that-is-to-expire-again.txt`.

@@ -1,10 +1,12 @@
 package recovery
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -19,7 +21,6 @@ func (p *past) mayHaveCollected(left time.Time) bool {
 
 // findLapsed notes the rows that have expired since the source, and those that a restore since has named.
 func (r *Restore) findLapsed() {
-	source, latest := r.past.source.Jobs(), r.past.latest.Jobs()
 	for _, report := range r.past.reports {
 		if report.Start.Epoch > r.Source.Epoch {
 			r.Lapsed, r.doubts = append(r.Lapsed, report.Lapsed...), append(r.doubts, report.Lapsed...)
@@ -28,15 +29,43 @@ func (r *Restore) findLapsed() {
 	if !r.past.mayHaveCollected(r.Source.Time) {
 		return
 	}
+	source, latest, later := r.past.source.Jobs(), r.past.latest.Jobs(), r.past.laterOrders()
+	raw := map[string][]model.Span{}
 	for _, table := range latest.SortedTables() {
-		root := latest.Root(table.Name)
-		raw := withoutAll(latest.ExpiredRows(root, r.Source.Index), slices.Collect(source.Table(root).ExpiredAfter(0))...)
-		// A rollup that still has its windows is left out, since those tell of every late point.
-		spans := withoutAll(raw, withoutAll(raw, latest.ExpiredRows(table.Name, r.Source.Index)...)...)
-		r.gone = append(r.gone, rangesOf(table.Name, spans)...)
-		r.Lapsed = append(r.Lapsed, rangesOf(table.Name, withoutAll(spans, r.expiresAgain(table.Name)...))...)
+		if table.Rollup == nil {
+			raw[table.Name] = r.past.expiredSince(table, reopenedIn(later[table.Name]))
+			r.lapse(table.Name, raw[table.Name], true)
+		}
+	}
+	for _, table := range source.SortedTables() {
+		root := source.Root(table.Name)
+		switch {
+		case table.Rollup == nil:
+		case latest.Table(table.Name).Rollup == nil:
+			r.lapse(table.Name, raw[root], !slices.ContainsFunc(later[table.Name], isDrop))
+		default: // Where the latest state has kept the rollup's windows, those tell of every late point.
+			r.lapse(table.Name, common(raw[root], slices.Concat(latest.ExpiredRows(table.Name, r.Source.Index), reopenedIn(later[root]))), true)
+		}
 	}
 	r.Lapsed = joined(r.Lapsed)
+}
+
+// expiredSince returns where a raw table of the latest state may have lost rows to its retention since the source. Its
+// own record of that lacks what was reopened, and cannot be told from the source's where that has expired too.
+func (p *past) expiredSince(table *jobs.Table, reopened []model.Span) []model.Span {
+	since := p.source.Position().Index
+	spans := withoutAll(p.latest.Jobs().ExpiredRows(table.Name, since), slices.Collect(p.source.Jobs().Table(table.Name).ExpiredAfter(0))...)
+	if restored, found := p.source.Catalog().Extent(table.Name); found {
+		reopened = append(reopened, restored)
+	}
+	return append(spans, common(slices.Collect(table.ExpiredAfter(since)), reopened)...)
+}
+
+// lapse notes where a table may lack points, and names those rows if they return and are to stay.
+func (r *Restore) lapse(table string, spans []model.Span, returns bool) {
+	if r.gone = append(r.gone, rangesOf(table, spans)...); returns && len(spans) > 0 {
+		r.Lapsed = append(r.Lapsed, rangesOf(table, withoutAll(spans, r.expiresAgain(table)...))...)
+	}
 }
 
 // expiresAgain returns what a table's restored retention is past.
@@ -54,8 +83,19 @@ func (r *Restore) expiresAgain(table string) []model.Span {
 
 // lapseUndone notes the rows of a delete that is undone.
 func (r *Restore) lapseUndone(d *Delete) {
-	if past := jobs.Through(r.past.ended.UnixNano()); r.past.mayHaveCollected(d.Time) && past.Overlaps(d.span()) {
-		rows := rangeOf(d.Table, jobs.Clip(d.span(), past))
+	source, left := r.past.source, d.Time
+	root := source.Jobs().Root(d.Table)
+	// A drop also takes the record of what had expired.
+	if d.Drop && (source.Jobs().Table(root).Retention != nil || slices.ContainsFunc(r.past.laterOrders()[root], setsRetention)) {
+		left = r.Source.Time
+	}
+	// A delete may reach far into the future, whose windows must not all be doubted.
+	known := jobs.Through(r.past.ended.UnixNano())
+	if restored, found := source.Catalog().Extent(root); found {
+		known = jobs.Hull(known, restored)
+	}
+	if r.past.mayHaveCollected(left) && known.Overlaps(d.span()) {
+		rows := rangeOf(d.Table, jobs.Clip(d.span(), known))
 		r.Lapsed, r.doubts = joined(append(r.Lapsed, rows)), append(r.doubts, rows)
 	}
 }
@@ -77,3 +117,19 @@ func rangesOf(table string, spans []model.Span) (ranges []Range) {
 	}
 	return ranges
 }
+
+// common returns what lies in both some spans and others.
+func common(spans, others []model.Span) []model.Span {
+	return withoutAll(spans, withoutAll(spans, others...)...)
+}
+
+func reopenedIn(orders []*logpb.Order) (spans []model.Span) {
+	for _, order := range reopensIn(orders, 0, math.MaxUint64) {
+		spans = append(spans, jobs.SpanOf(order.GetReopen()))
+	}
+	return spans
+}
+
+func isDrop(order *logpb.Order) bool { return order.GetDrop() != nil }
+
+func setsRetention(order *logpb.Order) bool { return order.GetSet().GetKind() == jobs.Retention }

@@ -1,10 +1,13 @@
 package recovery_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/state/statetest"
@@ -20,8 +23,10 @@ type corrected struct {
 }
 
 // newCorrected lets the grace pass since the backup, or not.
-func newCorrected(t *testing.T, lapses bool) corrected {
-	c := corrected{ruin: newRuin(t)}
+func newCorrected(t *testing.T, lapses bool) corrected { return correct(t, newRuin(t), lapses) }
+
+func correct(t *testing.T, r ruin, lapses bool) corrected {
+	c := corrected{ruin: r}
 	c.raw = c.save(t, firstHour)
 	c.sums = c.rollUp(t, "hours", firstHour)
 	c.backup = c.backUp(t)
@@ -41,6 +46,24 @@ func (c corrected) expire(t *testing.T) {
 	c.ruin.expire(t, sums)
 	check(t, c.store.Delete(t.Context(), []string{c.fix.Key, sums.Key}))
 	c.checkpoint(t)
+}
+
+func (c corrected) restoreUndoing(t *testing.T, index uint64) *host {
+	c.checkpoint(t)
+	check(t, c.store.Delete(t.Context(), []string{c.newer.Key}))
+	restore := must(recovery.Survey(t.Context(), c.store, c.backup, recovery.Watch{}))
+	check(t, restore.Undo(index))
+	check(t, restore.Apply(t.Context(), 0))
+	c.State, c.Term, c.Now = c.restored(t), restore.Start.Term+1, time.Now().Add(time.Second)
+	c.Pass(0)
+	return &host{ruin: c.ruin, report: restore.Report}
+}
+
+// names reports whether the restore has named some rows of a table.
+func (h *host) names(table string, span model.Span) bool {
+	return slices.ContainsFunc(h.report.Lapsed, func(r recovery.Range) bool {
+		return r.Table == table && span.Overlaps(model.Span{Min: r.From.UnixNano(), Max: r.To.UnixNano()})
+	})
 }
 
 func TestRowsThatReturnWithoutTheirCorrectionAreNamedAndNotWhole(t *testing.T) {
@@ -78,19 +101,12 @@ func TestAnUndoIsInDoubtOnlyOnceTheGraceHasPassed(t *testing.T) {
 		if c.purge(t, index, c.fix); lapses {
 			check(t, c.store.Delete(t.Context(), []string{c.fix.Key}))
 		}
-		c.checkpoint(t)
-		check(t, c.store.Delete(t.Context(), []string{c.newer.Key}))
-		restore := must(recovery.Survey(t.Context(), c.store, c.backup, recovery.Watch{}))
-		check(t, restore.Undo(index))
-		check(t, restore.Apply(t.Context(), 0))
-		c.State, c.Term, c.Now = c.restored(t), restore.Start.Term+1, time.Now().Add(time.Second)
-		c.Pass(0)
-		h := &host{ruin: c.ruin}
+		h := c.restoreUndoing(t, index)
 		if h.takeBack(t); !lapses {
 			h.land(t, "hours", firstHour)
 		}
-		if (len(restore.Lapsed) > 0) != lapses || h.isWhole(firstHour) == lapses {
-			t.Errorf("with the grace passed (%v) it names %v, and the hour is whole: %v", lapses, restore.Lapsed, h.isWhole(firstHour))
+		if (len(h.report.Lapsed) > 0) != lapses || h.isWhole(firstHour) == lapses {
+			t.Errorf("with the grace passed (%v) it names %v, and the hour is whole: %v", lapses, h.report.Lapsed, h.isWhole(firstHour))
 		}
 	}
 }
@@ -104,4 +120,65 @@ func TestRowsThatExpireAgainAreNotNamed(t *testing.T) {
 	if h := c.restore(t, c.backup); len(h.report.Lapsed) > 0 {
 		t.Errorf("it names %v", h.report.Lapsed)
 	}
+}
+
+func TestAReopenHidesNoExpiry(t *testing.T) {
+	c := newCorrected(t, true)
+	sums := c.land(t, "hours", firstHour)
+	c.ruin.expire(t, c.raw)
+	c.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Retention}})
+	c.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Reopen{Reopen: &logpb.Span{MaxTime: firstHour.Max}}})
+	check(t, c.store.Delete(t.Context(), []string{c.fix.Key, sums.Key}))
+	c.checkpoint(t)
+	h := c.restore(t, c.backup)
+	if h.takeBack(t); !h.names("wind", firstHour) || !h.names("hours", firstHour) || h.isWhole(firstHour) {
+		t.Errorf("it names %v, and the hour is whole: %v", h.report.Lapsed, h.isWhole(firstHour))
+	}
+}
+
+func TestABackfillUnderAnEarlierExpiryIsNamed(t *testing.T) {
+	r := newRuin(t)
+	r.expire(t, r.save(t, firstHour))
+	r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Retention}})
+	c := correct(t, r, true)
+	c.land(t, "hours", firstHour)
+	c.ruin.expire(t, c.raw)
+	c.checkpoint(t)
+	if h := c.restore(t, c.backup); !h.names("wind", firstHour) {
+		t.Errorf("it names %v", h.report.Lapsed)
+	}
+}
+
+func TestAnUndoneDropHidesNoExpiry(t *testing.T) {
+	for _, table := range []string{"wind", "hours"} {
+		c := newCorrected(t, true)
+		c.expire(t)
+		c.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
+		c.Pass(time.Until(c.Now).Abs() + time.Minute) // The drop is within the grace.
+		h := c.restoreUndoing(t, c.order(t, &logpb.Order{Table: table, Action: &logpb.Order_Drop{Drop: c.ID().Bytes()}}))
+		if h.takeBack(t); !h.names(table, firstHour) || h.isWhole(firstHour) {
+			t.Errorf("of %s it names %v, and the hour is whole: %v", table, h.report.Lapsed, h.isWhole(firstHour))
+		}
+	}
+}
+
+func TestAnUndoneDeleteOfRowsThatAreDatedAheadIsNamed(t *testing.T) {
+	r, tomorrow := newRuin(t), time.Now().Add(24*time.Hour).UnixNano()
+	ahead := model.Span{Min: tomorrow, Max: tomorrow}
+	r.save(t, ahead)
+	c := correct(t, r, true)
+	h := c.restoreUndoing(t, c.erase(t, "wind", model.Span{Min: tomorrow, Max: 2 * tomorrow}))
+	if !h.names("wind", ahead) || h.names("wind", model.Span{Min: tomorrow + hour, Max: 2 * tomorrow}) {
+		t.Errorf("it names %v", h.report.Lapsed)
+	}
+}
+
+// See journal/bug-restore-revives-rows-without-their-corrections.md.
+func TestAnUndoNamesALostPointThatIsDatedAheadOfTheBackupsRows(t *testing.T) {
+	c, tomorrow := newCorrected(t, true), time.Now().Add(24*time.Hour).UnixNano()
+	ahead := c.save(t, model.Span{Min: tomorrow, Max: tomorrow})
+	index := c.erase(t, "wind", model.Span{Min: tomorrow, Max: 2 * tomorrow})
+	c.purge(t, index, ahead)
+	check(t, c.store.Delete(t.Context(), []string{ahead.Key}))
+	known.Bug(t, wrongIf(!c.restoreUndoing(t, index).names("wind", ahead.Span), "its window will be called whole"))
 }

@@ -110,6 +110,19 @@ func (p *past) sourceWhole() uint64 {
 	return p.source.Position().Index
 }
 
+// laterOrders returns, by table and oldest first, the orders that the source lacks.
+func (p *past) laterOrders() map[string][]*logpb.Order {
+	orders := slices.Concat(ordersAfter(p.latest, p.sourceWhole()), p.receipts)
+	slices.SortStableFunc(orders, func(a, b *logpb.Order) int { return cmp.Compare(a.Index, b.Index) })
+	later := map[string][]*logpb.Order{}
+	for _, order := range orders {
+		if order.Index > p.sourceWhole() {
+			later[order.Table] = append(later[order.Table], order)
+		}
+	}
+	return later
+}
+
 // left returns, in the order of their ids, the objects of the last restore that may yet be taken back.
 func (p *past) left() []Object {
 	if len(p.reports) == 0 || p.released {

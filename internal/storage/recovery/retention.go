@@ -25,14 +25,7 @@ type Eased struct {
 
 // easedRetentions returns the source's retentions that would take rows which the lost history kept.
 func (p *past) easedRetentions() (all []Eased) {
-	orders := slices.Concat(ordersAfter(p.latest, p.sourceWhole()), p.receipts)
-	slices.SortStableFunc(orders, func(a, b *logpb.Order) int { return cmp.Compare(a.Index, b.Index) })
-	later := map[string][]*logpb.Order{}
-	for _, order := range orders {
-		if order.Index > p.sourceWhole() {
-			later[order.Table] = append(later[order.Table], order)
-		}
-	}
+	later := p.laterOrders()
 	for _, table := range p.source.Jobs().SortedTables() {
 		restored := table.Retention
 		if restored == nil {
@@ -59,7 +52,7 @@ func (p *past) easedRetentions() (all []Eased) {
 // lastRetention returns what the lost history ended with, given the table's orders since the source. With no policy keep is zero.
 func (p *past) lastRetention(table string, orders []*logpb.Order) (keep int64, paused bool) {
 	from, after := p.latest, p.whole.Index
-	if slices.ContainsFunc(orders, func(order *logpb.Order) bool { return order.GetDrop() != nil }) {
+	if slices.ContainsFunc(orders, isDrop) {
 		from, after = p.source, 0 // A drop clears the policy too, and may be undone.
 	}
 	policy := from.Jobs().Table(table).Retention
