@@ -33,6 +33,8 @@ type outcome struct {
 	doubt string
 }
 
+func (o *outcome) addDoubt(doubt string) { o.doubt = strings.TrimPrefix(o.doubt+"; "+doubt, "; ") }
+
 // take returns an error only if it is worth trying again.
 func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error) {
 	if o.Windows != nil {
@@ -152,6 +154,9 @@ func (t *taker) add(ctx context.Context, now present, o Object, described descri
 		if change.Add, err = t.copyApart(ctx, now, file, open, frozen, &result); len(change.Add) > 0 {
 			change.Origins = origins
 		}
+		if rollups := t.putOver(o, described); result.rows > 0 && len(rollups) > 0 {
+			result.addDoubt(fmt.Sprintf("its rows are added, but may not be counted by %q, whose windows there are put back as they were before it; `keelson policy reopen` has them made from the raw rows", rollups))
+		}
 		if result.taken = result.rows > 0 || result.left == ""; err != nil || t.dryRun {
 			return result, missed(stale, err)
 		}
@@ -180,7 +185,8 @@ func (t *taker) copyApart(ctx context.Context, now present, file model.File, ope
 		}
 		if all, result.rows = append(all, copies...), result.rows+rows; rows > 0 && !named {
 			_, why := door.Closed(span)
-			result.doubt, named = strings.TrimPrefix(fmt.Sprintf("%s; its rows are added, but %v", result.doubt, why), "; "), true
+			result.addDoubt(fmt.Sprintf("its rows are added, but %v", why))
+			named = true
 		}
 	}
 	return all, nil

@@ -25,6 +25,23 @@ func (t *taker) superseded(now present, o Object) (spans []model.Span) {
 	return spans
 }
 
+// putOver names the rollups whose windows may be put back over a write that no state has. The lost history took one in a
+// frozen window if the rollup was cleared, or the window reopened.
+func (t *taker) putOver(o Object, described description) (rollups []string) {
+	if o.Fate != Late && o.Fate != Unsure || described.merge {
+		return nil
+	}
+	for table, sets := range t.sets {
+		if slices.ContainsFunc(sets, func(set Object) bool {
+			return set.Windows.root() == described.Table && len(withoutAll(within(set.Windows.Settled, described.Span), set.Windows.Imperfect...)) > 0
+		}) {
+			rollups = append(rollups, table)
+		}
+	}
+	slices.Sort(rollups)
+	return rollups
+}
+
 // takeWindows returns an error only if it is worth trying again. The last seconds of the lost history may have
 // changed any window, so none is called whole until an operator vouches for it.
 func (t *taker) takeWindows(ctx context.Context, now present, o Object) (result outcome, err error) {

@@ -434,6 +434,21 @@ func TestARollupWithNoRowInTheBackupOutlivesARepeatedDrop(t *testing.T) {
 	r.restore(t, backup).tookBack(t, "hours")
 }
 
+// A cleared rollup's frozen window refuses no write.
+func TestAPointThatIsNewerThanTheWindowPutOverItIsNamed(t *testing.T) {
+	for span, named := range map[model.Span]bool{{Min: 1, Max: 1}: true, {Min: hour, Max: hour}: false} {
+		r, backup, _ := beforeMistake(t, false)
+		r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
+		r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Retention}})
+		r.checkpoint(t)
+		late := r.save(t, span)
+		taken := r.restore(t, backup).takeBack(t)
+		if named != slices.ContainsFunc(taken.Doubts, func(f recovery.Finding) bool { return f.Key == late.Key }) {
+			t.Errorf("with a point at %d, got %+v", span.Min, taken)
+		}
+	}
+}
+
 // mayExpire reports whether the retention of wind may take the first hour.
 func (h *host) mayExpire() bool {
 	work := h.State.View().Jobs()
