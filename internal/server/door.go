@@ -42,6 +42,9 @@ func markAdmitted(r *http.Request) (delivered func()) {
 // guard charges every request for its headers, and bounds what is left to do once next has returned.
 func (d *door) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor > 1 {
+			visitorOf(connOf(r)).addStream()
+		}
 		held, admitted := share{budget: &d.headers}, false
 		defer held.release()
 		if !held.take(max(0, headerBytes(r)-smallHeaderBytes)) {

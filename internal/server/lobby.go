@@ -27,12 +27,13 @@ type lobby struct {
 
 	visitors sync.Map // has a key for each *visitor
 	evicting sync.Mutex
+	turns    turns
 }
 
 func newLobby() *lobby {
 	l := &lobby{
 		strangers: budget{limit: maxStrangerBytes}, regulars: budget{limit: maxRegularBytes},
-		strangerBytes: connectionBytes,
+		strangerBytes: connectionBytes, turns: newTurns(),
 	}
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
@@ -56,7 +57,7 @@ func (e entrance) Accept() (net.Conn, error) {
 }
 
 func (l *lobby) enter(conn net.Conn) *visitor {
-	v := &visitor{Conn: conn, lobby: l, held: share{budget: &l.strangers}, since: time.Now()}
+	v := &visitor{Conn: conn, lobby: l, evicted: make(chan struct{}), held: share{budget: &l.strangers}, since: time.Now()}
 	v.host, _, _ = net.SplitHostPort(conn.RemoteAddr().String()) // Those with no address count as one host.
 	l.visitors.Store(v, nil)
 	v.update(func() {})

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -91,6 +92,12 @@ func TestUnfinishedHeadersOverHTTP1AreCharged(t *testing.T) {
 func TestConnectionsThatWaitAreBoundedInEveryState(t *testing.T) {
 	t.Parallel()
 	pings := http2.ClientPreface + "\x00\x00\x00\x04\x00\x00\x00\x00\x00" + strings.Repeat("\x00\x00\x08\x06\x00\x00\x00\x00\x00pingping", 1000)
+	streams := bytes.NewBufferString(http2.ClientPreface) // whose answers get no window
+	framer := http2.NewFramer(streams, nil)
+	_ = framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+	for i := range uint32(100) {
+		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: []byte("\x82\x87\x85"), EndHeaders: true, EndStream: true}) // GET /index.html
+	}
 	for name, c := range map[string]struct {
 		each int
 		open func(s secured, token string) net.Conn
@@ -98,6 +105,7 @@ func TestConnectionsThatWaitAreBoundedInEveryState(t *testing.T) {
 		"silent":         {32 << 10, func(s secured, _ string) net.Conn { return s.dial() }},
 		"in a handshake": {64 << 10, func(s secured, _ string) net.Conn { return send(s.dial(), "\x16\x03\x01\x40\x00"+halfARequest) }},
 		"pinging":        {64 << 10, func(s secured, _ string) net.Conn { return send(s.dialTLS("h2"), pings) }},
+		"with streams":   {400 << 10, func(s secured, _ string) net.Conn { return send(s.dialTLS("h2"), streams.String()) }},
 		"after a probe":  {300 << 10, func(s secured, _ string) net.Conn { return s.ask(s.dialTLS("http/1.1"), "/livez", "", halfARequest) }},
 		"idle":           {32 << 10, func(s secured, token string) net.Conn { return s.ask(s.dialTLS("http/1.1"), "/", token, "") }},
 		"after a request": {300 << 10, func(s secured, token string) net.Conn {
@@ -137,8 +145,9 @@ type from struct {
 	closed atomic.Bool
 }
 
-func (c *from) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.host)} }
-func (c *from) Close() error         { c.closed.Store(true); return nil }
+func (c *from) RemoteAddr() net.Addr       { return &net.TCPAddr{IP: net.ParseIP(c.host)} }
+func (c *from) Read(p []byte) (int, error) { return len(p), nil }
+func (c *from) Close() error               { c.closed.Store(true); return nil }
 
 func TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -189,4 +198,40 @@ func TestSomeOfACrowdAlwaysGetIn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStrangersInACrowdTakeTurnsToBeParsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, parsed := newLobby(), new(atomic.Int64)
+		l.turns = make(turns, 2)
+		arrive := func(n int) (visitors []*visitor) {
+			for range n {
+				v := l.enter(&from{})
+				visitors = append(visitors, v)
+				go func() {
+					if _, err := v.Read(make([]byte, probeBytes+1)); err == nil {
+						parsed.Add(1)
+					}
+				}()
+				synctest.Wait()
+			}
+			return visitors
+		}
+		expect := func(when string, want int64) {
+			t.Helper()
+			if synctest.Wait(); parsed.Load() != want {
+				t.Errorf("%s, %d were parsed, not %d", when, parsed.Load(), want)
+			}
+		}
+		arrive(3)
+		expect("with no crowd", 3)
+		l.strangers.held.Add(crowdedBytes)
+		crowd := arrive(6)
+		expect("in a crowd", 5)
+		crowd[0].admit()
+		expect("once one is admitted", 6)
+		crowd[5].evictFrom(&l.strangers)
+		time.Sleep(3 * longestTurn)
+		expect("once their time is up, and one is evicted", 8)
+	})
 }

@@ -15,6 +15,8 @@ const (
 	parsedBytes      = 28
 	// maxQueuedBytes is what HTTP/2 queues for one connection at most, of bodies and of answers to pings.
 	maxQueuedBytes = 2 << 20
+	// streamBytes is what HTTP/2 holds of a request besides its handler, until the client has taken the answer.
+	streamBytes = 8 << 10
 )
 
 // visitor is a connection as the lobby counts it. It lies below TLS, where no handler sees what net/http
@@ -31,9 +33,17 @@ type visitor struct {
 	// received counts the bytes since it began to wait.
 	received int64
 	since    time.Time
+	// streams counts its requests over HTTP/2, the first of which began at streamsSince. Each can be sent in a dozen bytes.
+	streams      int64
+	streamsSince time.Time
 	// hurried is set while net/http waits for the rest of a request, which shows only in its deadline.
 	hurried bool
-	gone    bool
+	// gone is set once it is no longer counted: it is closed or evicted, or a peer has hijacked it.
+	gone, hijacked bool
+	// evicted is closed at once, and on a busy node the connection only later.
+	evicted chan struct{}
+	// turn ends the one that it has.
+	turn func()
 }
 
 func visitorOf(conn net.Conn) *visitor {
@@ -65,25 +75,60 @@ func (v *visitor) charge() int64 {
 	if v.regular() {
 		least = connectionBytes
 	}
-	return least + parsedBytes*min(v.received, maxUnparsedBytes) + min(v.received, maxQueuedBytes)
+	return least + parsedBytes*min(v.received, maxUnparsedBytes) + min(v.received, maxQueuedBytes) + streamBytes*v.streams
 }
 
 func (v *visitor) regular() bool { return v.held.budget == &v.lobby.regulars }
 
 func (v *visitor) Read(p []byte) (int, error) {
 	v.update(func() {
+		v.endTurn()
 		if v.hurried && v.regular() { // Its headers may have come with the request before, uncounted.
 			v.received = max(v.received, maxUnparsedBytes)
 		}
 	})
 	n, err := v.Conn.Read(p)
-	v.update(func() { v.received += int64(n) })
+	var crowded bool
+	v.update(func() {
+		v.received += int64(n)
+		crowded = !v.regular() && !v.hijacked && v.received > probeBytes && v.lobby.strangers.held.Load() > crowdedBytes
+	})
+	if crowded && n > 0 && !v.takeTurn() {
+		return 0, net.ErrClosed
+	}
 	return n, err
+}
+
+// takeTurn reports whether the visitor is still wanted. The turn lasts until it reads again, or leaves the lobby.
+func (v *visitor) takeTurn() (wanted bool) {
+	end := v.lobby.turns.await(v.evicted)
+	v.update(func() {
+		if v.turn, wanted = end, !v.gone || v.hijacked; !wanted {
+			v.endTurn()
+		}
+	})
+	return wanted
+}
+
+func (v *visitor) endTurn() {
+	if v.turn != nil {
+		v.turn()
+		v.turn = nil
+	}
 }
 
 func (v *visitor) SetReadDeadline(t time.Time) error {
 	v.update(func() { v.hurried = !t.IsZero() && time.Until(t) <= headerTimeout })
 	return v.Conn.SetReadDeadline(t)
+}
+
+// addStream charges for a request over HTTP/2.
+func (v *visitor) addStream() {
+	v.update(func() {
+		if v.streams++; v.streams == 1 {
+			v.streamsSince = time.Now()
+		}
+	})
 }
 
 // admit takes the connection out of the lobby until a request is done, and makes it a regular.
@@ -92,11 +137,12 @@ func (v *visitor) admit() (done func()) {
 		v.held.release()
 		v.held.budget = &v.lobby.regulars
 		v.admitted++
+		v.endTurn()
 	})
 	return func() {
 		v.update(func() {
 			v.admitted--
-			v.received, v.since = 0, time.Now()
+			v.received, v.streams, v.since = 0, 0, time.Now()
 		})
 	}
 }
@@ -109,9 +155,15 @@ func follow(conn net.Conn, state http.ConnState) {
 			if v.regular() { // A stranger's count only grows, or a probe now and then would clear it.
 				v.received = 0
 			}
+			if time.Since(v.streamsSince) > headerTimeout { // The handlers of streams that were reset may have yet to run.
+				v.streams = 0
+			}
 		})
 	case http.StateHijacked, http.StateClosed: // Only a peer that was accepted gets its connection.
-		v.update(func() { v.gone = true })
+		v.update(func() {
+			v.gone, v.hijacked = true, state == http.StateHijacked
+			v.endTurn()
+		})
 		v.lobby.visitors.Delete(v)
 	}
 }
@@ -126,14 +178,13 @@ func (v *visitor) waitsIn(b *budget) bool { return v.held.budget == b && v.held.
 
 // evictFrom closes the connection, unless a request of it was admitted meanwhile.
 func (v *visitor) evictFrom(b *budget) {
-	evicted := false
 	v.update(func() {
-		evicted = v.waitsIn(b)
-		v.gone = v.gone || evicted
+		if v.waitsIn(b) {
+			v.gone = true
+			close(v.evicted)
+			go v.Close() // It waits for the reader, which on a busy node would hold up the listener.
+		}
 	})
-	if evicted {
-		go v.Close() // It waits for the reader, which on a busy node would hold up the listener.
-	}
 }
 
 // CloseWrite lets net/http deliver an answer to a client that is still sending.
