@@ -20,9 +20,14 @@ Pausing the reads of large strangers saved too little processor time to keep.
 **What it broke.** 14,000 clients that connected at once, 300 ms away, never got in (`fleet-that-reconnects-never-gets-in`, by a tester, a model). The costliest connections were the handshakes that had nearly ended.
 Half of the room now goes to the first that came, until their deadline. The other half turns over as before, so a flood still keeps out no quick probe, which pausing the listener would. All get in within 23 s, against 12 s and 750 MiB with no bound.
 
+**What it missed.** A dozen bytes open an HTTP/2 stream, which lasts until its answer is taken: 300 connections held 1.8 GiB. Charging each stream in its handler was not enough, since one read starts a thousand handlers before
+any has run. And a flood that reopened each connection at once kept thousands of goroutines runnable, so probes waited for over 5 s and the lead moved. In a crowd, strangers now take turns to be parsed, one for each core.
+With 10,000 connections of unfinished headers, probes take 60 ms at most and the term holds.
+
 **Cost.** Two uncontended locks for each read. A node keeps at most 16,384 idle connections of clients. Of over about 2,000 TLS handshakes at one instant, some must be repeated.
-Processor time is not bounded: a flood that reopens each connection at once keeps the node parsing, as one that hangs up by itself always could. With 10,000 such connections and the flood on the
-writers' four cores, probes waited for seconds, some for over 5, and the lead moved. Under TLS, with the flood on a core of its own, they took 40 ms at most.
+A flood of HTTP/2 streams still makes a new connection wait for up to 4 s.
+
+**Left.** A caller whose requests are admitted takes no turns, so its flood can still cost a term. On loopback with no credentials that is any caller. A connection is not counted at all while it has an admitted request.
 
 **Tests.** `TestUnfinishedHeadersOverHTTP1AreCharged`, `TestConnectionsThatWaitAreBoundedInEveryState`, `TestAFloodOfStrangersClosesNoClientAndKeepsOutNoProbe`,
-`TestSomeOfACrowdAlwaysGetIn`, `TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest`. On a real writer, seven kinds of flood took 160 to 530 MiB, and a reader and a restarted writer joined during each.
+`TestSomeOfACrowdAlwaysGetIn`, `TestStrangersInACrowdTakeTurnsToBeParsed`, `TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest`. On a real writer, nine kinds of flood took 160 to 620 MiB, and a reader and a restarted writer joined during each.

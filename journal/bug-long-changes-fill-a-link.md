@@ -14,6 +14,14 @@ A leader of an earlier release withholds nothing, and a follower of one does not
 
 **Cost.** A long change through a follower may wait for one more round trip.
 
-**Left.** One change is always admitted, since nothing measures a link before it is used. One that alone needs over 10 s to reach the followers holds up the log for that long.
+**Left.** One change is always admitted, since nothing measures a link before it is used. One that alone needs over 10 s to reach the followers holds up the log for that long (`TestOneVeryLongChangeHoldsUpNoOther`).
+The log is ordered, so nothing passes an entry that is on its way. These were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| Refuse a change that the links cannot carry in time | It could then never be saved, which it now is. |
+| Compress it, or send it to one follower after the other | Either only moves the bound. |
+| Cut it into several entries | The parts would be replicated state: a new format for snapshots and for the feed. |
+| Send its bytes ahead in paced pieces, and then append a reference to them | This would be a fix. It needs new messages, a way back for a follower that has lost the pieces, and new rules for a change that waits for seconds before it is appended. |
 
 **Test.** `TestLongChangesTakeTurnsOnALinkThatAllShare`.
