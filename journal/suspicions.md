@@ -1,6 +1,9 @@
 # Suspicions that nobody has traced
 
-Testers (models) saw each of these once, or read it in the code. None has a test. Those that are shown are in [the known issues](../README.md#known-issues).
+Testers (models) saw each of these, and nobody could repeat it. Each led to a fix or an explanation, but its own cause is not proved. Bugs that are shown are in [the known issues](../README.md#known-issues).
 
-| Part | What was seen or read |
-|---|---|
+| Part | What was seen | Its likely cause |
+|---|---|---|
+| The lead | Ingest of 2 million series at the full rate moved the lead over ten times in three minutes, on separate machines. | [Pauses that all writers shared](bug-shared-pauses-send-the-lead-round.md) |
+| The lead | A starved writer twice ended its successor's term. | [Old pre-votes](bug-old-pre-votes-end-a-term.md) |
+| Clocks | Rollups once paused for 18 s while all clocks were wrong. | [The store's clock was set back too](suspicions-refuted.md) |
