@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -22,8 +23,10 @@ const (
 // some, and never by turning new ones away: whoever filled it would then keep out the peers and the probes.
 type lobby struct {
 	strangers, regulars budget
-	// strangerBytes is the least that a stranger is charged. It keeps them to a quarter of the process's descriptors.
+	// strangerBytes is the least that a stranger is charged.
 	strangerBytes int64
+	// open counts the visitors, and busy those with an admitted request.
+	open, busy budget
 
 	visitors sync.Map // has a key for each *visitor
 	evicting sync.Mutex
@@ -31,15 +34,18 @@ type lobby struct {
 }
 
 func newLobby() *lobby {
-	l := &lobby{
-		strangers: budget{limit: maxStrangerBytes}, regulars: budget{limit: maxRegularBytes},
-		strangerBytes: connectionBytes, turns: newTurns(),
-	}
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		l.strangerBytes = max(connectionBytes, int64(4*maxStrangerBytes/max(files.Cur, 1)))
-	}
+	l := &lobby{strangers: budget{limit: maxStrangerBytes}, regulars: budget{limit: maxRegularBytes}, turns: newTurns()}
+	files := syscall.Rlimit{Cur: math.MaxInt32}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for a bad argument.
+	l.shareFiles(int64(min(files.Cur, math.MaxInt32)))
 	return l
+}
+
+// shareFiles keeps a quarter of the process's descriptors for the disk, the bucket and the peers: a writer that cannot
+// open a file stops. Strangers may have a quarter, and busy connections half. Idle ones have what those leave.
+func (l *lobby) shareFiles(files int64) {
+	l.strangerBytes = max(connectionBytes, 4*l.strangers.limit/files)
+	l.open.limit, l.busy.limit = files*3/4, files/2
 }
 
 // entrance is a listener whose connections are a lobby's visitors.
@@ -60,12 +66,13 @@ func (l *lobby) enter(conn net.Conn) *visitor {
 	v := &visitor{Conn: conn, lobby: l, evicted: make(chan struct{}), held: share{budget: &l.strangers}, since: time.Now()}
 	v.host, _, _ = net.SplitHostPort(conn.RemoteAddr().String()) // Those with no address count as one host.
 	l.visitors.Store(v, nil)
-	v.update(func() {})
+	v.update(func() { l.open.held.Add(1) })
+	l.makeRoom(&l.open, &l.regulars, 0)
 	return v
 }
 
-// makeRoom closes visitors once their budget is overspent. It frees an eighth, so that few pay for a sort.
-func (l *lobby) makeRoom(b *budget) {
+// makeRoom closes visitors that wait in one budget, once that or another is overspent. It frees an eighth, so that few pay for a sort.
+func (l *lobby) makeRoom(b, among *budget, spare int64) {
 	if b.held.Load() <= b.limit {
 		return
 	}
@@ -76,15 +83,15 @@ func (l *lobby) makeRoom(b *budget) {
 	}
 	var stays []stay
 	for v := range l.visitors.Range {
-		if s, ok := v.(*visitor).stayIn(b); ok {
+		if s, ok := v.(*visitor).stayIn(among); ok {
 			stays = append(stays, s)
 		}
 	}
-	for _, s := range costliestFirst(unspared(stays, b.limit/2)) {
+	for _, s := range costliestFirst(unspared(stays, spare)) {
 		if b.held.Load() <= b.limit-b.limit/8 {
 			return
 		}
-		s.visitor.evictFrom(b)
+		s.visitor.evictFrom(among)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"github.com/tidewell-grid/keelson/api"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -136,6 +137,30 @@ func TestAFloodOfStrangersClosesNoClientAndKeepsOutNoProbe(t *testing.T) {
 	}
 	s.ask(s.dialTLS("http/1.1"), "/livez", "", "")
 	s.ask(client, "/", token, "")
+}
+
+func TestIdleClientsLeaveAQuarterOfTheOpenFiles(t *testing.T) {
+	t.Parallel()
+	const files = 128
+	r := assemble(t, roster.Found("test", 1, founder, 1), nil)
+	r.door.lobby.shareFiles(files)
+	r.serve()
+	r.flood(room/(files*3/4), func() net.Conn { return r.ask(r.dial(), "/", "", "") })
+	r.await("none is counted", func() bool { return r.door.lobby.open.held.Load() == 0 && r.door.lobby.busy.held.Load() == 0 })
+}
+
+func TestBusyConnectionsHaveHalfOfTheOpenFilesAndLeaveSomeForChanges(t *testing.T) {
+	t.Parallel()
+	const files, reads = 32, 14
+	r := assemble(t, roster.Found("test", 1, founder, 1), nil)
+	r.door.lobby.shareFiles(files)
+	r.serve()
+	for range reads {
+		send(r.dial(), "POST "+api.CatalogServiceListTablesProcedure+" HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 5000\r\n\r\n")
+	}
+	r.await("all are admitted", func() bool { return r.door.lobby.busy.held.Load() == reads })
+	r.expect(http.DefaultClient, r.request(api.CatalogServiceListTablesProcedure, strings.NewReader("{}")), http.StatusTooManyRequests, "open files")
+	r.expect(http.DefaultClient, r.request(api.ClusterServiceGetStatusProcedure, strings.NewReader("{}")), http.StatusOK)
 }
 
 // from is a connection from a host.

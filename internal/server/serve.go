@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log"
 	"log/slog"
 	"net"
@@ -117,18 +118,24 @@ func (s *Server) track(right func(*http.Request) model.Right, next http.Handler)
 		if s.node.Stopping() {
 			w.Header().Set("Connection", "close")
 		}
-		limit := int64(maxInFlight)
+		limit, connections := int64(maxInFlight), s.door.lobby.busy.limit
 		if right(r) == model.ReadRight && r.URL.Path != api.ClusterServiceGetStatusProcedure {
-			limit -= keptForChanges
+			limit, connections = limit-keptForChanges, connections-connections*keptForChanges/maxInFlight
 		}
 		defer s.inFlight.Add(-1)
+		var full string
 		if s.inFlight.Add(1) > limit {
+			full = fmt.Sprintf("%d unanswered requests", limit)
+		} else if s.door.lobby.busy.held.Load() >= connections {
+			full = fmt.Sprintf("unanswered requests on %d connections, which is all that its limit on open files allows", connections)
+		}
+		if full != "" {
 			reason := model.Overloaded
 			if _, isRPC := serviceAt(r.Pattern); !isRPC && right(r) == model.IngestRight {
 				reason = model.Unreachable // which is 503. After a 429, some clients of InfluxDB drop their points.
 			}
 			w.Header().Set("Retry-After", "1")
-			writeError(w, r, model.Refuse(reason, "this node has %d unanswered requests", limit))
+			writeError(w, r, model.Refuse(reason, "this node has %s", full))
 			return
 		}
 		defer markAdmitted(r)()

@@ -63,7 +63,7 @@ func (v *visitor) update(change func()) {
 	}
 	v.mu.Unlock()
 	if more > 0 {
-		v.lobby.makeRoom(in)
+		v.lobby.makeRoom(in, in, in.limit/2)
 	}
 }
 
@@ -136,12 +136,16 @@ func (v *visitor) admit() (done func()) {
 	v.update(func() {
 		v.held.release()
 		v.held.budget = &v.lobby.regulars
-		v.admitted++
+		if v.admitted++; v.admitted == 1 {
+			v.lobby.busy.held.Add(1)
+		}
 		v.endTurn()
 	})
 	return func() {
 		v.update(func() {
-			v.admitted--
+			if v.admitted--; v.admitted == 0 {
+				v.lobby.busy.held.Add(-1)
+			}
 			v.received, v.streams, v.since = 0, 0, time.Now()
 		})
 	}
@@ -161,10 +165,17 @@ func follow(conn net.Conn, state http.ConnState) {
 		})
 	case http.StateHijacked, http.StateClosed: // Only a peer that was accepted gets its connection.
 		v.update(func() {
-			v.gone, v.hijacked = true, state == http.StateHijacked
-			v.endTurn()
+			v.hijacked = state == http.StateHijacked
+			v.leave()
 		})
 		v.lobby.visitors.Delete(v)
+	}
+}
+
+func (v *visitor) leave() {
+	if v.endTurn(); !v.gone {
+		v.gone = true
+		v.lobby.open.held.Add(-1)
 	}
 }
 
@@ -180,7 +191,7 @@ func (v *visitor) waitsIn(b *budget) bool { return v.held.budget == b && v.held.
 func (v *visitor) evictFrom(b *budget) {
 	v.update(func() {
 		if v.waitsIn(b) {
-			v.gone = true
+			v.leave()
 			close(v.evicted)
 			go v.Close() // It waits for the reader, which on a busy node would hold up the listener.
 		}
