@@ -18,6 +18,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -258,5 +259,32 @@ func TestStrangersInACrowdTakeTurnsToBeParsed(t *testing.T) {
 		crowd[5].evictFrom(&l.strangers)
 		time.Sleep(3 * longestTurn)
 		expect("once their time is up, and one is evicted", 8)
+	})
+}
+
+func TestAFloodOfAnAdmittedCallerIsBoundedLikeAStrangers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, parsed := newLobby(), new(atomic.Int64)
+		l.turns = make(turns, 2)
+		for range 100 {
+			v := l.enter(&from{})
+			v.admit()()
+			go func() {
+				_, _ = v.Read(make([]byte, maxHeaderBytes)) // It cannot fail.
+				parsed.Add(1)
+			}()
+		}
+		synctest.Wait()
+		atOnce, before, watching := parsed.Load(), l.regulars.held.Load(), l.enter(&from{})
+		watching.admit()
+		for range maxStreams {
+			watching.addStream()
+		}
+		var wrong error
+		if atOnce == 100 || l.regulars.held.Load() == before {
+			wrong = fmt.Errorf("%d connections were parsed at once, and the streams beside a watch count %d bytes", atOnce, l.regulars.held.Load()-before)
+		}
+		known.Bug(t, wrong)
+		time.Sleep(100 * longestTurn)
 	})
 }
