@@ -68,7 +68,7 @@ func (w *writer) recordMove(ctx context.Context) error {
 // vouchForEpoch leaves a writer in doubt of its epoch until it has recorded its move. So once the Core has no doubt, a
 // majority would refuse the old place, and the rest could not go back without them.
 func (w *writer) vouchForEpoch(core *voter.Core) {
-	if !w.node.confirmed() || w.node.moving.Load() && !w.movedHere.Load() {
+	if !w.sawEpoch.Load() || !w.node.confirmed() || w.node.moving.Load() && !w.movedHere.Load() {
 		return
 	}
 	if core.SawEpoch(); core.EpochStands() {

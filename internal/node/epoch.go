@@ -18,7 +18,10 @@ import (
 // is of use without the bucket, and the peers may be ones that a restore has passed by, because they were cut off.
 // An older copy of the bucket has the claim too, so in a new place the writer must also have compared its witness.
 
-var errEpochUnseen = errors.New("cannot read " + discovery.ClaimKey)
+var (
+	errEpochUnseen  = errors.New("cannot read " + discovery.ClaimKey)
+	errNotWitnessed = errors.New("this process has yet to store its witness")
+)
 
 // ConfirmEpoch returns nil unless this is a writer that has yet to see its epoch in the bucket, or to record a move, and cannot now.
 func (n *Node) ConfirmEpoch(ctx context.Context) error {
@@ -77,18 +80,42 @@ func (w *writer) DoubtEpoch() {
 	w.seekEpoch()
 }
 
-// seekEpoch looks for the epoch, here and through the peers, for as long as the present doubt lasts.
+// seekEpoch looks for the epoch, here and through the peers, until it is seen or a new doubt begins. Whoever looks must
+// have stored its witness first. A restore looks at the witnesses after it has replaced the head, so one of the two sees the other.
 func (w *writer) seekEpoch() {
-	doubt := w.node.unconfirmed.Load()
+	doubt, search := w.node.unconfirmed.Load(), w.searches.Add(1)
 	w.group.Go(func() {
-		for pause := timers.Retry; doubt != nil && w.node.unconfirmed.Load() == doubt; pause = min(pause*5/4, timers.Witness) {
+		runtime := w.cfg.Runtime
+		for until := runtime.Now().Add(timers.Witness); !w.tenured.Load() && !w.bucketFails.Load() && runtime.Now().Before(until); {
+			if runtime.Sleep(w.ctx, timers.Tick) != nil {
+				return
+			}
+		}
+		for pause := timers.Retry / 2; w.searches.Load() == search; pause = min(pause*5/4, timers.Witness/2) {
 			if _, err := w.runErrand(w.ctx, errand{Look: true, Epoch: true}); err == nil {
 				w.node.unconfirmed.CompareAndSwap(doubt, nil)
-			} else if w.cfg.Runtime.Sleep(w.ctx, pause) != nil {
+				w.sawEpoch.Store(true)
+				return
+			}
+			if runtime.Sleep(w.ctx, pause) != nil {
 				return
 			}
 		}
 	})
+}
+
+// awaitsBucket says why a writer whose bucket answers is not ready, though its Core is. Without the bucket it serves what it can.
+func (w *writer) awaitsBucket() string {
+	switch {
+	case !w.node.confirmed():
+	case w.node.moving.Load():
+		return "recording the move to another bucket, which must show most writers at work"
+	case !w.wasReady && !w.bucketFails.Load():
+		if _, label := w.cfg.Replica.Read(w.cfg.Runtime.Now()); label.Staleness == model.UnknownStaleness {
+			return "catching up with the bucket, which must show that no restore has begun"
+		}
+	}
+	return ""
 }
 
 func (n *Node) confirmed() bool { return n.unconfirmed.Load() == nil && n.moved.Load() == nil }

@@ -158,6 +158,18 @@ func TestWritersThatStartInTheMiddleOfARestoreConfirmNoCommit(t *testing.T) {
 	c.checkSaved()
 }
 
+// A restore knows of writers at new addresses only by their witnesses.
+func TestWritersThatHaveStoredNoWitnessSinceTheirStartConfirmNoCommit(t *testing.T) {
+	c := newSettledCluster(t)
+	c.stopAll()
+	c.bucket.witnessesDown.Store(true)
+	c.startWriters(threeWriters...)
+	c.checkNoCommit()
+	c.bucket.witnessesDown.Store(false)
+	c.save("w1")
+	c.checkSaved()
+}
+
 // These writers see just what those of an ended cluster do.
 func TestWritersThatStartedWithoutTheBucketTakeOrdersOnceItIsBack(t *testing.T) {
 	c := newSettledCluster(t)

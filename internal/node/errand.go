@@ -104,6 +104,8 @@ func (w *writer) doErrand(ctx context.Context, e errand) (r errandResult, err er
 		r.Confirmed = err == nil
 	case e.Write != nil:
 		r.Stands, err = discovery.WriteLedger(ctx, w.cfg.Runtime, w.records, w.cluster, *e.Write)
+	case e.Look && e.Epoch && !w.tenured.Load():
+		err = errNotWitnessed
 	default:
 		var unconfirmed error
 		group := w.cfg.Runtime.NewGroup()
