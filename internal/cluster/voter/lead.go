@@ -35,9 +35,16 @@ func (c *Core) observation() *lead.Observation {
 	}
 	if c.leading != nil {
 		o.Commit, o.Reconfigured = c.hard.GetCommit(), c.leading.rosterIndex
-		o.Working, o.Unheard = c.enough(c.atWork), c.quorums.Quorum(c.live) && !c.quorums.Quorum(c.atWork)
+		o.Working, o.Unheard = c.enough(c.atWork) || c.lacksOnlyTheLedger(), c.quorums.Quorum(c.live) && !c.quorums.Quorum(c.atWork)
 	}
 	return o
+}
+
+// lacksOnlyTheLedger reports whether a majority is at work, and no peer hears more of the voters. The peers write the
+// ledger for this leader already, so its failures are no reason to let one of them lead.
+func (c *Core) lacksOnlyTheLedger() bool {
+	unheard := len(c.unheard())
+	return c.quorums.Quorum(c.atWork) && !slices.ContainsFunc(c.peers.all, func(p *peer) bool { return p.live() && len(p.pulse.GetUnheard()) < unheard })
 }
 
 // diskBars reports whether this writer's last vote has yet to be sent, or its next would be late. A disk that is
