@@ -40,6 +40,9 @@ type vacancy struct {
 	// again is when this writer asks again, and allies is what stand was told when it last asked.
 	again  time.Duration
 	allies int
+	// rank is the last that stand was told, and rose is when that last improved, or zero.
+	rank int
+	rose time.Duration
 }
 
 // Heard reports a word from the leader.
@@ -108,6 +111,13 @@ func (e *Election) stand(now, trip time.Duration, rest func(time.Duration) time.
 		e.opens, e.slept = max(e.opens, now), 0
 	}
 	turn := e.opens + time.Duration(rank)*max(timers.Turn, trip, e.ballot/2) + max(0, rest(e.opens)-e.slept)
+	// A pulse that moves this writer up may be just ahead of its sender's request, which it would take a long link to undo.
+	if rank < e.rank && trip > 2*timers.Turn {
+		e.rose = now
+	}
+	if e.rank = rank; e.rose != 0 {
+		turn = max(turn, e.rose+2*timers.Turn)
+	}
 	if now < turn || e.Yielding(now) || now < e.again && allies <= e.allies {
 		return false
 	}
