@@ -87,6 +87,8 @@ func (c *cluster) checkNoCommit() {
 	c.Helper()
 	for name, n := range c.nodes {
 		c.await(name+" follows a leader", func() bool { return n.Status().Leader != "" && n.Status().Waiting == "" })
+	}
+	for name, n := range c.nodes { // Only now has one that ran on heard the others.
 		_, command := c.newChange()
 		if _, err := n.Propose(c.Context(), command); !refusedFor(err, model.NoMajority) || !strings.Contains(err.Error(), "bucket") {
 			c.Errorf("a commit through %s got %v", name, err)
