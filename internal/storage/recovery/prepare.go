@@ -24,6 +24,7 @@ func (p present) prepare(o Object, described description) (file model.File, open
 	if len(p.view.Jobs().Table(file.Table).Targets) > 0 && p.drops(file) { // Its rollups stay, and can never count these rows.
 		result.lacking = append(result.lacking, rangeOf(file.Table, file.Span))
 	}
+	result.lacking = append(result.lacking, p.keptFromOthers(file)...)
 	policy, kept := p.view.Jobs().Policy(file.Table, p.view, jobs.Clock(p.view.Clock())), file.Span
 	door := p.view.Jobs().TakeBackDoor(file.Table, p.view)
 	var uncounted []model.Span
@@ -54,6 +55,16 @@ func (p present) prepare(o Object, described description) (file model.File, open
 	}
 	result.left, result.doubt = strings.Join(left, "; "), strings.Join(doubts, "; ")
 	return file, open, frozen, result
+}
+
+// keptFromOthers returns where a delete on one rollup hides rows of a file that another rollup should count.
+func (p present) keptFromOthers(file model.File) (ranges []Range) {
+	for _, pending := range file.PendingDeletes {
+		if pending.Span.Overlaps(file.Span) && slices.ContainsFunc(p.deletes, func(d Delete) bool { return d.Table != file.Table && len(d.Beside) > 0 && d.id() == pending.ID }) {
+			ranges = append(ranges, rangeOf(file.Table, jobs.Clip(pending.Span, file.Span)))
+		}
+	}
+	return ranges
 }
 
 // drops reports whether a drop is among the deletes that are pending on a file.

@@ -143,6 +143,24 @@ func TestAMergeOfRowsThatARestoreLeftBelowADeleteHeedsIt(t *testing.T) {
 	}
 }
 
+func TestARollupIsNotWholeWithoutTheRowsThatADeleteOnAnotherKeepsOut(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	raw := r.save(t, model.Span{Min: 1, Max: 2})
+	r.rollUp(t, "other", firstHour)
+	r.expire(t, raw)
+	r.setRollup(t, "hours")
+	r.erase(t, "other", firstHour)
+	r.checkpoint(t)
+	h := r.restore(t, backup)
+	h.setRollup(t, "hours")
+	if taken := h.takeBack(t); len(h.shown()) == 0 && !slices.ContainsFunc(h.orders, func(o *logpb.Order) bool {
+		return o.Table == "wind" && o.GetLeftBehind().GetMinTime() == 1
+	}) {
+		t.Errorf("the log is not told of the rows that are left out by %+v", taken)
+	}
+}
+
 // tryErase orders a delete that may be refused.
 func (h *host) tryErase(table string, span model.Span) error {
 	rows := &logpb.RowDelete{Id: h.ID().Bytes(), MinTime: span.Min, MaxTime: span.Max}
