@@ -11,6 +11,7 @@
 A tester (a model) of that fix found two gaps, in `rollup-lands-before-a-move-is-recorded`. Maintenance did not wait. And a majority that had not yet recorded the move could go back without the writer that had.
 So a writer now stays in doubt of its epoch until it has recorded the move. Changes need a majority with no doubt, and uploads, maintenance and merges wait for the same.
 
-**Cost.** After a move, or a change of endpoint, a writer is ready a second or two later.
+**Cost.** After a move, or a change of endpoint, a writer is ready a second or two later. A tester (a model) found that on a slow bucket the first save then misses the 10 s. The witnesses are now read beside the election, which
+shortens that and does not end it: `TestWritersThatMoveToASlowBucketSaveInTime` is marked as a known bug.
 
 **Tests.** `TestAWriterThatMayUploadInANewPlaceRefusesTheOldOne`, `TestNothingLandsInANewPlaceUntilAMajorityRefusesTheOldOne`.

@@ -42,27 +42,29 @@ func (w *writer) recordWitnessed() {
 // waits until most writers are shown to use it: one that is alone on a copy must be free to go back.
 func (w *writer) recordMove(ctx context.Context) error {
 	var users discovery.Users
-	for wait := timers.Retry; w.cfg.Runtime.Sleep(ctx, wait) == nil; {
-		if !w.node.confirmed() || !w.node.led() || w.witnessed.Load() == 0 {
-			continue
-		}
-		wait = min(wait*5/4, timers.MaxSearch)
-		witnesses, err := discovery.Witnesses(ctx, w.cfg.Runtime, w.node.records, w.cluster)
-		if err != nil {
-			continue
-		}
-		users = users.After(witnesses, w.cfg.Place.String())
+	mostAreShown := func() bool {
 		members := w.cfg.Replica.Roster()
-		shown := func(id uint64) bool {
+		return members.Voters().Quorum(func(id uint64) bool {
 			m, _ := members.Member(id)
 			return users.Has(m)
+		})
+	}
+	for wait := timers.Retry; ; {
+		if mostAreShown() {
+			wait = timers.Retry
+		} else if wait = min(wait*5/4, timers.MaxSearch); w.node.confirmed() { // It looks beside the election, and not after it.
+			if witnesses, err := discovery.Witnesses(ctx, w.cfg.Runtime, w.node.records, w.cluster); err == nil {
+				users = users.After(witnesses, w.cfg.Place.String())
+			}
 		}
-		if members.Voters().Quorum(shown) && w.node.recordPlace(w.witnessed.Load()) {
+		if index := w.witnessed.Load(); index != 0 && mostAreShown() && w.node.confirmed() && w.node.led() && w.node.recordPlace(index) {
 			w.movedHere.Store(true)
-			break
+			return nil
+		}
+		if w.cfg.Runtime.Sleep(ctx, wait) != nil {
+			return nil
 		}
 	}
-	return nil
 }
 
 // vouchForEpoch leaves a writer in doubt of its epoch until it has recorded its move. So once the Core has no doubt, a

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -423,6 +424,39 @@ func TestNothingLandsInANewPlaceUntilAMajorityRefusesTheOldOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+// slowStore delays the reads and replacements of small objects.
+type slowStore struct {
+	bucket.Store
+	delay time.Duration
+}
+
+func (s slowStore) Get(ctx context.Context, key string) ([]byte, string, error) {
+	time.Sleep(s.delay)
+	return s.Store.Get(ctx, key)
+}
+
+func (s slowStore) Swap(ctx context.Context, key string, body []byte, etag string) (string, error) {
+	time.Sleep(s.delay)
+	return s.Store.Swap(ctx, key, body, etag)
+}
+
+// A move is recorded only after an election and a further write of the witness, and changes wait for that.
+func TestWritersThatMoveToASlowBucketSaveInTime(t *testing.T) {
+	need.Long(t)
+	c := newSettledCluster(t)
+	c.stopAll()
+	moved := c.copyBucket()
+	moved.bucket.Store = slowStore{moved.bucket.Store, 1500 * time.Millisecond}
+	began := time.Now()
+	moved.startWriters(threeWriters...)
+	moved.save("w1")
+	var late error
+	if took := time.Since(began); took > 10*time.Second {
+		late = errors.New("no change was saved for " + took.String())
+	}
+	known.Race(t, late)
 }
 
 func TestADamagedWitnessStopsNoMove(t *testing.T) {
