@@ -34,7 +34,7 @@ tried its upload four times and reported one error, which might be a 503. It ran
 Those are from the fault's start, which is about a second before any work fails, on a machine with a load of 90. The same change ends lasting seed 930,009,976. There a leader that was throttled nine times in ten spent 10.5 s on one
 match, against a pass that earlier trials had made poor.
 
-**Left.** A job with over 5 MiB of inputs still has two runs a round. In a bare majority the rollup can still be [over 10 s late](bug-faults-of-the-lasting-seeds.md#a-faulty-leader-on-a-slow-bucket).
+**Left.** A job with over 5 MiB of inputs still has two runs a round, as has one that is no rollup or delete. That stays open: `TestALeaderThatIsDeniedALargeJobGivesWayOnAThrottledBucket`. In a bare majority the rollup can still be [over 10 s late](bug-faults-of-the-lasting-seeds.md#a-faulty-leader-on-a-slow-bucket).
 
 **Cost.** A trial may send 12 requests at once. A denial that the next attempt gets past now costs one entry and one warning.
 

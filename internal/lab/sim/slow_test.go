@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -229,8 +230,15 @@ func throttleAndSlow(n *Node) { n.BucketThrottle, n.BucketLatency = 0.3, 250*tim
 // A throttled call is sent again after a pause, so each round of the trials takes many calls' time.
 func TestADeniedLeaderGivesWayOnABucketThatIsThrottledAndSlow(t *testing.T) {
 	need.Long(t)
+	if err := deniedLeadersStay(t, 15, func(s *Script) *Change { return s.write(keptTable, 2*window, 0) }); err != nil {
+		t.Error(err)
+	}
+}
+
+// deniedLeadersStay has a write make a rollup due, which the leader may not upload.
+func deniedLeadersStay(t *testing.T, seeds uint64, write func(*Script) *Change) error {
 	var times []time.Duration
-	for seed := range uint64(15) {
+	for seed := range seeds {
 		s := Start(t, Config{Writers: 3, Seed: seed})
 		chores := &scenario{Cluster: s.Cluster}
 		chores.setPolicies()
@@ -238,14 +246,15 @@ func TestADeniedLeaderGivesWayOnABucketThatIsThrottledAndSlow(t *testing.T) {
 		leader, began := s.Leader(), s.now
 		chores.onAll(throttleAndSlow)
 		denySums(leader)
-		s.Send(leader, s.write(keptTable, 2*window, 0))
+		s.Send(leader, write(s))
 		s.Until(time.Minute, time.Millisecond, func() bool { return s.Leader() != leader })
 		times = append(times, s.now-began)
 	}
 	const handover, roundTrips = 5 * time.Second, 3 * time.Second
 	if slices.Sort(times); times[len(times)/2] > handover+roundTrips { // Throttling delays single runs by chance.
-		t.Errorf("it led on for %v", times)
+		return fmt.Errorf("it led on for %v", times)
 	}
+	return nil
 }
 
 // Only two writers have the whole log, and both rest, since both have failed as leader. The one that failed first
