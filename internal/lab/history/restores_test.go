@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
 	"github.com/tidewell-grid/keelson/internal/lab/patch"
 	"github.com/tidewell-grid/keelson/internal/level"
@@ -34,6 +35,21 @@ func TestKnownRestores(t *testing.T) {
 	for _, seed := range []uint64{127, 445, 1678, 2357, 10333, 6001216, 7001633, 7401400, 8001313, 8005309, 8005457, 9000152, 9101927, 9303106} {
 		searchRestores(t, seed, 1)
 	}
+}
+
+// See journal/bug-slow-write-ranks-below-an-earlier-one.md. Most runs of this seed show it.
+func TestBelowLevel4AWriteThatOutlastsTheGraceKeepsItsRank(t *testing.T) {
+	var err error
+	for run := 0; run < 30 && err == nil; run++ {
+		synctest.Test(t, func(*testing.T) {
+			r := rand.New(rand.NewPCG(42003027, 0))
+			o := newOperator(r, drawConditions(r))
+			err = o.live()
+			o.node.stop()
+			time.Sleep(time.Hour) // The bubble must outlast every timer.
+		})
+	}
+	known.Bug(t, err)
 }
 
 func TestManyRestores(t *testing.T) {
