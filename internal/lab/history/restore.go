@@ -72,9 +72,9 @@ func (p *player) restore(w words) error {
 	p.node.stop()
 	report, err := p.restoreCluster(from, victims)
 	lost := meaning.Span{From: from.taken, To: p.now() - time.Second}
-	if err == nil && len(report.Unlisted) > 0 { // Nothing here takes the objects back, and they may hold late points.
+	if err == nil && len(report.Recent()) > 0 { // Nothing here takes the objects back, and they may hold late points.
 		var tables []string
-		for _, o := range report.Unlisted {
+		for _, o := range report.Recent() {
 			tables = append(tables, path.Base(path.Dir(o.Key)))
 		}
 		from.model.Leave(tables, lost.To, p.now()+max(0, p.skew)+1)

@@ -162,7 +162,9 @@ func (m *Model) obeyStanding() {
 
 // isStoodOn reports whether a standing delete could take a new point of a raw table.
 func (m *Model) isStoodOn(root string, p Point) bool {
-	return slices.ContainsFunc(m.standing, func(d standingDelete) bool { return d.root == root && d.windows.holds(p.Time) })
+	return slices.ContainsFunc(m.standing, func(d standingDelete) bool {
+		return d.root == root && d.windows.holds(p.Time) && !slices.ContainsFunc(d.reopened, func(s Span) bool { return s.holds(p.Time) })
+	})
 }
 
 // Seal comes before a delete that a restore repeats. If that names a rollup whose source has its rows back,
