@@ -74,6 +74,11 @@ func TestTheFinishCarriesAnOldDeleteIntoAFrozenWindow(t *testing.T) {
 	known.Bug(t, wrong)
 }
 
+// The cause is not traced.
+func TestARollupThatWasClearedAtLevel2LacksNoPointWhereItIsWholeAtLevel3(t *testing.T) {
+	eachKnown(t, "testdata/open/rollup-cleared-at-level-2.txt", func(t *testing.T, h History) { known.Bug(t, Play(t, h, Options{}).Fault) })
+}
+
 const clearedAfterDelete = "level 2\nrollup raw t1 2s 0s\nwrite raw a@-8s\nsettle\npause raw t1\ndelete raw -1h 1h\nsleep 5s\n"
 
 // The old rules forgot at the clear that the window was due.
