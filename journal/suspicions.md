@@ -1,6 +1,6 @@
 # Suspicions that nobody has traced
 
-Testers (models) saw each of these, and nobody could repeat it. Each led to a fix or an explanation, but its own cause is not proved. Bugs that are shown are in [the known issues](../README.md#known-issues).
+Testers and developers (models) saw each of these, or read it in the code. None has a test, or a cause that is proved. Bugs that are shown are in [the known issues](../README.md#known-issues).
 
 | Part | What was seen | Its likely cause |
 |---|---|---|
@@ -9,3 +9,8 @@ Testers (models) saw each of these, and nobody could repeat it. Each led to a fi
 | Clocks | Rollups once paused for 18 s while all clocks were wrong. | [The store's clock was set back too](suspicions-refuted.md) |
 | The lead | With syncs of 1.5 s and a round trip of 1.2 s, one failover in 120 took 15.8 s. That is seed 112 of `failOverAmongSlowDisks`, which does replay, at ce1e82f. None of 160 has since. | Not traced |
 | The lead | Lasting seed 943,006,568, at ce68ef2, has a rollup that is 13.4 s late. Two loaded writers hand the lead three times to one whose bucket is slow and throttled. The third time it stays for 12.5 s while its gate fails. That seed does replay. | Not traced |
+| The lead | Rollups stalled for 20.2 s and 12.6 s with 3 of 5 writers up, syncs of 1.4 s and round trips of 0.5 s, on overloaded cores. | Not traced |
+| The lead | One run of five writers with denied keys and paused leaders twice did not recover within 40 s, and `audit` exited with 3. Its logs were not kept, and eight more runs were clean. | Not traced |
+| Links | On uplinks of 48 kbit/s that all of a node's connections share, 11 relayed writes failed with "has not answered a ping". | Not traced |
+| Restore | If the ports of writers that still run refuse the restore's connections, it watches for only 3 s. Read in the code. | Not tried |
+| The bucket | A leader that restarts after recording its own move may run maintenance before a majority has recorded theirs. Read in the code. | Not tried |

@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -167,4 +169,32 @@ func TestAMinorityThatWasFrozenWithItsClocksVouchesForNoEpoch(t *testing.T) {
 		n.Start()
 	}
 	mustWaitForTheBucket(t, s, leader)
+}
+
+// A restore that cannot reach the two does not see them wake. See journal/bug-late-waking-writers-vouch-for-an-ended-epoch.md.
+func TestWritersThatWakeUnseenDuringARestoreVouchForNoEpoch(t *testing.T) {
+	s, leader, followers := start(t, writers(5))
+	paused, restarted := followers[:2], []*sim.Node{leader, followers[2], followers[3]}
+	for _, n := range paused {
+		n.Pause()
+		s.Commit(leader).Succeeds(time.Second)
+	}
+	setBucket(false, s.Nodes...)
+	for _, n := range restarted {
+		n.Pause()
+	}
+	s.Run(25 * time.Second)
+	for _, n := range paused {
+		n.Resume()
+	}
+	s.Run(timers.RestoreWatch - 25*time.Second)
+	for _, n := range restarted {
+		n.Crash()
+		n.Start()
+	}
+	var lost error
+	if outage(s, 30*ms, 5*time.Second, s.Nodes...) < 5*time.Second {
+		lost = errors.New("the ended cluster has confirmed a change")
+	}
+	known.Bug(t, lost)
 }

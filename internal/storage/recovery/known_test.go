@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 )
 
 func wrongIf(shows bool, what string) error {
@@ -56,4 +57,20 @@ func TestAWindowThatLacksPointsIsTakenBackBesideAnotherPartOfIt(t *testing.T) {
 	h := notWhole(t, true, losing(t))
 	h.takeBack(t)
 	known.Bug(t, wrongIf(h.counted("hours") == 0, "the only record of the later points is left"))
+}
+
+// See journal/bug-take-back-yields-to-unrelated-deletes.md.
+func TestBelowLevel4TakeBackEndsBesideDeletesOfAnotherTable(t *testing.T) {
+	r := newRuinAt(t, level.Three)
+	backup := r.backUp(t)
+	r.upload(t, "wind", firstHour)
+	h := r.restore(t, backup)
+	var erase func()
+	erase = func() {
+		h.erase(t, "other", firstHour)
+		h.beforeCommit = erase
+	}
+	h.beforeCommit = erase
+	_, err := recovery.TakeBack(t.Context(), h, h.store, 0, false)
+	known.Bug(t, err)
 }

@@ -60,18 +60,26 @@ func (r *Restore) awaitStillness(ctx context.Context) (err error) {
 		if !machine.Sleep(ctx, r.watch.Quiet) {
 			return ctx.Err()
 		}
-		if err := r.checkStill(ctx); err != nil || !r.mayRun() || time.Since(began) >= r.watch.Patience {
+		silent := slices.DeleteFunc(slices.Clone(r.addresses), r.found.answers.has)
+		if err := r.checkStill(ctx); err != nil || !r.mayRun() {
 			return err
+		}
+		// One that has just woken applies what waited in its sockets, and has stood still only from then.
+		if slices.ContainsFunc(silent, r.runs) {
+			began = time.Now()
+		}
+		if time.Since(began) >= r.watch.Patience {
+			return nil
 		}
 	}
 }
 
 // mayRun reports whether a writer of the cluster is not known to have stopped.
 func (r *Restore) mayRun() bool {
-	return len(r.Unheard) > 0 || slices.ContainsFunc(r.addresses, func(address string) bool {
-		return r.found.answers.runs(address, r.found.cluster)
-	})
+	return len(r.Unheard) > 0 || slices.ContainsFunc(r.addresses, r.runs)
 }
+
+func (r *Restore) runs(address string) bool { return r.found.answers.runs(address, r.found.cluster) }
 
 // checkNoneWoke fails if a writer has started, or gone on, since the watch ended. A writer shows itself before it
 // looks at the head, and a restore replaces the head before it calls this, so one of the two sees the other.
@@ -82,7 +90,7 @@ func (r *Restore) checkNoneWoke(ctx context.Context) error {
 	}
 	answers := r.askAll(ctx)
 	started := func(address string) bool {
-		return answers.runs(address, r.found.cluster) && !r.found.answers.runs(address, r.found.cluster)
+		return answers.runs(address, r.found.cluster) && !r.runs(address)
 	}
 	booted := func(w discovery.Witness) bool { // It may have another address.
 		return !slices.ContainsFunc(r.found.witnesses, func(known discovery.Witness) bool { return known.Boot == w.Boot })

@@ -26,6 +26,13 @@ func TestAStillWitnessDoesNotShowThatAClusterHasStopped(t *testing.T) {
 		return func(context.Context, string) (string, error) { return applied, err }
 	}
 	silent := says("", errors.New("no route"))
+	var asked atomic.Int64
+	waking := func(ctx context.Context, address string) (string, error) {
+		if asked.Add(1) <= 8 {
+			return silent(ctx, address)
+		}
+		return "test/7", nil
+	}
 	for name, tc := range map[string]struct {
 		place      string
 		ask        recovery.Ask
@@ -35,6 +42,7 @@ func TestAStillWitnessDoesNotShowThatAClusterHasStopped(t *testing.T) {
 		"it applies changes":               {place: "s3://prod/k/ at http://other-route", ask: applying("test"), want: "alive true, unheard [], after 3s"},
 		"nothing runs there":               {place: "s3://prod/k/", ask: says("", nil), want: "alive false, unheard [], after 3s"},
 		"it runs and stands still":         {place: "s3://prod/k/", ask: says("test/7", nil), want: "alive false, unheard [], after 45s"},
+		"it wakes after 24 s":              {place: "s3://prod/k/", ask: waking, want: "alive false, unheard [], after 1m9s"},
 		"another cluster has its place":    {place: "s3://prod/k/", ask: applying("other"), want: "alive false, unheard [w1], after 45s"},
 		"this is a copy":                   {place: "s3://prod/k/original/", ask: applying("test"), want: "alive false, unheard [], after 3s"},
 		"it is out of reach":               {place: "s3://prod/k/", ask: silent, want: "alive false, unheard [w1], after 45s"},

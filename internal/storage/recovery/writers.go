@@ -74,6 +74,11 @@ func getApplied(ctx context.Context, node string) (string, error) {
 // answers holds what the writers said at one time, by address. One that could not be asked is absent.
 type answers map[string]string
 
+func (a answers) has(address string) bool {
+	_, heard := a[address]
+	return heard
+}
+
 // runs reports whether what answered at an address is, or may become, a node of the cluster.
 func (a answers) runs(address, cluster string) bool {
 	return a[address] == noState || strings.HasPrefix(a[address], cluster+"/")
