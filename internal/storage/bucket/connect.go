@@ -87,7 +87,10 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	if client.Options().Region == "" {
 		return nil, fmt.Errorf("set AWS_REGION to the region of %s, or give an S3 endpoint", location)
 	}
-	return &S3{client: client, location: location, clock: clock, traffic: calls, patiently: func(o *s3.Options) { o.HTTPClient = lister }}, nil
+	return &S3{
+		client: client, location: location, clock: clock, traffic: calls, uploads: newUploadSlots(),
+		patiently: func(o *s3.Options) { o.HTTPClient = lister },
+	}, nil
 }
 
 func newHTTPClient() *awshttp.BuildableClient {

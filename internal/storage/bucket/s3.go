@@ -32,6 +32,7 @@ type S3 struct {
 	location Location
 	clock    *storeClock
 	traffic  *traffic
+	uploads  uploadSlots
 	// patiently is the option of a listing.
 	patiently func(*s3.Options)
 }
@@ -112,6 +113,11 @@ func (s *S3) put(ctx context.Context, key string, body []byte, in *s3.PutObjectI
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	release, err := s.uploads.take(ctx, key)
+	if err != nil {
+		return "", fmt.Errorf("put %s: wait for other uploads: %w", key, err)
+	}
+	defer release()
 	in.Bucket, in.Key, in.Body = &s.location.Bucket, s.absolute(key), bytes.NewReader(body)
 	out, err := s.client.PutObject(ctx, in, sendOnce, withContentMD5, withLateBody(ctx))
 	if err != nil {
