@@ -8,7 +8,7 @@
 
 **Fix.** Uploads under way get an eighth of the limit, and the others wait. Keys under `_keelson/` never wait, so the ledger and the head are not held up. A bound in the transport would have queued those too, or needed a second pool.
 
-**Cost.** Under a low limit, wide writes to a slow bucket take longer, and a job's upload can wait behind them. In the case above a write takes up to about 9 s. The systemd unit's 65,536 allows 8,192 uploads at once.
+**Cost.** Under a low limit, wide writes to a slow bucket take longer, and a job's upload can wait behind them. In the case above, 6 writes were answered in 18 s, against 12 under a limit of 8,192. The systemd unit's 65,536 allows 8,192 uploads at once.
 
 **Not covered.** Reads of the bucket are not counted. Nobody has tried whether queries can use up the rest.
 
