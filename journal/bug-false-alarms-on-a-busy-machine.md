@@ -10,6 +10,7 @@
 | `TestAnEarlyCopyOfTheFounderMakesNoSecondFirstState`, 2 runs in 8 | It polled for a message that lasts a few milliseconds, since [a sole writer uses the ledger](bug-sole-writer-runs-twice.md). | It waits for the state in which the writer stays, so it also looks later for a second first state. |
 | Two tests in `e2e` got 429, "this writer is overloaded" | A writer that is short of CPU sheds ingest, and the tests took that for their write's answer. | Their clients send a write that was shed again, as the 429 asks. |
 | `TestADirectoryServesOnlyItsRoleAndCluster`: P2, two leaders of one term | The bucket took seconds to answer. Meanwhile the writer on another cluster's directory gave that cluster's status, with its id, and the record took it for this one's. | That start listens on another port. |
+| `TestBusyConnectionsHaveHalfOfTheOpenFilesAndLeaveSomeForChanges`: not all were admitted, in 21 of 24 crowded batches of 60 runs | It opened 14 connections at once, under a limit that lets 8 wait. If the listener ran ahead of the handlers, the node rightly closed some. | It waits for each to be admitted. All 24 batches pass. |
 
 **Not changed.** With the test's own process stalled for 2 s, `TestOneBadLinkCausesNoElection` lost a term because the leader's only other follower was silent for over 750 ms, and
 `TestSlowDisksOnEveryWriterShedNoIngest` lost 5 writes of 31. With over two clusters to a core beside four busy threads, `TestTheLeadStaysPutWhenEveryWriterIsSick` saw the lead move as `sick: cpu` in 10 runs of 30.

@@ -156,10 +156,10 @@ func TestBusyConnectionsHaveHalfOfTheOpenFilesAndLeaveSomeForChanges(t *testing.
 	r := assemble(t, roster.Found("test", 1, founder, 1), nil)
 	r.door.lobby.shareFiles(files)
 	r.serve()
-	for range reads {
+	for n := range int64(reads) { // One at a time, since only a quarter of the files may wait to be admitted.
 		send(r.dial(), "POST "+api.CatalogServiceListTablesProcedure+" HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 5000\r\n\r\n")
+		r.await("it is admitted", func() bool { return r.door.lobby.busy.held.Load() == n+1 })
 	}
-	r.await("all are admitted", func() bool { return r.door.lobby.busy.held.Load() == reads })
 	r.expect(http.DefaultClient, r.request(api.CatalogServiceListTablesProcedure, strings.NewReader("{}")), http.StatusTooManyRequests, "open files")
 	r.expect(http.DefaultClient, r.request(api.ClusterServiceGetStatusProcedure, strings.NewReader("{}")), http.StatusOK)
 }
