@@ -30,7 +30,9 @@ import (
 
 // cluster is a set of nodes in one process, on real sockets and disks.
 type cluster struct {
-	uptime func() (string, time.Duration)
+	// lastTerms holds, by name, the term in which a node was last stopped.
+	lastTerms sync.Map
+	uptime    func() (string, time.Duration)
 	*testing.T
 	bucket  *flakyBucket
 	place   bucket.Place
@@ -157,6 +159,9 @@ func (c *cluster) listen(name string) net.Listener {
 }
 
 func (c *cluster) stop(name string) {
+	if n := c.nodes[name]; n != nil {
+		c.lastTerms.Store(name, n.Status().Term)
+	}
 	c.nodes[name].stop()
 	delete(c.nodes, name)
 }
@@ -268,7 +273,8 @@ func (c *cluster) replaced(name string, old uint64) bool {
 
 // replaceOldDisk starts a stopped writer on an old copy of its directory, and waits until it is replaced. If the leader
 // cannot spare the disk just then, which a busy machine can bring about, the writer must say so and catch up in a new
-// term. It then gets the old copy again.
+// term. It catches up too if the lead has moved since it stopped, as that leader never saw it acknowledge anything.
+// It then gets the old copy again.
 func (c *cluster) replaceOldDisk(name string, old uint64, copied string) {
 	c.Helper()
 	for range 10 {
@@ -276,7 +282,10 @@ func (c *cluster) replaceOldDisk(name string, old uint64, copied string) {
 		n, replaced := c.start(name, model.Writer), false
 		c.await(name+" has found its disk old", func() bool {
 			replaced = c.replaced(name, old)
-			return replaced || n.log.keptOldDisk.Load() && n.Status().Waiting == ""
+			status := n.Status()
+			last, _ := c.lastTerms.Load(name)
+			unseen := status.Self.ID == old && status.Leader != "" && status.Term > last.(uint64)
+			return replaced || (n.log.keptOldDisk.Load() || unseen) && status.Waiting == ""
 		})
 		if replaced {
 			return

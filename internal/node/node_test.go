@@ -291,9 +291,13 @@ func TestAReaderCannotProposeALeadersCommand(t *testing.T) {
 	reader := c.start("r1", model.Reader)
 	c.awaitReady()
 	tick := statetest.Tick(level.Newest, time.Now().Add(time.Hour), time.Hour)
-	if _, err := reader.Propose(t.Context(), tick); !refusedFor(err, model.Denied) {
-		t.Fatalf("got %v, want it denied", err)
-	}
+	c.await("it is denied", func() bool { // After a link has timed out, the denial of a second attempt is an unknown outcome.
+		_, err := reader.Propose(t.Context(), tick)
+		if err == nil {
+			t.Fatal("it was saved")
+		}
+		return refusedFor(err, model.Denied)
+	})
 }
 
 func TestASilentRouteIsClosedByItsReceiver(t *testing.T) {
