@@ -16,11 +16,13 @@ the history that ended. That showed a window which was whole, without its late p
 **A third fix.** A tester (a model) then hid the expiry from the newest state's records: by a reopen, by a drop that was undone, and by an expiry before the backup (`reopen-hides-a-lost-late-point`). An undone delete was also doubted
 only up to the present (`undo-of-future-rows-is-called-whole`). A restore now also goes by the rows that the source has, and by the orders since.
 
-**What is left.** A lost point that is dated ahead of both the restore and all of the source's rows leaves no trace. To doubt all that an undone delete covers would stop `wholeUntil` for good after each undone drop.
+**A fourth fix.** A lost point that was dated ahead of both the restore and all of the source's rows left no trace, as the fixer (a model) had noted. From level 4 a delete records the last time of the files that it meets,
+also of one whose write it overtakes, and a restore's report carries that on. An undo doubts up to there. If there is no record, it names all of the delete's range. That is so below level 4, for a delete that no checkpoint has, and for one that came before `take-back`.
 
-**Weighed.** Expiring the rows again would defeat a restore after a mistaken retention. Doubting every expiry would stop `wholeUntil` a retention ago after each ordinary restore.
+**Weighed.** To doubt all that any undone delete covers would stop `wholeUntil` for good after each undone drop. Expiring the rows again would defeat a restore after a mistaken retention. Doubting every expiry would stop `wholeUntil` a retention ago after each ordinary restore.
 
-**Cost.** After such a restore the operator must vouch for those windows, even if no late point came.
+**Cost.** After such a restore the operator must vouch for those windows, even if no late point came, and for future ones too if a delete has no such record. That record is one stored field.
 
 **Test.** `TestRowsThatReturnWithoutTheirCorrectionAreNamedAndNotWhole`, `TestANewRollupOfRowsThatHadExpiredIsNotWhole`, `TestAnUndoIsInDoubtOnlyOnceTheGraceHasPassed`, `TestRowsThatExpireAgainAreNotNamed`,
-`TestAReopenHidesNoExpiry`, `TestABackfillUnderAnEarlierExpiryIsNamed`, `TestAnUndoneDropHidesNoExpiry`, `TestAnUndoneDeleteOfRowsThatAreDatedAheadIsNamed`, `restore-revives-a-window-that-is-to-expire-again.txt`.
+`TestAReopenHidesNoExpiry`, `TestABackfillUnderAnEarlierExpiryIsNamed`, `TestAnUndoneDropHidesNoExpiry`, `TestAnUndoneDeleteOfRowsThatAreDatedAheadIsNamed`, `TestAnUndoNamesALostPointThatIsDatedAheadOfTheBackupsRows`,
+`TestAnUndoNamesAllOfADeleteThatDidNotKnowWhereItsRowsEnded`, `restore-revives-a-window-that-is-to-expire-again.txt`.

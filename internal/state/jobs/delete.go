@@ -226,7 +226,7 @@ func (v *View) checkRoomToErase(reaches []Reach) error {
 // erase carries out a plan in one entry.
 func (s *State) erase(d *logpb.RowDelete, reaches []Reach, env Env) {
 	d.Index, d.At = env.At.Index, env.Clock.Wall
-	erasure := &logpb.Erasure{Table: reaches[0].Table, Delete: proto.CloneOf(d)}
+	erasure := &logpb.Erasure{Table: reaches[0].Table, Delete: proto.CloneOf(d), RowsUntil: s.rowsUntil(reaches[0].Table, SpanOf(d), env)}
 	for _, reach := range reaches {
 		if reach.seals {
 			s.seal(s.Table(reach.Table).Rollup, SpanOf(d), env)

@@ -151,6 +151,7 @@ func (s *State) record(add, remove []model.File, env Env) {
 		s.noteTouched(add)
 		s.noteTouched(remove)
 	}
+	s.noteOvertaken(add)
 	for name, files := range byTable(add) {
 		if env.TakenBack {
 			s.AwaitTakeBack(s.Root(name))

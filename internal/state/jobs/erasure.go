@@ -45,6 +45,32 @@ func (s *State) amendErasures(table string, match func(*logpb.RowDelete) bool, a
 	}
 }
 
+// rowsUntil bounds the times of the rows that a delete takes. Its span may have no end, and a restore that undoes it
+// once its objects have gone has nothing else to tell where points were lost. Those that await take-back may be of any time.
+func (s *State) rowsUntil(table string, span model.Span, env Env) int64 {
+	if s.trusting || s.uncheckedUntil != 0 && !s.restoring {
+		return 0
+	}
+	if span.Min = max(span.Min, env.Clock.Wall); span.Min > span.Max {
+		return env.Clock.Wall
+	}
+	return max(env.Clock.Wall, filed(env.Catalog, table, span).Max)
+}
+
+// noteOvertaken extends that bound to the files which were added after a delete, and are subject to it.
+func (s *State) noteOvertaken(add []model.File) {
+	for _, file := range add {
+		for i := len(s.erasures) - 1; file.AsOf != 0 && i >= 0 && s.erasures[i].Delete.Index > file.AsOf; i-- {
+			erasure := s.erasures[i]
+			if erasure.Table == file.Table && SpanOf(erasure.Delete).Overlaps(file.Span) && erasure.RowsUntil != 0 && erasure.RowsUntil < file.Span.Max {
+				s.erasures = slices.Clone(s.erasures)
+				s.erasures[i] = proto.CloneOf(erasure)
+				s.erasures[i].RowsUntil = file.Span.Max
+			}
+		}
+	}
+}
+
 // keepErased records that windows which still count deleted rows have been frozen, as only a loss does. The
 // rollups above are made from them, and so count those rows too.
 func (s *State) keepErased(table string, span model.Span, env Env) {

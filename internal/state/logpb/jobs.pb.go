@@ -1146,7 +1146,9 @@ type Erasure struct {
 	FinishedAt int64  `protobuf:"varint,5,opt,name=finished_at,json=finishedAt,proto3" json:"finished_at,omitempty"`
 	Tombstones uint64 `protobuf:"varint,6,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// From level 4: the time that the writers' clocks had shown before, if that is later than finished_at.
-	Shown         int64 `protobuf:"varint,7,opt,name=shown,proto3" json:"shown,omitempty"`
+	Shown int64 `protobuf:"varint,7,opt,name=shown,proto3" json:"shown,omitempty"`
+	// From level 4: no row that it took from the ordered table is dated later. Zero if that is not known.
+	RowsUntil     int64 `protobuf:"varint,8,opt,name=rows_until,json=rowsUntil,proto3" json:"rows_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1226,6 +1228,13 @@ func (x *Erasure) GetTombstones() uint64 {
 func (x *Erasure) GetShown() int64 {
 	if x != nil {
 		return x.Shown
+	}
+	return 0
+}
+
+func (x *Erasure) GetRowsUntil() int64 {
+	if x != nil {
+		return x.RowsUntil
 	}
 	return 0
 }
@@ -3862,7 +3871,7 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\x0fCUT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCUT_WIDEN\x10\x01\x12\f\n" +
 	"\bCUT_KEEP\x10\x02B\b\n" +
-	"\x06_shard\"\x84\x03\n" +
+	"\x06_shard\"\xa3\x03\n" +
 	"\aErasure\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x121\n" +
 	"\x06delete\x18\x02 \x01(\v2\x19.keelson.log.v1.RowDeleteR\x06delete\x122\n" +
@@ -3873,7 +3882,9 @@ const file_keelson_log_v1_jobs_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x06 \x01(\x04R\n" +
 	"tombstones\x12\x14\n" +
-	"\x05shown\x18\a \x01(\x03R\x05shown\x1a\x88\x01\n" +
+	"\x05shown\x18\a \x01(\x03R\x05shown\x12\x1d\n" +
+	"\n" +
+	"rows_until\x18\b \x01(\x03R\trowsUntil\x1a\x88\x01\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06remade\x18\x02 \x01(\bR\x06remade\x12\x12\n" +

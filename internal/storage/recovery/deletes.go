@@ -32,6 +32,8 @@ type Delete struct {
 	Drop   bool                `json:"drop,omitempty"`
 	Cut    logpb.RowDelete_Cut `json:"cut,omitempty"`
 	Opaque bool                `json:"opaque,omitempty"`
+	// RowsUntil, unless zero, is a time after which it took no row.
+	RowsUntil int64 `json:"rowsUntil,omitempty"`
 	// Above are the rollups that it reached.
 	Above []string `json:"above,omitempty"`
 	// Below, if the table is a rollup's, holds the tables that it is made from, down to the raw one. None had a row
@@ -204,6 +206,9 @@ func (p *past) deletes() (all []Delete, knownUpTo uint64) {
 					first.Index, first.Time = again.Index, again.Time
 				}
 			}
+			if first.RowsUntil != 0 { // A repeat knows only of the restored rows.
+				first.RowsUntil = max(first.RowsUntil, again.RowsUntil)
+			}
 			first.moved = again.moved || repeated && again.Index != first.Index
 			first.obeyed = again.obeyed || p.fork != p.source && first.Index <= p.source.Position().Index
 			if obeyedAt[first.ID] == first.Index && first.NotApplied != undone { // The source is of the history that saved it.
@@ -219,9 +224,11 @@ func (p *past) deletes() (all []Delete, knownUpTo uint64) {
 func (p *past) deletesOfLatest() (found map[string]Delete, knownUpTo uint64) {
 	source := p.source.Position().Index
 	reached := map[string][]string{} // by the deletes that level 3 accepted
+	rowsUntil := map[string]int64{}
 	for erasure := range p.latest.Jobs().Erasures() {
+		id := model.ID(erasure.Delete.Id).String()
+		rowsUntil[id] = max(rowsUntil[id], erasure.RowsUntil)
 		for _, part := range erasure.Parts {
-			id := model.ID(erasure.Delete.Id).String()
 			reached[id] = append(reached[id], part.Table)
 		}
 	}
@@ -248,6 +255,7 @@ func (p *past) deletesOfLatest() (found map[string]Delete, knownUpTo uint64) {
 			if tables := reached[d.ID]; len(tables) > 1 {
 				d.Above = tables[1:]
 			}
+			d.RowsUntil = rowsUntil[d.ID]
 			found[d.ID] = d
 		}
 		if !d.obeyed {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -89,10 +90,13 @@ func (r *Restore) lapseUndone(d *Delete) {
 	if d.Drop && (source.Jobs().Table(root).Retention != nil || slices.ContainsFunc(r.past.laterOrders()[root], setsRetention)) {
 		left = r.Source.Time
 	}
-	// A delete may reach far into the future, whose windows must not all be doubted.
+	// A delete may reach far into the future, whose windows are doubted only as far as it may have found rows.
 	known := jobs.Through(r.past.ended.UnixNano())
 	if restored, found := source.Catalog().Extent(root); found {
 		known = jobs.Hull(known, restored)
+	}
+	if r.past.mayHaveCollected(d.Time) {
+		known = jobs.Hull(known, jobs.Through(cmp.Or(d.RowsUntil, math.MaxInt64)))
 	}
 	if r.past.mayHaveCollected(left) && known.Overlaps(d.span()) {
 		rows := rangeOf(d.Table, jobs.Clip(d.span(), known))

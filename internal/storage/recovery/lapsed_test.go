@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/level"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -173,12 +173,55 @@ func TestAnUndoneDeleteOfRowsThatAreDatedAheadIsNamed(t *testing.T) {
 	}
 }
 
-// See journal/bug-restore-revives-rows-without-their-corrections.md.
 func TestAnUndoNamesALostPointThatIsDatedAheadOfTheBackupsRows(t *testing.T) {
-	c, tomorrow := newCorrected(t, true), time.Now().Add(24*time.Hour).UnixNano()
-	ahead := c.save(t, model.Span{Min: tomorrow, Max: tomorrow})
-	index := c.erase(t, "wind", model.Span{Min: tomorrow, Max: 2 * tomorrow})
-	c.purge(t, index, ahead)
-	check(t, c.store.Delete(t.Context(), []string{ahead.Key}))
-	known.Bug(t, wrongIf(!c.restoreUndoing(t, index).names("wind", ahead.Span), "its window will be called whole"))
+	tomorrow := time.Now().Add(24 * time.Hour).UnixNano()
+	point, erased := model.Span{Min: tomorrow, Max: tomorrow}, model.Span{Min: tomorrow, Max: 2 * tomorrow}
+	for name, lose := range map[string]func(*corrected) (ahead model.File, index uint64){
+		"a delete": func(c *corrected) (model.File, uint64) { return c.save(t, point), c.erase(t, "wind", erased) },
+		"a drop": func(c *corrected) (model.File, uint64) {
+			c.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Rollup}})
+			return c.save(t, point), c.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Drop{Drop: c.ID().Bytes()}})
+		},
+		"a delete that overtook its write": func(c *corrected) (model.File, uint64) {
+			ahead, asOf := c.upload(t, "wind", point), c.State.Position().Index
+			index := c.erase(t, "wind", erased)
+			check(t, c.Apply(c.Encode(model.Change{Add: []model.File{ahead}, AsOf: asOf})).Err())
+			return ahead, index
+		},
+	} {
+		for _, repeated := range []bool{false, true} {
+			c := newCorrected(t, true)
+			ahead, index := lose(&c)
+			c.purge(t, index, ahead)
+			if check(t, c.store.Delete(t.Context(), []string{ahead.Key})); repeated {
+				c.checkpoint(t)
+				c.ruin = c.restore(t, (ruin{Log: &statetest.Log{State: c.backup}, store: c.store}).backUp(t)).ruin
+			}
+			h := c.restoreUndoing(t, index)
+			if h.takeBack(t); !h.names("wind", point) || h.isWholeOnceDue(point) {
+				t.Errorf("after %s (repeated: %v) it names %v; whole: %v", name, repeated, h.report.Lapsed, h.isWholeOnceDue(point))
+			}
+			if later := (model.Span{Min: tomorrow + hour, Max: tomorrow + hour}); h.names("wind", later) || !h.isWholeOnceDue(later) {
+				t.Errorf("after %s (repeated: %v) it doubts later windows too: %v", name, repeated, h.report.Lapsed)
+			}
+		}
+	}
+}
+
+func (h *host) isWholeOnceDue(span model.Span) bool {
+	until, _ := h.State.View().Jobs().WholeUntil("hours", span, span.Max+hour)
+	return until > span.Max
+}
+
+func TestAnUndoNamesAllOfADeleteThatDidNotKnowWhereItsRowsEnded(t *testing.T) {
+	tomorrow := time.Now().Add(24 * time.Hour).UnixNano()
+	point := model.Span{Min: tomorrow, Max: tomorrow}
+	for _, at := range []level.Level{level.Three, level.Four} {
+		c := correct(t, newRuinAt(t, at), true)
+		c.State.AwaitCheck() // At level 4 the point is among those that are yet to be taken back.
+		index := c.erase(t, "wind", model.Span{Min: tomorrow, Max: 2 * tomorrow})
+		if h := c.restoreUndoing(t, index); !h.names("wind", point) {
+			t.Errorf("at level %d it names %v", at, h.report.Lapsed)
+		}
+	}
 }
