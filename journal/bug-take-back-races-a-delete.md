@@ -16,6 +16,6 @@ the log of a released leader, which cannot read it.
 
 **What is left.** A released program that leads, or passes the commit on, drops the condition. The check afterwards remains for that, and fails aloud if its node dies.
 
-**Cost.** One more read of the log for each object, or two below level 4. There any delete or election makes the copies that are under way start again, eight times at most.
+**Cost.** One more read of the log for each object, or two below level 4. There an election, or [a delete that may take their rows](bug-take-back-yields-to-unrelated-deletes.md), makes the copies that are under way start again, eight times at most.
 
 **Test.** `TestADeleteThatOvertakesACopyWins`, `TestAChangeAsOfAnIndexFollowsNoLaterDelete`, `TestBelowLevel4ADeleteThatRacesTakeBackOutlivesItsNode`, `TestManyRestores`.

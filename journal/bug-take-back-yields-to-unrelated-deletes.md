@@ -1,11 +1,13 @@
-# Below level 4, take-back fails beside a fast stream of deletes
+**Cause.** Below level 4 the leader refused a copy if any delete had come since it was made, of whatever table. Take-back gives up on an object after eight tries.
 
-**Found** by a tester (a model), on [the fix for a delete that races take-back](bug-take-back-races-a-delete.md), which caused it.
+**Fix.** The leader keeps the table and the range of its last 1,024 deletes and drops. It refuses a copy only for one that overlaps it, that is of a rollup of its table, or that it has forgotten.
+Its state may not yet show that a table has become such a rollup, so the order that sets one counts like a drop, and so does all that is unapplied.
 
-**How it showed.** At level 3, beside 170 deletes a second on another table, `take-back` failed three times running with "deletes keep coming". It passed at 56 a second, and at level 4. Deletes that overlap the object's own table and time do the same at either level, from about 15 a second. No value was wrong.
+**Weighed.** One index for each table would still have failed beside deletes of other times, and has no bound.
 
-**Cause.** Below level 4 the leader refuses a copy if any delete has come since it was made, of whatever table. Take-back gives up on an object after eight tries.
+**What is left.** Deletes of the object's own table and time still outrun the copy, at any level. Each may take rows of it, and only reading it tells. The command fails aloud, and can be repeated.
 
-**Not fixed,** for lack of time. The leader could keep the index of the last delete for each family of tables. The fix that caused this stays, since the old bug brought erased rows back.
+**Cost.** The leader decodes each such commit once more.
 
-**Test.** `TestBelowLevel4TakeBackEndsBesideDeletesOfAnotherTable` is expected to fail. Its leader is a stand-in with the same rule, which `TestAChangeAsOfAnIndexFollowsNoLaterDelete` shows of the real one.
+**Test.** `TestAChangeAsOfAnIndexFollowsADeleteOfAnotherTable`, `TestAChangeYieldsOnlyToLaterOrdersThatMayTakeItsRows`, `TestBelowLevel4TakeBackEndsBesideDeletesOfAnotherTable`, `TestBelowLevel4TakeBackEndsBesideDeletesOfAnotherTime`.
+`TestTakeBackEndsBesideDeletesOfTheSameTableAndTime` is expected to fail.

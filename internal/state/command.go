@@ -1,9 +1,12 @@
 package state
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -94,14 +97,24 @@ func IsOrder(data []byte) bool {
 	return proto.Unmarshal(data, &cmd) == nil && cmd.GetJobs().GetOrder() != nil
 }
 
-// Erases reports whether a command is a delete or a drop.
-func Erases(data []byte) bool {
+// OvertakerIn is jobs.OvertakerOf for a command.
+func OvertakerIn(data []byte) *jobs.Overtaker {
 	var cmd logpb.Command
 	if proto.Unmarshal(data, &cmd) != nil {
-		return false
+		return nil
 	}
-	order := cmd.GetJobs().GetOrder()
-	return order.GetDelete() != nil || order.GetDrop() != nil
+	return jobs.OvertakerOf(cmd.GetJobs().GetOrder())
+}
+
+// Overtakes reports whether some orders may take rows that a command adds. One that names no file may add any.
+func (v *View) Overtakes(orders []jobs.Overtaker, data []byte) bool {
+	var change model.Change
+	if encoded, ok := cutChange(data); ok {
+		change, _, _ = new(decoder).change(encoded)
+	}
+	return slices.ContainsFunc(orders, func(o jobs.Overtaker) bool {
+		return len(change.Add) == 0 || slices.ContainsFunc(change.Add, func(f model.File) bool { return v.Jobs().MayTake(o, f) })
+	})
 }
 
 // MayPropose reports whether a reader or compactor may cause a command: any that a client may, and

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -35,8 +36,8 @@ type Request struct {
 	Term uint64
 	// Relayed is set if it came from a peer, which sends it again itself when the term ends.
 	Relayed bool
-	// Erases is set if its command is a delete or a drop.
-	Erases bool
+	// Overtaker is set if its command is one.
+	Overtaker *jobs.Overtaker
 	// InDoubt is set once an attempt may have been applied.
 	InDoubt bool
 	// HandedOver is the last term in which it started a handover. It may start only one in a term.

@@ -79,6 +79,16 @@ func TestAChangeAsOfAnIndexFollowsNoLaterDelete(t *testing.T) {
 	}
 }
 
+func TestAChangeAsOfAnIndexFollowsADeleteOfAnotherTable(t *testing.T) {
+	s, leader, followers := start(t, writers(3))
+	change, asOf := s.NewChange(), s.Confirm(leader).Succeeds(promptly).Index
+	id := model.NewIDAt(change.ID.Timestamp())
+	order := &logpb.Order{Table: "other", Action: &logpb.Order_Drop{Drop: id.Bytes()}}
+	command, _ := state.EncodeJobs(id, &logpb.JobsCommand{Change: &logpb.JobsCommand_Order{Order: order}})
+	s.Ask(leader, &peerpb.Op{Command: command}).Succeeds(promptly)
+	s.SendAsOf(followers[0], change, asOf).Succeeds(promptly)
+}
+
 func TestAChangeWhoseAnswerIsLostIsAppliedOnce(t *testing.T) {
 	withEachBucket(t, writers(3), func(t *testing.T, s *sim.Script, ledger time.Duration) {
 		leader, followers := s.Writers()

@@ -14,9 +14,11 @@ import (
 )
 
 // Attempt sends a change to the node once, and checks the answer against the history.
-func (n *Node) Attempt(change *Change, done requests.Done) {
+func (n *Node) Attempt(change *Change, done requests.Done) { n.attemptAsOf(change, 0, done) }
+
+func (n *Node) attemptAsOf(change *Change, index uint64, done requests.Done) {
 	change.attempts++
-	n.Submit(&peerpb.Op{Command: change.Command}, func(at model.Position, err error) {
+	n.Submit(&peerpb.Op{Command: change.Command, AsOf: index}, func(at model.Position, err error) {
 		n.c.checkAnswer(change, at, err)
 		done(at, err)
 	})

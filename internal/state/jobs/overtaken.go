@@ -53,6 +53,33 @@ func (v *View) concerns(d *PendingDelete, table string, file *model.File) bool {
 	return file.Table == v.Root(table) && v.Table(table).Rollup.align(d.Span).Overlaps(file.Span)
 }
 
+// Overtaker is an order that may take rows of a change which was made before it. Below level 4 no entry can say when that
+// was, so the leader judges by these, before it has applied them.
+type Overtaker struct {
+	Table string
+	Span  model.Span
+}
+
+// OvertakerOf returns nil for any order but a delete, a drop and the setting of a rollup. That counts since it lets a delete
+// from another table reach this one's rows, which a state from before it cannot tell.
+func OvertakerOf(order *logpb.Order) *Overtaker {
+	switch {
+	case order.GetDelete() != nil:
+		return &Overtaker{order.Table, SpanOf(order.GetDelete())}
+	case order.GetDrop() != nil, order.GetSet().GetKind() == Rollup:
+		return &Overtaker{order.Table, model.AllTime()}
+	}
+	return nil
+}
+
+// MayTake reports whether an order may take rows of a file, or what a rollup would make of them.
+func (v *View) MayTake(o Overtaker, file model.File) bool {
+	if o.Table == file.Table {
+		return o.Span.Overlaps(file.Span)
+	}
+	return v.Root(o.Table) == v.Root(file.Table)
+}
+
 // DeletesAfter returns the users' deletes and drops that were saved after an index, by the table that they name.
 func (v *View) DeletesAfter(index uint64) map[string][]model.Delete {
 	deletes := map[string][]model.Delete{}

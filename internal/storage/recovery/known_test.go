@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
-	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 )
 
 func wrongIf(shows bool, what string) error {
@@ -60,17 +59,7 @@ func TestAWindowThatLacksPointsIsTakenBackBesideAnotherPartOfIt(t *testing.T) {
 }
 
 // See journal/bug-take-back-yields-to-unrelated-deletes.md.
-func TestBelowLevel4TakeBackEndsBesideDeletesOfAnotherTable(t *testing.T) {
-	r := newRuinAt(t, level.Three)
-	backup := r.backUp(t)
-	r.upload(t, "wind", firstHour)
-	h := r.restore(t, backup)
-	var erase func()
-	erase = func() {
-		h.erase(t, "other", firstHour)
-		h.beforeCommit = erase
-	}
-	h.beforeCommit = erase
-	_, err := recovery.TakeBack(t.Context(), h, h.store, 0, false)
+func TestTakeBackEndsBesideDeletesOfTheSameTableAndTime(t *testing.T) {
+	_, err := takeBackBesideDeletes(t, "wind", firstHour)
 	known.Bug(t, err)
 }

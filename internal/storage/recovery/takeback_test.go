@@ -61,7 +61,7 @@ func (h *host) ProposeAsOf(_ context.Context, command []byte, index uint64) (mod
 		before()
 	}
 	for order := range h.State.View().Jobs().Orders() {
-		if index != 0 && order.Index > index && recovery.NeedsReceipt(order) && !h.oldLeader {
+		if o := jobs.OvertakerOf(order); o != nil && index != 0 && order.Index > index && !h.oldLeader && h.State.View().Overtakes([]jobs.Overtaker{*o}, command) {
 			return model.Position{}, model.Refuse(model.Conflict, "a delete has come since")
 		}
 	}
@@ -468,5 +468,34 @@ func TestAnObjectThatCannotSayWhatItIsIsNamedWhereItMayHoldRawRows(t *testing.T)
 		if taken := h.takeBack(t); len(taken.Left) != 1 || taken.Left[0].Key != damaged.Key {
 			t.Errorf("expired: %v; got %+v", expired, taken)
 		}
+	}
+}
+
+// takeBackBesideDeletes takes back the first hour of wind at level 3, with a delete of one series just before each commit.
+func takeBackBesideDeletes(t *testing.T, table string, span model.Span) (*host, error) {
+	r := newRuinAt(t, level.Three)
+	backup := r.backUp(t)
+	r.upload(t, "wind", firstHour)
+	h := r.restore(t, backup)
+	var erase func()
+	erase = func() {
+		rows := &logpb.RowDelete{Id: h.ID().Bytes(), MinTime: span.Min, MaxTime: span.Max, Tags: []*logpb.RowDelete_Tag{{Name: "turbine", Value: "erased"}}}
+		h.order(t, &logpb.Order{Table: table, Action: &logpb.Order_Delete{Delete: rows}})
+		h.beforeCommit = erase
+	}
+	h.beforeCommit = erase
+	_, err := recovery.TakeBack(t.Context(), h, h.store, 0, false)
+	return h, err
+}
+
+func TestBelowLevel4TakeBackEndsBesideDeletesOfAnotherTable(t *testing.T) {
+	if h, err := takeBackBesideDeletes(t, "other", firstHour); err != nil || len(h.shown()) != 2 {
+		t.Errorf("got %v, and the table shows %v", err, h.shown())
+	}
+}
+
+func TestBelowLevel4TakeBackEndsBesideDeletesOfAnotherTime(t *testing.T) {
+	if h, err := takeBackBesideDeletes(t, "wind", model.Span{Min: hour, Max: 2 * hour}); err != nil || len(h.shown()) != 2 {
+		t.Errorf("got %v, and the table shows %v", err, h.shown())
 	}
 }
