@@ -209,7 +209,7 @@ func rollupOf(view *state.View, r *jobs.Tier, now time.Time) *api.Policy {
 	if r.From != nil {
 		policy.From = api.TimeOf(*r.From)
 	}
-	until, _ := work.WholeUntil(r.Into, counted, view.Clock().Wall)
+	until, _ := view.WholeUntil(r.Into, counted)
 	policy.WholeUntil = api.TimeOf(until)
 	// The lowest rollup that is as late is the one to look at.
 	for below := work.Table(r.Source).Rollup; late > 0 && below != nil && !below.Cleared && work.RollupLate(below, now) == late; below = work.Table(below.Source).Rollup {

@@ -28,11 +28,11 @@ func TestKnownHistories(t *testing.T) {
 	}
 }
 
-// Level 3 gets those in its own folder wrong, and some that reach it from level 2.
+// Level 3 gets those in its own folder wrong, and one that reaches it from level 2.
 func TestKnownHistoriesAtLevel3(t *testing.T) {
 	for _, pattern := range []string{"testdata/*.txt", "testdata/level2/*.txt"} {
 		eachKnown(t, pattern, func(t *testing.T, h History) {
-			wrong := slices.Contains([]string{"raise-of-an-empty-cleared-rollup-of-a-half-expired-window", "raise-of-an-empty-raw-table-that-was-a-target"}, filepath.Base(t.Name()))
+			wrong := filepath.Base(t.Name()) == "raise-of-an-empty-raw-table-that-was-a-target"
 			if result := Play(t, append(h.atLevel3(), "raise", "settle"), Options{}); (result.Fault != nil) != wrong {
 				t.Errorf("%v\n%s", result.Fault, strings.Join(result.Trace, "\n"))
 			}

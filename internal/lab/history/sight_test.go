@@ -74,9 +74,28 @@ func TestTheFinishCarriesAnOldDeleteIntoAFrozenWindow(t *testing.T) {
 	known.Bug(t, wrong)
 }
 
-// The cause is not traced.
+// The raise to level 3 freezes a window of a cleared rollup over a point that came after the expiry there.
+const (
+	emptyAtLevel2     = "level 2\nrollup raw t1 4s 0s\nrollup t1 t2 8s 0s\nwrite raw a@-7s\n"
+	laterRowsAtLevel2 = "level 2\nrollup raw t1 4s 0s\nwrite raw a@15s\nsleep 20s\nwrite raw a@-7s\n"
+	frozenOverAPoint  = "clear raw t1\nretain raw 2s\nsleep 15s\nretain raw 2m\nwrite raw b@-7s\nraise 3\nrollup raw t1 4s 0s\n"
+)
+
+// Level 4 counts the point if it is still there, and cannot vouch for the window either way.
 func TestARollupThatWasClearedAtLevel2LacksNoPointWhereItIsWholeAtLevel3(t *testing.T) {
-	eachKnown(t, "testdata/open/rollup-cleared-at-level-2.txt", func(t *testing.T, h History) { known.Bug(t, Play(t, h, Options{}).Fault) })
+	for name, before := range map[string]string{"it is empty": emptyAtLevel2, "it has later rows": laterRowsAtLevel2} {
+		for after, counted := range map[string]bool{"settle": false, "raise\nsettle": true} {
+			sight := finalSight(t, before+frozenOverAPoint+after)
+			if isWhole(sight) || counted != slices.ContainsFunc(sight.Points, func(p meaning.Point) bool { return p.Series == "b" }) {
+				t.Errorf("%s, then %q: the rollup counts %v, and is whole in %v", name, after, sight.Points, sight.Whole)
+			}
+		}
+	}
+}
+
+// Once the point has expired too, the state of level 3 is that of a window which never had one.
+func TestAtLevel3AWindowThatWasFrozenOverAPointIsNotWholeOnceThatExpires(t *testing.T) {
+	known.Bug(t, Play(t, Parse(emptyAtLevel2+frozenOverAPoint+"retain raw 2s\nsettle"), Options{}).Fault)
 }
 
 const clearedAfterDelete = "level 2\nrollup raw t1 2s 0s\nwrite raw a@-8s\nsettle\npause raw t1\ndelete raw -1h 1h\nsleep 5s\n"

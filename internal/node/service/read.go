@@ -85,7 +85,7 @@ func (s *Service) Select(ctx context.Context, selection model.Selection, fresh m
 	if err != nil {
 		return nil, model.Read{}, err
 	}
-	if until, rolledUp := view.Jobs().WholeUntil(selection.Table, selection.Span, view.Clock().Wall); rolledUp {
+	if until, rolledUp := view.WholeUntil(selection.Table, selection.Span); rolledUp {
 		read.WholeUntil = time.Unix(0, until)
 	}
 	return view, read, nil

@@ -130,6 +130,27 @@ func TestTheFinishVouchesForFrozenWindowsOnlyIfTheRollupCameBeforeTheirExpiry(t 
 	})
 }
 
+// Level 3 keeps no trace of the backfill once that has expired too.
+func TestTheFinishDoesNotVouchForAWindowThatLevel3FrozeOverABackfill(t *testing.T) {
+	for name, forget := range map[string]func(*planner){"all is remembered": func(*planner) {}, "the orders are forgotten": (*planner).forgetOrders} {
+		p, hour := rolledUpAtLevel2(t)
+		earlier := jobs.Window(hour.Min-1, int64(time.Hour))
+		p.clearRollup("raw")
+		p.add("raw", minute(earlier, 0))
+		p.expire("raw", day)
+		p.must(p.retain("raw", 30*day))
+		p.add("raw", minute(earlier, 1))
+		p.raise()
+		p.must(p.rollUp("raw", "minutes", time.Minute))
+		until, _ := p.State.View().WholeUntil("minutes", earlier)
+		p.equal("whole at level 3 until", until, minute(earlier, 1).Min)
+		p.equal("expired", p.expire("raw", day), 1)
+		forget(p)
+		p.raiseToFour()
+		p.equal(name, p.isWhole("minutes", minute(earlier, 1)), false)
+	}
+}
+
 func TestTheFinishVouchesForNoPastOfARestoredCluster(t *testing.T) {
 	p := plannerAt(t, level.Three)
 	p.must(p.rollUp("raw", "minutes", time.Minute))

@@ -1,0 +1,55 @@
+package jobs
+
+import (
+	"math"
+
+	"github.com/tidewell-grid/keelson/model"
+)
+
+// Below level 4 a window can be frozen over rows that it never counted, and not be marked short. The raise to level 3
+// does that to a cleared rollup, wherever its source has expired before its first row. The record must stay as it is,
+// so a read looks at the files. No entry's effect depends on this.
+
+// CountedUntil returns the time before which no rollup of a table's chain is frozen, within a span, over rows that
+// it may not have counted.
+func (v *View) CountedUntil(table string, span model.Span, files Lister) int64 {
+	until, top := int64(math.MaxInt64), v.Table(table).Rollup
+	if top == nil || !v.trusting {
+		return until
+	}
+	for r := range v.chain(table) {
+		for frozen := range r.frozenWithin(top.align(span)) {
+			for expired := range v.Table(r.Source).expired.spans(frozen) {
+				if rows := v.uncounted(r, expired, files); rows != nowhere {
+					until = min(until, max(span.Min, Window(rows.Min, top.Window).Min))
+				}
+			}
+		}
+	}
+	return until
+}
+
+// uncounted returns the first rows that a rollup's source shows in the frozen windows of a span which has expired there,
+// and that the rollup may lack, or nowhere. Those within the span came after its expiry. The rest of a window that the
+// span cuts was not counted if the window has no row, unless the target's own retention has taken that.
+func (v *View) uncounted(r *Tier, expired model.Span, files Lister) model.Span {
+	rows := v.firstShown(files, r.Source, expired)
+	_, cuts := split(expired, r.Window)
+	for _, cut := range cuts {
+		if !hasFiles(files, r.Into, cut) && !v.Table(r.Into).expired.overlaps(cut) {
+			rows = Hull(rows, v.firstShown(files, r.Source, cut))
+		}
+	}
+	return rows
+}
+
+// firstShown is shows, however many hidden files come first.
+func (v *View) firstShown(files Lister, table string, span model.Span) model.Span {
+	t := v.Table(table)
+	for file := range t.visible(files, table, span) {
+		if part := Clip(file.Span, span); !t.hides(&file, part) {
+			return part
+		}
+	}
+	return nowhere
+}
