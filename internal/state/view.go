@@ -65,7 +65,7 @@ func (v *View) Jobs() *jobs.View { return v.jobs }
 // WholeUntil is what a read is told of a span of a rollup's table: how whole its record and its files both show it to be.
 func (v *View) WholeUntil(table string, span model.Span) (int64, bool) {
 	until, rolledUp := v.jobs.WholeUntil(table, span, v.clock.Wall)
-	return min(until, v.jobs.CountedUntil(table, span, v)), rolledUp
+	return min(until, v.jobs.CountedUntil(table, span, v, v.roster.Raised)), rolledUp
 }
 
 // RememberedIDs returns the number of ids in memory.

@@ -11,16 +11,20 @@ import (
 // so a read looks at the files. No entry's effect depends on this.
 
 // CountedUntil returns the time before which no rollup of a table's chain is frozen, within a span, over rows that
-// it may not have counted.
-func (v *View) CountedUntil(table string, span model.Span, files Lister) int64 {
+// it may not have counted. Only the expiries from before level 3 are in question, which the cluster reached at an index.
+// Under a later one, a file in a frozen window is a merge of rows on both sides of it.
+func (v *View) CountedUntil(table string, span model.Span, files Lister, reachedThree uint64) int64 {
 	until, top := int64(math.MaxInt64), v.Table(table).Rollup
 	if top == nil || !v.trusting {
 		return until
 	}
 	for r := range v.chain(table) {
 		for frozen := range r.frozenWithin(top.align(span)) {
-			for expired := range v.Table(r.Source).expired.spans(frozen) {
-				if rows := v.uncounted(r, expired, files); rows != nowhere {
+			for expired := range v.Table(r.Source).expired.within(frozen) {
+				if !v.early && expired.Index >= reachedThree {
+					continue
+				}
+				if rows := v.uncounted(r, Clip(expired.Span, frozen), files); rows != nowhere {
 					until = min(until, max(span.Min, Window(rows.Min, top.Window).Min))
 				}
 			}
