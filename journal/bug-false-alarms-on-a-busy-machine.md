@@ -11,8 +11,8 @@
 | Two tests in `e2e` got 429, "this writer is overloaded" | A writer that is short of CPU sheds ingest, and the tests took that for their write's answer. | Their clients send a write that was shed again, as the 429 asks. |
 | `TestADirectoryServesOnlyItsRoleAndCluster`: P2, two leaders of one term | The bucket took seconds to answer. Meanwhile the writer on another cluster's directory gave that cluster's status, with its id, and the record took it for this one's. | That start listens on another port. |
 | `TestBusyConnectionsHaveHalfOfTheOpenFilesAndLeaveSomeForChanges`: not all were admitted, in 21 of 24 crowded batches of 60 runs | It opened 14 connections at once, under a limit that lets 8 wait. If the listener ran ahead of the handlers, the node rightly closed some. | It waits for each to be admitted. All 24 batches pass. |
-| `TestACopyFromBeforeTheDirectoryJoinedIsReplaced` waited in vain | A starved leader had handed over to the writer just before that stopped. The next leader had seen it acknowledge nothing, so the old copy caught up as after any restart. A forced transfer showed that in 6 runs of 6. | If the term has changed, the writer catches up and gets the old copy again. It must still be replaced in the end. |
-| `TestAReaderCannotProposeALeadersCommand` got "the outcome is unknown", with the denial as its cause | The reader had sent it twice, and a refusal says nothing of an earlier attempt. | It asks until it is denied, and fails if the command is ever confirmed. |
+| `TestACopyFromBeforeTheDirectoryJoinedIsReplaced` waited in vain | A starved leader had handed over to the writer just before that stopped. The next leader had seen it acknowledge nothing, so the old copy caught up as after any restart. A forced transfer showed that in 6 runs of 6. | If the others have moved the lead, the writer catches up and gets the old copy again. It must still be replaced in the end. The first mend excused any new term, and passed a planted writer that raised the term in silence; this one fails it. Looking for a term with no leader did not tell them apart, but the reason `step-down` does. |
+| `TestAReaderCannotProposeALeadersCommand` got "the outcome is unknown", with the denial as its cause | The reader had sent it twice, and a refusal says nothing of an earlier attempt. | It asks again after an unknown outcome, and fails on any other answer but the denial. |
 
 **Not changed.** With the test's own process stalled for 2 s, `TestOneBadLinkCausesNoElection` lost a term because the leader's only other follower was silent for over 750 ms, and
 `TestSlowDisksOnEveryWriterShedNoIngest` lost 5 writes of 31. With over two clusters to a core beside four busy threads, `TestTheLeadStaysPutWhenEveryWriterIsSick` saw the lead move as `sick: cpu` in 10 runs of 30.

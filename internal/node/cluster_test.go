@@ -12,17 +12,20 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/lead"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/node"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/disk"
 	"github.com/tidewell-grid/keelson/model"
@@ -30,9 +33,7 @@ import (
 
 // cluster is a set of nodes in one process, on real sockets and disks.
 type cluster struct {
-	// lastTerms holds, by name, the term in which a node was last stopped.
-	lastTerms sync.Map
-	uptime    func() (string, time.Duration)
+	uptime func() (string, time.Duration)
 	*testing.T
 	bucket  *flakyBucket
 	place   bucket.Place
@@ -40,6 +41,8 @@ type cluster struct {
 	writers int
 	nodes   map[string]*member
 	saved   []model.ID
+	// lastTerms holds, by name, the term in which a node was last stopped.
+	lastTerms map[string]uint64
 	// sockets, if it is not nil, keeps each node's address across restarts, as writers with no bucket need.
 	sockets map[string]*os.File
 	// disk is that of the nodes that start from now on. Nil is the machine's.
@@ -101,7 +104,7 @@ func newClusterIn(t *testing.T, store bucket.Store, writers int) *cluster {
 
 // newSite returns a cluster with no node yet.
 func newSite(t *testing.T, store bucket.Store, writers int) *cluster {
-	c := &cluster{T: t, bucket: &flakyBucket{Store: store}, dir: t.TempDir(), writers: writers, nodes: map[string]*member{}}
+	c := &cluster{T: t, bucket: &flakyBucket{Store: store}, dir: t.TempDir(), writers: writers, nodes: map[string]*member{}, lastTerms: map[string]uint64{}}
 	t.Cleanup(func() {
 		for name := range c.nodes {
 			c.stop(name)
@@ -159,10 +162,8 @@ func (c *cluster) listen(name string) net.Listener {
 }
 
 func (c *cluster) stop(name string) {
-	if n := c.nodes[name]; n != nil {
-		c.lastTerms.Store(name, n.Status().Term)
-	}
 	c.nodes[name].stop()
+	c.lastTerms[name] = c.nodes[name].Status().Term
 	delete(c.nodes, name)
 }
 
@@ -273,18 +274,22 @@ func (c *cluster) replaced(name string, old uint64) bool {
 
 // replaceOldDisk starts a stopped writer on an old copy of its directory, and waits until it is replaced. If the leader
 // cannot spare the disk just then, which a busy machine can bring about, the writer must say so and catch up in a new
-// term. It catches up too if the lead has moved since it stopped, as that leader never saw it acknowledge anything.
-// It then gets the old copy again.
+// term. It may catch up in silence only if the others moved the lead, as their new leader never saw it acknowledge
+// anything. Either way it then gets the old copy again.
 func (c *cluster) replaceOldDisk(name string, old uint64, copied string) {
 	c.Helper()
 	for range 10 {
 		c.copyDir(copied, name)
+		last := c.lastTerms[name]
+		movedBefore := !c.hasLeaderIn(last)
 		n, replaced := c.start(name, model.Writer), false
 		c.await(name+" has found its disk old", func() bool {
 			replaced = c.replaced(name, old)
+			terms := n.replica.Roster().Terms
+			next := slices.IndexFunc(terms, func(t roster.Term) bool { return t.Term > last })
+			movedSince := next >= 0 && terms[next].Reason != lead.ReasonStepDown // which follows if the writer raises the term
 			status := n.Status()
-			last, _ := c.lastTerms.Load(name)
-			unseen := status.Self.ID == old && status.Leader != "" && status.Term > last.(uint64)
+			unseen := (movedBefore || movedSince) && status.Self.ID == old && status.Leader != "" && status.Term > last
 			return replaced || (n.log.keptOldDisk.Load() || unseen) && status.Waiting == ""
 		})
 		if replaced {
@@ -294,6 +299,15 @@ func (c *cluster) replaceOldDisk(name string, old uint64, copied string) {
 		c.stop(name)
 	}
 	c.Fatalf("%s kept an old disk ten times in a row", name)
+}
+
+func (c *cluster) hasLeaderIn(term uint64) bool {
+	for _, n := range c.nodes {
+		if status := n.Status(); status.Leading && status.Term == term {
+			return true
+		}
+	}
+	return false
 }
 
 // nodeLog notes the line by which a writer says that it keeps an old disk.

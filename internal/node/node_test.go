@@ -293,10 +293,11 @@ func TestAReaderCannotProposeALeadersCommand(t *testing.T) {
 	tick := statetest.Tick(level.Newest, time.Now().Add(time.Hour), time.Hour)
 	c.await("it is denied", func() bool { // After a link has timed out, the denial of a second attempt is an unknown outcome.
 		_, err := reader.Propose(t.Context(), tick)
-		if err == nil {
-			t.Fatal("it was saved")
+		denied := refusedFor(err, model.Denied)
+		if !denied && (err == nil || !strings.HasPrefix(err.Error(), "the outcome is unknown")) {
+			t.Fatalf("got %v, want it denied", err)
 		}
-		return refusedFor(err, model.Denied)
+		return denied
 	})
 }
 
