@@ -80,3 +80,16 @@ func TestBoundsBeyondNanosecondsLeaveASpanOpen(t *testing.T) {
 		t.Errorf("a backward span gave %v", err)
 	}
 }
+
+func TestFilesShareNoMessageOfDeletesThatOnlyHaveTheSameID(t *testing.T) {
+	id := model.NewID()
+	var files []model.File
+	for _, d := range []model.Delete{{ID: id, Index: 7}, {ID: id, Index: 8}, {ID: id, Index: 8, Span: model.Span{Max: 1}}} {
+		files = append(files, model.File{PendingDeletes: []model.Delete{d}})
+	}
+	for i, file := range api.FilesOf(files) {
+		if want := api.PendingDeleteOf(files[i].PendingDeletes[0]); !proto.Equal(file.PendingDeletes[0], want) {
+			t.Errorf("file %d was given %v; want %v", i, file.PendingDeletes[0], want)
+		}
+	}
+}

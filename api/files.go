@@ -9,7 +9,13 @@ import (
 // FilesOf converts files. They share the message of a delete that they have in common.
 func FilesOf(files []model.File) []*File {
 	out := make([]*File, len(files))
-	deletes := map[model.ID]*PendingDelete{}
+	// One order may hide several spans under its id, and a restore may repeat it at another index.
+	type key struct {
+		id    model.ID
+		index uint64
+		span  model.Span
+	}
+	deletes := map[key]*PendingDelete{}
 	for i, f := range files {
 		out[i] = &File{
 			Id: f.ID.String(), Key: f.Key, Table: f.Table, Shard: f.Shard,
@@ -18,10 +24,11 @@ func FilesOf(files []model.File) []*File {
 			Index: f.Index, AsOf: f.AsOf, Expired: SpansOf(f.Expired),
 		}
 		for _, d := range f.PendingDeletes {
-			if deletes[d.ID] == nil {
-				deletes[d.ID] = PendingDeleteOf(d)
+			k := key{d.ID, d.Index, d.Span}
+			if deletes[k] == nil {
+				deletes[k] = PendingDeleteOf(d)
 			}
-			out[i].PendingDeletes = append(out[i].PendingDeletes, deletes[d.ID])
+			out[i].PendingDeletes = append(out[i].PendingDeletes, deletes[k])
 		}
 	}
 	return out

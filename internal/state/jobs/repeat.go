@@ -1,7 +1,8 @@
 package jobs
 
 import (
-	"encoding/binary"
+	"crypto/sha256"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -111,9 +112,9 @@ func (s *State) widen(r *Tier, d *logpb.RowDelete, span model.Span, env Env) {
 
 // hideAgain takes a delete's series from some more windows of a rollup.
 func (s *State) hideAgain(r *Tier, id []byte, windows model.Span, tags []*logpb.RowDelete_Tag, env Env) {
-	// The third release's client takes two pending deletes of one index and id for the same.
+	// Swaps, folds and clients tell pending deletes apart by id, so each gets its own. It keeps the order's time.
+	own := sha256.Sum256(fmt.Appendf(nil, "%x %d %d %d %d", id, env.At.Index, windows.Min, windows.Max, len(s.Table(r.Into).Deletes)))
 	id = slices.Clone(id)
-	tail := id[len(id)-4:]
-	binary.BigEndian.PutUint32(tail, binary.BigEndian.Uint32(tail)+uint32(len(s.Table(r.Into).Deletes)))
+	copy(id[len(id)-8:], own[:])
 	s.hide(r.Into, &logpb.RowDelete{Id: id, MinTime: windows.Min, MaxTime: windows.Max, Tags: tags, Revision: true, Erases: true}, env)
 }

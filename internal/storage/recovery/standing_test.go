@@ -3,7 +3,9 @@ package recovery_test
 import (
 	"testing"
 
+	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func TestARepeatedDeleteSparesAnotherRollupBeforeTakeBack(t *testing.T) {
@@ -56,5 +58,33 @@ func TestADeleteThatIsUndoneStandsNoLonger(t *testing.T) {
 	h = h.undo(t, again, index).restore(t, standing)
 	if h.rollUp(t, "hours", firstHour); h.counted("hours") != 1 {
 		t.Errorf("the hour is counted %d times", h.counted("hours"))
+	}
+}
+
+// Listings, swaps and folds tell pending deletes apart by their ids.
+func TestAStandingDeleteHidesEachWindowUnderAnIDOfItsOwn(t *testing.T) {
+	r, both := newRuin(t), model.Span{Min: 0, Max: 2*hour - 1}
+	raw := r.save(t, both)
+	r.setRollup(t, "beside")
+	backup := r.backUp(t)
+	r.rollUp(t, "beside", both)
+	r.rollUp(t, "hours", both)
+	r.expire(t, raw)
+	r.erase(t, "hours", both)
+	r.checkpoint(t)
+	h, ids := r.restore(t, backup), map[model.ID]bool{}
+	for _, window := range []model.Span{firstHour, {Min: hour, Max: both.Max}} {
+		sums := h.rollUp(t, "hours", window)
+		pending := h.State.View().Jobs().Table("hours").Deletes
+		if len(pending) != 1 {
+			t.Fatalf("%d deletes are pending", len(pending))
+		}
+		d := pending[0]
+		ids[d.ID] = true
+		job := &logpb.Job{Kind: jobs.Delete, Table: "hours", MinTime: window.Min, MaxTime: window.Max}
+		h.run(t, job, &logpb.JobResult{Dropped: []*logpb.JobResult_Input{jobs.InputOf(sums)}, Passes: []*logpb.JobResult_Pass{{Delete: d.Index}}})
+	}
+	if len(ids) != 2 {
+		t.Errorf("the two windows were hidden under %v", ids)
 	}
 }
