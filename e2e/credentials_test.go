@@ -78,6 +78,13 @@ func TestRunbookReplaceTheAuthority(t *testing.T) {
 	c.check(err)
 	flags := regexp.MustCompile("`keelson init next([^`]*)`").FindSubmatch(manual)[1]
 	run(t, c.Environ(), append([]string{os.Args[0], "init", next}, strings.Fields(strings.ReplaceAll(string(flags), "HOST", host))...)...).expect(t, 0)
+	// The writers' key once leaked, so they have another name, and the usual one is revoked.
+	c.issue("node", "writer", "--name", "writer-2027", "--out", c.Credentials("writer"))
+	c.check(os.WriteFile(filepath.Join(c.Credentials("writer"), identity.RevokedFile), []byte("writer\n"), 0o600))
+	for _, rename := range regexp.MustCompile("`keelson (issue node ROLE [^`]*next/[^`]*)`").FindAllSubmatch(manual, -1) {
+		args := strings.NewReplacer("ROLE", "writer", "NAME", "writer-2027", "next/", next+"/").Replace(string(rename[1]))
+		run(t, c.Environ(), append([]string{os.Args[0]}, strings.Fields(args)...)...).expect(t, 0)
+	}
 	read := func(dir, name string) []byte {
 		data, err := os.ReadFile(filepath.Join(dir, name))
 		c.check(err)
