@@ -48,6 +48,8 @@ type fake struct {
 	url string
 	// applied, if set, is the index that it has reached and stays at.
 	applied uint64
+	// refusesWatches makes it reply to a watch before it accepts that.
+	refusesWatches bool
 
 	mu      sync.Mutex
 	replies []reply
@@ -136,6 +138,9 @@ func (f *fake) ListFiles(ctx context.Context, req *connect.Request[api.ListFiles
 
 // Watch sends the three indexes that follow the one asked for, and then replies.
 func (f *fake) Watch(ctx context.Context, req *connect.Request[api.WatchRequest], stream *connect.ServerStream[api.WatchResponse]) error {
+	if f.refusesWatches {
+		return f.answer(ctx, "")
+	}
 	stream.ResponseHeader().Set(api.WatchingHeader, "true")
 	for i := range uint64(3) {
 		if err := stream.Send(&api.WatchResponse{Index: req.Msg.AfterIndex + 1 + i}); err != nil {
@@ -293,6 +298,24 @@ func TestAWatchThatANodeEndsResumesOnTheNext(t *testing.T) {
 	}
 	if len(second.requests()) != 1 {
 		t.Errorf("the second node served %d of the three watches", len(second.requests()))
+	}
+}
+
+func TestAWatchIsToldToListAgainThoughAnotherNodeIsUnwell(t *testing.T) {
+	for name, unwell := range map[string]reply{"cut off": refuses(model.Stale), "overloaded": refuses(model.Overloaded), "silent": dies} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			// A doubt is retried until the caller gives up, which it does here in the second round.
+			sound := node(t, refuses(model.OutOfRange))
+			other := node(t, unwell, func(ctx context.Context) error { cancel(); return unwell(ctx) })
+			sound.refusesWatches, other.refusesWatches = true, true
+			for _, err := range connectTo(t, sound, other).Watch(ctx, "wind", 0) {
+				if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.OutOfRange {
+					t.Errorf("the watch gave %v", err)
+				}
+			}
+		})
 	}
 }
 

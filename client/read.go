@@ -72,8 +72,8 @@ func (c *Client) ListTables(ctx context.Context, fresh model.Freshness) (tables 
 }
 
 // Watch yields every change to a table after the given index, in order, and resumes on another node
-// when its own fails. It ends with an error: a refusal with model.OutOfRange means that no node
-// reaches back that far, so list again and watch from the listing's index. One with model.Stale
+// when its own fails. It ends with an error: a refusal with model.OutOfRange means that no node that
+// can serve it reaches back that far, so list again and watch from the listing's index. One with model.Stale
 // means that every node is cut off from the majority; watch again from the last event's index.
 func (c *Client) Watch(ctx context.Context, table string, afterIndex uint64) iter.Seq2[model.Event, error] {
 	return func(yield func(model.Event, error) bool) {

@@ -64,16 +64,21 @@ func (t *Tally) Add(err error) {
 		t.final = t.final || !worthRetrying(err)
 		return
 	}
-	if !t.final && (t.refusal == nil || refusal.Reason != model.Unreachable) {
+	if !t.final && (t.refusal == nil || refusal.Reason != model.Unreachable) && (!t.outOfRange() || !particularToNode(refusal.Reason)) {
 		t.refusal = refusal
 	}
 	t.final = t.final || !particularToNode(refusal.Reason)
 }
 
+// outOfRange reports that a sound node has told the caller to list again. Only a read is told so, and can always
+// do it, so the trouble of another node must not hide that answer.
+func (t *Tally) outOfRange() bool { return t.refusal != nil && t.refusal.Reason == model.OutOfRange }
+
 // Exhausted reports that there is to be no other attempt: the answer is final, every node has
 // refused and there is no doubt to resolve, or the time is up.
 func (t *Tally) Exhausted(ctx context.Context) bool {
 	_, bounded := ctx.Deadline()
+	bounded = bounded && !t.outOfRange()
 	return t.final || (t.doubt == nil && t.failures >= t.nodes) || ctx.Err() != nil || (!bounded && time.Since(t.began) > Limit)
 }
 
@@ -90,7 +95,7 @@ func (t *Tally) Pause() time.Duration {
 // only if no other attempt is in doubt.
 func (t *Tally) Err() error {
 	switch {
-	case t.doubt == nil:
+	case t.doubt == nil || t.outOfRange():
 		return t.refusal
 	case t.refusal == nil:
 		return t.doubt
