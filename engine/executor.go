@@ -19,6 +19,7 @@ var _ interface {
 	model.Counter
 	model.Describer
 	model.MergeDescriber
+	CommitsPromptly() bool
 } = (*executor)(nil)
 
 // executor does the engine's part of maintenance.

@@ -67,6 +67,9 @@ func (e *executor) Describe(ctx context.Context, objects model.Objects, key stri
 // IsMerge goes by the versions: a flush has none, or says as of which index it was made.
 func (*executor) IsMerge(file model.File) bool { return file.Index != 0 && file.AsOf == 0 }
 
+// CommitsPromptly tells take-back that a flush is committed within flushTimeout, or never.
+func (*executor) CommitsPromptly() bool { return true }
+
 func describeFooter(ctx context.Context, objects model.Objects, key string, size int64) (model.File, *parquetfile.Reader, error) {
 	id, err := model.KeyID(key)
 	if err != nil {

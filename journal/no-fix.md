@@ -42,6 +42,13 @@ for all that it knows. It sees what it would if the others had just restarted.
 Below level 4 an object lacks the index of its write, and a released writer leaves [no mark](bug-take-back-deletes-a-later-write.md). A delete is stamped at time T, and an object that no checkpoint lists has an id of T + 0.3 s. In one history the write followed the delete.
 In the other it came first, on a writer whose clock is 0.4 s ahead of the log's. The bytes are the same, and the bucket's own times count whole seconds. Erased rows must not return, so the delete wins and the object is named.
 
+## A file that is committed long after its upload
+
+An embedded database uploads a file, its rows are then deleted, and a checkpoint is written. In one history the file is committed after that, and its rows must return. In the other the upload's answer was lost, and the same rows were committed
+under a new id before the delete, so they must not. The bucket holds the same. To look for such a later file does not help: the object may be the database's own merge, refused for missing that delete.
+With a minute in place of the delete, the second history is that, or a load that died halfway. So the object is named and kept.
+This has not been put to a second model.
+
 ## A leader's first short pause costs a term
 
 For 60 ms a pause and a freeze are the same silence, and up to a heartbeat more of it. A freeze is to be over in 70 ms, which several tests hold. A wait of 100 ms would keep the term, and fail those.

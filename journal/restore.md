@@ -90,7 +90,7 @@ history, and trusted it blindly. And silence counted as success. So the restore 
 | Has its tombstone | `replaced` | Skips it, unless an undone delete or an expiry meets it |
 | Is older than it | `late` | Last, by id. A merge is skipped unless its inputs may be gone. |
 | Does not know it, and is under a minute newer or has a later file | `unsure` | Just below the first file with a later id, and named |
-| Does not know it and is newer still, or its writer marked it | `never saved` | Leaves and names it |
+| Does not know it and is newer still, or its writer marked it | `never saved` | Leaves and names it. Within the id horizon, that is [sure only of the engine's](bug-take-back-misjudges-a-slow-commit.md). |
 
 From level 4 a write's file carries its own index, which then decides for `late` and `unsure` too.
 

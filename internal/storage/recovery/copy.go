@@ -42,7 +42,9 @@ func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error
 	}
 	reader := &watched{Objects: t.reader}
 	file, err := t.describer.Describe(ctx, reader, o.Key, o.Bytes)
-	err = reader.blame(ctx, err)
+	if err = reader.blame(ctx, err); o.Overdue {
+		return t.leaveOverdue(now, o, file, err)
+	}
 	if isRefusal(err) && !t.isMissed(now, o, file) {
 		return outcome{}, nil
 	}
@@ -150,6 +152,7 @@ func (t *taker) add(ctx context.Context, now present, o Object, described descri
 	var stale []model.File // a copy that has missed a delete
 	for range copyAttempts {
 		file, open, frozen, result := now.prepare(o, described)
+		t.noteContested(o, described, file, &result)
 		change := model.Change{Remove: stale}
 		if change.Add, err = t.copyApart(ctx, now, file, open, frozen, &result); len(change.Add) > 0 {
 			change.Origins = origins

@@ -34,6 +34,8 @@ type Delete struct {
 	Opaque bool                `json:"opaque,omitempty"`
 	// RowsUntil, unless zero, is a time after which it took no row.
 	RowsUntil int64 `json:"rowsUntil,omitempty"`
+	// Released is set if the objects that a restore left have been let go since, with any rows that it kept from being taken back.
+	Released bool `json:"released,omitempty"`
 	// Above are the rollups that it reached.
 	Above []string `json:"above,omitempty"`
 	// Below, if the table is a rollup's, holds the tables that it is made from, down to the raw one. None had a row
@@ -292,7 +294,12 @@ func (r *Restore) sortDeletes(all []Delete) {
 		}
 	}
 	r.Deletes = []Delete{}
+	var released uint64
+	if r.past.latest.Roster().Epoch > 1 {
+		released = lastRelease(r.past.latest)
+	}
 	for _, d := range all {
+		d.Released = d.Released || d.Index < released
 		switch {
 		case !d.obeyed || d.NotApplied != "":
 			r.Deletes = append(r.Deletes, d)

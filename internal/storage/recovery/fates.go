@@ -261,8 +261,10 @@ func (j judge) lastOfSource() map[string]model.ID {
 
 func (j judge) judgeUnknown(o *Object, last uint64) {
 	switch made := o.id().Timestamp(); {
-	case j.refused[o.Key], !o.Reserved && (made.Before(j.ended().Add(-commitWithin)) || j.pastHorizon(made)):
+	case j.refused[o.Key], !o.Reserved && j.pastHorizon(made):
 		o.Fate, o.Index = NeverSaved, unranked
+	case !o.Reserved && made.Before(j.ended().Add(-commitWithin)):
+		o.Fate, o.Index, o.Overdue = NeverSaved, unranked, true
 	case o.Reserved || !made.Before(j.ended()) && !j.overtaken(*o):
 		o.Fate, o.Index, o.Sole = Late, last, j.thinned
 		if j.past.fork == nil {

@@ -58,6 +58,13 @@ func TestAWindowThatLacksPointsIsTakenBackBesideAnotherPartOfIt(t *testing.T) {
 	known.Bug(t, wrongIf(h.counted("hours") == 0, "the only record of the later points is left"))
 }
 
+// See journal/no-fix.md.
+func TestAFileThatIsCommittedLongAfterItsUploadIsTakenBack(t *testing.T) {
+	h := committedLate(t, true, waiting)
+	h.takeBack(t)
+	known.Bug(t, wrongIf(len(h.shown()) == 0, "its rows are only named"))
+}
+
 // See journal/bug-take-back-yields-to-unrelated-deletes.md.
 func TestTakeBackEndsBesideDeletesOfTheSameTableAndTime(t *testing.T) {
 	_, err := takeBackBesideDeletes(t, "wind", firstHour)

@@ -95,10 +95,10 @@ func (r *Restore) lapseUndone(d *Delete) {
 	if restored, found := source.Catalog().Extent(root); found {
 		known = jobs.Hull(known, restored)
 	}
-	if r.past.mayHaveCollected(d.Time) {
+	if d.Released || r.past.mayHaveCollected(d.Time) {
 		known = jobs.Hull(known, jobs.Through(cmp.Or(d.RowsUntil, math.MaxInt64)))
 	}
-	if r.past.mayHaveCollected(left) && known.Overlaps(d.span()) {
+	if (d.Released || r.past.mayHaveCollected(left)) && known.Overlaps(d.span()) {
 		rows := rangeOf(d.Table, jobs.Clip(d.span(), known))
 		r.Lapsed, r.doubts = joined(append(r.Lapsed, rows)), append(r.doubts, rows)
 	}

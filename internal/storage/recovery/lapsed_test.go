@@ -225,3 +225,30 @@ func TestAnUndoNamesAllOfADeleteThatDidNotKnowWhereItsRowsEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUndoNamesTheRowsThatWereLetGoWithinTheGrace(t *testing.T) {
+	for _, deletes := range []string{"before the restore", "before take-back"} {
+		for restores := range 2 {
+			c, index := newCorrected(t, false), uint64(0)
+			copyOfBackup := func() *state.State { return (ruin{Log: &statetest.Log{State: c.backup}, store: c.store}).backUp(t) }
+			if deletes == "before the restore" {
+				index = c.erase(t, "wind", firstHour)
+			}
+			c.checkpoint(t)
+			h := c.restore(t, copyOfBackup())
+			if index == 0 {
+				index = h.erase(t, "wind", firstHour)
+			}
+			h.takeBack(t)
+			if h.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}}); restores > 0 {
+				h.checkpoint(t)
+				h = h.restore(t, copyOfBackup())
+			}
+			c.ruin = h.ruin
+			h = c.restoreUndoing(t, index)
+			if h.takeBack(t); !h.names("wind", c.fix.Span) || h.isWhole(firstHour) {
+				t.Errorf("with a delete %s and %d restores between, it names %v; whole: %v", deletes, restores, h.report.Lapsed, h.isWhole(firstHour))
+			}
+		}
+	}
+}

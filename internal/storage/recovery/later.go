@@ -248,7 +248,7 @@ func (r *Restore) readReports(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(p.reports) == 0 && wasReleased(p.latest, report) {
+		if len(p.reports) == 0 && wasReleased(p.latest, report.Start.Index) {
 			p.released = true
 			if epoch <= p.source.Roster().Epoch {
 				return nil
@@ -259,12 +259,17 @@ func (r *Restore) readReports(ctx context.Context) error {
 	return nil
 }
 
-// wasReleased reports whether the sweep has been released since a restore, even if it is held again.
-func wasReleased(view *state.View, report *Report) bool {
-	return slices.ContainsFunc(ordersAfter(view, report.Start.Index), func(order *logpb.Order) bool {
-		hold, found := order.Action.(*logpb.Order_HoldSweep)
-		return found && !hold.HoldSweep
-	})
+// wasReleased reports whether the sweep has been released since an index, even if it is held again.
+func wasReleased(view *state.View, since uint64) bool { return lastRelease(view) > since }
+
+// lastRelease returns the index of the last release of the sweep that a state remembers, or zero.
+func lastRelease(view *state.View) uint64 {
+	for order := range view.Jobs().Orders() {
+		if hold, found := order.Action.(*logpb.Order_HoldSweep); found && !hold.HoldSweep {
+			return order.Index
+		}
+	}
+	return 0
 }
 
 // ordersAfter returns, oldest first, the orders that a state remembers from after an index.

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
@@ -125,7 +126,7 @@ func Untaken(ctx context.Context, store bucket.Store, view *state.View) (untaken
 		return 0, nil
 	}
 	report, err := readReport(ctx, store, view.Roster().Epoch)
-	if errors.Is(err, bucket.ErrNotFound) || err == nil && wasReleased(view, report) {
+	if errors.Is(err, bucket.ErrNotFound) || err == nil && wasReleased(view, report.Start.Index) {
 		return 0, nil
 	}
 	if err != nil {
@@ -133,8 +134,13 @@ func Untaken(ctx context.Context, store bucket.Store, view *state.View) (untaken
 	}
 	objects := report.agenda()
 	p, _, err := readProgress(ctx, store, report, len(objects))
-	for i, mark := range p.Marks {
-		if mark == leftRows || mark == tookSome || mark == unvisited && objects[i].Fate != NeverSaved {
+	claims := maintenance.NewClaims(view, store)
+	for i := 0; i < len(p.Marks) && err == nil; i++ {
+		counts := p.Marks[i] == leftRows || p.Marks[i] == tookSome || p.Marks[i] == unvisited && !objects[i].isUnsaved()
+		if p.Marks[i] == leftSafely && objects[i].Fate != NeverSaved { // Its prefix may have been declared since.
+			counts, err = claims.Owns(ctx, objects[i].Key)
+		}
+		if counts {
 			untaken++
 		}
 	}

@@ -169,6 +169,8 @@ type Object struct {
 	Expired []Range `json:"expired,omitempty"`
 	// Reserved is set if a job that was open in the latest state has made it.
 	Reserved bool `json:"reserved,omitempty"`
+	// Overdue is set if only its age makes it NeverSaved. That is no proof of a database that commits slowly.
+	Overdue bool `json:"overdue,omitempty"`
 	// Sole is set if it may be a merge whose inputs have been deleted.
 	Sole bool `json:"sole,omitempty"`
 	// Windows is set if it stands for some files of a rollup that can be taken back.
@@ -182,6 +184,9 @@ func (o Object) id() model.ID {
 
 // isVoid reports whether no restore can want the object's rows.
 func (o Object) isVoid() bool { return o.Fate == NeverSaved || o.Fate == Released }
+
+// isUnsaved reports whether the object was never saved, whatever database made it.
+func (o Object) isUnsaved() bool { return o.Fate == NeverSaved && !o.Overdue }
 
 func byID(a, b Object) int { return a.id().Compare(b.id()) }
 
@@ -225,7 +230,7 @@ func (r *Report) lastRank(i int) uint64 { return r.Start.Index - uint64(len(r.Un
 
 // Recent returns the unlisted objects that may hold rows which the source lacks, in the order of their ids.
 func (r *Report) Recent() []Object {
-	return r.unlistedBut(func(o Object) bool { return o.Fate == NeverSaved || r.needless(o) })
+	return r.unlistedBut(func(o Object) bool { return o.isUnsaved() || r.needless(o) })
 }
 
 // needless reports whether an object is known to hold nothing that is to be taken back.

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// commitWithin is longer than a write takes from its id to its commit.
+	// commitWithin is longer than a write of the built-in engine takes from its id to its commit.
 	commitWithin = time.Minute
 
 	// One call takes back objects, takeWidth at once, until takeTime has passed or it has named maxFindings.
@@ -183,8 +183,8 @@ func (t *taker) takeAll(ctx context.Context, lot []Object, done progress, taken 
 			if o.Holds != nil {
 				outcomes[i].lacking = []Range{*o.Holds}
 			}
-		case o.Fate == NeverSaved:
-			outcomes[i] = outcome{left: "its write was never saved", safe: true}
+		case o.isUnsaved():
+			outcomes[i] = neverSaved
 		}
 	}
 	err = machine.Each(machine.System(), lot, func(i int, o Object) (err error) {

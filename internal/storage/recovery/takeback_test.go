@@ -35,6 +35,8 @@ type host struct {
 	rewritten func(model.File)
 	// oldLeader drops the condition of ProposeAsOf.
 	oldLeader bool
+	// slow makes it a database that may commit a file long after its upload.
+	slow bool
 	// orders are those that were proposed and accepted.
 	orders []*logpb.Order
 }
@@ -93,6 +95,8 @@ func (h *host) Describe(_ context.Context, _ model.Objects, key string, _ int64)
 	}
 	return file, nil
 }
+
+func (h *host) CommitsPromptly() bool { return !h.slow }
 
 func (*host) IsMerge(file model.File) bool { return file.Index != 0 && file.AsOf == 0 }
 
@@ -497,5 +501,25 @@ func TestBelowLevel4TakeBackEndsBesideDeletesOfAnotherTable(t *testing.T) {
 func TestBelowLevel4TakeBackEndsBesideDeletesOfAnotherTime(t *testing.T) {
 	if h, err := takeBackBesideDeletes(t, "wind", model.Span{Min: hour, Max: 2 * hour}); err != nil || len(h.shown()) != 2 {
 		t.Errorf("got %v, and the table shows %v", err, h.shown())
+	}
+}
+
+func TestAnObjectWhosePrefixIsDeclaredAfterTakeBackStandsInTheWayOfTheSweep(t *testing.T) {
+	r := newRuin(t)
+	backup := r.backUp(t)
+	file := r.File("wind", "", firstHour)
+	file.Key, file.Bytes = "data/wind/"+file.ID.String(), 4
+	must(r.store.Create(t.Context(), file.Key, []byte("rows")))
+	r.uploaded[file.Key] = file
+	h := r.restore(t, backup)
+	if taken := h.takeBack(t); len(taken.Left) != 1 || h.untaken(t) != 0 {
+		t.Fatalf("got %+v", taken)
+	}
+	h.order(t, &logpb.Order{Action: &logpb.Order_SweptPrefix{SweptPrefix: &logpb.SweptPrefix{Prefix: "data/", Swept: true}}})
+	if h.untaken(t) != 1 {
+		t.Error("the sweep may take it unasked")
+	}
+	if h.takeBack(t); len(h.shown()) == 0 || h.untaken(t) != 0 {
+		t.Errorf("the table shows %v", h.shown())
 	}
 }
