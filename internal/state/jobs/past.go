@@ -1,6 +1,8 @@
 package jobs
 
 import (
+	"math"
+	"slices"
 	"sort"
 
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
@@ -50,6 +52,39 @@ func (p *past) expiredBy(table string, index uint64, at int64) model.Span {
 		}
 	}
 	return expired
+}
+
+// ForgottenExpiries returns, by raw table, what retention may have taken after an index and ExpiredAfter does not show. Level 3
+// forgets a table that has no file and no policy. Where the runs do not reach back, the order that cleared the retention tells.
+func (v *View) ForgottenExpiries(after uint64, files Lister) map[string]model.Span {
+	p, forgotten, oldest := v.recall(0), map[string]model.Span{}, uint64(math.MaxUint64)
+	note := func(table string, index uint64, taken model.Span) {
+		recorded := timelineOf(v.Table(table).ExpiredAfter(after))
+		if taken == nowhere || len(slices.Collect(recorded.gaps(taken, 1))) == 0 || v.Table(table).Rollup != nil || p.droppedAfter(table, index) {
+			return
+		}
+		if known, found := forgotten[table]; !found || known.Max < taken.Max {
+			forgotten[table] = Through(taken.Max)
+		}
+	}
+	for run := range v.Runs() {
+		if oldest = run.Index; run.Index <= after {
+			return forgotten
+		}
+		if run.Kind == Retention {
+			note(run.Table, run.Index, SpanOf(run))
+		}
+	}
+	for order := range v.Orders() {
+		if v.ForgottenRuns() > 0 && order.Index > after && order.GetClear() == Retention && !hasFiles(earlier{files, order.Index}, order.Table, model.AllTime()) {
+			note(order.Table, order.Index, p.expiredBy(order.Table, min(order.Index, oldest), order.At))
+		}
+	}
+	return forgotten
+}
+
+func (p *past) droppedAfter(table string, index uint64) bool {
+	return slices.ContainsFunc(p.given[table], func(order *logpb.Order) bool { return order.GetDrop() != nil && order.Index > index })
 }
 
 // stood returns the orders before an index that first set a rollup and that last ended it, or nil. Below level 3,

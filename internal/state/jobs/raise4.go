@@ -204,8 +204,7 @@ func (m *mending) recallExpiries() {
 
 // recallExpiry records an expiry as older than any file, so that it hides nothing.
 func (m *mending) recallExpiry(table string, index uint64, expired model.Span) {
-	dropped := slices.ContainsFunc(m.given[table], func(order *logpb.Order) bool { return order.GetDrop() != nil && order.Index > index })
-	if expired == nowhere || dropped || m.Table(table).Rollup != nil || m.checkRoom(table) != nil {
+	if expired == nowhere || m.droppedAfter(table, index) || m.Table(table).Rollup != nil || m.checkRoom(table) != nil {
 		return
 	}
 	for _, unknown := range slices.Collect(m.Table(table).expired.gaps(expired, 1)) {

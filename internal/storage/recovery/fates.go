@@ -95,6 +95,7 @@ func (j judge) decide() {
 // findExpired notes the raw rows that retention has taken since the source, or may have.
 func (j judge) findExpired() {
 	latest := j.past.latest.Jobs()
+	j.Returning = append(j.Returning, j.past.forgottenExpiries()...)
 	for _, table := range latest.SortedTables() {
 		if table.Rollup == nil {
 			// The restored retention has yet to take those rows, and their rollups to count them.

@@ -38,6 +38,10 @@ func (r *Restore) findLapsed() {
 			r.lapse(table.Name, raw[table.Name], true)
 		}
 	}
+	for _, rows := range r.past.forgottenExpiries() {
+		raw[rows.Table] = append(raw[rows.Table], rows.span())
+		r.lapse(rows.Table, []model.Span{rows.span()}, true)
+	}
 	for _, table := range source.SortedTables() {
 		root := source.Root(table.Name)
 		switch {

@@ -252,3 +252,27 @@ func TestAnUndoNamesTheRowsThatWereLetGoWithinTheGrace(t *testing.T) {
 		}
 	}
 }
+
+// Level 3 forgets a table that has no file and no policy, and with it what has expired.
+func TestAClearedRetentionHidesNoExpiryAtLevel3(t *testing.T) {
+	for _, finished := range []bool{false, true} {
+		for _, lapses := range []bool{false, true} {
+			r := newRuinAt(t, level.Three)
+			backup := r.backUp(t)
+			if lapses {
+				tick := state.Tick{Wall: r.Now, Vouched: r.Now, Settings: roster.Settings{Grace: time.Second}}
+				(&statetest.Log{State: backup, Term: r.Term}).Apply(tick.Encode(level.Three))
+				r.Pass(0)
+			}
+			r.expire(t, r.save(t, firstHour))
+			if r.order(t, &logpb.Order{Table: "wind", Action: &logpb.Order_Clear{Clear: jobs.Retention}}); finished {
+				check(t, r.Apply(state.EncodeRaise(level.Four)).Err())
+			}
+			r.checkpoint(t)
+			h := r.restore(t, backup)
+			if h.takeBack(t); len(h.shown()) != 2 || h.names("wind", firstHour) != lapses {
+				t.Errorf("finished: %v; past the grace: %v; the table shows %v, and it names %v", finished, lapses, h.shown(), h.report.Lapsed)
+			}
+		}
+	}
+}

@@ -110,6 +110,16 @@ func (p *past) sourceWhole() uint64 {
 	return p.source.Position().Index
 }
 
+// forgottenExpiries returns the raw rows that may have expired since the source, where the latest state has lost its record of that.
+func (p *past) forgottenExpiries() (ranges []Range) {
+	for table, span := range p.latest.Jobs().ForgottenExpiries(p.source.Position().Index, p.latest) {
+		if p.source.Jobs().Table(table).Rollup == nil {
+			ranges = append(ranges, rangeOf(table, span))
+		}
+	}
+	return joined(ranges)
+}
+
 // laterOrders returns, by table and oldest first, the orders that the source lacks.
 func (p *past) laterOrders() map[string][]*logpb.Order {
 	orders := slices.Concat(ordersAfter(p.latest, p.sourceWhole()), p.receipts)
