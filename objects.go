@@ -24,14 +24,14 @@ func (n *Node) Objects() Objects { return Objects{n.store, n.files, n.consensus.
 
 // Get reads a whole object. The error wraps model.ErrNoObject if it has gone.
 func (o Objects) Get(ctx context.Context, key string) ([]byte, error) {
-	body, _, err := o.files.Get(ctx, o.store, key)
+	body, _, err := o.files.Get(bucket.ForDatabase(ctx), o.store, key)
 	return body, nameMissing(key, err)
 }
 
 // GetRange reads part of an object, and less if the object ends first. The error wraps
 // model.ErrNoObject if it has gone.
 func (o Objects) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	return o.files.GetRange(ctx, unhedged{o.store}, key, offset, length)
+	return o.files.GetRange(bucket.ForDatabase(ctx), unhedged{o.store}, key, offset, length)
 }
 
 // Upload writes the object of a file that is yet to be committed. After an error

@@ -10,6 +10,6 @@
 
 **Cost.** Under a low limit, wide writes to a slow bucket take longer, and a job's upload can wait behind them. In the case above, 6 writes were answered in 18 s, against 12 under a limit of 8,192. The systemd unit's 65,536 allows 8,192 uploads at once.
 
-**Not covered.** Reads of the bucket are not counted. Nobody has tried whether queries can use up the rest.
+**Not covered.** Reads of the bucket were not counted, and [used up the rest](bug-reads-use-up-the-open-files.md).
 
 **Test.** `TestUploadsHaveAnEighthOfTheOpenFilesAndHoldUpNoRecord`.

@@ -88,7 +88,8 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 		return nil, fmt.Errorf("set AWS_REGION to the region of %s, or give an S3 endpoint", location)
 	}
 	return &S3{
-		client: client, location: location, clock: clock, traffic: calls, uploads: newUploadSlots(),
+		client: client, location: location, clock: clock, traffic: calls,
+		uploads: make(slots, shareOfFiles(uploadShare)), reads: newReadSlots(),
 		patiently: func(o *s3.Options) { o.HTTPClient = lister },
 	}, nil
 }
@@ -103,7 +104,8 @@ func newHTTPClient() *awshttp.BuildableClient {
 			t.Protocols = new(http.Protocols)
 			t.Protocols.SetHTTP1(true)
 			t.TLSClientConfig.NextProtos = []string{"http/1.1"}
-			t.MaxIdleConns, t.MaxIdleConnsPerHost = idleConnections, idleConnections
+			t.MaxIdleConns = min(idleConnections, shareOfFiles(idleShare))
+			t.MaxIdleConnsPerHost = t.MaxIdleConns
 			t.IdleConnTimeout = idleTimeout
 			t.ResponseHeaderTimeout = answerTimeout
 			// A large body waits for 100 Continue. Sent sooner, it can turn an early 412 into a reset.

@@ -32,7 +32,8 @@ type S3 struct {
 	location Location
 	clock    *storeClock
 	traffic  *traffic
-	uploads  uploadSlots
+	uploads  slots
+	reads    readSlots
 	// patiently is the option of a listing.
 	patiently func(*s3.Options)
 }
@@ -87,6 +88,11 @@ func (s *S3) get(ctx context.Context, key string, offset, most int64, part *stri
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	release, err := s.reads.take(ctx, key)
+	if err != nil {
+		return nil, nil, fmt.Errorf("get %s: wait for other reads: %w", key, err)
+	}
+	defer release()
 	d := download{client: s.client, offset: offset, most: most, in: s3.GetObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(key), Range: part}}
 	if err := d.run(ctx); err != nil {
 		return nil, nil, fmt.Errorf("get %s: %w", key, err)

@@ -7,18 +7,26 @@ import (
 	"syscall"
 )
 
-// uploadSlots bounds the uploads under way, each of which holds a connection. A writer that cannot open a file stops.
-type uploadSlots chan struct{}
+// Each request under way holds a connection, and a writer that cannot open a file stops. Clients leave a quarter of the
+// process's descriptors. These parts of the limit stay within that, with room for the disk and the peers.
+const (
+	uploadShare = 8
+	readShare   = 16
+	idleShare   = 64
+)
 
-// newUploadSlots allows an eighth of the process's descriptors, which is half of what its clients leave.
-func newUploadSlots() uploadSlots {
+// shareOfFiles returns one part in so many of the process's descriptors.
+func shareOfFiles(parts uint64) int {
 	files := syscall.Rlimit{Cur: math.MaxInt32}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for a bad argument.
-	return make(uploadSlots, max(1, min(files.Cur, math.MaxInt32)/8))
+	return int(max(1, min(files.Cur, math.MaxInt32)/parts))
 }
 
+// slots bounds the requests under way. Those that wait go in turn.
+type slots chan struct{}
+
 // take waits for a slot. The cluster's own objects need none, so that no save waits behind data.
-func (s uploadSlots) take(ctx context.Context, key string) (release func(), err error) {
+func (s slots) take(ctx context.Context, key string) (release func(), err error) {
 	if strings.HasPrefix(key, ownPrefix) {
 		return func() {}, nil
 	}
@@ -28,4 +36,40 @@ func (s uploadSlots) take(ctx context.Context, key string) (release func(), err 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// readSlots bounds the reads under way. The database's reads and the others each queue by themselves for three
+// quarters of all, so that no number of queries holds up maintenance, and no backlog of that holds up a query.
+type readSlots struct{ all, database, others slots }
+
+func newReadSlots() readSlots {
+	all := shareOfFiles(readShare)
+	return readSlots{make(slots, all), make(slots, all-all/4), make(slots, all-all/4)}
+}
+
+func (r readSlots) take(ctx context.Context, key string) (release func(), err error) {
+	own := r.others
+	if ctx.Value(databaseKey{}) != nil {
+		own = r.database
+	}
+	releaseOwn, err := own.take(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	releaseAll, err := r.all.take(ctx, key)
+	if err != nil {
+		releaseOwn()
+		return nil, err
+	}
+	return func() {
+		releaseAll()
+		releaseOwn()
+	}, nil
+}
+
+type databaseKey struct{}
+
+// ForDatabase returns a context whose reads are the database's own, such as those of its queries.
+func ForDatabase(ctx context.Context) context.Context {
+	return context.WithValue(ctx, databaseKey{}, true)
 }

@@ -14,28 +14,32 @@ import (
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 )
 
-// It is not parallel, since the limit is the whole process's.
-func TestUploadsHaveAnEighthOfTheOpenFilesAndHoldUpNoRecord(t *testing.T) {
-	const files = 128
+const files = 128
+
+// withFewFiles opens a store under a low limit on open files, whose server holds each request in the folder "held"
+// until the release. Its callers are not parallel, since the limit is the whole process's.
+func withFewFiles(t *testing.T) (_ bucket.Store, arrived, release chan struct{}) {
 	var usual syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual); err != nil {
 		t.Fatal(err)
 	}
-	arrived, release := make(chan struct{}, files), make(chan struct{})
-	store := func() bucket.Store {
-		if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: files, Max: usual.Max}); err != nil {
-			t.Fatal(err)
+	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: files, Max: usual.Max}); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual) }()
+	arrived, release = make(chan struct{}, files), make(chan struct{})
+	store, _ := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "/held/") {
+			arrived <- struct{}{}
+			<-release
 		}
-		defer func() { _ = syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual) }()
-		store, _ := scripted(t, func(w http.ResponseWriter, r *http.Request) {
-			if strings.Contains(r.URL.Path, "/held/") {
-				arrived <- struct{}{}
-				<-release
-			}
-			w.Header().Set("ETag", `"1"`)
-		})
-		return store
-	}()
+		w.Header().Set("ETag", `"1"`)
+	})
+	return store, arrived, release
+}
+
+func TestUploadsHaveAnEighthOfTheOpenFilesAndHoldUpNoRecord(t *testing.T) {
+	store, arrived, release := withFewFiles(t)
 	var uploads sync.WaitGroup
 	defer uploads.Wait()
 	defer close(release)
@@ -58,5 +62,38 @@ func TestUploadsHaveAnEighthOfTheOpenFilesAndHoldUpNoRecord(t *testing.T) {
 		if _, err := store.Create(t.Context(), key, nil); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestReadsHaveASixteenthOfTheOpenFilesAndNeitherKindHoldsUpTheOther(t *testing.T) {
+	const all, ofOneKind = files / 16, files / 16 * 3 / 4
+	query, job := bucket.ForDatabase(t.Context()), t.Context()
+	for _, kinds := range [][2]context.Context{{query, job}, {job, query}} {
+		store, arrived, release := withFewFiles(t)
+		var reads sync.WaitGroup
+		get := func(ctx context.Context, key string) {
+			if _, _, err := store.Get(ctx, key); err != nil {
+				t.Error(err)
+			}
+		}
+		fill := func(ctx context.Context, room int) {
+			for i := range files / 4 {
+				reads.Go(func() { get(ctx, "held/"+strconv.Itoa(i)) })
+			}
+			for range room {
+				<-arrived
+			}
+			brief, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+			defer cancel()
+			if _, _, err := store.Get(brief, "data/more"); !errors.Is(err, context.DeadlineExceeded) || len(arrived) > 0 {
+				t.Errorf("%d reads went past the share, and another got %v", len(arrived), err)
+			}
+		}
+		fill(kinds[0], ofOneKind)
+		get(kinds[1], "data/other")
+		fill(kinds[1], all-ofOneKind)
+		get(job, "_keelson/head")
+		close(release)
+		reads.Wait()
 	}
 }
