@@ -46,6 +46,10 @@ func (o Objects) Upload(ctx context.Context, key string, body []byte) error {
 	return o.files.Upload(ctx, o.store, key, body)
 }
 
+// UploadsAtOnce returns how many uploads the process's limit on open files allows a node. Further ones wait, so work
+// that needs many of them by a deadline should take turns.
+func UploadsAtOnce() int { return bucket.UploadsAtOnce() }
+
 // unhedged is the bucket for those that send their reads again themselves.
 type unhedged struct{ store bucket.Store }
 

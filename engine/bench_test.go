@@ -68,7 +68,7 @@ func flushedNode(b *testing.B, feed turbines.Feed, seconds, postsPerFile int) *f
 		posts = append(posts, feed.Posts(second)...)
 	}
 	for flush := range slices.Chunk(posts, postsPerFile) {
-		(&flusher{catalog: n, objects: n, cores: make(cores, 1)}).flush(parsedAll(b, textsOf(feed, flush)))
+		newFlusher(n, n, make(cores, 1)).flush(parsedAll(b, textsOf(feed, flush)))
 	}
 	return n
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -34,6 +35,11 @@ type flusher struct {
 	objects uploader
 	cores   cores
 	rounds  rounds
+	turns   uploadTurns
+}
+
+func newFlusher(c catalog, objects uploader, cores cores) *flusher {
+	return &flusher{catalog: c, objects: objects, cores: cores, turns: newUploadTurns(keelson.UploadsAtOnce())}
 }
 
 var (
@@ -169,9 +175,14 @@ func (f *flusher) origins(writes []write) (map[string]string, error) {
 }
 
 func (f *flusher) uploadAll(ctx context.Context, objects []tableObject) (files, tried []model.File, _ error) {
+	parallel, err := f.turns.begin(ctx, min(len(objects), f.rounds.parallel(len(objects))))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer f.turns.end(parallel)
 	attempts := make([][]model.File, len(objects))
 	uploads, uploading := errgroup.WithContext(ctx)
-	uploads.SetLimit(f.rounds.parallel(len(objects)))
+	uploads.SetLimit(parallel)
 	for i, object := range objects {
 		uploads.Go(func() (err error) {
 			attempts[i], err = f.upload(uploading, object)

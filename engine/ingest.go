@@ -37,7 +37,7 @@ func newIngest(c catalog, objects uploader) *ingest {
 	cores := quarterOfCores()
 	return &ingest{
 		catalog: c, buffer: semaphore.NewWeighted(bufferBytes), columns: semaphore.NewWeighted(bufferColumns), cores: cores,
-		queue: newFlushQueue((&flusher{catalog: c, objects: objects, cores: cores}).flush),
+		queue: newFlushQueue(newFlusher(c, objects, cores).flush),
 	}
 }
 

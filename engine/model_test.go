@@ -71,7 +71,7 @@ func (w twin) write(t *rapid.T) {
 		}
 		writes = append(writes, parsed(t, text.String()))
 	}
-	(&flusher{catalog: w, objects: w, cores: quarterOfCores()}).flush(writes)
+	newFlusher(w, w, quarterOfCores()).flush(writes)
 	for _, written := range writes {
 		if err := <-written.done; err != nil {
 			t.Fatal(err)

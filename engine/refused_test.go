@@ -35,7 +35,7 @@ func TestAWriteWhoseObjectHasNoMarkIsNotCalledRefused(t *testing.T) {
 				n.onUpload = func(store func()) error { store(); return errLost }
 			}
 			writes := []write{parsed(t, "m f=1 1"), parsed(t, "m f=1 2")}
-			(&flusher{catalog: n, objects: &firstMarkLost{uploader: n}, cores: make(cores, 1)}).flush(writes)
+			newFlusher(n, &firstMarkLost{uploader: n}, make(cores, 1)).flush(writes)
 			for _, w := range writes {
 				f := version2.failureOf(<-w.done)
 				if f.status != http.StatusServiceUnavailable || !strings.Contains(f.message, "may or may not") || strings.Contains(f.message, "nothing was written") {

@@ -89,7 +89,7 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	}
 	return &S3{
 		client: client, location: location, clock: clock, traffic: calls,
-		uploads: make(slots, shareOfFiles(uploadShare)), reads: newReadSlots(),
+		uploads: make(slots, UploadsAtOnce()), reads: newReadSlots(),
 		patiently: func(o *s3.Options) { o.HTTPClient = lister },
 	}, nil
 }

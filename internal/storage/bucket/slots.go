@@ -22,6 +22,9 @@ func shareOfFiles(parts uint64) int {
 	return int(max(1, min(files.Cur, math.MaxInt32)/parts))
 }
 
+// UploadsAtOnce returns how many uploads of data can be under way.
+func UploadsAtOnce() int { return shareOfFiles(uploadShare) }
+
 // slots bounds the requests under way. Those that wait go in turn.
 type slots chan struct{}
 
