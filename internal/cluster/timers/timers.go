@@ -114,7 +114,7 @@ const (
 	// object to a process that has rightly taken over, but not for this long.
 	Objection = 3 * time.Second
 	// RestoreWatch is how long a cluster must stand still before a restore ends it, if most of its writers may be
-	// running. A writer that has applied nothing for Standstill reckons with that.
+	// running. A writer that has seen no work for Standstill reckons with that.
 	RestoreWatch = 45 * time.Second
 	Standstill   = RestoreWatch - 5*time.Second
 )

@@ -13,7 +13,7 @@ import (
 // A restore ends an epoch whose cluster has stood still, and only the bucket says so. To writers that go on
 // without the bucket it looks like a power cut or a partition, and the changes and reads that they confirmed would be wrong.
 //
-// So a writer doubts its epoch when it starts, and whenever it has applied nothing for as long as a restore watches.
+// So a writer doubts its epoch when it starts, and whenever it has seen no work for as long as a restore watches.
 // The doubt ends with a sight of the bucket, or on the word of peers that have none: a majority, or two whose clocks
 // are not behind. One that is behind may have been frozen through the restore, along with its clocks.
 
@@ -26,14 +26,12 @@ var (
 type epoch struct {
 	stands bool
 	moved  bool
-	// still is set from timers.Standstill after the last entry was applied until the next is. A restore may
+	// still is set from timers.Standstill after the cluster was last seen at work until it is again. A restore may
 	// end the epoch at any moment of that time, so nothing that is learnt in it counts.
 	still bool
 	// doubted is when the last doubt began, by the awake clock.
 	doubted time.Duration
-	// applied was reached at these readings of the monotonic and the wall clock. The first stops while a machine is suspended.
-	applied   model.Position
-	now, wall time.Time
+	work    work
 }
 
 // SawEpoch tells the Core that the bucket has shown its epoch since this process started, and since any World.DoubtEpoch.
@@ -47,15 +45,12 @@ func (c *Core) Overslept(wall time.Time) bool { return wall.Round(0).Sub(c.wall)
 
 func (c *Core) reviewEpoch() {
 	e := &c.epoch
-	if !e.now.IsZero() && max(c.now.Sub(e.now), c.wall.Round(0).Sub(e.wall)) >= timers.Standstill {
+	if e.work.tick(mark{awake: c.awake, now: c.now, wall: c.wall.Round(0)}, c.Self.ID, c.last) {
 		e.stands, e.still = false, true
 	}
-	if e.now.IsZero() || e.applied != c.applied {
-		if e.still {
-			e.doubted = c.awake
-			c.World.DoubtEpoch()
-		}
-		e.still, e.applied, e.now, e.wall = false, c.applied, c.now, c.wall.Round(0)
+	if c.applied.Term == c.term() && e.work.saved(c.applied, c.lead) && e.still {
+		e.still, e.doubted = false, c.awake
+		c.World.DoubtEpoch()
 	}
 	if !e.stands && c.epochIsVouchedFor() {
 		c.SawEpoch()

@@ -1,7 +1,6 @@
 package voter_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -171,7 +169,7 @@ func TestAMinorityThatWasFrozenWithItsClocksVouchesForNoEpoch(t *testing.T) {
 	mustWaitForTheBucket(t, s, leader)
 }
 
-// A restore that cannot reach the two does not see them wake. See journal/bug-late-waking-writers-vouch-for-an-ended-epoch.md.
+// A restore that cannot reach the two does not see them wake, and apply the entries that waited in their sockets.
 func TestWritersThatWakeUnseenDuringARestoreVouchForNoEpoch(t *testing.T) {
 	s, leader, followers := start(t, writers(5))
 	paused, restarted := followers[:2], []*sim.Node{leader, followers[2], followers[3]}
@@ -192,9 +190,64 @@ func TestWritersThatWakeUnseenDuringARestoreVouchForNoEpoch(t *testing.T) {
 		n.Crash()
 		n.Start()
 	}
-	var lost error
-	if outage(s, 30*ms, 5*time.Second, s.Nodes...) < 5*time.Second {
-		lost = errors.New("the ended cluster has confirmed a change")
+	equal(t, "nothing is confirmed", outage(s, 30*ms, 5*time.Second, s.Nodes...) >= 5*time.Second, true)
+}
+
+func TestWritersWhoseDisksGoOnDuringARestoreVouchForNoEpoch(t *testing.T) {
+	s, leader, followers := start(t, writers(5))
+	stalled, restarted := followers[:2], []*sim.Node{leader, followers[2], followers[3]}
+	for _, n := range stalled {
+		n.StallDisk(true)
 	}
-	known.Bug(t, lost)
+	s.Commit(leader).Succeeds(time.Second)
+	s.Run(promptly)
+	setBucket(false, s.Nodes...)
+	for _, n := range restarted {
+		n.Crash()
+	}
+	s.Run(25 * time.Second)
+	for _, n := range stalled {
+		n.StallDisk(false)
+	}
+	s.Run(timers.RestoreWatch - 25*time.Second)
+	for _, n := range restarted {
+		n.Start()
+	}
+	mustWaitForTheBucket(t, s, leader)
+}
+
+func TestWritersThatGoOnSavingNeverDoubtTheirEpoch(t *testing.T) {
+	for name, hinder := range map[string]func(s *sim.Script, followers []*sim.Node){
+		"the followers hear only the leader": func(s *sim.Script, followers []*sim.Node) {
+			for i, n := range followers {
+				sever(s, n, followers[i+1:]...)
+			}
+		},
+		"the disks and the links are slow": func(s *sim.Script, _ []*sim.Node) {
+			all(s, func(n *sim.Node) { n.Sync = 1500 * ms })
+			for ; s.Delay < 600*ms; s.Delay += 10 * ms {
+				s.Run(100 * ms)
+			}
+		},
+		"the clocks are hours apart": func(s *sim.Script, _ []*sim.Node) {
+			for i, n := range s.Nodes {
+				n.Skew = -time.Duration(i) * time.Hour
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _, followers := start(t, writers(5))
+			hinder(s, followers)
+			setBucket(false, s.Nodes...)
+			doubted := false
+			s.Intercept = func(_, _ *sim.Node, m proto.Message) bool {
+				pulse, _ := m.(*peerpb.Pulse)
+				doubted = doubted || pulse.GetEpochInDoubt()
+				return false
+			}
+			s.Run(timers.RestoreWatch)
+			equal(t, "a writer has doubted", doubted, false)
+			s.Commit(followers[0]).Succeeds(time.Minute)
+		})
+	}
 }

@@ -136,6 +136,7 @@ func (c *Core) receivePulse(from *peer, pulse *peerpb.Pulse) {
 	if c.reason == lead.ReasonStart && pulse.GetOutnumbered() && pulse.GetTrusted() && pulse.GetLeader() == raft.None && pulse.GetApplied() > 0 {
 		c.reason = lead.ReasonNoMajority
 	}
+	c.epoch.work.heard(from.ID, time.Duration(from.answer(c.Boot).GetEcho()), pulse.GetLast().Model())
 	c.compareHistory(from)
 	c.hear(from)
 	c.canvass(from)
