@@ -3,6 +3,7 @@ package machine
 import (
 	"crypto/rand"
 	"fmt"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
@@ -16,5 +17,13 @@ func Locate(path string) string {
 	if boot == "" || unix.Stat(path, &file) != nil {
 		return rand.Text()
 	}
-	return fmt.Sprintf("%016x-%x-%x", xxhash.Sum64String(boot), file.Dev, file.Ino)
+	return fmt.Sprintf("%s%x-%x", bootPrefix(boot), file.Dev, file.Ino)
 }
+
+// IsHere reports whether Locate gave a name on this machine, and since it last started.
+func IsHere(name string) bool {
+	boot, _ := Uptime()
+	return strings.HasPrefix(name, bootPrefix(boot))
+}
+
+func bootPrefix(boot string) string { return fmt.Sprintf("%016x-", xxhash.Sum64String(boot)) }

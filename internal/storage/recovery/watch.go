@@ -64,7 +64,7 @@ func (r *Restore) awaitStillness(ctx context.Context) (err error) {
 		if err := r.checkStill(ctx); err != nil || !r.mayRun() {
 			return err
 		}
-		// One that has just woken applies what waited in its sockets, and has stood still only from then.
+		// One that has just woken may complete a majority, whose leader has yet to show itself.
 		if slices.ContainsFunc(silent, r.runs) {
 			began = time.Now()
 		}
@@ -157,7 +157,7 @@ func (r *Restore) askAll(ctx context.Context) answers {
 	var mu sync.Mutex
 	_ = machine.Each(machine.System(), r.addresses, func(_ int, address string) error {
 		applied, err := r.watch.Ask(ctx, address)
-		if err == nil {
+		if err == nil && (applied != "" || !r.ranElsewhere(address)) {
 			mu.Lock()
 			defer mu.Unlock()
 			found[address] = applied
@@ -165,4 +165,11 @@ func (r *Restore) askAll(ctx context.Context) answers {
 		return nil
 	})
 	return found
+}
+
+// ranElsewhere reports whether a witness puts the writer at an address on another machine, whose loopback is not this one's.
+func (r *Restore) ranElsewhere(address string) bool {
+	return slices.ContainsFunc(r.found.witnesses, func(w discovery.Witness) bool {
+		return w.Address == address && w.Directory != "" && !machine.IsHere(w.Directory)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"syscall"
@@ -43,10 +44,21 @@ func AskOverHTTP(ctx context.Context, address string) (string, error) {
 	if errors.Is(err, http.ErrSchemeMismatch) {
 		applied, err = getApplied(ctx, "http://"+address)
 	}
-	if errors.Is(err, syscall.ECONNREFUSED) {
+	if refusedOnLoopback(err) {
 		return "", nil
 	}
 	return applied, err
+}
+
+// refusedOnLoopback reports whether this machine has said that nothing listens. Any other refusal may be that of a firewall
+// or a load balancer, behind which the writer runs.
+func refusedOnLoopback(err error) bool {
+	dial, ok := errors.AsType[*net.OpError](err)
+	if !ok || !errors.Is(err, syscall.ECONNREFUSED) {
+		return false
+	}
+	address, ok := dial.Addr.(*net.TCPAddr)
+	return ok && address.IP.IsLoopback()
 }
 
 // asker checks no certificate. It sends no secret, and an answer can only hold a restore back or shorten its wait.
