@@ -426,6 +426,46 @@ func TestNothingLandsInANewPlaceUntilAMajorityRefusesTheOldOne(t *testing.T) {
 	}
 }
 
+func TestAWriterThatRestartsAfterRecordingAMoveAloneLandsNoMaintenance(t *testing.T) {
+	need.Long(t)
+	c := newSettledCluster(t)
+	c.stopAll()
+	moved := c.copyBucket()
+	moved.sockets = c.sockets
+	headTag := func() string {
+		_, etag, err := maintenance.ReadHead(t.Context(), moved.bucket)
+		if !errors.Is(err, bucket.ErrNotFound) {
+			c.must(err)
+		}
+		return etag
+	}
+	before, obstacles := headTag(), []string{filepath.Join(c.dir, "w2", "identity.json.tmp"), filepath.Join(c.dir, "w3", "identity.json.tmp")}
+	for _, path := range obstacles {
+		c.must(os.Mkdir(path, 0o700))
+	}
+	moved.startWriters(threeWriters...)
+	moved.await("w1 has recorded the move", func() bool {
+		identity, _ := os.ReadFile(filepath.Join(c.dir, "w1", "identity.json"))
+		return bytes.Contains(identity, []byte(strconv.Quote(moved.place.String())))
+	})
+	moved.stop("w1")
+	moved.startWriters("w1")
+	moved.await("w1 leads", func() bool {
+		_, _ = moved.nodes["w1"].Transfer(t.Context(), "w1") // It is asked for again.
+		return moved.nodes["w1"].Status().Leading
+	})
+	time.Sleep(3 * time.Second)
+	if headTag() != before {
+		t.Fatal("maintenance has passed the gate")
+	}
+	for _, path := range obstacles {
+		c.must(os.Remove(path))
+	}
+	moved.await("maintenance passes the gate", func() bool { return headTag() != before })
+	moved.save("w1")
+	moved.checkSaved()
+}
+
 // slowStore delays the reads and replacements of small objects.
 type slowStore struct {
 	bucket.Store

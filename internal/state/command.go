@@ -91,6 +91,12 @@ func IsChange(data []byte) bool {
 	return ok
 }
 
+// MayListObjects reports whether a command is a change of files, or a step of a job.
+func MayListObjects(data []byte) bool {
+	var cmd logpb.Command
+	return IsChange(data) || proto.Unmarshal(data, &cmd) == nil && cmd.GetJobs() != nil && cmd.GetJobs().GetOrder() == nil && cmd.GetJobs().GetHalt() == nil
+}
+
 // IsOrder reports whether a command is an operator's order to maintenance.
 func IsOrder(data []byte) bool {
 	var cmd logpb.Command

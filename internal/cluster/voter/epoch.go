@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/model"
@@ -90,6 +91,24 @@ func (c *Core) mayAnswer(id uint64) bool { return id == c.Self.ID || c.peers.byI
 // mayBeLostToARestore reports whether a client must not be told that those voters have saved a command.
 func (c *Core) mayBeLostToARestore(command []byte, in func(id uint64) bool) bool {
 	return c.epochInDoubt(in) && (state.IsChange(command) || state.IsOrder(command))
+}
+
+// holdInDoubt returns what tells the requests that this leader must keep out of the log, and refuses those that have waited for long.
+// A writer doubts until it has recorded a move. So a majority in doubt could go back to the old bucket, with a log that lists
+// objects of the new one. This leader may know nothing of the move: it may have restarted or joined since.
+func (c *Core) holdInDoubt() (held func(*requests.Request) bool) {
+	if !c.epochInDoubt(c.live) {
+		return func(*requests.Request) bool { return false }
+	}
+	held = func(r *requests.Request) bool { return state.MayListObjects(r.Op.GetCommand()) }
+	c.requests.Serve(func(r *requests.Request) bool {
+		late := c.awake-r.Since >= timers.NoLeader && held(r)
+		if late {
+			r.Fail(errEpochInDoubt)
+		}
+		return late
+	})
+	return held
 }
 
 // conclude answers the request that this leader has filed under an entry. It may have been taken before the doubt began.
