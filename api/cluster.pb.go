@@ -145,7 +145,9 @@ type Report struct {
 	UploadsFail bool `protobuf:"varint,11,opt,name=uploads_fail,json=uploadsFail,proto3" json:"uploads_fail,omitempty"`
 	LedgerFails bool `protobuf:"varint,12,opt,name=ledger_fails,json=ledgerFails,proto3" json:"ledger_fails,omitempty"`
 	// From a leader: what has held up all of its maintenance for 30 s.
-	Holdup        string `protobuf:"bytes,13,opt,name=holdup,proto3" json:"holdup,omitempty"`
+	Holdup string `protobuf:"bytes,13,opt,name=holdup,proto3" json:"holdup,omitempty"`
+	// The writer has restarted, moved or stood still, and has yet to learn that no restore has ended the cluster.
+	EpochInDoubt  bool `protobuf:"varint,14,opt,name=epoch_in_doubt,json=epochInDoubt,proto3" json:"epoch_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +271,13 @@ func (x *Report) GetHoldup() string {
 		return x.Holdup
 	}
 	return ""
+}
+
+func (x *Report) GetEpochInDoubt() bool {
+	if x != nil {
+		return x.EpochInDoubt
+	}
+	return false
 }
 
 // Settings say how long the cluster keeps what it could destroy.
@@ -1421,7 +1430,7 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	"\fsafe_to_stop\x18\x06 \x01(\bR\n" +
 	"safeToStop\x12\x1f\n" +
 	"\bpriority\x18\a \x01(\rH\x00R\bpriority\x88\x01\x01B\v\n" +
-	"\t_priority\"\xda\x03\n" +
+	"\t_priority\"\x80\x04\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x123\n" +
 	"\asilence\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\asilence\x12#\n" +
@@ -1436,7 +1445,8 @@ const file_keelson_v1_cluster_proto_rawDesc = "" +
 	" \x03(\tR\aunheard\x12!\n" +
 	"\fuploads_fail\x18\v \x01(\bR\vuploadsFail\x12!\n" +
 	"\fledger_fails\x18\f \x01(\bR\vledgerFails\x12\x16\n" +
-	"\x06holdup\x18\r \x01(\tR\x06holdup\"\x82\x01\n" +
+	"\x06holdup\x18\r \x01(\tR\x06holdup\x12$\n" +
+	"\x0eepoch_in_doubt\x18\x0e \x01(\bR\fepochInDoubt\"\x82\x01\n" +
 	"\bSettings\x12<\n" +
 	"\fdelete_grace\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vdeleteGrace\x128\n" +
 	"\n" +

@@ -30,7 +30,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: Only a bare majority of the writers is up, and the bucket fails them. Changes are refused.
+          summary: The writers need the bucket, as a bare majority or after restarts, and it fails them. Changes are refused.
 
       - alert: KeelsonBucketDown
         expr: max by (job) (keelson_problems{kind="bucket_down"} and on (job, instance) instance:keelson_witness) > 0

@@ -166,6 +166,8 @@ func doubtAbout(r *api.Report) string {
 		return "cut off from " + strings.Join(r.Unheard, ", ")
 	case r.LedgerFails:
 		return "no ledger"
+	case r.EpochInDoubt:
+		return "waiting for the bucket to show its epoch"
 	}
 	return ""
 }

@@ -39,11 +39,16 @@ func (c crew) without(absent uint64) crew {
 	return c
 }
 
-// saves reports whether one of them could lead enough of the others. A bare majority needs the ledger too.
+// saves reports whether one of them could lead enough of the others. A bare majority needs the ledger too, and
+// the leader and a majority must have no doubt of the epoch.
 func (c crew) saves() bool {
 	return slices.ContainsFunc(c.ids, func(leader uint64) bool {
 		follows := func(id uint64) bool {
 			return slices.Contains(c.ids, id) && !slices.Contains(c.reports[id].Unheard, leader) && !slices.Contains(c.reports[leader].Unheard, id)
+		}
+		sure := func(id uint64) bool { return follows(id) && !c.reports[id].EpochInDoubt }
+		if !sure(leader) || !c.quorums.Quorum(sure) {
+			return false
 		}
 		return c.quorums.Strong(follows) || c.quorums.Quorum(func(id uint64) bool {
 			return follows(id) && c.reports[id].Health.Bucket < 1 && !c.reports[id].Faults.Ledger

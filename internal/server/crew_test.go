@@ -17,6 +17,7 @@ func TestStatusVouchesOnlyForWritersThatWouldGoOnSaving(t *testing.T) {
 	noBucket := roster.Report{Live: true, Health: roster.Health{Bucket: 9}}
 	denied := roster.Report{Live: true, Faults: roster.Faults{Ledger: true}}
 	noUploads := roster.Report{Live: true, Faults: roster.Faults{Uploads: true}}
+	doubts := roster.Report{Live: true, EpochInDoubt: true}
 	deaf := func(to uint64, since time.Duration) roster.Report {
 		return roster.Report{Live: true, Unheard: []uint64{to}, CutFor: since}
 	}
@@ -35,6 +36,8 @@ func TestStatusVouchesOnlyForWritersThatWouldGoOnSaving(t *testing.T) {
 		"a denied ledger":        {[]roster.Report{denied, denied, denied}, "", 0, []string{bucketFails, bucketFails, bucketFails}},
 		"it is needed":           {[]roster.Report{denied, denied, {}}, "", 0, []string{noLedger, writerDown, bucketFails, bucketFails}},
 		"no bucket, and one out": {[]roster.Report{noBucket, noBucket, noBucket, noBucket, {}}, "5", 0, []string{writerDown, bucketDown}},
+		"most doubt the epoch":   {[]roster.Report{doubts, doubts, doubts, up, up}, "", 0, []string{noLedger}},
+		"two of five do":         {[]roster.Report{doubts, doubts, up, up, up}, "12", 0, nil},
 		"uploads are denied":     {[]roster.Report{noUploads, noUploads, noUploads}, "123", 1, []string{bucketDown}},
 		"one writer's are":       {[]roster.Report{up, noUploads, up}, "123", 1, []string{bucketFails}},
 		"the gate fails":         {[]roster.Report{up, {Live: true, Faults: roster.Faults{Holdup: "the gate fails"}}, up}, "123", 1, []string{maintenanceStuck}},

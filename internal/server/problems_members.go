@@ -25,7 +25,7 @@ func lacksBucket(h *api.Health) bool {
 	return lead.BucketWait(roster.Health{Bucket: h.GetBucket()}) >= lead.OutOfOrder
 }
 
-// inQuorum finds a bare majority that has no bucket. It may keep its leader, and yet saves nothing.
+// inQuorum finds a majority that waits for the bucket. It may keep its leader, and yet saves nothing.
 func (p *problems) inQuorum(members []*api.Member) {
 	var voters roster.Voters
 	for i, m := range members {
@@ -37,7 +37,13 @@ func (p *problems) inQuorum(members []*api.Member) {
 	hasBucket := func(i uint64) bool {
 		return live(i) && !lacksBucket(members[i].Report.Health) && !members[i].Report.LedgerFails
 	}
-	if len(voters.New) > 0 && voters.Quorum(live) && !quorumsOf(voters).Strong(live) && !slices.ContainsFunc(voters.New, hasBucket) {
+	sure := func(i uint64) bool { return live(i) && !members[i].Report.EpochInDoubt }
+	switch {
+	case len(voters.New) == 0 || !voters.Quorum(live):
+	case !voters.Quorum(sure):
+		p.add(noLedger, "Changes are refused: too many writers have restarted, moved or stood still, and the bucket has not yet shown them that no restore has ended the cluster. "+
+			"If that lasts, see that they can read and write it.")
+	case !quorumsOf(voters).Strong(live) && !slices.ContainsFunc(voters.New, hasBucket):
 		p.add(noLedger, "Changes are refused: only a bare majority of the writers is up, and the bucket fails them. Bring back the bucket or one more writer.")
 	}
 }

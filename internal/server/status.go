@@ -109,7 +109,7 @@ func reportOf(role model.Role, r roster.Report, furthest uint64) *api.Report {
 	}
 	if h := r.Health; role == model.Writer {
 		report.Health = &api.Health{Cpu: h.CPU, Disk: h.Disk, Bucket: h.Bucket, Load: h.Load}
-		report.Settings, report.Leaving = settingsOf(r.Settings), r.Leaving
+		report.Settings, report.Leaving, report.EpochInDoubt = settingsOf(r.Settings), r.Leaving, r.EpochInDoubt
 		report.UploadsFail, report.LedgerFails, report.Holdup = r.Faults.Uploads, r.Faults.Ledger, r.Faults.Holdup
 		if h.Sick() {
 			_, report.Health.Sick = h.Worst()

@@ -53,6 +53,8 @@ type Report struct {
 	Unheard []uint64
 	CutFor  time.Duration
 	Faults  Faults
+	// EpochInDoubt is set while it cannot tell that no restore has ended the cluster.
+	EpochInDoubt bool
 }
 
 // Faults is what fails on a writer that may be healthy by every strain.
