@@ -12,5 +12,3 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | The lead | Rollups stalled for 20.2 s and 12.6 s with 3 of 5 writers up, syncs of 1.4 s and round trips of 0.5 s, on overloaded cores. | Not traced |
 | The lead | One run of five writers with denied keys and paused leaders twice did not recover within 40 s, and `audit` exited with 3. Its logs were not kept, and eight more runs were clean. | Not traced |
 | Links | On uplinks of 48 kbit/s that all of a node's connections share, 11 relayed writes failed with "has not answered a ping". | Not traced |
-| Restore | If the ports of writers that still run refuse the restore's connections, it watches for only 3 s. Read in the code. | Not tried |
-| The bucket | A leader that restarts after recording its own move may run maintenance before a majority has recorded theirs. Read in the code. | Not tried |
