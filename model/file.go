@@ -63,7 +63,7 @@ func (f *File) Seen() uint64 { return cmp.Or(f.AsOf, f.Index) }
 // returns the value of one of the row's tags, or "" if the row lacks it.
 func (f *File) Hides(time int64, tag func(key string) string) bool {
 	for i := range f.PendingDeletes {
-		if f.PendingDeletes[i].Hides(time, tag) {
+		if d := &f.PendingDeletes[i]; (d.Shard == nil || *d.Shard == f.Shard) && d.Hides(time, tag) {
 			return true
 		}
 	}
@@ -92,7 +92,7 @@ type Delete struct {
 	Striping Striping
 }
 
-// Hides reports whether the delete takes a row, which is given as to File.Hides.
+// Hides reports whether the delete takes a row of a file in its shard. The row is given as to File.Hides.
 func (d *Delete) Hides(time int64, tag func(key string) string) bool {
 	return d.Span.Holds(time) && Carries(d.Tags, tag) && d.Striping.Holds(tag)
 }
