@@ -319,6 +319,16 @@ func TestAWatchIsToldToListAgainThoughAnotherNodeIsUnwell(t *testing.T) {
 	}
 }
 
+func TestAWatchEndsOnceEveryNodeHasSaidToListAgain(t *testing.T) {
+	restarted := node(t, dies, refuses(model.OutOfRange))
+	restarted.refusesWatches = true
+	for _, err := range connectTo(t, restarted).Watch(t.Context(), "wind", 0) {
+		if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.OutOfRange || len(restarted.requests()) != 2 {
+			t.Errorf("after %d attempts the watch gave %v", len(restarted.requests()), err)
+		}
+	}
+}
+
 func TestAReadLeavesANodeThatLacksItsIndex(t *testing.T) {
 	for name, plainRead := range map[string]reply{"it is behind": saves, "it has no catalog": refuses(model.Stale)} {
 		behind, current := node(t, plainRead), node(t, saves)

@@ -37,6 +37,7 @@ type Tally struct {
 	began    time.Time
 	failures int
 	redials  int
+	refusals int            // since the latest doubt
 	refusal  *model.Refusal // the most telling one
 	doubt    error          // the latest failure after which the request may yet be applied
 	final    bool           // some answer is one that every node would give
@@ -60,10 +61,11 @@ func (t *Tally) Add(err error) {
 	}
 	t.failures++
 	if refusal == nil {
-		t.doubt = err
+		t.doubt, t.refusals = err, 0
 		t.final = t.final || !worthRetrying(err)
 		return
 	}
+	t.refusals++
 	if !t.final && (t.refusal == nil || refusal.Reason != model.Unreachable) && (!t.outOfRange() || !particularToNode(refusal.Reason)) {
 		t.refusal = refusal
 	}
@@ -79,7 +81,8 @@ func (t *Tally) outOfRange() bool { return t.refusal != nil && t.refusal.Reason 
 func (t *Tally) Exhausted(ctx context.Context) bool {
 	_, bounded := ctx.Deadline()
 	bounded = bounded && !t.outOfRange()
-	return t.final || (t.doubt == nil && t.failures >= t.nodes) || ctx.Err() != nil || (!bounded && time.Since(t.began) > Limit)
+	refused := t.doubt == nil && t.failures >= t.nodes || t.outOfRange() && t.refusals >= t.nodes
+	return t.final || refused || ctx.Err() != nil || (!bounded && time.Since(t.began) > Limit)
 }
 
 // Pause is the wait before the next attempt: none until every node has had its turn.
