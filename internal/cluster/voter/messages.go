@@ -73,6 +73,9 @@ func (c *Core) receiveRaft(from *peer, m *raftpb.Message) {
 	case raftpb.MsgPreVoteResp:
 		c.preVotes = append(c.preVotes, m)
 	case raftpb.MsgVoteResp:
+		if !m.GetReject() {
+			from.voted = c.awake
+		}
 		// This process may be a restored copy of the one that asked, with a shorter log. The vote was
 		// for the longer one. The first release does not say whom it answers.
 		if len(m.GetContext()) == 0 || bytes.Equal(m.GetContext(), bootBytes(c.Boot)) {

@@ -40,6 +40,8 @@ type peer struct {
 
 	// pulsed is when that pulse arrived, and away is the round trip that it showed.
 	pulsed, away time.Duration
+	// voted is when its last vote for this node arrived, or zero.
+	voted time.Duration
 	// linked is when it last heard every voter that this node does.
 	linked time.Duration
 	// arrivingUntil is in the future while the bytes of a long message from it arrive.
@@ -67,8 +69,12 @@ func (p *peer) present() bool {
 // live reports whether it is present and could acknowledge an entry. A restarted peer can do that
 // as soon as it follows a leader, though it may not yet vote for every log.
 func (p *peer) live() bool {
-	return p.present() && (p.pulse.GetTrusted() || p.pulse.GetLeader() != 0) && !p.pulse.GetStalled()
+	return p.present() && (p.pulse.GetTrusted() || p.pulse.GetLeader() != 0) && !p.stalled()
 }
+
+// stalled reports whether its disk is dead. A vote is sent once it is synced, and so outdates the pulse before it.
+// The winner would otherwise open its term with no majority, and its first changes would wait for a second sync.
+func (p *peer) stalled() bool { return p.pulse.GetStalled() && (p.voted == 0 || p.voted < p.pulsed) }
 
 func (p *peer) arriving() bool { return *p.now < p.arrivingUntil }
 
