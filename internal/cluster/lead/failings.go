@@ -60,6 +60,9 @@ type failing struct {
 	byCalls bool
 }
 
+// troubledBucket is the peak of a bucket that has lately failed a call.
+const troubledBucket = failedCall / 2
+
 // failings has the gravest first.
 var failings = [...]failing{
 	{
@@ -81,7 +84,7 @@ var failings = [...]failing{
 		name: "bucket", harm: noMaintenance, confirm: timers.ConfirmBucket, byCalls: true,
 		fails: func(r results) bool { return r.noBucket },
 		better: func(r results, c candidate) bool {
-			return !c.GetBucketInDoubt() && r.Bucket >= 2*min(1, c.health.Bucket) && !c.worse(r, r.Bucket)
+			return !c.GetBucketInDoubt() && r.Bucket >= 2*min(1, c.health.Bucket) && !c.lessAble(r)
 		},
 	},
 	{
@@ -100,9 +103,9 @@ var failings = [...]failing{
 	// A bucket that comes and goes ends each race before it is won. Against a writer with no trouble at all, the outages add up.
 	{
 		name: "bucket", harm: noMaintenance, leaderOnly: true, confirm: timers.ConfirmBucket,
-		fails: func(r results) bool { return r.peakBucket >= failedCall/2 },
+		fails: func(r results) bool { return r.peakBucket >= troubledBucket },
 		better: func(r results, c candidate) bool {
-			return r.noBucket && !c.GetBucketInDoubt() && c.health.Bucket < failedCall/4 && !c.worse(r, r.Bucket)
+			return r.noBucket && !c.GetBucketInDoubt() && c.health.Bucket < failedCall/4 && !c.lessAble(r)
 		},
 	},
 	{
@@ -113,8 +116,8 @@ var failings = [...]failing{
 		},
 	},
 	{name: "disk", mild: true, confirm: timers.Confirm, fails: disk.sickens, better: quickerDisk},
-	{name: "cpu", mild: true, confirm: timers.Confirm, fails: cpu.sickens, better: cpu.relieved},
-	{name: "load", mild: true, confirm: timers.Confirm, fails: load.sickens, better: load.relieved},
+	{name: "cpu", mild: true, confirm: timers.Confirm, fails: cpu.sickens, better: cpu.eased},
+	{name: "load", mild: true, confirm: timers.Confirm, fails: load.sickens, better: load.eased},
 }
 
 // wait is longer for a candidate that has failed lately, so that one that has not has time to show what it can do.
@@ -164,11 +167,26 @@ func (s strain) relieved(r results, c candidate) bool {
 	return s.of(r.Health) >= s.margin*s.of(c.health) && !c.worse(r, s.of(r.Health))
 }
 
+// eased is relieved for CPU and load, which only slow the service. A troubled bucket stops maintenance, so no
+// amount of those sends the lead to one.
+func (s strain) eased(r results, c candidate) bool {
+	return s.relieved(r, c) && !c.brings(r, troubledBucket, bucket)
+}
+
+// lessAble is worse for a leader with no bucket, which no amount of CPU or load keeps in the lead.
+func (c candidate) lessAble(r results) bool { return c.brings(r, max(1, r.Bucket), disk, bucket) }
+
 // worse reports whether a candidate would bring a strain of its own that is at least as great as the
-// one that it relieves, and would hand the lead back for it. The leader would then be ranked as it is, with at least what all share.
+// one that it relieves, and would hand the lead back for it.
 func (c candidate) worse(r results, than float64) bool {
-	return slices.ContainsFunc([]strain{disk, bucket, cpu, load}, func(s strain) bool {
-		return s.of(c.health) >= max(1, than, s.margin*max(s.of(r.Health), s.of(c.shared)))
+	return c.brings(r, max(1, than), disk, bucket, cpu, load)
+}
+
+// brings reports whether a candidate has so much of one of the strains, and clearly more than the leader. That
+// would then be ranked as it is, with at least what all share.
+func (c candidate) brings(r results, least float64, strains ...strain) bool {
+	return slices.ContainsFunc(strains, func(s strain) bool {
+		return s.of(c.health) >= max(least, s.margin*max(s.of(r.Health), s.of(c.shared)))
 	})
 }
 
