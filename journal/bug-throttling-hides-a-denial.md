@@ -34,9 +34,13 @@ tried its upload four times and reported one error, which might be a 503. It ran
 Those are from the fault's start, which is about a second before any work fails, on a machine with a load of 90. The same change ends lasting seed 930,009,976. There a leader that was throttled nine times in ten spent 10.5 s on one
 match, against a pass that earlier trials had made poor.
 
-**Left.** A job with over 5 MiB of inputs still has two runs a round, as has one that is no rollup or delete. That stays open: `TestALeaderThatIsDeniedALargeJobGivesWayOnAThrottledBucket`. In a bare majority the rollup can still be [over 10 s late](bug-faults-of-the-lasting-seeds.md#a-faulty-leader-on-a-slow-bucket).
+**The third fix.** A job with over 5 MiB of inputs still had two runs a round, as had a checkpoint. Now *offers* fill the round: writes to the job's keys that cannot land, with no call to the executor.
+They count only if all whole runs of their round succeeded, or if both kinds were denied. So they hide no other fault. Over 15 seeds the median fell from 12.2 to 5.6 s for a large rollup, and from 14.2 to 6.5 s for a checkpoint.
+The worst were 7.4 and 14 s. A follower may now pass on four whole runs and four offers.
+
+**Left.** In a bare majority the rollup can still be [over 10 s late](bug-faults-of-the-lasting-seeds.md#a-faulty-leader-on-a-slow-bucket).
 
 **Cost.** A trial may send 12 requests at once. A denial that the next attempt gets past now costs one entry and one warning.
 
 **Tests.** `TestAThrottlingOfAllDoesNotHideThatTheLeaderIsDenied`, `TestADeniedLeaderGivesWayOnABucketThatIsThrottledAndSlow` (a median of 6 s, from 23) and `TestAPoorPassSoonOutdoesALeaderThatNeverGetsThrough`.
-`TestDenialsThatStrikeEveryWriterByChanceMoveNothing` guards the lead.
+`TestALeaderThatIsDeniedALargeJobGivesWayOnAThrottledBucket` shows the third fix. `TestDenialsThatStrikeEveryWriterByChanceMoveNothing` and `TestAChanceFaultOfAllWritersMovesNothingForALargeJob` guard the lead.

@@ -12,4 +12,12 @@ and that denied ones made `status` call a working bucket down. Both could be men
 
 To hand over with no such evidence would send the lead round whenever all writers share the fault.
 
+Until a follower stores an object beside the job's key, or leads, a fault of the leader and one of all writers look the same. So each fix must give up one of two promises. These were weighed later, and not built:
+
+| Idea | Why not |
+|---|---|
+| A follower seals the failed job's key | It needs the same exception in the check of P3. It also shows one write of no bytes, which rules out neither luck nor a fault of large bodies. |
+| A trial creates a key that exists | It would pass the test, whose fault strikes every create. A real store refuses it before it stores anything. |
+| The followers' own uploads of points are the evidence | It would be a new rule of the lead, and says nothing where they get no points, or where the fault is in a rollup's folder. |
+
 **Tests.** `TestALeaderWhoseUploadsAloneAreNotStoredGivesWay` is expected to fail. `TestUploadsThatAreStoredForNoWriterMoveNothing` guards the lead against any later fix.

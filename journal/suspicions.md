@@ -7,8 +7,6 @@ Testers and developers (models) saw each of these, or read it in the code. None 
 | The lead | Ingest of 2 million series at the full rate moved the lead over ten times in three minutes, on separate machines. | [Pauses that all writers shared](bug-shared-pauses-send-the-lead-round.md) |
 | The lead | A starved writer twice ended its successor's term. | [Old pre-votes](bug-old-pre-votes-end-a-term.md) |
 | Clocks | Rollups once paused for 18 s while all clocks were wrong. | [The store's clock was set back too](suspicions-refuted.md) |
-| The lead | With syncs of 1.5 s and a round trip of 1.2 s, one failover in 120 took 15.8 s. That is seed 112 of `failOverAmongSlowDisks`, which does replay, at ce1e82f. None of 160 has since. | Not traced |
-| The lead | Lasting seed 943,006,568, at ce68ef2, has a rollup that is 13.4 s late. Two loaded writers hand the lead three times to one whose bucket is slow and throttled. The third time it stays for 12.5 s while its gate fails. That seed does replay. | Not traced |
 | The lead | Rollups stalled for 20.2 s and 12.6 s with 3 of 5 writers up, syncs of 1.4 s and round trips of 0.5 s, on overloaded cores. | Not traced |
 | The lead | One run of five writers with denied keys and paused leaders twice did not recover within 40 s, and `audit` exited with 3. Its logs were not kept, and eight more runs were clean. | Not traced |
 | Links | On uplinks of 48 kbit/s that all of a node's connections share, 11 relayed writes failed with "has not answered a ping". | Not traced |

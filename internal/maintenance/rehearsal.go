@@ -30,8 +30,9 @@ type rehearsal struct {
 	gated      bool
 	gateWrites atomic.Pointer[[]object]
 	throttled  *throttling
-	// width is how many runs the next round has.
-	width int
+	// width is how many runs the next round has. Offers stand in for those that do not fit in memory: each only
+	// tries the job's keys.
+	width, offers int
 }
 
 func (w *Runner) newRehearsal() *rehearsal {
@@ -73,10 +74,16 @@ func (c countedReads) GetRange(ctx context.Context, key string, offset, length i
 const narrow, wide = 2, 12
 
 // widen gives the next round a run for each runSpacing that the last one took, as far as memory allows. After
-// a stall it is narrow, since each run may leave a stuck call behind.
+// a stall it is narrow, since each run may leave a stuck call behind. Offers can tell only of rights, so
+// none follows a run that has failed otherwise.
 func (r *rehearsal) widen(job *logpb.Job, last tally, took time.Duration) {
-	if r.width = narrow; !errors.Is(last.err, errStalled) {
-		r.width = max(narrow, min(int(took/runSpacing), wide, plan.CopiesThatFit(r.Replica.View(), job)))
+	if r.width, r.offers = narrow, 0; errors.Is(last.err, errStalled) {
+		return
+	}
+	wanted := max(narrow, min(int(took/runSpacing), wide))
+	r.width = max(narrow, min(wanted, plan.CopiesThatFit(r.Replica.View(), job)))
+	if len(job.GetOutputs()) > 0 && (last.denied > 0 || last.succeeded == last.runs) {
+		r.offers = wanted - r.width
 	}
 }
 
@@ -96,7 +103,9 @@ func (r *rehearsal) round(ctx context.Context, job *logpb.Job) (got tally) {
 	})
 	// For a job, one pass of the gate is enough: the head is the key that the leader needs most.
 	var gate error
-	runs := make([]error, r.width)
+	runs, offers := make([]error, r.width), make([]error, r.offers)
+	offerer := r.worker
+	offerer.repeats = new(atomic.Int64)
 	tasks := r.Runtime.NewGroup()
 	start := func(result *error, do func() error) {
 		tasks.Go(func() {
@@ -111,9 +120,24 @@ func (r *rehearsal) round(ctx context.Context, job *logpb.Job) (got tally) {
 	for i := range runs {
 		start(&runs[i], func() error { return r.perform(ctx, job) })
 	}
+	for i := range offers {
+		start(&offers[i], func() error { return offerer.uploadAll(ctx, job, emptyObjects(job)) })
+	}
 	tasks.Wait()
-	r.gated, got.err = job == nil || gate == nil, gate
-	got.runs, got.failed = len(runs), min(int(r.repeats.Swap(0)), len(runs))
+	r.gated = job == nil || gate == nil
+	got = tallyOf(runs, int(r.repeats.Swap(0)), gate)
+	// An offer skips most of the job, so it must not speak for a writer whose runs fail at the rest.
+	if offered := tallyOf(offers, int(offerer.repeats.Load()), nil); got.succeeded == got.runs || got.denied > 0 && offered.denied > 0 {
+		offered.failed = min(offered.failed, offered.runs)
+		got = got.plus(offered)
+	}
+	r.widen(job, got, r.Runtime.Now().Sub(began))
+	return got
+}
+
+// tallyOf sums up the ends of some runs, which needed so many second attempts, beside a gate that may have failed.
+func tallyOf(runs []error, repeats int, gate error) tally {
+	got := tally{runs: len(runs), failed: min(repeats, len(runs)), err: gate}
 	for _, err := range runs {
 		switch {
 		case err == nil:
@@ -127,7 +151,6 @@ func (r *rehearsal) round(ctx context.Context, job *logpb.Job) (got tally) {
 			got.failed, got.err = got.failed+1, cmp.Or(got.err, err)
 		}
 	}
-	r.widen(job, got, r.Runtime.Now().Sub(began))
 	return got
 }
 

@@ -151,6 +151,7 @@ func (w *Runner) try(ctx context.Context, u undone) (got tally, took time.Durati
 	}
 	for began, rounds := r.Runtime.Now(), 1; !r.gated || got.succeeded < passingRuns && (got.failed > 0 || took < slowRound); rounds++ {
 		r.width = min(r.width, max(narrow, passingRuns-got.succeeded))
+		r.offers = min(r.offers, max(0, passingRuns-got.succeeded-r.width))
 		got, took = got.plus(r.round(ctx, u.job)), r.Runtime.Now().Sub(began)
 		if got.runs >= 2*got.succeeded+narrow || !r.gated && rounds == gateTries || got.denied > 0 || errors.Is(got.err, errStalled) || errors.Is(got.err, bucket.ErrUnfit) {
 			return got, took
@@ -218,7 +219,7 @@ func (r *rehearsal) weightedRound(ctx context.Context, job *logpb.Job, pass lead
 	timely, cancel := r.Runtime.WithTimeout(ctx, max(slowRound, 2*pass.Took))
 	defer cancel()
 	got := r.gatedRound(timely, job)
-	if pass.Failed == 0 || errors.Is(got.err, errStalled) {
+	if got.runs == narrow && (pass.Failed == 0 || errors.Is(got.err, errStalled)) {
 		got.failed = max(got.failed, int(time.Duration(got.failed)*min(r.Runtime.Now().Sub(began), stallAfter)/slowFailure))
 	}
 	return got

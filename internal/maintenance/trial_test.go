@@ -222,6 +222,24 @@ func TestDenialsThatStrikeEveryWriterByChanceMoveNothing(t *testing.T) {
 	}
 }
 
+// Most of the rounds of such a job are offers.
+func TestAChanceFaultOfAllWritersMovesNothingForALargeJob(t *testing.T) {
+	need.Long(t)
+	for _, failure := range []error{bucket.ErrDenied, bucket.ErrThrottled} {
+		for _, share := range []float64{0.3, 0.6} {
+			t.Run(fmt.Sprint(failure, share), func(t *testing.T) {
+				scenario(t, func(c *cluster) {
+					erratic := always(using(silentOnLarge{silence: time.Second}), onWrite("data", sometimes(share, failure)))(c)
+					c.largeWindows(8)
+					w, _ := c.newWriters(erratic, erratic, erratic)
+					time.Sleep(2 * time.Minute)
+					c.equal("moves", w.moved(), 0)
+				})
+			})
+		}
+	}
+}
+
 func TestAFaultOfAllWritersMovesNothing(t *testing.T) {
 	need.Long(t)
 	deleted := work{func(c *cluster) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/need"
-	"github.com/tidewell-grid/keelson/model"
 )
 
 // Each leader gives way in its time. The second fault begins too late for the ranking to see, and the times add up.
@@ -74,23 +73,4 @@ func TestAStarvedLeaderThatSavesNothingGivesWayInTime(t *testing.T) {
 		late = fmt.Errorf("nothing was saved for %v", gap)
 	}
 	known.Race(t, late)
-}
-
-// The trials of a large job have two runs a round, since more would not fit in memory.
-func TestALeaderThatIsDeniedALargeJobGivesWayOnAThrottledBucket(t *testing.T) {
-	need.Long(t)
-	known.Race(t, deniedLeadersStay(t, 3, func(s *Script) *Change {
-		rows, at := make([]row, 6<<20/rowBytes), s.trueTime().Add(-2*window).UnixNano()
-		for i := range rows {
-			rows[i] = row{at, s.dice.Uint64()}
-		}
-		id, output := s.newID(), encodeRows(rows)
-		file := output.File(id, s.keyOf(keptTable, id), keptTable)
-		must(s.store.Create(t.Context(), file.Key, output.Body))
-		return s.commit(model.Change{Add: []model.File{file}}, func() {
-			for _, r := range rows {
-				s.data.rows[keptTable][r] = true
-			}
-		})
-	}))
 }

@@ -257,6 +257,71 @@ func deniedLeadersStay(t *testing.T, seeds uint64, write func(*Script) *Change) 
 	return nil
 }
 
+// Only two runs of a large job fit in memory at once.
+func TestALeaderThatIsDeniedALargeJobGivesWayOnAThrottledBucket(t *testing.T) {
+	need.Long(t)
+	err := deniedLeadersStay(t, 3, func(s *Script) *Change {
+		rows, at := make([]row, 6<<20/rowBytes), s.trueTime().Add(-2*window).UnixNano()
+		for i := range rows {
+			rows[i] = row{at, s.dice.Uint64()}
+		}
+		id, output := s.newID(), encodeRows(rows)
+		file := output.File(id, s.keyOf(keptTable, id), keptTable)
+		must(s.store.Create(t.Context(), file.Key, output.Body))
+		return s.commit(model.Change{Add: []model.File{file}}, func() {
+			for _, r := range rows {
+				s.data.rows[keptTable][r] = true
+			}
+		})
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// underEachBurden runs three writers with a rollup, and a way to make one of them busy.
+func underEachBurden(t *testing.T, seeds uint64, run func(t *testing.T, s *Script, chores *scenario, burden func(*Node))) {
+	need.Long(t)
+	for name, burden := range map[string]func(*scenario, *Node){"loaded": func(_ *scenario, n *Node) { n.Load = 3 }, "starved": starve} {
+		for seed := range seeds {
+			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
+				s := Start(t, Config{Writers: 3, Seed: seed})
+				chores := &scenario{Cluster: s.Cluster}
+				chores.setPolicies()
+				s.Await("the policies are set", leadWithin, func() bool { return chores.ruled })
+				run(t, s, chores, func(n *Node) { burden(chores, n) })
+			})
+		}
+	}
+}
+
+func throttleMost(n *Node) { n.BucketThrottle, n.BucketLatency = 0.9, 170*time.Millisecond }
+
+// A bucket that lets a call through now and then never shows a long wait, so its strain stays below theirs.
+func TestALeaderWhoseBucketComesAndGoesGivesWayToBusyFollowers(t *testing.T) {
+	underEachBurden(t, 3, func(t *testing.T, s *Script, chores *scenario, burden func(*Node)) {
+		leader, followers := s.Writers()
+		onEach(followers, burden)
+		s.Run(2 * time.Second)
+		throttleMost(leader)
+		if gap := chores.keepBusy([]*Node{leader}, 15*time.Second).rollupGap; gap > leadWithin {
+			t.Errorf("a rollup was due for %v", gap)
+		}
+	})
+}
+
+func TestABusyLeaderHandsNothingToABucketThatComesAndGoes(t *testing.T) {
+	underEachBurden(t, 3, func(t *testing.T, s *Script, _ *scenario, burden func(*Node)) {
+		leader, followers := s.Writers()
+		throttleMost(followers[0])
+		s.Run(5 * time.Second)
+		onEach([]*Node{leader, followers[1]}, burden)
+		if s.Until(15*time.Second, time.Millisecond, func() bool { return s.Leader() == followers[0] }) {
+			t.Errorf("%s was given the lead", followers[0].Name)
+		}
+	})
+}
+
 // Only two writers have the whole log, and both rest, since both have failed as leader. The one that failed first
 // must stand first, though it is starved of CPU. The other would win, and again save nothing.
 func TestAStarvedWriterRestsNoLongerThanAnother(t *testing.T) {
