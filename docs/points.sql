@@ -43,22 +43,27 @@ insert into stored select * replace (regexp_replace(name, '_[a-z]+$', '') as nam
 -- DuckDB's names ignore case. Tags and fields that it would mix up, or take for this script's, are numbered: "kW::1", "kw::2".
 create table labels as
 select name, kind, name || if(kind in ('tag', 'field') and (count(*) over alike > 1 or lower(name) in ('time', '_version', '_file', '_row', '_tags', '_field')),
-    '::' || row_number() over (alike order by name, kind), '') as label, filled, mixed
+    '::' || row_number() over (alike order by name, kind), '') as label, filled, mixed, rounded
 from (
-    select name, kind, bool_or(filled) as filled, bool_or(filled and role = 'string') and bool_or(filled and role != 'string') as mixed
+    select name, kind, bool_or(filled) as filled, bool_or(filled and role = 'string') and bool_or(filled and role != 'string') as mixed,
+        bool_or(filled and role = 'float') and bool_or(filled and role in ('integer', 'unsigned')) as rounded
     from stored group by all)
 window alike as (partition by lower(name));
 
 -- One read for each set of files with the same columns. A field's columns take its widest type, as they do across files.
 -- Its strings would make text of its numbers, so a field that has both gives them a column of their own: "kw::string".
+-- Its floats would round its integers, so a field that has both repeats those in "kw::integer".
 create macro quoted(text, mark) as mark || replace(text, mark, mark || mark) || mark;
 set variable reads = (
     with parts as (
         select path, footer, format('coalesce({}) as {}', array_to_string([
             '#' || p || case when bool_or(type = 'BYTE_ARRAY') then '::varchar' when bool_or(type = 'DOUBLE') then '::double' else '' end
-            for p in list(position order by position)], ', '), quoted(any_value(label) || if(apart, '::string', ''), '"')) as part
-        from (select stored.*, label, mixed and role = 'string' as apart from stored join labels using (name, kind) where stored.filled or not labels.filled)
-        group by path, footer, label, apart),
+            for p in list(position order by position)], ', '), quoted(any_value(label) || suffix, '"')) as part
+        from (
+            select stored.*, label, unnest(case when mixed and role = 'string' then ['::string']
+                when rounded and role in ('integer', 'unsigned') then ['', '::integer'] else [''] end) as suffix
+            from stored join labels using (name, kind) where stored.filled or not labels.filled)
+        group by path, footer, label, suffix),
     layouts as (
         select path, footer, string_agg(part, ', ' order by part) as layout,
             -- Asked to add each row's path, DuckDB tests that in place of a column "filename". Such a file is read by itself.
@@ -91,12 +96,12 @@ create macro last_values(_field) as table
 from (from visible where list_bool_or(list_value(unpack(columns(lambda name: name in (_field, _field || '::string')) is distinct from null))))
 qualify rank() over (partition by _tags, time order by _version desc, _file) = 1;
 
--- A field whose numbers were all overwritten or hidden has only strings, which take its name again.
+-- A field whose other values were all overwritten or hidden has only strings, or only integers, which take its name again.
 set variable searches = (
-    select string_agg(format('select {0} as label from last_values({0}) having count({1}) = 0', quoted(label, ''''), quoted(label, '"')), ' union all ')
-    from labels where mixed);
-set variable texts = (select list(label) from query(coalesce(getvariable('searches'), 'select null::text as label where false')));
+    select string_agg(format('select {0} as label, {2} as own from last_values({0}) having count({1}) = {3}', quoted(label, ''''), quoted(label, '"'),
+        quoted(label || suffix, ''''), if(suffix = '::string', '0', format('count({0}) and count({0}) > 0', quoted(label || suffix, '"')))), ' union all ')
+    from (select label, '::string' as suffix from labels where mixed union all select label, '::integer' from labels where rounded));
+set variable narrowed = (select map(coalesce(list(label), []), coalesce(list(own), [])) from query(coalesce(getvariable('searches'), 'select '''' as label, '''' as own where false')));
 
 create macro points(_field) as table
-from query(format(if(list_contains(getvariable('texts'), _field), 'select * replace ({1} as {2}) from last_values({0})', 'from last_values({0})'),
-    quoted(_field, ''''), quoted(_field || '::string', '"'), quoted(_field, '"')));
+from query(coalesce(format('select * replace ({} as {}) ', quoted(getvariable('narrowed')[_field], '"'), quoted(_field, '"')), '') || format('from last_values({})', quoted(_field, '''')));

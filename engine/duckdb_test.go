@@ -140,6 +140,12 @@ func TestTheDocumentedScriptReadsAFieldWhateverItsColumnIsCalled(t *testing.T) {
 			twin.Key += ".parquet"
 			n.files, n.objects[twin.Key] = append(n.files, twin), n.objects[n.files[0].Key]
 		}},
+		"a float that was corrected": {writes: []string{tags + "kw=1.5 1000\n" + tags + "kw=1u 2000", tags + "kw=9007199254740994i 1000"}, field: "kw", want: "2,9007199254740995\n"},
+		"a float and a string that were corrected": {writes: []string{tags + "kw=1.5 1000\n" + tags + `kw="x" 2000`, tags + "kw=9007199254740993i 1000\n" + tags + "kw=2i 2000"},
+			field: "kw", want: "2,9007199254740995\n"},
+		"a float whose delete is pending": {writes: []string{tags + "kw=9007199254740993i 1000\nm,site=a,turbine=test kw=1.5 1000"}, field: "kw", want: "1,9007199254740993\n", then: func(n *fakeNode) {
+			n.files[0].PendingDeletes = []model.Delete{{ID: model.NewID(), Span: model.AllTime(), Tags: map[string]string{"turbine": "test"}}}
+		}},
 		"two types in one file": {writes: []string{tags + "kw=1i 1000\n" + tags + "kw=1.5 2000"}, field: "kw", want: "2,2.5\n"},
 		"beside fields of many types": {writes: []string{tags + "kw=1i,a=1,b=1,c=1i,d=true 1000\n" + tags + `kw=2i,a="x",b=true,c=1u,d="x" 2000` + "\n" + tags + "c=true 3000", tags + `a=1u,b="x",c=1.5,d=1i 4000`},
 			field: "kw", want: "2,3\n"},
