@@ -27,6 +27,9 @@ type lobby struct {
 	strangerBytes int64
 	// open counts the visitors, and busy those with an admitted request.
 	open, busy budget
+	// closing counts those that were evicted, and still have a descriptor. The lock of closed guards it.
+	closing int64
+	closed  *sync.Cond
 
 	visitors sync.Map // has a key for each *visitor
 	evicting sync.Mutex
@@ -35,6 +38,7 @@ type lobby struct {
 
 func newLobby() *lobby {
 	l := &lobby{strangers: budget{limit: maxStrangerBytes}, regulars: budget{limit: maxRegularBytes}, turns: newTurns()}
+	l.closed = sync.NewCond(new(sync.Mutex))
 	files := syscall.Rlimit{Cur: math.MaxInt32}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for a bad argument.
 	l.shareFiles(int64(min(files.Cur, math.MaxInt32)))
@@ -55,11 +59,37 @@ type entrance struct {
 }
 
 func (e entrance) Accept() (net.Conn, error) {
+	e.lobby.awaitDescriptor()
 	conn, err := e.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
 	return e.lobby.enter(conn), nil
+}
+
+// awaitDescriptor leaves callers in the kernel's backlog while evicted visitors keep the clients over their share.
+func (l *lobby) awaitDescriptor() {
+	l.closed.L.Lock()
+	defer l.closed.L.Unlock()
+	for l.closing > 0 && l.open.held.Load()+l.closing > l.open.limit {
+		l.closed.Wait()
+	}
+}
+
+// closeSoon does not wait, since Close waits for the reader, which on a busy node would hold up the listener.
+func (l *lobby) closeSoon(conn net.Conn) {
+	l.countClosing(1)
+	go func() {
+		defer l.countClosing(-1)
+		_ = conn.Close()
+	}()
+}
+
+func (l *lobby) countClosing(more int64) {
+	l.closed.L.Lock()
+	defer l.closed.L.Unlock()
+	l.closing += more
+	l.closed.Broadcast()
 }
 
 func (l *lobby) enter(conn net.Conn) *visitor {

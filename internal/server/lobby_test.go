@@ -202,6 +202,50 @@ func TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest(t *testing.T) {
 }
 
 // Each caller needs a second to be admitted, and ten times as many come in that time as there is room for.
+// backlog is a listener with no end of callers, whose connections close only once they may.
+type backlog struct {
+	net.Listener
+	mayClose chan struct{}
+	open     atomic.Int64
+}
+
+func (b *backlog) Accept() (net.Conn, error) {
+	b.open.Add(1)
+	return &slowToClose{from{host: "10.0.0.1"}, b}, nil
+}
+
+type slowToClose struct {
+	from
+	of *backlog
+}
+
+func (c *slowToClose) Close() error {
+	<-c.of.mayClose
+	c.of.open.Add(-1)
+	return nil
+}
+
+func TestABurstOfConnectionsWaitsForTheEvictedOnesToClose(t *testing.T) {
+	const files, callers = 256, 1000
+	synctest.Test(t, func(t *testing.T) {
+		b, accepted := &backlog{mayClose: make(chan struct{})}, 0
+		e := entrance{b, newLobby()}
+		e.lobby.shareFiles(files)
+		go func() {
+			for ; accepted < callers; accepted++ {
+				_, _ = e.Accept()
+			}
+		}()
+		if synctest.Wait(); b.open.Load() > files*3/4+1 {
+			t.Errorf("%d connections are open, under a limit of %d files", b.open.Load(), files)
+		}
+		close(b.mayClose)
+		if synctest.Wait(); accepted != callers {
+			t.Errorf("only %d callers were accepted", accepted)
+		}
+	})
+}
+
 func TestSomeOfACrowdAlwaysGetIn(t *testing.T) {
 	for name, hosts := range map[string]int{"behind one address": 1, "each with its own": 1 << 16} {
 		synctest.Test(t, func(t *testing.T) {

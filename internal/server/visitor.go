@@ -191,9 +191,9 @@ func (v *visitor) waitsIn(b *budget) bool { return v.held.budget == b && v.held.
 func (v *visitor) evictFrom(b *budget) {
 	v.update(func() {
 		if v.waitsIn(b) {
+			v.lobby.closeSoon(v)
 			v.leave()
 			close(v.evicted)
-			go v.Close() // It waits for the reader, which on a busy node would hold up the listener.
 		}
 	})
 }
