@@ -28,7 +28,32 @@ Another rollup of the same rows freezes first, and keeps them.
 
 **Cost.** One stored field. Those windows take no write until they are reopened or a table is dropped, as the delete could not tell a later point from the others. Past 256 such deletes the raw rows go, as before.
 
-**Still open.** Level 3 has no such field. There the restore could copy the newest checkpoint's files of the other rollup, but it has no executor to cut a file that reaches beyond those windows. That was not built.
+**At level 3,** which has no such field, a delete of every series needs none: its windows have nothing to count, so they freeze unmade and the raw rows stay. They then take no write while those rows last.
+The first attempt did so for any such delete, and a random history cleared the emptied rollup, set it again and saw the rows return. So the rollup must keep a row elsewhere.
+`TestAtLevel3ARepeatedDeleteOfEverySeriesSparesAnotherRollup` shows it.
+
+**Still open** at level 3, for a delete by tags, or from a rollup that the backup lacks or has no other row of.
+
+| Weighed | Why it was not built |
+|---|---|
+| Freeze the delete's windows unmade, whatever its tags | That loses the other series of this rollup in place of one series of the other. |
+| A pending delete with an index in the future | The deletes are kept in the log's order, and the released program would never finish that one. |
+| Pause the rollup, and let `take-back` finish the delete | No order of level 3 freezes one rollup and not the other. |
+| Copy the newest checkpoint's files of the other rollup | This is possible, as a revision can hide what lies beyond the windows. But those windows must freeze, and level 3 takes back no row there, so the first rollup would lose the later points of all series. |
 
 **Test.** `TestARepeatedDeleteSparesAnotherRollupBeforeTakeBack`, `TestAStandingDeleteTakesNoLaterPoint`, `TestADeleteThatIsUndoneStandsNoLonger`, `TestARepeatedDeleteLeavesItsSeriesToARollupThatHasYetToCountIt`,
 `TestHistoriesWhoseBackupIsBehindItsRollups`. The model of points learned of such deletes, and of the rows that a restore names as perhaps lacking their later changes, which it had demanded to be whole. `TestAtLevel3ARepeatedDeleteSparesAnotherRollup` is expected to fail.
+
+## A rollup that the delete has emptied
+
+**Found** by the fixer (a model), in a random history of the attempt above. It was there before, at levels 3 and 4.
+
+**How it showed.** A restore repeated a delete that took all of a rollup's rows, and left the raw ones. The rollup was cleared and set again, and counted them.
+
+**Cause.** A cleared rollup that has no row is forgotten, and with it that its windows were frozen.
+
+**Fix.** From level 4 it is kept if a table below still has rows that were deleted from it. The rule of level 3 is fixed for good. A restore could take the raw rows there, but may be meant to bring those back.
+
+**Cost.** Such a table takes no raw rows and no other rollup until it is dropped.
+
+**Test.** `TestARepeatedDeleteOutlastsAClearOfTheRollupThatItEmptied`. `TestAtLevel3ARepeatedDeleteOutlastsAClearOfTheRollupThatItEmptied` is expected to fail.

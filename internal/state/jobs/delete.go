@@ -86,8 +86,7 @@ func (p *deletePlan) over(span model.Span, shard *string) *logpb.RowDelete {
 // freezes the windows, as the going of those rows did, unless that would lose points which they have yet to count.
 func (p *deletePlan) begin(r *Tier, span model.Span) error {
 	rowsBelow := p.checkNoneBelow(r, span)
-	waits := func(below *Tier) bool { return below.dirty.overlaps(r.align(span)) }
-	if rowsBelow != nil && (!p.restoring || slices.ContainsFunc(slices.Collect(p.chain(r.Into)), waits)) {
+	if rowsBelow != nil && (!p.restoring || p.waits(r, span) && !p.sealsForOthers(r, span)) {
 		return rowsBelow
 	}
 	if err := p.reach(r, span, p.delete.Shard == nil || *p.delete.Shard == model.RollupShard); err != nil {
@@ -95,6 +94,30 @@ func (p *deletePlan) begin(r *Tier, span model.Span) error {
 	}
 	p.reaches[0].seals = rowsBelow != nil
 	return nil
+}
+
+// waits reports whether a rollup has yet to count points in the windows that a span touches.
+func (v *View) waits(r *Tier, span model.Span) bool {
+	return slices.ContainsFunc(slices.Collect(v.chain(r.Into)), func(below *Tier) bool { return below.dirty.overlaps(r.align(span)) })
+}
+
+// sealsForOthers is for level 3, where no delete can stand. One that takes every series wants none of the points for which
+// its windows wait. So those may freeze unmade, and the rows below stay for another rollup that has yet to count them.
+// The rollup must keep some row, or a clear would forget that they are frozen.
+func (p *deletePlan) sealsForOthers(r *Tier, span model.Span) bool {
+	if !p.trusting || len(p.delete.Tags) > 0 || p.delete.Shard != nil || r.owes(r.align(span)) {
+		return false
+	}
+	var through []string
+	for link := range p.chain(r.Into) {
+		through = append(through, link.Source)
+	}
+	_, cuts := split(span, r.Window)
+	deleted, keepsRows := timelineOf(slices.Values([]model.Span{r.align(span)})), false
+	for rest := range deleted.gaps(model.AllTime(), 1) {
+		keepsRows = keepsRows || p.shown(p.files, r.Into, rest) != nowhere
+	}
+	return keepsRows && !slices.ContainsFunc(cuts, func(cut model.Span) bool { return p.waits(r, cut) }) && p.othersWait(r.Into, through, span)
 }
 
 // checkNoneBelow refuses to delete a rollup's rows while a later revision could bring them back.
@@ -255,6 +278,8 @@ func (s *State) seal(r *Tier, span model.Span, env Env) {
 		}
 		span = r.align(rows)
 		s.edit(r.Into).Rollup.sealed.add(span)
+	} else if windows, counted := r.counted(span); counted && r.dirty.overlaps(windows) { // They lack nothing, as all of it is deleted.
+		s.edit(r.Into).Rollup.dirty.cut(windows)
 	}
 	s.freeze(r, span, env)
 }

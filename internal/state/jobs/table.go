@@ -108,7 +108,7 @@ func (v *View) checkRoom(names ...string) error {
 func (s *State) tidy(name string, env Env) {
 	s.unmix(name, env)
 	t := s.Table(name)
-	if t == blank || len(t.Targets) > 0 || t.Rollup != nil && (!t.Rollup.Cleared || s.awaitsWindows(t)) {
+	if t == blank || len(t.Targets) > 0 || t.Rollup != nil && (!t.Rollup.Cleared || s.awaitsWindows(t) || s.keepsOut(t.Rollup, env.Catalog)) {
 		return
 	}
 	unused := t.Retention == nil && len(t.Deletes) == 0 && t.StripeTag == "" && t.Origin == "" && t.unchecked.len() == 0 && t.gone.len() == 0 && len(t.reserved) == 0

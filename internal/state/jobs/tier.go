@@ -265,6 +265,16 @@ func (v *View) protected(r *Tier, span model.Span, files Lister) (model.Span, bo
 	return r.align(held), found
 }
 
+// keepsOut reports whether a rollup's record is all that keeps deleted rows, which a table below still shows, from being counted again.
+func (v *View) keepsOut(r *Tier, files Lister) bool {
+	for sealed := range r.sealed.spans(model.AllTime()) {
+		if _, held := v.protected(r, sealed, files); held {
+			return true
+		}
+	}
+	return false
+}
+
 // unfreeze lets some windows be made again.
 func (r *Tier) unfreeze(span model.Span) {
 	r.frozen.cut(span)

@@ -44,6 +44,11 @@ func TestAtLevel3ARepeatedDeleteSparesAnotherRollup(t *testing.T) {
 	known.Bug(t, wrongIf(h.counted("beside") == 0 && len(h.shown()) == 0, "the other rollup has no rows left to be made from"))
 }
 
+// See journal/bug-restore-revives-a-rollups-deleted-rows.md.
+func TestAtLevel3ARepeatedDeleteOutlastsAClearOfTheRollupThatItEmptied(t *testing.T) {
+	known.Bug(t, wrongIf(emptiedAndSetAgain(t, level.Three), "the deleted window is made again"))
+}
+
 // See journal/no-fix.md.
 func TestAnUndoBringsBackAWindowThatNoCheckpointHas(t *testing.T) {
 	h := undoneDrop(t)
