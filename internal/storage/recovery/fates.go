@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -35,6 +36,8 @@ const (
 	NeverSaved Fate = "never saved"
 	// Released was left by an earlier restore, and the operator has let it go since.
 	Released Fate = "released"
+	// Spared was let go likewise before it was taken back, and the sweep has been held again. It is only named.
+	Spared Fate = "spared"
 )
 
 // unranked is below every row that was ever saved. An earlier release takes back an object whatever its fate.
@@ -185,14 +188,9 @@ func (j judge) findEpoch() {
 // findReplaced counts out ranks by folder, since a tombstone has no index. Those matter only for an object whose rows carry none.
 func (j judge) findReplaced() {
 	latest := j.past.latest.Jobs()
-	orphans, left := map[string]bool{}, map[string]bool{}
+	orphans, left := orphansOf(j.past.latest), map[string]bool{}
 	for _, o := range j.past.left() {
 		left[o.Key] = true
-	}
-	for t := range latest.Tombstones() {
-		if t.Burial.GetOrphan() {
-			orphans[t.Key] = true
-		}
 	}
 	dead, _ := latest.DeadKeys()
 	for key := range dead {
@@ -216,8 +214,24 @@ func (j judge) findReplaced() {
 	}
 }
 
+// orphansOf returns the keys that a state's sweep has found, and has yet to delete.
+func orphansOf(view *state.View) map[string]bool {
+	orphans := map[string]bool{}
+	for t := range view.Jobs().Tombstones() {
+		if t.Burial.GetOrphan() {
+			orphans[t.Key] = true
+		}
+	}
+	return orphans
+}
+
 // carryOver keeps what earlier restores decided about the objects that the latest state has never had.
 func (j judge) carryOver() {
+	for _, spared := range j.past.spared {
+		if o := j.byKey[spared.Key]; o != nil && o.Fate == "" {
+			o.Fate, o.Index, o.Holds = Spared, unranked, spared.Holds
+		}
+	}
 	lastSaved := sync.OnceValue(j.lastOfSource)
 	for i, report := range j.past.reports {
 		held := i == 0 && !j.past.released

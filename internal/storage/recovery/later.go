@@ -45,6 +45,8 @@ type past struct {
 	reports []*Report
 	// released is set if the operator has let go of the objects that the last of those restores left.
 	released bool
+	// spared are those of them that were not taken back, and that the sweep was held again in time for.
+	spared []Object
 }
 
 // learnPast chooses the source, and finds what the bucket knows beyond it. Only a checkpoint that is
@@ -260,6 +262,9 @@ func (r *Restore) readReports(ctx context.Context) error {
 		}
 		if len(p.reports) == 0 && wasReleased(p.latest, report.Start.Index) {
 			p.released = true
+			if p.spared, err = untakenIn(ctx, r.store, p.latest); err != nil {
+				return err
+			}
 			if epoch <= p.source.Roster().Epoch {
 				return nil
 			}

@@ -121,28 +121,35 @@ func (p progress) save(ctx context.Context, store bucket.Store, report *Report) 
 
 // Untaken counts the objects that only the sweep's hold keeps, and that may have rows which were saved and have
 // not been taken back.
-func Untaken(ctx context.Context, store bucket.Store, view *state.View) (untaken uint64, _ error) {
+func Untaken(ctx context.Context, store bucket.Store, view *state.View) (uint64, error) {
+	objects, err := untakenIn(ctx, store, view)
+	return uint64(len(objects)), err
+}
+
+func untakenIn(ctx context.Context, store bucket.Store, view *state.View) (untaken []Object, _ error) {
 	if view.Roster().Epoch <= 1 || !view.Jobs().Sweep().Held {
-		return 0, nil
+		return nil, nil
 	}
 	report, err := readReport(ctx, store, view.Roster().Epoch)
-	if errors.Is(err, bucket.ErrNotFound) || err == nil && wasReleased(view, report.Start.Index) {
-		return 0, nil
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil, nil
 	}
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	objects := report.agenda()
+	objects, claims := report.agenda(), maintenance.NewClaims(view, store)
 	p, _, err := readProgress(ctx, store, report, len(objects))
-	claims := maintenance.NewClaims(view, store)
 	for i := 0; i < len(p.Marks) && err == nil; i++ {
 		counts := p.Marks[i] == leftRows || p.Marks[i] == tookSome || p.Marks[i] == unvisited && !objects[i].isUnsaved()
 		if p.Marks[i] == leftSafely && objects[i].Fate != NeverSaved { // Its prefix may have been declared since.
 			counts, err = claims.Owns(ctx, objects[i].Key)
 		}
 		if counts {
-			untaken++
+			untaken = append(untaken, objects[i])
 		}
+	}
+	if err == nil && wasReleased(view, report.Start.Index) { // It is held again, and may have taken some meanwhile.
+		untaken, _, err = askFor(ctx, store, untaken, func(o Object) string { return o.Key })
 	}
 	return untaken, err
 }

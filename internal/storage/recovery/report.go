@@ -183,7 +183,7 @@ func (o Object) id() model.ID {
 }
 
 // isVoid reports whether no restore can want the object's rows.
-func (o Object) isVoid() bool { return o.Fate == NeverSaved || o.Fate == Released }
+func (o Object) isVoid() bool { return o.Fate == NeverSaved || o.Fate == Released || o.Fate == Spared }
 
 // isUnsaved reports whether the object was never saved, whatever database made it.
 func (o Object) isUnsaved() bool { return o.Fate == NeverSaved && !o.Overdue }

@@ -83,7 +83,10 @@ func Survey(ctx context.Context, store bucket.Store, source *state.State, watch 
 	r.checkHolds()
 	r.Eased, r.Unswept = r.past.easedRetentions(), r.past.stoppedPrefixes()
 	r.findLapsed()
-	return r, r.compare(ctx)
+	if err := r.compare(ctx); err != nil {
+		return nil, err
+	}
+	return r, r.undoAgain(ctx)
 }
 
 // checkHolds decides each hold that the source cannot simply inherit. A state below level 3 can have none, so they wait
@@ -153,6 +156,7 @@ func (r *Restore) compare(ctx context.Context) error {
 	var deletes []Delete
 	deletes, r.DeletesKnown = r.past.deletes()
 	r.findUndone(inventory, deletes)
+	r.findSpared()
 	judge{Report: &r.Report, past: &r.past, deletes: deletes, thinned: thinned || vanished, refused: inventory.Refused}.decide()
 	for i, o := range r.Unlisted {
 		r.Unlisted[i].After = inventory.After[o.Key]
@@ -191,6 +195,20 @@ func (r *Restore) findLaterFiles(ctx context.Context, inventory *Inventory) (van
 		r.Vanished, r.Returning = append(r.Vanished, missingFile(file)), append(r.Returning, rangeOf(file.Table, file.Span))
 	}
 	return vanished || len(gone) > 0, err
+}
+
+// findSpared counts as unlisted the spared objects that the source knows only since its sweep had found them.
+func (r *Restore) findSpared() {
+	if len(r.past.spared) == 0 {
+		return
+	}
+	orphans := orphansOf(r.past.source)
+	for _, o := range r.past.spared {
+		if orphans[o.Key] {
+			r.Unlisted = append(r.Unlisted, Object{Key: o.Key, Bytes: o.Bytes, Modified: o.id().Timestamp().UTC()})
+			delete(orphans, o.Key) // It may stand for several sets of windows.
+		}
+	}
 }
 
 // findCondemned notes the restored files whose objects may yet vanish, since nothing fences a DELETE that is on its way.

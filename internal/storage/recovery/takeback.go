@@ -185,6 +185,8 @@ func (t *taker) takeAll(ctx context.Context, lot []Object, done progress, taken 
 			}
 		case o.isUnsaved():
 			outcomes[i] = neverSaved
+		case o.Fate == Spared:
+			outcomes[i] = outcome{left: "an earlier restore left it, and the sweep was released before it was taken back", lacking: t.mayHold(o, model.File{})}
 		}
 	}
 	err = machine.Each(machine.System(), lot, func(i int, o Object) (err error) {

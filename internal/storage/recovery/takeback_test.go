@@ -523,3 +523,25 @@ func TestAnObjectWhosePrefixIsDeclaredAfterTakeBackStandsInTheWayOfTheSweep(t *t
 		t.Errorf("the table shows %v", h.shown())
 	}
 }
+
+func TestAnObjectThatASecondHoldHasSparedStandsInTheWayOfTheSweep(t *testing.T) {
+	for _, fromBackup := range []bool{false, true} {
+		r := newRuin(t)
+		backup, again := r.backUp(t), r.backUp(t)
+		swept, spared := r.save(t, firstHour), r.save(t, firstHour)
+		h := r.restore(t, backup)
+		h.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}})
+		check(t, h.store.Delete(t.Context(), []string{swept.Key}))
+		h.run(t, &logpb.Job{Kind: jobs.Sweep}, &logpb.JobResult{Orphans: []string{spared.Key}})
+		if h.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{HoldSweep: true}}); h.untaken(t) != 1 {
+			t.Errorf("%d objects stand in its way", h.untaken(t))
+		}
+		if h.checkpoint(t); !fromBackup {
+			again = nil
+		}
+		h = h.restore(t, again)
+		if taken := h.takeBack(t); taken.Untaken != 1 || taken.Left[0].Key != spared.Key || h.untaken(t) != 1 {
+			t.Errorf("after another restore (from the backup: %v), got %+v", fromBackup, taken)
+		}
+	}
+}

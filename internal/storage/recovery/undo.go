@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"path"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
+	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -21,6 +24,9 @@ func (r *Restore) Undo(index uint64) error {
 	if i < 0 {
 		return fmt.Errorf("no delete after the restored state has index %d; --dry-run lists them", index)
 	}
+	if slices.ContainsFunc(r.regrets, func(known regret) bool { return known.index == index }) {
+		return nil
+	}
 	d := &r.Deletes[i]
 	d.NotApplied = undone
 	r.lapseUndone(d)
@@ -30,6 +36,32 @@ func (r *Restore) Undo(index uint64) error {
 	}
 	r.regret(index, took)
 	return nil
+}
+
+// undoAgain heeds a restore whose epoch has left no checkpoint, and whose report nothing else leads to.
+func (r *Restore) undoAgain(ctx context.Context) error {
+	if r.found.claim.Epoch <= r.past.latest.Roster().Epoch {
+		return nil
+	}
+	report, err := readReport(ctx, r.store, r.found.claim.Epoch)
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, errNoReport) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	for _, earlier := range report.Deletes {
+		if earlier.NotApplied != undone {
+			continue
+		}
+		switch i := slices.IndexFunc(r.Deletes, func(d Delete) bool { return d.ID == earlier.ID }); {
+		case i < 0:
+			r.addCaveat("The last restore undid the delete at index %d, but has left no checkpoint. This state has obeyed that delete, so its rows do not return.", earlier.Index)
+		case r.Deletes[i].NotApplied != undone:
+			err = errors.Join(err, r.Undo(r.Deletes[i].Index))
+		}
+	}
+	return err
 }
 
 // mayHaveObeyed reports whether a state may lack the rows of a delete.

@@ -117,3 +117,23 @@ func TestAWindowThatAnUndoCannotBringBackIsNamed(t *testing.T) {
 		t.Errorf("got %+v, and %d objects stand in the way of the sweep", taken, h.untaken(t))
 	}
 }
+
+func TestAnUndoOutlastsARestoreThatNoWriterRan(t *testing.T) {
+	r := newRuin(t)
+	backups := []*state.State{r.backUp(t), r.backUp(t), r.backUp(t)}
+	file := r.save(t, model.Span{Min: 1, Max: 1})
+	index := r.erase(t, "wind", firstHour)
+	r.purge(t, index, file)
+	r.checkpoint(t)
+	undoing := must(recovery.Survey(t.Context(), r.store, backups[0], recovery.Watch{}))
+	check(t, undoing.Undo(index))
+	check(t, undoing.Apply(t.Context(), 0))
+	if caveats := must(recovery.Survey(t.Context(), r.store, nil, recovery.Watch{})).Caveats; len(caveats) != 1 {
+		t.Errorf("a restore of the checkpoint, which has obeyed the delete, says %q", caveats)
+	}
+	check(t, must(recovery.Survey(t.Context(), r.store, backups[1], recovery.Watch{})).Apply(t.Context(), 0))
+	h := r.restore(t, backups[2])
+	if h.takeBack(t); !slices.Equal(h.shown(), []int64{1}) {
+		t.Errorf("the table shows %v", h.shown())
+	}
+}
