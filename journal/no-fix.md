@@ -125,4 +125,15 @@ Two dead objects of a rollup have rows of one window, and its raw rows are gone.
 A rollup's object does not say what it replaced, a tombstone does not say what hid its file, and a series that the second lacks may be in another stripe or have been erased. Only a state that lists the files tells, so without one the objects are named.
 
 If a state does list them, the backup has some raw rows of the window, and the lost history lost a file or cleared the rollup meanwhile, the sums may or may not count those rows. To add the two can count a point twice, and to take the sums can drop one that the backup has.
-So the backup's rows stay, and the objects are named. Neither argument has been put to a second model.
+So the backup's rows stay, and the objects are named.
+
+A second model found that each argument rules out less than it claims. It built none of the partial fixes.
+
+| Tried | What came of it |
+|---|---|
+| Go by the runs that the newest state remembers, which say what each landing replaced | They have no keys, so an object matches one only by its time and size. A merge leaves no run, and the landings that it joined may be gone. |
+| Add only one object of each window, less every later delete, and do not call that whole | This is possible, and counts nothing twice in either history. But it may be one stripe or an outdated revision, so the others must still be named. It needs each object's span before any is added, and only a lost state knew whether its rows keep their tags, which a delete goes by. |
+| Tell from the runs and the orders whether the sums have counted the backup's rows | This is possible while both are remembered. Where they have, the sums could take the place of those rows. |
+| Where they have not, as in the test, add the two | The argument holds, by another pair. A later point was new in one history, and corrected one of the backup's in the other. The sums are the same, and adding counts that point twice. |
+
+So no fix gives either window in full.
