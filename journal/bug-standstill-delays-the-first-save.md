@@ -10,4 +10,6 @@ a write of the ledger under way and for its own.
 **Weighed, and not built.** The leader could take changes while in doubt, and hold their answers until the look. That still costs the look, which makes 9.5 to 10.5 s here. And a cluster that a restore has ended would
 answer "unknown" where it now refuses. To undo the first fix would lose confirmed changes.
 
+The calls cannot go side by side. A look that is sent before the first entry is saved may be answered just before a restore ends the epoch, and the restore has then seen nothing move.
+
 **Test.** `TestAMajorityThatReturnsToASlowBucketSavesInTime` is expected to fail.

@@ -12,6 +12,7 @@ A tester (a model) of that fix found two gaps, in `rollup-lands-before-a-move-is
 So a writer now stays in doubt of its epoch until it has recorded the move. Changes need a majority with no doubt, and uploads, maintenance and merges wait for the same.
 
 **Cost.** After a move, or a change of endpoint, a writer is ready a second or two later. A tester (a model) found that on a slow bucket the first save then misses the 10 s. The witnesses are now read beside the election, which
-shortens that and does not end it: `TestWritersThatMoveToASlowBucketSaveInTime` is marked as a known bug.
+shortens that. A writer that moves also reads its own witness, and later the others', beside the claim. On processes the first save then took 9.6 s in place of 12.3 at 1.5 s a call, and 14.3 in place of 15.9 at 1.8 s.
+The rest is a chain that the argument needs: store a witness, see the others', elect, store a witness with a new index. So `TestWritersThatMoveToASlowBucketSaveInTime` is still marked as a known bug.
 
-**Tests.** `TestAWriterThatMayUploadInANewPlaceRefusesTheOldOne`, `TestNothingLandsInANewPlaceUntilAMajorityRefusesTheOldOne`.
+**Tests.** `TestAWriterThatMayUploadInANewPlaceRefusesTheOldOne`, `TestNothingLandsInANewPlaceUntilAMajorityRefusesTheOldOne`, `TestAWriterThatMovesReadsItsWitnessBesideTheClaim`.

@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -482,21 +484,65 @@ func (s slowStore) Swap(ctx context.Context, key string, body []byte, etag strin
 	return s.Store.Swap(ctx, key, body, etag)
 }
 
-// A move is recorded only after an election and a further write of the witness, and changes wait for that.
-func TestWritersThatMoveToASlowBucketSaveInTime(t *testing.T) {
-	need.Long(t)
+// pairingStore answers no read of the claim before it has been asked for a witness.
+type pairingStore struct {
+	bucket.Store
+	asked     chan struct{}
+	ask       func()
+	abandoned *atomic.Bool
+}
+
+func (s pairingStore) Get(ctx context.Context, key string) ([]byte, string, error) {
+	if strings.HasPrefix(key, "_keelson/writers/") {
+		s.ask()
+	} else if key == discovery.ClaimKey {
+		select {
+		case <-s.asked:
+		case <-ctx.Done():
+			select {
+			case <-s.asked:
+			default:
+				s.abandoned.Store(true)
+			}
+		}
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func TestAWriterThatMovesReadsItsWitnessBesideTheClaim(t *testing.T) {
 	c := newSettledCluster(t)
 	c.stopAll()
 	moved := c.copyBucket()
-	moved.bucket.Store = slowStore{moved.bucket.Store, 1500 * time.Millisecond}
-	began := time.Now()
+	store := pairingStore{Store: moved.bucket.Store, asked: make(chan struct{}), abandoned: new(atomic.Bool)}
+	store.ask = sync.OnceFunc(func() { close(store.asked) })
+	moved.bucket.Store = store
 	moved.startWriters(threeWriters...)
 	moved.save("w1")
-	var late error
-	if took := time.Since(began); took > 10*time.Second {
-		late = errors.New("no change was saved for " + took.String())
+	if store.abandoned.Load() {
+		t.Error("no witness was asked for until a read of the claim had been given up")
 	}
-	known.Race(t, late)
+}
+
+// A move is recorded only after an election and a further write of the witness, and changes wait for that.
+func TestWritersThatMoveToASlowBucketSaveInTime(t *testing.T) {
+	need.Long(t)
+	t.Parallel()
+	for _, delay := range []time.Duration{1500 * time.Millisecond, 2 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			c := newSettledCluster(t)
+			c.stopAll()
+			moved := c.copyBucket()
+			moved.bucket.Store = slowStore{moved.bucket.Store, delay}
+			began := time.Now()
+			moved.startWriters(threeWriters...)
+			moved.save("w1")
+			var late error
+			if took := time.Since(began); took > 10*time.Second {
+				late = errors.New("no change was saved for " + took.String())
+			}
+			known.Race(t, late)
+		})
+	}
 }
 
 func TestADamagedWitnessStopsNoMove(t *testing.T) {

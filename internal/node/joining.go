@@ -83,9 +83,15 @@ func (n *Node) resume(ctx context.Context, id identity) error {
 		seeing.Go(func() { _ = n.seeEpoch(attempts, id) }) // If it fails, the writer starts in doubt.
 		defer seeing.Wait()
 	}
+	comparing := n.cfg.Runtime.NewGroup()
+	defer comparing.Wait()
+	if n.moved.Load() != nil {
+		comparing.Go(func() { _ = n.checkNotBehind(attempts) }) // If it passes, that below needs no call.
+	}
 	for {
 		reached, err := n.checkClaim(attempts, id)
 		if reached && err == nil {
+			comparing.Wait()
 			if behind := n.checkNotBehind(ctx); errors.Is(behind, errOlderCopy) {
 				return behind
 			}

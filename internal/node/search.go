@@ -96,10 +96,12 @@ func (n *Node) search(ctx context.Context, id identity, introduce func(roster.Me
 func (n *Node) searchOnce(ctx context.Context, id identity, introduce func(roster.Member)) error {
 	// A bucket that was this cluster's and has been emptied is still its own, and the writers fill it again.
 	emptied := func(err error) bool { return errors.Is(err, errNoCluster) && *n.home.Load() == n.cfg.Place.String() }
+	readWitnesses, end := n.beginWitnesses(ctx, id)
+	defer end()
 	if reached, err := n.checkClaim(ctx, id); err != nil && !emptied(err) || !reached {
 		return err
 	}
-	witnesses, err := discovery.Witnesses(ctx, n.cfg.Runtime, n.records, id.Cluster)
+	witnesses, err := readWitnesses()
 	if err != nil {
 		n.cfg.Logger.Warn("could not look for writers in the bucket", "error", err)
 		return nil
@@ -111,6 +113,24 @@ func (n *Node) searchOnce(ctx context.Context, id identity, introduce func(roste
 		}
 	}
 	return nil
+}
+
+// beginWitnesses returns what reads the witnesses. A writer that moves begins at once, since its first save
+// waits for several searches. Any other node spares a bucket that has not answered for the claim.
+func (n *Node) beginWitnesses(ctx context.Context, id identity) (read func() ([]discovery.Witness, error), end func()) {
+	if !n.moving.Load() {
+		return func() ([]discovery.Witness, error) {
+			return discovery.Witnesses(ctx, n.cfg.Runtime, n.records, id.Cluster)
+		}, func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var witnesses []discovery.Witness
+	var err error
+	reading := n.cfg.Runtime.NewGroup()
+	reading.Go(func() {
+		witnesses, err = discovery.Witnesses(ctx, n.cfg.Runtime, n.records, id.Cluster, n.cfg.Replica.Roster().Writers()...)
+	})
+	return func() ([]discovery.Witness, error) { reading.Wait(); return witnesses, err }, func() { cancel(); reading.Wait() }
 }
 
 func (n *Node) reviewDoubt(witnesses []discovery.Witness) {
