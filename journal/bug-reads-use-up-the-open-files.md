@@ -7,10 +7,12 @@ Rollups of eight tables with a backlog did the same to each leader in turn.
 
 **Cause.** Each query or job reads up to 256 objects at once, each over its own connection, and nothing bounded their sum. The pool of idle connections could hold 256 more, whatever the limit.
 
-**Fix.** Reads under way, with their copies, get a sixteenth of the limit, and idle connections a 64th. The database's reads and the node's own queue apart, each for three quarters of that share, so neither
+**Fix.** Reads under way get a sixteenth of the limit, and idle connections a 64th. The database's reads and the node's own queue apart, each for three quarters of that share, so neither
 waits behind all of the other's. Keys under `_keelson/` never wait.
 
-**Cost.** Reads past the share wait, in order, and the wait counts towards a call's two minutes. Under a limit of 1,024, queries have 48 reads at once: at 0.2 s a read, none of the case's eight ended within its 25 s,
-and at 0.05 s four clients got 62 answers in that time. The systemd unit's 65,536 allows them 3,072. Reads that hang hold their slots, so enough wide queries of a folder that hangs can delay those of other tables.
+**Cost.** Reads past the share wait, in order, for as long as their callers do. Under a limit of 1,024, queries have 48 reads at once: at 0.2 s a read, none of the case's eight ended within its 25 s,
+and at 0.05 s four clients got 62 answers in that time. The systemd unit's 65,536 allows them 3,072. Reads that hang hold their slots, so wide queries of a folder that hangs can delay those of other tables: one under a limit of 1,024, and twelve under 65,536.
+
+**Not covered.** [Copies](bug-lost-reads-hold-every-slot.md) take no slot. A store that falls silent gets about three of each read, which fit only while clients leave some of their share unused.
 
 **Test.** `TestReadsHaveASixteenthOfTheOpenFilesAndNeitherKindHoldsUpTheOther`.

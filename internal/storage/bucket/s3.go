@@ -86,13 +86,13 @@ func (s *S3) get(ctx context.Context, key string, offset, most int64, part *stri
 	if err := checkKey(s.location.Prefix, key); err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	release, err := s.reads.take(ctx, key)
+	release, err := s.reads.take(ctx, key) // With a limit on this wait, a long queue would fail all at once.
 	if err != nil {
 		return nil, nil, fmt.Errorf("get %s: wait for other reads: %w", key, err)
 	}
 	defer release()
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	d := download{client: s.client, offset: offset, most: most, in: s3.GetObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(key), Range: part}}
 	if err := d.run(ctx); err != nil {
 		return nil, nil, fmt.Errorf("get %s: %w", key, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"strings"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -51,6 +52,11 @@ func newReadSlots() readSlots {
 }
 
 func (r readSlots) take(ctx context.Context, key string) (release func(), err error) {
+	if ctx.Value(copyKey{}) != nil {
+		return func() {}, nil
+	}
+	Queued(ctx).Add(1)
+	defer Queued(ctx).Add(-1)
 	own := r.others
 	if ctx.Value(databaseKey{}) != nil {
 		own = r.database
@@ -75,4 +81,25 @@ type databaseKey struct{}
 // ForDatabase returns a context whose reads are the database's own, such as those of its queries.
 func ForDatabase(ctx context.Context) context.Context {
 	return context.WithValue(ctx, databaseKey{}, true)
+}
+
+type copyKey struct{}
+
+// AsCopy returns a context whose read is a copy of one that has been sent, and goes on that one's slot. Lost reads
+// would otherwise collect until they held every slot, and no copy could end one. The caller keeps the copies few.
+func AsCopy(ctx context.Context) context.Context { return context.WithValue(ctx, copyKey{}, true) }
+
+type queuedKey struct{}
+
+// CountingQueued returns a context whose reads are in a count for as long as they wait to be sent.
+func CountingQueued(ctx context.Context, count *atomic.Int64) context.Context {
+	return context.WithValue(ctx, queuedKey{}, count)
+}
+
+// Queued returns the count that a Store keeps.
+func Queued(ctx context.Context) *atomic.Int64 {
+	if count, ok := ctx.Value(queuedKey{}).(*atomic.Int64); ok {
+		return count
+	}
+	return new(atomic.Int64)
 }

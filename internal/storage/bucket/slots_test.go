@@ -7,11 +7,14 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
+	"github.com/tidewell-grid/keelson/internal/storage/hedge"
 )
 
 const files = 128
@@ -96,4 +99,35 @@ func TestReadsHaveASixteenthOfTheOpenFilesAndNeitherKindHoldsUpTheOther(t *testi
 		close(release)
 		reads.Wait()
 	}
+}
+
+// losing sends the first request of one read to the folder that is held.
+type losing struct {
+	bucket.Store
+	lost atomic.Bool
+}
+
+func (l *losing) GetRange(ctx context.Context, key string, _, _ int64) ([]byte, error) {
+	if !l.lost.Swap(true) {
+		key = "held/" + key
+	}
+	body, _, err := l.Get(ctx, key)
+	return body, err
+}
+
+func TestLostReadsThatHoldEverySlotAreSentAgain(t *testing.T) {
+	store, _, release := withFewFiles(t)
+	defer close(release)
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second) // A lost read would end by itself after 20.
+	defer cancel()
+	hedged := hedge.NewFiles(machine.System())
+	var reads sync.WaitGroup
+	for i := range files / 8 {
+		reads.Go(func() {
+			if _, err := hedged.GetRange(ctx, &losing{Store: store}, strconv.Itoa(i), 0, 1); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	reads.Wait()
 }

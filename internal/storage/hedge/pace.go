@@ -17,12 +17,16 @@ const (
 	stillAfter = time.Second
 )
 
+// queuePoll is how often a read that has yet to be sent is looked at. There may be tens of thousands.
+const queuePoll = 500 * time.Millisecond
+
 // Pace decides when one slow request may get a copy. Its methods are for machine.Hedging.Admit.
 type Pace struct {
 	runtime machine.Runtime
 	turns   *turns
 	folder  string
 	arrived atomic.Int64
+	queued  atomic.Int64
 	// downlink is nil for an upload, whose copies fill the link whether or not they are answered.
 	downlink *downlink
 	began    time.Time
@@ -36,7 +40,7 @@ type Pace struct {
 
 func newPace(ctx context.Context, runtime machine.Runtime, turns *turns, key string) (context.Context, *Pace) {
 	p := &Pace{runtime: runtime, turns: turns, folder: path.Dir(key), began: runtime.Now()}
-	return bucket.CountingArrivals(ctx, &p.arrived), p
+	return bucket.CountingQueued(bucket.CountingArrivals(ctx, &p.arrived), &p.queued), p
 }
 
 // OnceStill admits no copy of a request that is moving, since it would only share that one's link.
@@ -57,8 +61,11 @@ func (p *Pace) OnceStill() (wait time.Duration, _ func(error)) {
 }
 
 // InTurn also waits for a turn: on a full link, a request may stand still behind the others. Where
-// the link has room, the first copies of a read need none.
+// the link has room, the first copies of a read need none. A read that has yet to be sent gets none, which would pass the queue.
 func (p *Pace) InTurn() (wait time.Duration, ended func(error)) {
+	if p.queued.Load() > 0 {
+		return queuePoll, nil
+	}
 	if wait, _ = p.OnceStill(); wait > 0 {
 		return wait, nil
 	}

@@ -188,3 +188,30 @@ func TestAFolderWhoseUploadsHangLeavesTurnsForTheOthers(t *testing.T) {
 		}
 	})
 }
+
+// queueing holds its first read back for a minute, and then loses it.
+type queueing struct {
+	bucket.Store
+	begun atomic.Bool
+}
+
+func (q *queueing) GetRange(ctx context.Context, _ string, _, _ int64) ([]byte, error) {
+	if !q.begun.Swap(true) {
+		bucket.Queued(ctx).Add(1)
+		time.Sleep(time.Minute)
+		bucket.Queued(ctx).Add(-1)
+		<-ctx.Done()
+	}
+	return nil, ctx.Err()
+}
+
+func TestAReadGetsACopyOnlyOnceItHasBeenSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		_, err := hedge.NewFiles(machine.System()).GetRange(t.Context(), new(queueing), "key", 0, 1)
+		if took := time.Since(began); err != nil || took < time.Minute || took > time.Minute+time.Second {
+			t.Errorf("got %v after %v", err, took)
+		}
+		time.Sleep(time.Minute) // The bubble must outlast the first read.
+	})
+}
