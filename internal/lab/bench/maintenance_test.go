@@ -49,17 +49,20 @@ func TestEachWayToGetARowWrongIsCaught(t *testing.T) {
 	}
 }
 
-// spoiling is a real cluster whose first write is changed on its way.
+// spoiling is a real cluster whose first write is changed on its way, each time: a busy writer sheds it, and it is sent again.
 type spoiling struct {
 	Local
 	spoil func(lines []byte) []byte
 	once  sync.Once
+	first []byte
 }
 
 func (s *spoiling) Start(ctx context.Context, setup Setup, f Fault) (Cluster, error) {
 	cluster, err := s.Local.Start(ctx, setup, f)
 	if err == nil {
-		cluster.Writers()[0].(*keelsonNode).transport.RegisterProtocol("http", s)
+		for _, writer := range cluster.Writers() {
+			writer.(*keelsonNode).transport.RegisterProtocol("http", s)
+		}
 	}
 	return cluster, err
 }
@@ -69,7 +72,10 @@ func (s *spoiling) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, http.ErrSkipAltProtocol
 	}
 	lines, _ := io.ReadAll(request.Body)
-	s.once.Do(func() { lines = s.spoil(lines) })
+	s.once.Do(func() { s.first = bytes.Clone(lines) })
+	if bytes.Equal(lines, s.first) {
+		lines = s.spoil(lines)
+	}
 	return http.Post(request.URL.String(), "text/plain", bytes.NewReader(lines))
 }
 

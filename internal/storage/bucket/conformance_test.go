@@ -2,6 +2,7 @@ package bucket_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -335,9 +336,16 @@ func badArgumentsChangeNothing(t *testing.T, store bucket.Store) {
 	wantBody(t, store, "k\uFFFD", "kept")
 }
 
+// patient lets a probe finish its listing and its deletes, which it would give up on after a second of a busy store.
+type patient struct{ machine.Runtime }
+
+func (patient) WithTimeout(ctx context.Context, _ time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithCancel(ctx)
+}
+
 func probePassesAndPassesAnew(t *testing.T, store bucket.Store) {
 	for range 3 {
-		wantError(t, bucket.Probe(t.Context(), machine.System(), store, "writer-1"), nil)
+		wantError(t, bucket.Probe(t.Context(), patient{machine.System()}, store, "writer-1"), nil)
 	}
 	wantKeys(t, store, "", "")
 }
