@@ -201,7 +201,6 @@ func TestALobbyClosesThoseOfTheFloodingHostThatHaveWaitedLongest(t *testing.T) {
 	})
 }
 
-// Each caller needs a second to be admitted, and ten times as many come in that time as there is room for.
 // backlog is a listener with no end of callers, whose connections close only once they may.
 type backlog struct {
 	net.Listener
@@ -246,6 +245,7 @@ func TestABurstOfConnectionsWaitsForTheEvictedOnesToClose(t *testing.T) {
 	})
 }
 
+// Each caller needs a second to be admitted, and ten times as many come in that time as there is room for.
 func TestSomeOfACrowdAlwaysGetIn(t *testing.T) {
 	for name, hosts := range map[string]int{"behind one address": 1, "each with its own": 1 << 16} {
 		synctest.Test(t, func(t *testing.T) {
