@@ -12,7 +12,7 @@ so a load of 2.4 outweighed it in both directions. But load and CPU only slow th
 
 | 3 writers, 2 of them busy | Before | Now |
 |---|---|---|
-| The third leads as its bucket goes bad: the worst of 96 rollups | 21.4 s | 7.7 s |
+| The third leads as its bucket goes bad: the worst of 96 rollups | 21.4 s | 5.7 s |
 | It follows with a bad bucket: new terms in 24 runs of 40 s | 53 | 0 |
 
 **Wrong guesses.** The trial should have moved the lead, and spent 9 s on one match. Against a pass of eight runs, a leader that gets through one time in nine takes very long to look worse than luck.

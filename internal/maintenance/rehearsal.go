@@ -62,7 +62,7 @@ type countedReads struct {
 }
 
 func (c countedReads) GetRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
-	data, err := c.Objects.GetRange(ctx, key, offset, length)
+	data, err := c.Objects.GetRange(bucket.ForTrial(ctx), key, offset, length)
 	if err != nil && ctx.Err() == nil {
 		c.failed.Add(1)
 	}

@@ -3,7 +3,9 @@ package bucket
 import (
 	"context"
 	"math"
+	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 )
@@ -44,11 +46,17 @@ func (s slots) take(ctx context.Context, key string) (release func(), err error)
 
 // readSlots bounds the reads under way. The database's reads and the others each queue by themselves for three
 // quarters of all, so that no number of queries holds up maintenance, and no backlog of that holds up a query.
-type readSlots struct{ all, database, others slots }
+// So do trials: behind its own work a leader would lose each one, to a follower that would fare no better.
+type readSlots struct {
+	all, database, trials, others slots
+	// folders keeps the others' reads of one folder to half of all, so a table whose reads hang holds up no other.
+	folders *folderSlots
+}
 
 func newReadSlots() readSlots {
 	all := shareOfFiles(readShare)
-	return readSlots{make(slots, all), make(slots, all-all/4), make(slots, all-all/4)}
+	most := all - all/4
+	return readSlots{make(slots, all), make(slots, most), make(slots, most), make(slots, most), &folderSlots{each: all - all/2, inUse: map[string]*folder{}}}
 }
 
 func (r readSlots) take(ctx context.Context, key string) (release func(), err error) {
@@ -57,24 +65,81 @@ func (r readSlots) take(ctx context.Context, key string) (release func(), err er
 	}
 	Queued(ctx).Add(1)
 	defer Queued(ctx).Add(-1)
-	own := r.others
-	if ctx.Value(databaseKey{}) != nil {
-		own = r.database
+	switch {
+	case ctx.Value(databaseKey{}) != nil:
+		return takeEach(ctx, key, r.database, r.all)
+	case ctx.Value(trialKey{}) != nil:
+		return takeEach(ctx, key, r.trials, r.all)
 	}
-	releaseOwn, err := own.take(ctx, key)
-	if err != nil {
-		return nil, err
+	return takeEach(ctx, key, r.folders, r.others, r.all)
+}
+
+type queue interface {
+	take(ctx context.Context, key string) (release func(), err error)
+}
+
+// takeEach waits for a slot of each queue in turn, and holds all or none.
+func takeEach(ctx context.Context, key string, queues ...queue) (release func(), err error) {
+	var releases []func()
+	release = func() {
+		for _, one := range releases {
+			one()
+		}
 	}
-	releaseAll, err := r.all.take(ctx, key)
+	for _, q := range queues {
+		one, err := q.take(ctx, key)
+		if err != nil {
+			release()
+			return nil, err
+		}
+		releases = append(releases, one)
+	}
+	return release, nil
+}
+
+// folderSlots has slots for each folder in which a request waits or is under way.
+type folderSlots struct {
+	each  int
+	mu    sync.Mutex
+	inUse map[string]*folder
+}
+
+type folder struct {
+	slots
+	users int
+}
+
+func (f *folderSlots) take(ctx context.Context, key string) (release func(), err error) {
+	name := path.Dir(key)
+	releaseSlot, err := f.use(name, 1).take(ctx, key)
 	if err != nil {
-		releaseOwn()
+		f.use(name, -1)
 		return nil, err
 	}
 	return func() {
-		releaseAll()
-		releaseOwn()
+		releaseSlot()
+		f.use(name, -1)
 	}, nil
 }
+
+// use changes the count of a folder's users, and forgets one that has none.
+func (f *folderSlots) use(name string, change int) slots {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.inUse[name] == nil {
+		f.inUse[name] = &folder{slots: make(slots, f.each)}
+	}
+	used := f.inUse[name]
+	if used.users += change; used.users == 0 {
+		delete(f.inUse, name)
+	}
+	return used.slots
+}
+
+type trialKey struct{}
+
+// ForTrial returns a context whose reads only rehearse maintenance.
+func ForTrial(ctx context.Context) context.Context { return context.WithValue(ctx, trialKey{}, true) }
 
 type databaseKey struct{}
 

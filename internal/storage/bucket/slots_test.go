@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
 	"github.com/tidewell-grid/keelson/internal/storage/hedge"
@@ -81,7 +82,7 @@ func TestReadsHaveASixteenthOfTheOpenFilesAndNeitherKindHoldsUpTheOther(t *testi
 		}
 		fill := func(ctx context.Context, room int) {
 			for i := range files / 4 {
-				reads.Go(func() { get(ctx, "held/"+strconv.Itoa(i)) })
+				reads.Go(func() { get(ctx, "held/"+strconv.Itoa(i)+"/file") })
 			}
 			for range room {
 				<-arrived
@@ -99,6 +100,47 @@ func TestReadsHaveASixteenthOfTheOpenFilesAndNeitherKindHoldsUpTheOther(t *testi
 		close(release)
 		reads.Wait()
 	}
+}
+
+// readBesideHung reads another folder once maintenance has sent so many reads in each folder that hangs.
+func readBesideHung(ctx context.Context, t *testing.T, sent ...int) error {
+	store, arrived, release := withFewFiles(t)
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	defer close(release)
+	for folder, count := range sent {
+		for range files / 4 {
+			reads.Go(func() { _, _, _ = store.Get(t.Context(), "held/"+strconv.Itoa(folder)+"/file") })
+		}
+		for range count {
+			<-arrived
+		}
+	}
+	time.Sleep(100 * time.Millisecond) // for any that would go past the share
+	_, _, err := store.Get(ctx, "data/other")
+	return err
+}
+
+func TestAFolderWhoseReadsHangHoldsUpNoOther(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	if err := readBesideHung(ctx, t, files/32); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestATrialWaitsBehindNoMaintenance(t *testing.T) {
+	ctx, cancel := context.WithTimeout(bucket.ForTrial(t.Context()), 15*time.Second)
+	defer cancel()
+	if err := readBesideHung(ctx, t, files/32, files/64); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTwoFoldersWhoseReadsHangHoldUpNoOther(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	known.Bug(t, readBesideHung(ctx, t, files/32, files/64))
 }
 
 // losing sends the first request of one read to the folder that is held.
