@@ -39,17 +39,25 @@ func TestKnownRestores(t *testing.T) {
 
 // See journal/bug-slow-write-ranks-below-an-earlier-one.md. Most runs of this seed show it.
 func TestBelowLevel4AWriteThatOutlastsTheGraceKeepsItsRank(t *testing.T) {
-	var err error
+	known.Bug(t, firstFault(t, 42003027))
+}
+
+// See journal/bug-old-delete-misses-a-window-that-a-restore-froze.md. Most runs of this seed show it.
+func TestBelowLevel3ARepeatedDeleteReachesAWindowThatTheRestoreFroze(t *testing.T) {
+	known.Race(t, firstFault(t, 56000494))
+}
+
+func firstFault(t *testing.T, seed uint64) (err error) {
 	for run := 0; run < 30 && err == nil; run++ {
 		synctest.Test(t, func(*testing.T) {
-			r := rand.New(rand.NewPCG(42003027, 0))
+			r := rand.New(rand.NewPCG(seed, 0))
 			o := newOperator(r, drawConditions(r))
 			err = o.live()
 			o.node.stop()
 			time.Sleep(time.Hour) // The bubble must outlast every timer.
 		})
 	}
-	known.Bug(t, err)
+	return err
 }
 
 func TestManyRestores(t *testing.T) {
