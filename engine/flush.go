@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidewell-grid/keelson"
 	"github.com/tidewell-grid/keelson/engine/internal/points"
 	"github.com/tidewell-grid/keelson/model"
@@ -39,7 +37,7 @@ type flusher struct {
 }
 
 func newFlusher(c catalog, objects uploader, cores cores) *flusher {
-	return &flusher{catalog: c, objects: objects, cores: cores, turns: newUploadTurns(keelson.UploadsAtOnce())}
+	return &flusher{catalog: c, objects: objects, cores: cores, turns: make(uploadTurns, keelson.UploadsAtOnce())}
 }
 
 var (
@@ -175,21 +173,12 @@ func (f *flusher) origins(writes []write) (map[string]string, error) {
 }
 
 func (f *flusher) uploadAll(ctx context.Context, objects []tableObject) (files, tried []model.File, _ error) {
-	parallel, err := f.turns.begin(ctx, min(len(objects), f.rounds.parallel(len(objects))))
-	if err != nil {
-		return nil, nil, err
-	}
-	defer f.turns.end(parallel)
 	attempts := make([][]model.File, len(objects))
-	uploads, uploading := errgroup.WithContext(ctx)
-	uploads.SetLimit(parallel)
-	for i, object := range objects {
-		uploads.Go(func() (err error) {
-			attempts[i], err = f.upload(uploading, object)
-			return err
-		})
-	}
-	if err := uploads.Wait(); err != nil {
+	err := f.turns.each(ctx, len(objects), f.rounds.parallel(len(objects)), func(ctx context.Context, i int) (err error) {
+		attempts[i], err = f.upload(ctx, objects[i])
+		return err
+	})
+	if err != nil {
 		return nil, slices.Concat(attempts...), err
 	}
 	for _, made := range attempts {

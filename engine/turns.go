@@ -2,35 +2,52 @@ package engine
 
 import (
 	"context"
+	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewell-grid/keelson/model"
 )
 
-// uploadPatience bounds a flush's wait for its turn, and leaves it time to upload and commit.
+// uploadPatience bounds a flush's wait for its first turn, and leaves it time to upload and commit.
 const uploadPatience = flushTimeout / 3
 
 var errNoUploads = model.Refuse(model.Overloaded, "this writer has as many uploads under way as its limit on open files allows")
 
-// uploadTurns gives the node's uploads to whole flushes, in the order that they come. Flushes that shared too few
-// of them would all run out of time together, and so would their retries.
-type uploadTurns struct {
-	all  int
-	free *semaphore.Weighted
-}
+// uploadTurns gives the node's uploads to wide flushes in the order that they come. Flushes that shared too few
+// of them would all run out of time together, and so would their retries. A narrow one needs a single round, and no turn.
+type uploadTurns chan struct{}
 
-func newUploadTurns(all int) uploadTurns { return uploadTurns{all, semaphore.NewWeighted(int64(all))} }
-
-// begin waits until a flush may make as many uploads at once as it wants, or as there can be.
-func (u uploadTurns) begin(ctx context.Context, wanted int) (uploads int, err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, uploadPatience, errNoUploads)
-	defer cancel()
-	uploads = min(wanted, u.all)
-	if u.free.Acquire(ctx, int64(uploads)) != nil {
-		return 0, context.Cause(ctx)
+// each uploads some files, up to so many at once. A worker keeps its turn until no file is left to begin.
+func (u uploadTurns) each(ctx context.Context, files, parallel int, upload func(ctx context.Context, file int) error) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	waiting, allBegun := context.WithCancel(ctx)
+	defer allBegun()
+	var begun atomic.Int64
+	workers.Go(func() error {
+		if pause(waiting, uploadPatience) && begun.CompareAndSwap(0, int64(files)) {
+			return errNoUploads
+		}
+		return nil
+	})
+	for range min(files, parallel) {
+		workers.Go(func() error {
+			if files > parallelUploads {
+				select {
+				case u <- struct{}{}:
+					defer func() { <-u }()
+				case <-waiting.Done():
+					return ctx.Err()
+				}
+			}
+			defer allBegun()
+			for file := int(begun.Add(1)) - 1; file < files; file = int(begun.Add(1)) - 1 {
+				if err := upload(ctx, file); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
-	return uploads, nil
+	return workers.Wait()
 }
-
-func (u uploadTurns) end(uploads int) { u.free.Release(int64(uploads)) }

@@ -8,8 +8,11 @@
 
 **Weighed.** Slots by earliest deadline need no new interface. But under lasting overload each flush then begins just before its end, and again none finishes.
 
-**Fix.** A flush first takes as many uploads as it will make at once, in the order of arrival. After 5 s without a turn it is refused with 429, and has uploaded nothing. The engine learns the bound from `keelson.UploadsAtOnce`, as it may use only the public API.
+**Fix.** The workers of a wide flush queue for turns together, and each keeps its own until the flush has no file left to begin. So the oldest flush is served first. After 5 s without a first turn it is refused with 429, and has uploaded nothing.
+The engine learns the bound from `keelson.UploadsAtOnce`, as it may use only the public API.
 
-**Cost.** Under a low limit on open files, a small write can wait behind a wide one. The usual limit of 65,536 allows 32 of the widest flushes at once.
+**Wrong guess.** At first every flush took all of its turns at once, and gave them back at its end. A second tester showed that four flushes with one hung upload each then stopped all ingest, and that one-point writes got 429 behind wide ones.
 
-**Test.** `TestWideWritesTakeTurnsAtFewUploadsOrAreRefusedEarly`.
+**Cost.** Under a low limit on open files, wide writes that could have shared the uploads may get 429.
+
+**Tests.** `TestWideWritesTakeTurnsAtFewUploadsOrAreRefusedEarly` and `TestAnUploadThatHangsHoldsOnlyItsOwnTurn`.
