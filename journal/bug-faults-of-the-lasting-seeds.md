@@ -69,5 +69,7 @@ The failure and its record, the two trials, the election, the seals and the seco
 | Just before b6389aa, with its change | 1,500 from 930,000,000 | Two rollups were late: behind [a leader with the only quick disk](bug-quick-disk-keeps-the-lead.md), and behind [a long match](bug-throttling-hides-a-denial.md). |
 | c70d976 | 1,500 from 942,000,000 | Two writers exited on [a twice damaged snapshot](bug-flipped-snapshot-format.md), which is fixed. A rollup took 11.5 s behind two faulty leaders. |
 | ce68ef2 | 1,000 from 943,000,000 | A rollup took 10.3 s behind two faulty leaders. Another took 13.4 s, which [is fixed](bug-busy-followers-keep-a-bad-bucket-in-the-lead.md). |
+| e654b57 | 200 from 950,000,000 | None |
+| 5962339, with the three changes up to a6ba74e | 1,300 from 952,000,000 | None |
 
-So about one lasting seed in 750 still has a late rollup. None of these sweeps saw a loss or a wrong answer.
+Before the last row, about one lasting seed in 750 had a late rollup. One clean sweep is too short to show that the rate has fallen, and two faulty leaders can still cause one. None of these sweeps saw a loss or a wrong answer.
