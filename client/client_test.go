@@ -313,6 +313,8 @@ func TestAWatchIsToldToListAgainThoughAnotherNodeIsUnwell(t *testing.T) {
 			for _, err := range connectTo(t, sound, other).Watch(ctx, "wind", 0) {
 				if refusal := api.RefusalIn(err); refusal == nil || refusal.Reason != model.OutOfRange {
 					t.Errorf("the watch gave %v", err)
+				} else if ctx.Err() != nil && !errors.Is(err, context.Canceled) {
+					t.Errorf("%v does not say that the caller gave up", err)
 				}
 			}
 		})

@@ -110,6 +110,9 @@ func (t *Tally) Err() error {
 // Wait returns nil when the next attempt is due, or the call's error if there is to be none. While
 // the outcome is in doubt, only a repeatable call goes on.
 func (t *Tally) Wait(ctx context.Context, repeatable bool) error {
+	if t.outOfRange() && ctx.Err() != nil {
+		return errors.Join(ctx.Err(), t.Err())
+	}
 	if t.Exhausted(ctx) || (t.doubt != nil && !repeatable) {
 		return t.Err()
 	}
