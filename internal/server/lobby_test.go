@@ -164,6 +164,20 @@ func TestBusyConnectionsHaveHalfOfTheOpenFilesAndLeaveSomeForChanges(t *testing.
 	r.expect(http.DefaultClient, r.request(api.ClusterServiceGetStatusProcedure, strings.NewReader("{}")), http.StatusOK)
 }
 
+func TestChangesLeaveSomeConnectionsForGetStatus(t *testing.T) {
+	t.Parallel()
+	const files, changes = 128, 63
+	r := assemble(t, roster.Found("test", 1, founder, 1), nil)
+	r.door.lobby.shareFiles(files)
+	r.serve()
+	for n := range int64(changes) {
+		send(r.dial(), "POST "+api.CatalogServiceCommitProcedure+" HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 5000\r\n\r\n")
+		r.await("it is admitted", func() bool { return r.door.lobby.busy.held.Load() == n+1 })
+	}
+	r.expect(http.DefaultClient, r.request(api.CatalogServiceCommitProcedure, strings.NewReader("{}")), http.StatusTooManyRequests, "open files")
+	r.expect(http.DefaultClient, r.request(api.ClusterServiceGetStatusProcedure, strings.NewReader("{}")), http.StatusOK)
+}
+
 // from is a connection from a host.
 type from struct {
 	net.Conn

@@ -22,7 +22,8 @@ const (
 	maxHeaderBytes = 16 << 10
 	maxStreams     = 8192 // on one connection
 	maxInFlight    = 1 << 16
-	keptForChanges = maxInFlight / 8 // of those, and for GetStatus: watches may keep the rest for days
+	keptForChanges = maxInFlight / 8  // of those, and for GetStatus: watches may keep the rest for days
+	keptForStatus  = maxInFlight / 64 // of those: changes pile up just when an operator needs it
 	headerTimeout  = 10 * time.Second
 	idleTimeout    = 5 * time.Minute
 	// A client that does not answer pings is dropped, and with it its watches.
@@ -118,10 +119,13 @@ func (s *Server) track(right func(*http.Request) model.Right, next http.Handler)
 		if s.node.Stopping() {
 			w.Header().Set("Connection", "close")
 		}
-		limit, connections := int64(maxInFlight), s.door.lobby.busy.limit
-		if right(r) == model.ReadRight && r.URL.Path != api.ClusterServiceGetStatusProcedure {
-			limit, connections = limit-keptForChanges, connections-connections*keptForChanges/maxInFlight
+		limit := int64(maxInFlight - keptForStatus)
+		if r.URL.Path == api.ClusterServiceGetStatusProcedure {
+			limit = maxInFlight
+		} else if right(r) == model.ReadRight {
+			limit = maxInFlight - keptForChanges
 		}
+		connections := s.door.lobby.busy.limit * limit / maxInFlight
 		defer s.inFlight.Add(-1)
 		var full string
 		if s.inFlight.Add(1) > limit {
