@@ -2,13 +2,21 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewell-grid/keelson/api"
+	"github.com/tidewell-grid/keelson/engine/internal/reading"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 )
 
 const fewUploads = 128
@@ -94,4 +102,42 @@ func TestAnUploadThatHangsHoldsOnlyItsOwnTurn(t *testing.T) {
 		clients.Wait()
 		time.Sleep(maxPause)
 	})
+}
+
+func TestQueriesThatAreTooLargeForTheCacheDoNotAllTimeOutTogether(t *testing.T) {
+	const clients, files, fewReads, deadline = 8, 400, 48, 30 * time.Second // Alone, one takes 9 s.
+	var wrong error
+	synctest.Test(t, func(t *testing.T) {
+		n := newFakeNode()
+		var text []byte
+		for hour := range files {
+			text = fmt.Appendf(text, "m f=1 %d\n", time.Duration(hour)*time.Hour)
+		}
+		n.mustWrite(t, string(text))
+		slots := make(chan struct{}, fewReads)
+		slow := objectsFunc(func(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+			slots <- struct{}{}
+			defer func() { <-slots }()
+			if !pause(ctx, time.Second) {
+				return nil, ctx.Err()
+			}
+			return n.GetRange(ctx, key, offset, length)
+		})
+		n.queries = newQueries(n, slow)
+		n.queries.cache = reading.NewCache(slow, 0)
+		ctx, cancel := context.WithTimeout(t.Context(), deadline)
+		defer cancel()
+		var all sync.WaitGroup
+		failures := make([]error, clients)
+		for i := range failures {
+			all.Go(func() {
+				_, failures[i] = n.queries.Query(ctx, connect.NewRequest(&api.QueryRequest{Table: "m", Field: "f"}))
+			})
+		}
+		if all.Wait(); ctx.Err() != nil && !slices.Contains(failures, nil) {
+			wrong = errors.New("every query timed out")
+		}
+		time.Sleep(maxPause)
+	})
+	known.Bug(t, wrong)
 }

@@ -11,6 +11,6 @@
 A waiting read also asked for a copy every 20 ms. With 32 queries of 250 files at 1 s a read, the node used 109 s of CPU in 169 s, and now uses 31.
 The wait no longer counts towards a call's two minutes, which only those copies had let the queries outlast.
 
-**Cost.** Copies are bounded by their pacing, and not by the limit on open files.
+**Cost.** Copies were then bounded only by their pacing, which was [another bug](bug-copies-use-up-the-open-files.md).
 
 **Tests.** `TestLostReadsThatHoldEverySlotAreSentAgain`, `TestAReadGetsACopyOnlyOnceItHasBeenSent`.

@@ -13,6 +13,6 @@ waits behind all of the other's. Keys under `_keelson/` never wait.
 **Cost.** Reads past the share wait, in order, for as long as their callers do. Under a limit of 1,024, queries have 48 reads at once: at 0.2 s a read, none of the case's eight ended within its 25 s,
 and at 0.05 s four clients got 62 answers in that time. The systemd unit's 65,536 allows them 3,072. Reads that hang hold their slots, so wide queries of a folder that hangs can delay those of other tables: one under a limit of 1,024, and twelve under 65,536.
 
-**Not covered.** [Copies](bug-lost-reads-hold-every-slot.md) take no slot. A store that falls silent gets about three of each read, which fit only while clients leave some of their share unused.
+**Later.** [Copies](bug-copies-use-up-the-open-files.md) got a share too, and [the queries of different tables](bug-queries-share-few-read-slots.md) take turns.
 
 **Test.** `TestReadsHaveASixteenthOfTheOpenFilesAndNeitherKindHoldsUpTheOther`.

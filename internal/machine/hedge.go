@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// ErrReplaced ends an attempt that has made room for another. That one's outcome counts in its place.
+var ErrReplaced = errors.New("another attempt took its place")
+
 // Hedging says when Hedge makes another attempt.
 type Hedging struct {
 	// Delay is how long the first attempt runs alone. It doubles each time that it has passed, up to MaxDelay.
@@ -70,12 +73,15 @@ func Hedge[T any](ctx context.Context, runtime Runtime, h Hedging, attempt func(
 			if r.err == nil || h.Settles != nil && h.Settles(r.err) {
 				return r.value, r.err
 			}
-			if failed, failure = failed+1, cmp.Or(failure, r.err); started < h.Tries {
+			if !errors.Is(r.err, ErrReplaced) {
+				failure = cmp.Or(failure, r.err)
+			}
+			if failed++; started < h.Tries {
 				next, delay = runtime.Now(), max(h.Delay, delay/2)
 			}
 		}
 		if failed == started && started >= h.Tries {
-			return *new(T), failure
+			return *new(T), cmp.Or(failure, ErrReplaced)
 		}
 	}
 }

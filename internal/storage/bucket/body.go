@@ -46,10 +46,12 @@ type download struct {
 }
 
 // run takes a body that is cut, or falls silent, up where it ended. It gives up only when that gets no further.
-func (d *download) run(ctx context.Context) error {
+func (d *download) run(ctx context.Context, options ...func(*s3.Options)) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	for vain := 0; ; {
 		had := d.body.Len()
-		cut, err := d.fetch(ctx)
+		cut, err := d.fetch(ctx, options)
 		if !cut {
 			return err
 		}
@@ -65,10 +67,10 @@ func (d *download) run(ctx context.Context) error {
 }
 
 // fetch adds one reply to the body. It takes none of another version of the object.
-func (d *download) fetch(ctx context.Context) (cut bool, err error) {
+func (d *download) fetch(ctx context.Context, options []func(*s3.Options)) (cut bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	out, err := d.client.GetObject(ctx, &d.in)
+	out, err := d.client.GetObject(ctx, &d.in, options...)
 	if err = classify(err); err != nil {
 		if errors.Is(err, ErrRange) && d.first != nil {
 			err = errWrongRange

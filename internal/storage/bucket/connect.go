@@ -78,7 +78,10 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	clock, calls := new(storeClock), newTraffic(cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), location.Prefix)
 	wrap := func(c s3.HTTPClient) s3.HTTPClient { return awaitsContinue{followsUploads{readsDates{c, clock}}} }
 	// The settings' client is newHTTPClient's, with any roots that AWS_CA_BUNDLE names.
-	lister := wrap(settings.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(func(t *http.Transport) { t.ResponseHeaderTimeout = 0 }))
+	tuned := func(change func(*http.Transport)) func(*s3.Options) {
+		c := wrap(settings.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(change))
+		return func(o *s3.Options) { o.HTTPClient = c }
+	}
 	client := s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.HTTPClient = wrap(o.HTTPClient)
 		o.APIOptions = append(o.APIOptions, calls.install, refuseForeignReplies)
@@ -87,10 +90,12 @@ func Open(ctx context.Context, cfg Config) (*S3, error) {
 	if client.Options().Region == "" {
 		return nil, fmt.Errorf("set AWS_REGION to the region of %s, or give an S3 endpoint", location)
 	}
+	reads := newReadSlots()
 	return &S3{
 		client: client, location: location, clock: clock, traffic: calls,
-		uploads: make(slots, UploadsAtOnce()), reads: newReadSlots(),
-		patiently: func(o *s3.Options) { o.HTTPClient = lister },
+		uploads: make(slots, UploadsAtOnce()), reads: reads,
+		withinSlots: tuned(func(t *http.Transport) { t.MaxConnsPerHost = cap(reads.all) + cap(reads.spare) }),
+		patiently:   tuned(func(t *http.Transport) { t.ResponseHeaderTimeout = 0 }),
 	}, nil
 }
 

@@ -34,6 +34,8 @@ type S3 struct {
 	traffic  *traffic
 	uploads  slots
 	reads    readSlots
+	// withinSlots gives reads of data no more connections than they have slots, since a dial outlasts a request that is cancelled.
+	withinSlots func(*s3.Options)
 	// patiently is the option of a listing.
 	patiently func(*s3.Options)
 }
@@ -86,15 +88,14 @@ func (s *S3) get(ctx context.Context, key string, offset, most int64, part *stri
 	if err := checkKey(s.location.Prefix, key); err != nil {
 		return nil, nil, err
 	}
-	release, err := s.reads.take(ctx, key) // With a limit on this wait, a long queue would fail all at once.
-	if err != nil {
-		return nil, nil, fmt.Errorf("get %s: wait for other reads: %w", key, err)
-	}
-	defer release()
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	d := download{client: s.client, offset: offset, most: most, in: s3.GetObjectInput{Bucket: &s.location.Bucket, Key: s.absolute(key), Range: part}}
-	if err := d.run(ctx); err != nil {
+	var err error
+	if strings.HasPrefix(key, ownPrefix) {
+		err = d.run(ctx)
+	} else {
+		err = s.reads.run(ctx, key, func(ctx context.Context) error { return d.run(ctx, s.withinSlots) })
+	}
+	if err != nil {
 		return nil, nil, fmt.Errorf("get %s: %w", key, err)
 	}
 	return d.body.Bytes()[:min(int64(d.body.Len()), most)], d.first, nil

@@ -2,12 +2,16 @@ package bucket
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/tidewell-grid/keelson/internal/machine"
 )
 
 // Each request under way holds a connection, and a writer that cannot open a file stops. Clients leave a quarter of the
@@ -15,6 +19,7 @@ import (
 const (
 	uploadShare = 8
 	readShare   = 16
+	copyShare   = 64
 	idleShare   = 64
 )
 
@@ -51,23 +56,46 @@ type readSlots struct {
 	all, database, trials, others slots
 	// folders keeps the others' reads of one folder to half of all, so a table whose reads hang holds up no other.
 	folders *folderSlots
+	// queried lets only as many of a folder's reads into the database's queue as that serves at once, so folders take turns.
+	queried *folderSlots
+	// spare is for copies, beyond all.
+	spare slots
 }
 
 func newReadSlots() readSlots {
 	all := shareOfFiles(readShare)
 	most := all - all/4
-	return readSlots{make(slots, all), make(slots, most), make(slots, most), make(slots, most), &folderSlots{each: all - all/2, inUse: map[string]*folder{}}}
+	return readSlots{
+		all: make(slots, all), database: make(slots, most), trials: make(slots, most), others: make(slots, most),
+		folders: newFolderSlots(all - all/2), queried: newFolderSlots(most), spare: make(slots, shareOfFiles(copyShare)),
+	}
+}
+
+// run makes a read once it has a slot.
+func (r readSlots) run(ctx context.Context, key string, read func(context.Context) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	copies, this := copiesOf(ctx), &request{cancel: cancel}
+	if !copies.join(this, r.spare) {
+		if this.release, err = r.take(ctx, key); err != nil { // With a limit on this wait, a long queue would fail all at once.
+			return fmt.Errorf("wait for other reads: %w", err)
+		}
+		copies.add(this)
+	}
+	defer func() {
+		if copies.end(this) && errors.Is(err, context.Canceled) {
+			err = machine.ErrReplaced
+		}
+	}()
+	return read(ctx)
 }
 
 func (r readSlots) take(ctx context.Context, key string) (release func(), err error) {
-	if ctx.Value(copyKey{}) != nil {
-		return func() {}, nil
-	}
 	Queued(ctx).Add(1)
 	defer Queued(ctx).Add(-1)
 	switch {
 	case ctx.Value(databaseKey{}) != nil:
-		return takeEach(ctx, key, r.database, r.all)
+		return takeEach(ctx, key, r.queried, r.database, r.all)
 	case ctx.Value(trialKey{}) != nil:
 		return takeEach(ctx, key, r.trials, r.all)
 	}
@@ -102,6 +130,10 @@ type folderSlots struct {
 	each  int
 	mu    sync.Mutex
 	inUse map[string]*folder
+}
+
+func newFolderSlots(each int) *folderSlots {
+	return &folderSlots{each: each, inUse: map[string]*folder{}}
 }
 
 type folder struct {
@@ -147,12 +179,6 @@ type databaseKey struct{}
 func ForDatabase(ctx context.Context) context.Context {
 	return context.WithValue(ctx, databaseKey{}, true)
 }
-
-type copyKey struct{}
-
-// AsCopy returns a context whose read is a copy of one that has been sent, and goes on that one's slot. Lost reads
-// would otherwise collect until they held every slot, and no copy could end one. The caller keeps the copies few.
-func AsCopy(ctx context.Context) context.Context { return context.WithValue(ctx, copyKey{}, true) }
 
 type queuedKey struct{}
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -20,19 +21,24 @@ import (
 
 const files = 128
 
-// withFewFiles opens a store under a low limit on open files, whose server holds each request in the folder "held"
-// until the release. Its callers are not parallel, since the limit is the whole process's.
-func withFewFiles(t *testing.T) (_ bucket.Store, arrived, release chan struct{}) {
+// underLimit opens a store under a limit on open files. Its callers are not parallel, since the limit is the whole process's.
+func underLimit(t *testing.T, limit uint64, reply http.HandlerFunc) bucket.Store {
 	var usual syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual); err != nil {
 		t.Fatal(err)
 	}
-	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: files, Max: usual.Max}); err != nil {
+	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: limit, Max: usual.Max}); err != nil {
 		t.Fatal(err)
 	}
 	defer func() { _ = syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual) }()
+	store, _ := scripted(t, reply)
+	return store
+}
+
+// withFewFiles opens a store whose server holds each request in the folder "held" until the release.
+func withFewFiles(t *testing.T) (_ bucket.Store, arrived, release chan struct{}) {
 	arrived, release = make(chan struct{}, files), make(chan struct{})
-	store, _ := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+	store := underLimit(t, files, func(w http.ResponseWriter, r *http.Request) {
 		if strings.Contains(r.URL.Path, "/held/") {
 			arrived <- struct{}{}
 			<-release
@@ -172,4 +178,129 @@ func TestLostReadsThatHoldEverySlotAreSentAgain(t *testing.T) {
 		})
 	}
 	reads.Wait()
+}
+
+// eventually reports whether something comes true sooner than a lost request would end by itself.
+func eventually(holds func() bool) bool {
+	for began := time.Now(); !holds(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			return false
+		}
+	}
+	return true
+}
+
+// whole reads a range as an object.
+type whole struct{ bucket.Store }
+
+func (w whole) GetRange(ctx context.Context, key string, _, _ int64) ([]byte, error) {
+	body, _, err := w.Get(ctx, key)
+	return body, err
+}
+
+func TestCopiesToASilentStoreStayWithinTheOpenFiles(t *testing.T) {
+	const share = files/16 + files/64
+	var lost, open atomic.Int64
+	store := underLimit(t, files, func(_ http.ResponseWriter, r *http.Request) {
+		open.Add(1)
+		defer open.Add(-1)
+		lost.Add(1)
+		<-r.Context().Done()
+	})
+	hedged := hedge.NewFiles(machine.System())
+	ctx, cancel := context.WithCancel(bucket.ForDatabase(t.Context()))
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	defer cancel()
+	for i := range files / 8 {
+		reads.Go(func() { _, _ = hedged.GetRange(ctx, whole{store}, strconv.Itoa(i), 0, 1) })
+	}
+	if !eventually(func() bool { return lost.Load() >= 2*share && open.Load() <= share }) {
+		t.Errorf("%d requests were lost, and %d are still open", lost.Load(), open.Load())
+	}
+}
+
+func TestAQueryDoesNotWaitBehindAllReadsOfAnotherFolder(t *testing.T) {
+	const wide, atOnce = files / 2, files / 16 * 3 / 4
+	store, arrived, release := withFewFiles(t)
+	var queued atomic.Int64
+	ctx := bucket.CountingQueued(bucket.ForDatabase(t.Context()), &queued)
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	defer close(release)
+	for range wide {
+		reads.Go(func() { _, _, _ = store.Get(ctx, "held/file") })
+	}
+	for range atOnce {
+		<-arrived
+	}
+	eventually(func() bool { return queued.Load() == wide-atOnce })
+	var answered atomic.Bool
+	reads.Go(func() {
+		_, _, err := store.Get(ctx, "data/other")
+		answered.Store(err == nil)
+	})
+	eventually(func() bool { return queued.Load() > wide-atOnce })
+	for range wide / 2 {
+		time.Sleep(5 * time.Millisecond)
+		release <- struct{}{}
+	}
+	if !eventually(answered.Load) {
+		t.Error("half of the other folder's reads have ended, and it still waits")
+	}
+}
+
+func TestLostUploadsThatHoldEverySlotAreSentAgain(t *testing.T) {
+	store, arrived, release := withFewFiles(t)
+	hedged := hedge.NewFiles(machine.System())
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	defer close(release)
+	for i := range files / 8 {
+		uploads.Go(func() { _ = hedged.Upload(t.Context(), store, "held/"+strconv.Itoa(i), nil) })
+	}
+	for range files / 8 {
+		<-arrived
+	}
+	var wrong error
+	select {
+	case <-arrived:
+	case <-time.After(3 * time.Second):
+		wrong = errors.New("no copy was sent")
+	}
+	known.Bug(t, wrong)
+}
+
+func TestABacklogOfMaintenanceLeavesASmallStoreTimeForTheLedger(t *testing.T) {
+	const limit, backlog, perRequest = 4096, 192, 50 * time.Millisecond
+	var waiting atomic.Int64
+	turn := make(chan struct{}) // The store serves one request at a time, in order.
+	store := underLimit(t, limit, func(w http.ResponseWriter, r *http.Request) {
+		waiting.Add(1)
+		select {
+		case turn <- struct{}{}:
+			w.Header().Set("ETag", `"1"`)
+		case <-r.Context().Done():
+		}
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	var work sync.WaitGroup
+	defer work.Wait()
+	defer cancel()
+	for i := range backlog {
+		work.Go(func() { _, _, _ = store.Get(ctx, "data/"+strconv.Itoa(i%8)+"/file") })
+	}
+	eventually(func() bool { return waiting.Load() == backlog })
+	saving, giveUp := context.WithTimeout(ctx, timers.SilentBucket)
+	defer giveUp()
+	work.Go(func() {
+		for machine.System().Sleep(ctx, perRequest) == nil {
+			select {
+			case <-turn:
+			default:
+			}
+		}
+	})
+	_, err := store.Create(saving, "_keelson/ledger/1", nil)
+	known.Bug(t, err)
 }

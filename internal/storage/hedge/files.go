@@ -114,10 +114,7 @@ func send[T any](ctx context.Context, runtime machine.Runtime, t transfer, reque
 		Delay: max(t.least, 2*t.usual.Time()) + t.bytesTime, MaxDelay: timers.SlowestBucket, Most: t.most, Admit: pace.InTurn,
 		Settles: func(err error) bool { return settles(err) || errors.Is(err, model.ErrNoObject) },
 	}
-	return machine.Hedge(ctx, runtime, hedging, func(ctx context.Context, number int) (T, error) {
-		if number > 0 {
-			ctx = bucket.AsCopy(ctx)
-		}
+	return machine.Hedge(bucket.WithCopies(ctx), runtime, hedging, func(ctx context.Context, _ int) (T, error) {
 		began := runtime.Now()
 		result, err := request(ctx)
 		if err == nil {
