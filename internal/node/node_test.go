@@ -204,21 +204,31 @@ func TestACopyFromBeforeTheDirectoryJoinedIsReplaced(t *testing.T) {
 	c.checkSaved()
 }
 
-func TestSecondProcessOnACopyEnds(t *testing.T) {
+// Peers keep the first process unless it falls silent for a moment, as it may on a busy machine.
+// TestASecondProcessOnACopyIsTurnedAway holds them to that on a steady clock.
+func TestOfTwoProcessesOnCopiesOneEndsAndTheOtherSaves(t *testing.T) {
 	c := newCluster(t, 3)
 	victim := c.follower()
 	c.stop(victim)
 	c.copyDir(victim, "copy")
-	id := c.start(victim, model.Writer)
+	first := c.start(victim, model.Writer)
 	c.awaitReady()
+	id := first.Status().Self.ID
 	twin, err := c.open(victim, model.Writer, filepath.Join(c.dir, "copy"))
 	c.must(err)
 	defer twin.stop()
-	if err := <-twin.ended; err == nil {
-		t.Fatal("the second process ended with no reason")
+	defer first.stop()
+	select {
+	case err = <-twin.ended:
+	case err = <-first.ended:
+		c.nodes[victim] = twin
+	case <-time.After(time.Minute):
+	}
+	if err == nil {
+		t.Fatal("neither process ended with a reason")
 	}
 	c.save(victim)
-	if m, _ := id.replica.Roster().Named(victim); m.ID != id.Status().Self.ID || !m.Votes() {
+	if m, _ := c.nodes[victim].replica.Roster().Named(victim); m.ID != id || !m.Votes() {
 		t.Fatalf("%s is now %+v", victim, m)
 	}
 }
