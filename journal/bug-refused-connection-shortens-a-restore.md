@@ -7,11 +7,11 @@ and a commit was confirmed that the restored cluster lacks. The same happened wh
 
 **Cause.** Any refusal was taken for proof that no writer runs, so the watch did not last the 45 s after which writers doubt their epoch. A firewall refuses too, as do a load balancer with no ready backend and the wrong machine's loopback.
 
-**Fix.** A refusal counts only on loopback, and only if no witness puts that writer on another machine, or before this one's last start. Any other writer that does not answer is unheard: the restore names it, and watches for 45 s.
+**Fix.** Every restore that knows of a writer watches for 45 s. A refusal only spares the writer from being named as unheard, and only on the loopback of its own machine.
 
-**Left.** A proxy on the restore's own machine can refuse at a writer's loopback address, and a container's loopback is not its host's. For a writer that hangs, the restore then sees what it would if that had died.
-Only a watch of 45 s for every restore would close that. It was not built, since each restore of a cluster on one machine would pay for it. `--ignore-writers` gives that watch.
+**Wrong guesses.** The first fix still took such a refusal for proof. But a proxy on the restore's machine can refuse there too, and a container's loopback is not its host's.
+Other proofs were weighed. A process id in the witness misses a later process that could not write one. The directory's lock cannot be tried from another container, or once the directory is gone.
 
-**Cost.** A restore of a cluster that spans machines always takes 45 s, in place of 3.
+**Cost.** A restore takes 45 s in place of 3, also of a cluster on one machine. A dry run and the restore of a copy in another place still take 3.
 
-**Tests.** `TestOnlyARefusalOnLoopbackShowsThatNoWriterRuns`, `TestAStillWitnessDoesNotShowThatAClusterHasStopped`. `TestARestoreWaitsForAHungWriterWhoseLocalProxyRefusesIt` is expected to fail.
+**Tests.** `TestOnlyARefusalOnLoopbackShowsThatNoWriterRuns`, `TestAStillWitnessDoesNotShowThatAClusterHasStopped`, `TestARestoreWaitsForAHungWriterWhoseLocalProxyRefusesIt`.

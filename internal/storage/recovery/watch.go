@@ -23,9 +23,9 @@ var ErrAlive = errors.New("the cluster is still saving changes; stop every write
 var errWoke = fmt.Errorf("a writer has started during the restore, so %w", ErrAlive)
 
 // Watch is how a restore makes sure that the cluster has stopped. Witnesses that stand still do not show
-// that, since writers go on saving when they cannot write them. So each writer is asked too, and if one
-// may still run, the bucket is watched for as long as a leader can do without it. By then writers that have
-// stood still doubt their epoch, and confirm nothing more without the bucket.
+// that, since writers go on saving when they cannot write them. So each writer is asked too. Nor does a refused
+// connection show it, which may be a proxy's. So the bucket is watched for as long as a leader can do without it.
+// By then writers that have stood still doubt their epoch, and confirm nothing more without the bucket.
 type Watch struct {
 	// Quiet is the time between two looks. A cluster with a majority commits four times a second, and each
 	// writer's witness follows once a second.
@@ -61,7 +61,7 @@ func (r *Restore) awaitStillness(ctx context.Context) (err error) {
 			return ctx.Err()
 		}
 		silent := slices.DeleteFunc(slices.Clone(r.addresses), r.found.answers.has)
-		if err := r.checkStill(ctx); err != nil || !r.mayRun() {
+		if err := r.checkStill(ctx); err != nil || len(r.addresses) == 0 {
 			return err
 		}
 		// One that has just woken may complete a majority, whose leader has yet to show itself.
@@ -72,11 +72,6 @@ func (r *Restore) awaitStillness(ctx context.Context) (err error) {
 			return nil
 		}
 	}
-}
-
-// mayRun reports whether a writer of the cluster is not known to have stopped.
-func (r *Restore) mayRun() bool {
-	return len(r.Unheard) > 0 || slices.ContainsFunc(r.addresses, r.runs)
 }
 
 func (r *Restore) runs(address string) bool { return r.found.answers.runs(address, r.found.cluster) }

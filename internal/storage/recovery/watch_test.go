@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
-	"github.com/tidewell-grid/keelson/internal/lab/known"
+	"github.com/tidewell-grid/keelson/internal/cluster/timers"
 	"github.com/tidewell-grid/keelson/internal/machine"
 	"github.com/tidewell-grid/keelson/internal/maintenance"
 	"github.com/tidewell-grid/keelson/internal/storage/bucket"
@@ -43,8 +43,8 @@ func TestAStillWitnessDoesNotShowThatAClusterHasStopped(t *testing.T) {
 		want       string
 	}{
 		"it applies changes":               {place: "s3://prod/k/ at http://other-route", ask: applying("test"), want: "alive true, unheard [], after 3s"},
-		"nothing runs there":               {place: "s3://prod/k/", ask: says("", nil), want: "alive false, unheard [], after 3s"},
-		"it ran on this machine":           {place: "s3://prod/k/", directory: machine.Locate("."), ask: says("", nil), want: "alive false, unheard [], after 3s"},
+		"nothing runs there":               {place: "s3://prod/k/", ask: says("", nil), want: "alive false, unheard [], after 45s"},
+		"it ran on this machine":           {place: "s3://prod/k/", directory: machine.Locate("."), ask: says("", nil), want: "alive false, unheard [], after 45s"},
 		"it ran on another machine":        {place: "s3://prod/k/", directory: "0123456789abcdef-1-2", ask: says("", nil), want: "alive false, unheard [w1], after 45s"},
 		"it runs and stands still":         {place: "s3://prod/k/", ask: says("test/7", nil), want: "alive false, unheard [], after 45s"},
 		"it wakes after 24 s":              {place: "s3://prod/k/", ask: waking, want: "alive false, unheard [], after 1m9s"},
@@ -80,15 +80,17 @@ func TestAStillWitnessDoesNotShowThatAClusterHasStopped(t *testing.T) {
 
 // The restore sees just what it would if the writer had stopped. See journal/bug-refused-connection-shortens-a-restore.md.
 func TestARestoreWaitsForAHungWriterWhoseLocalProxyRefusesIt(t *testing.T) {
-	r := newRuin(t)
-	witness := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Address: "127.0.0.1:7401", Directory: machine.Locate(".")}
-	check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
-	refused := func(context.Context, string) (string, error) { return "", nil } // as AskOverHTTP has it
-	var lost error
-	if restore := must(recovery.Survey(t.Context(), r.store, r.State, recovery.Watch{Ask: refused})); len(restore.Unheard) == 0 {
-		lost = errors.New("it takes the writer for stopped")
-	}
-	known.Bug(t, lost)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRuin(t)
+		witness := discovery.Witness{Cluster: discovery.Cluster{ID: "test", Epoch: 1}, Writer: 1, Address: "127.0.0.1:7401", Directory: machine.Locate(".")}
+		check(t, discovery.NewKeeper(r.store, witness).Raise(t.Context(), discovery.Progress{}))
+		watch, began := recovery.NewWatch(bucket.Location{}), time.Now()
+		watch.Ask = func(context.Context, string) (string, error) { return "", nil } // as AskOverHTTP has it
+		must(recovery.Survey(t.Context(), r.store, r.State, watch))
+		if took := time.Since(began); took < timers.RestoreWatch {
+			t.Errorf("it ends after %v, before the writer doubts its epoch", took)
+		}
+	})
 }
 
 // A writer that starts before the head is replaced finds its epoch standing, and may confirm changes at any time after.

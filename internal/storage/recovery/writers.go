@@ -32,7 +32,7 @@ func Applied(view *state.View) string {
 	return fmt.Sprintf("%s/%d", view.Roster().Cluster, view.Position().Index)
 }
 
-// Ask returns the AppliedHeader of whatever runs at an address, or "" if certainly nothing does. After an
+// Ask returns the AppliedHeader of whatever runs at an address, or "" if nothing listens there. After an
 // error, a writer may be running there.
 type Ask func(ctx context.Context, address string) (applied string, err error)
 
