@@ -10,7 +10,8 @@ import (
 )
 
 // A restored retention runs as soon as a writer leads, before anybody can repeat the lost changes of policy. So
-// a restore carries over those changes under which a table keeps more, and no others.
+// a restore carries over those changes under which a table keeps more, and no others. One that was taken
+// back later counts too, since that may be the mistake which the restore is to undo.
 
 // Eased says how a table's restored retention is changed.
 type Eased struct {
@@ -32,14 +33,12 @@ func (p *past) easedRetentions() (all []Eased) {
 			continue
 		}
 		eased := Eased{Table: table.Name}
-		keep, paused := p.lastRetention(table.Name, later[table.Name])
+		keep, paused := p.mostKept(table.Name, later[table.Name])
 		if eased.Cleared = keep == 0; keep > restored.Keep {
 			eased.Keep = time.Duration(keep)
 		}
 		if !eased.Cleared && !restored.Paused {
-			if !paused {
-				eased.Awaits = p.laterHolders(table.Name, later[table.Name])
-			}
+			eased.Awaits = p.laterHolders(table.Name, later[table.Name])
 			eased.Paused = paused || len(eased.Awaits) > 0
 		}
 		if eased.Cleared || eased.Keep > 0 || eased.Paused {
@@ -49,25 +48,26 @@ func (p *past) easedRetentions() (all []Eased) {
 	return all
 }
 
-// lastRetention returns what the lost history ended with, given the table's orders since the source. With no policy keep is zero.
-func (p *past) lastRetention(table string, orders []*logpb.Order) (keep int64, paused bool) {
-	from, after := p.latest, p.whole.Index
+// mostKept returns the longest that a table's retention was in the lost history, and whether it was ever paused, given the
+// table's orders since the source. If there was a time with no policy, keep is zero.
+func (p *past) mostKept(table string, orders []*logpb.Order) (keep int64, paused bool) {
+	from := p.latest
 	if slices.ContainsFunc(orders, isDrop) {
-		from, after = p.source, 0 // A drop clears the policy too, and may be undone.
+		from = p.source // A drop clears the policy too, and may be undone.
 	}
 	policy := from.Jobs().Table(table).Retention
-	keep, paused = policy.GetKeep(), policy.GetPaused()
+	if policy == nil {
+		return 0, false
+	}
+	keep, paused = policy.Keep, policy.Paused
 	for _, order := range orders {
 		switch {
-		case order.Index <= after:
-		case order.GetSet().GetKind() == jobs.Retention:
-			keep = order.GetSet().Keep
+		case setsRetention(order):
+			keep = max(keep, order.GetSet().Keep)
 		case order.GetClear() == jobs.Retention:
-			keep, paused = 0, false
+			return 0, false
 		case order.GetPause() == jobs.Retention:
 			paused = true
-		case order.GetResume() == jobs.Retention:
-			paused = false
 		}
 	}
 	return keep, paused

@@ -26,11 +26,12 @@ func TestARestoredRetentionTakesNoRowThatTheLostHistoryKept(t *testing.T) {
 	}{
 		"as it was":       {keep: 2 * hour},
 		"longer":          {later: []*logpb.Order{keep(3 * hour)}, keep: 3 * hour},
-		"shorter":         {later: []*logpb.Order{keep(3 * hour), keep(hour)}, keep: 2 * hour},
+		"shorter":         {later: []*logpb.Order{keep(hour)}, keep: 2 * hour},
+		"longer at first": {later: []*logpb.Order{keep(3 * hour), keep(hour)}, keep: 3 * hour},
 		"cleared":         {later: []*logpb.Order{cleared}},
-		"set anew":        {later: []*logpb.Order{cleared, keep(3 * hour)}, keep: 3 * hour},
+		"set anew":        {later: []*logpb.Order{cleared, keep(3 * hour)}},
 		"paused":          {later: []*logpb.Order{pause(jobs.Retention)}, keep: 2 * hour, paused: true},
-		"resumed":         {later: []*logpb.Order{pause(jobs.Retention), resumed}, keep: 2 * hour},
+		"resumed":         {later: []*logpb.Order{pause(jobs.Retention), resumed}, keep: 2 * hour, paused: true},
 		"a later rollup":  {later: []*logpb.Order{rollup}, keep: 2 * hour, paused: true},
 		"a paused rollup": {later: []*logpb.Order{pause(jobs.Rollup)}, keep: 2 * hour, paused: true},
 	} {

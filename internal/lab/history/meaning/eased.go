@@ -3,10 +3,29 @@ package meaning
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
+type retention struct {
+	keep   time.Duration
+	status Status
+}
+
+func (t *table) noteRetention() { t.retentions = append(t.retentions, retention{t.keep, t.expiring}) }
+
+// mostKeptSince returns the most that the retention has kept since an earlier state of the table.
+func (t *table) mostKeptSince(earlier *table) retention {
+	most := retention{t.keep, t.expiring}
+	for _, r := range t.retentions[len(earlier.retentions):] {
+		if most.keep = max(most.keep, r.keep); most.status != Cleared && r.status != Active {
+			most.status = r.status
+		}
+	}
+	return most
+}
+
 // Ease follows a restore that went back to this model from a later one. Each retention keeps what it kept there: it is
-// cleared, longer or paused if it was. One that ran on must be paused for a rollup that held it and would not now, and may
+// cleared, longer or paused if it ever was. One that ran on must be paused for a rollup that held it and would not now, and may
 // be for one that has been set or paused since. The restore names those rollups in awaits, by table.
 func (m *Model) Ease(later *Model, awaits map[string][]string) error {
 	for _, name := range m.Tables() {
@@ -16,7 +35,8 @@ func (m *Model) Ease(later *Model, awaits map[string][]string) error {
 				return fmt.Errorf("the restore paused the retention of %s for %s, which has not changed", name, into)
 			}
 		}
-		if t.expiring == Cleared || last.expiring == Cleared {
+		most := last.mostKeptSince(t)
+		if t.expiring == Cleared || most.status == Cleared {
 			t.expiring = Cleared
 			continue
 		}
@@ -26,7 +46,7 @@ func (m *Model) Ease(later *Model, awaits map[string][]string) error {
 				return fmt.Errorf("the restored retention of %s does not wait for %s, which held it", name, above.name)
 			}
 		}
-		if t.keep = max(t.keep, last.keep); last.expiring == Paused || len(awaits[name]) > 0 {
+		if t.keep = max(t.keep, most.keep); most.status == Paused || len(awaits[name]) > 0 {
 			t.expiring = Paused
 		}
 	}

@@ -127,6 +127,8 @@ type table struct {
 
 	keep     time.Duration
 	expiring Status
+	// retentions holds what each order has made of those two.
+	retentions []retention
 	// reached is the latest cutoff that retention has ever had here.
 	reached Time
 	// lost holds the spans of the files that restores have lost.
@@ -225,7 +227,7 @@ func (m *Model) Clone() *Model {
 	for name, t := range m.tables {
 		copied := *t
 		copied.points, copied.lost, copied.sealed, copied.cuts = maps.Clone(t.points), slices.Clone(t.lost), slices.Clone(t.sealed), slices.Clone(t.cuts)
-		copied.took, copied.spared = slices.Clone(t.took), slices.Clone(t.spared)
+		copied.took, copied.spared, copied.retentions = slices.Clone(t.took), slices.Clone(t.spared), slices.Clone(t.retentions)
 		clone.tables[name] = &copied
 	}
 	return clone

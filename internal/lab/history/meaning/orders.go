@@ -209,10 +209,15 @@ func (m *Model) SetRetention(name string, keep time.Duration) {
 	if t.keep = keep; t.expiring == Cleared {
 		t.expiring = Active
 	}
+	t.noteRetention()
 }
 
 // SwitchRetention pauses, resumes or clears a table's retention.
-func (m *Model) SwitchRetention(name string, to Status) { m.table(name).expiring = to }
+func (m *Model) SwitchRetention(name string, to Status) {
+	t := m.table(name)
+	t.expiring = to
+	t.noteRetention()
+}
 
 // SwitchRollup pauses, resumes or clears the rollup that fills a table.
 func (m *Model) SwitchRollup(into string, to Status) {
