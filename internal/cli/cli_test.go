@@ -24,18 +24,49 @@ import (
 type scriptedNode struct {
 	api.UnimplementedClusterServiceHandler
 	api.UnimplementedMaintenanceServiceHandler
+	api.UnimplementedRecoveryServiceHandler
 	status    *api.GetStatusResponse
 	deleteErr error
+	// With untaken objects, a delete and a drop find no file.
+	untaken uint64
 
-	mu      sync.Mutex
-	deletes []*api.DeleteRequest
+	mu sync.Mutex
+	// starting counts the calls for the status that are answered before the node has a state.
+	starting int
+	drops    int
+	deletes  []*api.DeleteRequest
 }
 
 func (n *scriptedNode) GetStatus(context.Context, *connect.Request[api.GetStatusRequest]) (*connect.Response[api.GetStatusResponse], error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.starting--; n.starting >= 0 {
+		return connect.NewResponse(&api.GetStatusResponse{Name: "new", Waiting: "it is joining"}), nil
+	}
 	return connect.NewResponse(n.status), nil
 }
 
+func (*scriptedNode) RemoveMember(context.Context, *connect.Request[api.RemoveMemberRequest]) (*connect.Response[api.RemoveMemberResponse], error) {
+	return connect.NewResponse(&api.RemoveMemberResponse{Index: 7}), nil
+}
+
+func (n *scriptedNode) GetUntaken(context.Context, *connect.Request[api.GetUntakenRequest]) (*connect.Response[api.GetUntakenResponse], error) {
+	return connect.NewResponse(&api.GetUntakenResponse{Objects: n.untaken}), nil
+}
+
+func (n *scriptedNode) DropTable(_ context.Context, r *connect.Request[api.DropTableRequest]) (*connect.Response[api.DropTableResponse], error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !r.Msg.DryRun {
+		n.drops++
+	}
+	return connect.NewResponse(&api.DropTableResponse{Impact: &api.Impact{}}), nil
+}
+
 func (n *scriptedNode) Delete(_ context.Context, r *connect.Request[api.DeleteRequest]) (*connect.Response[api.DeleteResponse], error) {
+	if r.Msg.DryRun && n.untaken > 0 {
+		return connect.NewResponse(&api.DeleteResponse{Impact: &api.Impact{}}), nil
+	}
 	if r.Msg.DryRun {
 		return connect.NewResponse(&api.DeleteResponse{Impact: &api.Impact{Files: 9, TableFiles: 10, Large: true}}), nil
 	}
@@ -50,6 +81,7 @@ func (n *scriptedNode) keelson(t *testing.T, typed string, args ...string) (code
 	mux := http.NewServeMux()
 	mux.Handle(api.NewClusterServiceHandler(n))
 	mux.Handle(api.NewMaintenanceServiceHandler(n))
+	mux.Handle(api.NewRecoveryServiceHandler(n))
 	t.Setenv("KEELSON_URL", listen(t, mux))
 	t.Setenv("KEELSON_CREDENTIALS", "")
 	var out strings.Builder
@@ -65,6 +97,36 @@ func TestALargeDeleteNeedsTheTablesName(t *testing.T) {
 		if code, out := n.keelson(t, typed, deleteWind...); len(n.deletes) != want || code != 1-want {
 			t.Errorf("typing %q: %d deletes and exit code %d:\n%s", typed, len(n.deletes), code, out)
 		}
+	}
+}
+
+func TestADeleteOrADropAsksWhileRowsAwaitTakeBack(t *testing.T) {
+	for _, command := range [][]string{deleteWind, {"drop", "wind"}} {
+		for typed, want := range map[string]int{"wind\n": 1, "\n": 0} {
+			n := &scriptedNode{untaken: 5}
+			_, out := n.keelson(t, typed, command...)
+			if len(n.deletes)+n.drops != want || !strings.Contains(out, "5 objects") {
+				t.Errorf("%s, typing %q:\n%s", command[0], typed, out)
+			}
+		}
+	}
+	if code, out := (&scriptedNode{}).keelson(t, "", "drop", "wind"); code != 0 {
+		t.Errorf("with nothing to take back, exit code %d:\n%s", code, out)
+	}
+}
+
+func TestReplaceWaitsForANodeThatHasJustStarted(t *testing.T) {
+	status := &api.GetStatusResponse{}
+	for _, name := range []string{"old", "new"} {
+		status.Members = append(status.Members, &api.Member{Name: name, Role: "writer", Voter: true, Report: &api.Report{Live: true}})
+	}
+	for old, want := range map[string]string{"old": "new has replaced old", "odd": `no member is named "odd"`} {
+		if _, out := (&scriptedNode{status: status, starting: 2}).keelson(t, "", "member", "replace", old, "new"); !strings.Contains(out, want) {
+			t.Errorf("replacing %s:\n%s", old, out)
+		}
+	}
+	if _, out := (&scriptedNode{starting: 1}).keelson(t, "", "member", "safe-to-stop", "old"); !strings.Contains(out, "it is joining") {
+		t.Errorf("safe-to-stop:\n%s", out)
 	}
 }
 

@@ -35,7 +35,7 @@ func impactsOf(answer rehearsal) []*api.Impact {
 }
 
 // allows reports whether a change to a table is to go ahead. It rehearses the change, and asks
-// before a large one.
+// before a large one, or one whose size is not known.
 func (g guard) allows(ctx context.Context, s *session, r *retriable, table, change string, rehearse func() (rehearsal, error)) (bool, error) {
 	answer, err := rehearse()
 	if !g.DryRun && r.mayHaveCaused(err) {
@@ -55,11 +55,20 @@ func (g guard) allows(ctx context.Context, s *session, r *retriable, table, chan
 	for _, rollup := range impacts[1:] {
 		summary += fmt.Sprintf("\nIt reaches the rollup %s, where it affects %s.", printable(rollup.Table), describeImpact(rollup))
 	}
+	unmeasured := ""
+	if erases(answer) && (g.DryRun || !g.Yes) {
+		unmeasured = warnOfUntaken(ctx, s, "That does not count the rows of %s which a restore has left, and this takes any of those too. Run `keelson take-back` first.")
+	}
+	if unmeasured != "" {
+		summary += "\n" + unmeasured
+	}
 	switch {
 	case g.DryRun:
 		return false, s.showf(answer, "%s Nothing was changed.", summary)
-	case g.Yes || !answer.GetImpact().GetLarge():
+	case g.Yes || !answer.GetImpact().GetLarge() && unmeasured == "":
 		return true, nil
+	case !s.Interactive && unmeasured != "":
+		return false, unchanged(fmt.Errorf("%s Or confirm it with --yes", summary))
 	case !s.Interactive:
 		return false, unchanged(fmt.Errorf("%s That is a large change: confirm it with --yes", summary))
 	}
@@ -68,6 +77,15 @@ func (g guard) allows(ctx context.Context, s *session, r *retriable, table, chan
 		return false, unchanged(errors.New("it was not confirmed"))
 	}
 	return true, nil
+}
+
+// erases reports whether a change also takes the rows that await take-back. Past a retention those are named, and stay in their objects.
+func erases(answer rehearsal) bool {
+	switch answer.(type) {
+	case *api.DeleteResponse, *api.DropTableResponse:
+		return true
+	}
+	return false
 }
 
 // confirm has the user type a word, unless --yes was given.

@@ -47,10 +47,13 @@ func member(status *api.GetStatusResponse, name string) (found *api.Member, err 
 			found = m
 		}
 	}
-	if found == nil {
-		return nil, fmt.Errorf("no member is named %q", name)
+	switch {
+	case found != nil:
+		return found, nil
+	case status.Waiting != "":
+		return nil, fmt.Errorf("%s knows of no member %q, but is not ready: %s", printable(status.Name), name, printable(status.Waiting))
 	}
-	return found, nil
+	return nil, fmt.Errorf("no member is named %q", name)
 }
 
 type memberList struct{}
@@ -207,7 +210,7 @@ func (c *memberReplace) Run(ctx context.Context, s *session) error {
 	if c.Old == c.New {
 		return usageError("a writer that starts under the same name with an empty directory replaces itself, with no command")
 	}
-	status, err := s.status(ctx)
+	status, err := s.awaitStatus(ctx, min(c.Wait, s.Timeout), c.knowsOfOld)
 	if err != nil {
 		return err
 	}
@@ -223,6 +226,14 @@ func (c *memberReplace) Run(ctx context.Context, s *session) error {
 		return err
 	}
 	return s.showf(removed, "%s has replaced %s, at index %d.", c.New, c.Old, removed.Index)
+}
+
+// knowsOfOld fails if the node cannot tell yet whether the old writer is a member. It may be the new one, which has just started.
+func (c *memberReplace) knowsOfOld(status *api.GetStatusResponse) error {
+	if _, err := member(status, c.Old); status.Waiting != "" {
+		return err
+	}
+	return nil
 }
 
 func (c *memberReplace) newWriterVotes(status *api.GetStatusResponse) error {

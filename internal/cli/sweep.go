@@ -29,18 +29,23 @@ func (c *jobReleaseSweep) Run(ctx context.Context, s *session) error {
 	return order(ctx, s, &c.retriable, s.Maintenance.ReleaseSweep, &api.SweepRequest{Id: c.id()}, "Released the sweep")
 }
 
-// warning is empty if no row is at stake, or if the node is of a release that cannot tell.
 func (c *jobReleaseSweep) warning(ctx context.Context, s *session) string {
 	if c.Yes {
 		return ""
 	}
+	return warnOfUntaken(ctx, s, "The restore left %s whose rows have not all been taken back, and they will be deleted. "+
+		"`keelson take-back` adds what it can, and names the rest.")
+}
+
+// warnOfUntaken puts the count of the objects that await take-back into a warning. That is empty if there are none, or
+// if the node is of a release that cannot tell.
+func warnOfUntaken(ctx context.Context, s *session, warning string) string {
 	switch untaken, err := call(ctx, s, s.Recovery.GetUntaken, &api.GetUntakenRequest{}); {
 	case connect.CodeOf(err) == connect.CodeUnimplemented:
 	case err != nil:
 		return fmt.Sprintf("It is not known whether a restore has left rows that would be deleted: %v.", err)
 	case untaken.Objects > 0:
-		return fmt.Sprintf("The restore left %s whose rows have not all been taken back, and they will be deleted. "+
-			"`keelson take-back` adds what it can, and names the rest.", count(untaken.Objects, "object"))
+		return fmt.Sprintf(warning, count(untaken.Objects, "object"))
 	}
 	return ""
 }
