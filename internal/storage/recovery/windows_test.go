@@ -136,7 +136,7 @@ func TestAFrozenWindowThatWasLoadedAgainIsTakenBack(t *testing.T) {
 			if taken := h.takeBack(t); taken.Rows > 0 || len(taken.Left) != 1 || h.counted("hours") != 1 {
 				t.Errorf("before the reopen is repeated, got %+v", taken)
 			}
-			h.reopenFirstHour(t)
+			h.reopen(t) // The restore has cleared the retention.
 		}
 		h.tookBack(t, "hours")
 	}
