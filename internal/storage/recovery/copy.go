@@ -42,7 +42,9 @@ func (t *taker) take(ctx context.Context, now present, o Object) (outcome, error
 	}
 	reader := &watched{Objects: t.reader}
 	file, err := t.describer.Describe(ctx, reader, o.Key, o.Bytes)
-	if err = reader.blame(ctx, err); o.Overdue {
+	if err = reader.blame(ctx, err); err == nil && o.isBackdated(file) {
+		o.Fate = Late
+	} else if o.Overdue {
 		return t.leaveOverdue(now, o, file, err)
 	}
 	if isRefusal(err) && !t.isMissed(now, o, file) {

@@ -293,6 +293,11 @@ func (r *Restore) sortDeletes(all []Delete) {
 			since = made
 		}
 	}
+	for _, o := range r.Unlisted {
+		if o.UnknownAt != 0 { // It may prove to be backdated.
+			seen = min(seen, o.UnknownAt)
+		}
+	}
 	r.Deletes = []Delete{}
 	var released uint64
 	if r.past.latest.Roster().Epoch > 1 {

@@ -279,7 +279,7 @@ func (j judge) judgeUnknown(o *Object, last uint64) {
 	case j.refused[o.Key], !o.Reserved && j.pastHorizon(made):
 		o.Fate, o.Index = NeverSaved, unranked
 	case !o.Reserved && made.Before(j.ended().Add(-commitWithin)):
-		o.Fate, o.Index, o.Overdue = NeverSaved, unranked, true
+		o.Fate, o.Index, o.Overdue, o.UnknownAt = NeverSaved, unranked, true, j.past.latest.Position().Index
 	case o.Reserved || !made.Before(j.ended()) && !j.overtaken(*o):
 		o.Fate, o.Index, o.Sole = Late, last, j.thinned
 		if j.past.fork == nil {

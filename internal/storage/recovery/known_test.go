@@ -75,3 +75,12 @@ func TestTakeBackEndsBesideDeletesOfTheSameTableAndTime(t *testing.T) {
 	_, err := takeBackBesideDeletes(t, "wind", firstHour)
 	known.Bug(t, err)
 }
+
+// See journal/bug-take-back-drops-writes-after-a-clock-is-set-back.md.
+func TestBelowLevel4AWriteAfterTheClocksWereSetBackIsTakenBack(t *testing.T) {
+	r := newRuinAt(t, level.Three)
+	setBack(t, r)
+	h := r.restore(t, nil)
+	h.takeBack(t)
+	known.Bug(t, wrongIf(len(h.shown()) == 0, "a confirmed write is called never saved"))
+}

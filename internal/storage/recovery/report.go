@@ -171,6 +171,8 @@ type Object struct {
 	Reserved bool `json:"reserved,omitempty"`
 	// Overdue is set if only its age makes it NeverSaved. That is no proof of a database that commits slowly.
 	Overdue bool `json:"overdue,omitempty"`
+	// UnknownAt, if it is Overdue, is the index of the state that does not know it.
+	UnknownAt uint64 `json:"unknownAt,omitempty"`
 	// Sole is set if it may be a merge whose inputs have been deleted.
 	Sole bool `json:"sole,omitempty"`
 	// Windows is set if it stands for some files of a rollup that can be taken back.

@@ -24,6 +24,12 @@ func (t *taker) commitsPromptly() bool {
 
 var neverSaved = outcome{left: "its write was never saved", safe: true}
 
+// isBackdated reports whether an Overdue object, as it describes itself, only looks old since the clocks were set back. Its
+// rows carry an index that was reserved after the state which does not know it, and that gives their rank and their deletes.
+func (o Object) isBackdated(file model.File) bool {
+	return o.UnknownAt != 0 && file.Index != 0 && file.AsOf > o.UnknownAt
+}
+
 // leaveOverdue goes by what Describe has returned.
 func (t *taker) leaveOverdue(now present, o Object, file model.File, err error) (outcome, error) {
 	switch {

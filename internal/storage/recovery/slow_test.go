@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/statetest"
 	"github.com/tidewell-grid/keelson/model"
 )
 
@@ -60,5 +62,41 @@ func TestAnUploadThatCannotHaveBeenCommittedLateStandsInNoWay(t *testing.T) {
 	h.erase(t, "wind", firstHour)
 	if taken := h.takeBack(t); taken.Untaken+h.untaken(t) > 0 {
 		t.Errorf("with a delete after the restore, got %+v", taken)
+	}
+}
+
+// setBack saves a flush after a checkpoint whose clocks were ten minutes ahead. From level 4 it states the index that it reserved.
+func setBack(t *testing.T, r ruin) {
+	r.Apply(statetest.Tick(r.State.Level(), r.Now.Add(10*time.Minute), 0))
+	r.checkpoint(t)
+	r.Pass(0)
+	file := r.save(t, model.Span{Min: 1, Max: 2})
+	if r.State.Level() >= level.Four {
+		file.Index, file.AsOf = 1, r.State.Position().Index-1
+		r.uploaded[file.Key] = file
+	}
+}
+
+func TestAWriteAfterTheClocksWereSetBackIsTakenBack(t *testing.T) {
+	r := newRuin(t)
+	abandoned := r.upload(t, "wind", model.Span{Min: 3, Max: 4})
+	abandoned.Index, abandoned.AsOf = 1, r.State.Position().Index
+	r.uploaded[abandoned.Key] = abandoned
+	setBack(t, r)
+	h := r.restore(t, nil)
+	if taken := h.takeBack(t); !slices.Equal(h.shown(), []int64{1, 2}) || taken.Untaken > 0 {
+		t.Errorf("got %+v, and the table shows %v", taken, h.shown())
+	}
+}
+
+func TestAWriteAfterTheClocksWereSetBackHeedsADeleteBetweenTwoRestores(t *testing.T) {
+	r := newRuin(t)
+	setBack(t, r)
+	h := r.restore(t, nil)
+	h.erase(t, "wind", model.Span{Min: 1, Max: 1})
+	h.checkpoint(t)
+	h = h.restore(t, nil)
+	if h.takeBack(t); !slices.Equal(h.shown(), []int64{2}) {
+		t.Errorf("the table shows %v", h.shown())
 	}
 }
