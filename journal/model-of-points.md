@@ -89,6 +89,11 @@ executor, needs two nodes, and has [tests of its own](bug-tagged-delete-through-
 - Two stalls are by design, and `ListJobs` shows both. A parked job waits after its cause has gone, and destructive time lags after an old backup is restored.
   The player does what an operator would: it retries the job, and confirms the clock.
 
+## A false alarm
+
+A point was written after a backup, expired, and was then deleted from its rollup. After a restore the model wanted the empty window not to be called whole. It had noted the lost point only in the raw table,
+so the repeated delete found nothing to take from the rollup. It now notes the point in each rollup from which the lost history had deleted it, and in no other. The history is `restore-repeats-a-delete-of-a-lost-point.txt`.
+
 ## Out of its reach
 
 Limits of size and memory, types other than floats, the bucket's manners, checkpoints, watches, when a guard asks, and the sweep's ownership. Each has tests of its own.

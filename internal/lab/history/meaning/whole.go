@@ -102,6 +102,11 @@ func (m *Model) Forget(later *Model, span Span, lag time.Duration) {
 			traced := s.shown && span.holds(p.Time) || m.rules == Full && (s.shown || s.cause == expired) && p.Time < span.To
 			if _, told := t.points[p]; !told && traced && later.table(name).raw() {
 				t.points[p] = standing{cause: lost}
+				for _, above := range m.upward(t)[1:] {
+					if later.table(above.name).points[p].cause == deleted { // The repeat of that delete must find it.
+						above.points[p] = standing{cause: lost}
+					}
+				}
 			}
 		}
 	}
