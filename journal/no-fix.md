@@ -47,7 +47,17 @@ In the other it came first, on a writer whose clock is 0.4 s ahead of the log's.
 An embedded database uploads a file, its rows are then deleted, and a checkpoint is written. In one history the file is committed after that, and its rows must return. In the other the upload's answer was lost, and the same rows were committed
 under a new id before the delete, so they must not. The bucket holds the same. To look for such a later file does not help: the object may be the database's own merge, refused for missing that delete.
 With a minute in place of the delete, the second history is that, or a load that died halfway. So the object is named and kept.
-This has not been put to a second model.
+
+A second model could not refute this. It looked for facts that decide some of the cases:
+
+| Tried | Why it fails |
+|---|---|
+| The checkpoint has the delete and lacks the file, so the file came later | That orders a commit, if there was one. It does not show that there was. |
+| Add it if the executor says that it is no merge, and no later file is in its folder | A database may confirm rows from its own log and upload them afterwards. If a delete then takes them all, it drops the upload and commits nothing. The bucket is the same, and those rows are erased. |
+| With no delete, add it as a write of the last minute is added | This is a choice and no fact. It would add every upload that was given up in the last 15 minutes, such as half of a load whose caller was told that it had failed. |
+| Go by the indexes in the witnesses and the ledger | They lag, and do not say what an entry held. |
+
+A database that gives its rows the index from `Reserve`, and returns that from `Describe`, has no such doubt about a delete.
 
 ## A leader's first short pause costs a term
 
