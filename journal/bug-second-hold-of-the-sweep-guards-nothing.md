@@ -10,6 +10,8 @@
 
 **A wrong guess.** The first fix passed half of the runs. In the others the sweep had found the objects between the two orders, so the checkpoint knew them, and they were not unlisted.
 
+**A gap.** Another tester (a model) found `spared-objects-are-forgotten-by-one-more-restore`. The next restore's source still knew those objects as the sweep's finds, so they were not unlisted again. A restore now takes them from the last report too.
+
 **Not chosen.** After another restore they are not added. The operator has given them up once, and the sweep may have taken the correction of any. Before that, `take-back` adds them as usual.
 
 **Cost.** After a second hold, the release and a restore ask the bucket for each such object.

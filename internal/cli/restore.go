@@ -48,9 +48,11 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		if err := console.confirm(ctx, c.Yes, warningOf(restore.Report), "restore"); err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
+		printed := len(restore.Caveats)
 		if err := restore.Apply(ctx, c.ExpectWriters); err != nil {
 			return fmt.Errorf("the restore did not finish, and is safe to run again: %w", err)
 		}
+		printCaveats(text, restore.Caveats[printed:])
 		printNextSteps(text, restore.Report)
 	}
 	if c.JSON {
@@ -146,13 +148,17 @@ func describeEased(e recovery.Eased) string {
 	return printable(e.Table + ": " + strings.Join(changes, ", "))
 }
 
+func printCaveats(out io.Writer, caveats []string) {
+	for _, caveat := range caveats {
+		fmt.Fprintln(out, printable(caveat))
+	}
+}
+
 func printLosses(out io.Writer, r recovery.Report) {
 	if r.Alive {
 		fmt.Fprintln(out, "The cluster is still saving changes, so a restore would refuse. This is what it would do once the writers have stopped.")
 	}
-	for _, caveat := range r.Caveats {
-		fmt.Fprintln(out, printable(caveat))
-	}
+	printCaveats(out, r.Caveats)
 	fmt.Fprintf(out, "Cluster %s goes back to index %d, at %s, with %s.\n", r.Cluster, r.Source.Index, r.Source.Time.Format(time.RFC3339), count(r.Files, "file"))
 	fmt.Fprintf(out, "The old cluster reached at least index %d. The files and the changes of policy that it saved after index %d are lost.\n", r.Reached, r.Source.Index)
 	fmt.Fprintf(out, "So may any delete after index %d be, and its rows are then visible again.\n", lastGap(r).After)

@@ -42,9 +42,11 @@ func TestBelowLevel4AWriteThatOutlastsTheGraceKeepsItsRank(t *testing.T) {
 	known.Bug(t, firstFault(t, 42003027))
 }
 
-// See journal/bug-old-delete-misses-a-window-that-a-restore-froze.md. Most runs of this seed show it.
+// See journal/bug-old-delete-misses-a-window-that-a-restore-froze.md. Most runs of this seed showed it.
 func TestBelowLevel3ARepeatedDeleteReachesAWindowThatTheRestoreFroze(t *testing.T) {
-	known.Race(t, firstFault(t, 56000494))
+	if err := firstFault(t, 56000494); err != nil {
+		t.Error(err)
+	}
 }
 
 func firstFault(t *testing.T, seed uint64) (err error) {

@@ -274,7 +274,7 @@ func (p *past) deletesOfLatest() (found map[string]Delete, knownUpTo uint64) {
 }
 
 // sortDeletes reports the deletes that are to be repeated or named, and the earlier ones that an unlisted object must heed.
-func (r *Restore) sortDeletes(all []Delete) {
+func (r *Restore) sortDeletes() {
 	own := Gap{r.DeletesKnown, r.Start.Index}
 	for _, report := range slices.Backward(r.past.reports) {
 		r.DeletesKnown = min(r.DeletesKnown, report.DeletesKnown)
@@ -285,9 +285,27 @@ func (r *Restore) sortDeletes(all []Delete) {
 		}
 	}
 	r.DeleteGaps = append(r.DeleteGaps, own)
+	r.Deletes = []Delete{}
+	var released uint64
+	if r.past.latest.Roster().Epoch > 1 {
+		released = lastRelease(r.past.latest)
+	}
+	for i := range r.deletes {
+		d := &r.deletes[i]
+		if d.Released = d.Released || d.Index < released; !d.isSettled() {
+			r.Deletes = append(r.Deletes, *d)
+		}
+	}
+	r.findEarlierDeletes()
+}
+
+// isSettled reports whether the source lacks all of the delete's rows.
+func (d *Delete) isSettled() bool { return d.obeyed && d.NotApplied == "" }
+
+func (r *Restore) findEarlierDeletes() {
 	seen, since := uint64(math.MaxUint64), instant(math.MaxInt64)
-	for _, o := range r.unlistedBut(Object.isVoid) {
-		if o.Fate == Listed {
+	for _, o := range r.unlistedBut(func(o Object) bool { return o.isVoid() && o.Was == nil }) {
+		if o = *cmp.Or(o.Was, &o); o.Fate == Listed {
 			seen = min(seen, o.Seen)
 		} else if made := o.id().Timestamp().Add(-commitWithin); made.Before(since) { // A write's index is older than its id.
 			since = made
@@ -298,20 +316,9 @@ func (r *Restore) sortDeletes(all []Delete) {
 			seen = min(seen, o.UnknownAt)
 		}
 	}
-	r.Deletes = []Delete{}
-	var released uint64
-	if r.past.latest.Roster().Epoch > 1 {
-		released = lastRelease(r.past.latest)
-	}
-	for _, d := range all {
-		d.Released = d.Released || d.Index < released
-		switch {
-		case !d.obeyed || d.NotApplied != "":
-			r.Deletes = append(r.Deletes, d)
-		case d.moved || d.Index > seen || d.Time.After(since):
-			r.EarlierDeletes = append(r.EarlierDeletes, d)
-		}
-	}
+	r.EarlierDeletes = slices.DeleteFunc(slices.Clone(r.deletes), func(d Delete) bool {
+		return !d.isSettled() || !d.moved && d.Index <= seen && !d.Time.After(since)
+	})
 }
 
 // follows reports whether the delete came after an object's rows. Where the clocks cannot tell, it did.

@@ -232,21 +232,17 @@ func (j judge) carryOver() {
 			o.Fate, o.Index, o.Holds = Spared, unranked, spared.Holds
 		}
 	}
-	lastSaved := sync.OnceValue(j.lastOfSource)
+	lastSaved := sync.OnceValue(j.past.lastOfSource)
 	for i, report := range j.past.reports {
 		held := i == 0 && !j.past.released
 		for _, earlier := range report.Unlisted {
 			switch o := j.byKey[earlier.Key]; {
 			case o == nil || o.Fate != "":
 			case held:
-				*o = earlier
+				*o = j.carry(earlier, lastSaved)
 				o.Windows = j.carryWindows(earlier)
-				// The source may be newer than all that the earlier restore knew, and hold a correction.
-				if o.Fate == Late && o.Index > j.Source.Index && lastSaved()[path.Dir(o.Key)].Compare(o.id()) > 0 {
-					o.Fate, o.Index = Unsure, max(o.Seen, unranked)
-				}
 			default:
-				o.Fate, o.Index = Released, unranked
+				o.Fate, o.Index, o.Was = Released, unranked, earlier.Was
 			}
 		}
 		if held {
@@ -263,10 +259,18 @@ func (j judge) carryOver() {
 	}
 }
 
+// carry ranks an object of an earlier report. The source may be newer than all that this knew, and hold a correction.
+func (r *Report) carry(o Object, lastSaved func() map[string]model.ID) Object {
+	if o.Fate == Late && o.Index > r.Source.Index && lastSaved()[path.Dir(o.Key)].Compare(o.id()) > 0 {
+		o.Fate, o.Index = Unsure, max(o.Seen, unranked)
+	}
+	return o
+}
+
 // lastOfSource returns, by folder, the latest id among the source's files.
-func (j judge) lastOfSource() map[string]model.ID {
+func (p *past) lastOfSource() map[string]model.ID {
 	last := map[string]model.ID{}
-	for file := range filesOf(j.past.source) {
+	for file := range filesOf(p.source) {
 		if folder := path.Dir(file.Key); file.ID.Compare(last[folder]) > 0 {
 			last[folder] = file.ID
 		}

@@ -16,7 +16,7 @@ import (
 type repeater struct{ *state.State }
 
 // repeatAll notes in each delete what it could not do.
-func (s repeater) repeatAll(deletes []Delete) {
+func (s repeater) repeatAll(deletes []Delete, p freezer) {
 	s.Repeat(func() {
 		for i := range deletes {
 			if d := &deletes[i]; d.NotApplied == undone {
@@ -24,7 +24,7 @@ func (s repeater) repeatAll(deletes []Delete) {
 			} else if !d.obeyed {
 				d.TookBelow, d.Stands, d.Widened = false, false, nil
 				// The rows that an earlier restore brought back may have been merged since.
-				d.NotApplied = cmp.Or(s.repeat(d), d.NotApplied)
+				d.NotApplied = cmp.Or(s.repeat(d, p), d.NotApplied)
 			}
 		}
 	})
@@ -40,13 +40,13 @@ func (s repeater) inheritHolds(index uint64, p *past, revived []*logpb.Hold) {
 	}
 }
 
-func (s repeater) repeat(d *Delete) (shortfall string) {
+func (s repeater) repeat(d *Delete, p freezer) (shortfall string) {
 	var err error
 	switch early := s.Level() < level.Three; {
 	case early && d.Drop:
 		err = s.dropEarly(d)
 	case early:
-		err = s.deleteEarly(d)
+		err = s.deleteEarly(d, p)
 	case d.Drop:
 		err = s.drop(d)
 	case d.root() != "":
@@ -179,7 +179,7 @@ func (s repeater) dropEarly(d *Delete) error {
 
 // deleteEarly orders a delete on each table that it is to reach. Below level 3 it would get to no
 // frozen window, and to no cleared rollup.
-func (s repeater) deleteEarly(d *Delete) error {
+func (s repeater) deleteEarly(d *Delete, p freezer) error {
 	restored, foot := s.View().Jobs(), d.Table
 	orders := []*logpb.Order{deleteOrder(d, d.Table, d.rows(d.span(), d.Shard))}
 	if windows := d.windows(d.Window); d.root() != "" && windows.Min <= windows.Max {
@@ -189,7 +189,12 @@ func (s repeater) deleteEarly(d *Delete) error {
 		}
 	}
 	var kept []string
-	for _, table := range d.Above { // which is empty for a delete of an old level
+	if d.Above = p.above(d); len(d.Above) == 0 && d.root() == "" {
+		var more []*logpb.Order
+		more, kept = p.reachFrozen(restored, d)
+		orders = append(orders, more...)
+	}
+	for _, table := range d.Above {
 		grain := restored.Table(table).Grain
 		if grain == 0 {
 			continue

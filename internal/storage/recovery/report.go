@@ -175,6 +175,8 @@ type Object struct {
 	UnknownAt uint64 `json:"unknownAt,omitempty"`
 	// Sole is set if it may be a merge whose inputs have been deleted.
 	Sole bool `json:"sole,omitempty"`
+	// Was is what a Released object was to the restore that left it, if an undo may want it.
+	Was *Object `json:"was,omitempty"`
 	// Windows is set if it stands for some files of a rollup that can be taken back.
 	Windows *Windows `json:"windows,omitempty"`
 }

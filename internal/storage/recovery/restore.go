@@ -76,7 +76,9 @@ func (r *Restore) Apply(ctx context.Context, expectWriters int) error {
 		return fmt.Errorf("stop a sweep: %w", err)
 	}
 	r.reserveWindows()
-	repeater{r.source}.repeatAll(r.Deletes)
+	freezer := r.freezer()
+	r.finishDeletes(freezer)
+	repeater{r.source}.repeatAll(r.Deletes, freezer)
 	r.source.InheritOrigins(r.past.latest, r.droppedSinceLatest())
 	r.Orders, _ = r.source.View().Jobs().OrderCount()
 

@@ -35,6 +35,8 @@ type Restore struct {
 	lost   []model.File
 	// regrets are the lost orders whose rows are wanted back.
 	regrets []regret
+	// deletes are all that the past shows.
+	deletes []Delete
 	// wanted are the keys of the unlisted objects that the source knows, and would delete.
 	wanted []string
 	// notes are the holds that must wait for the finish of an upgrade.
@@ -153,19 +155,18 @@ func (r *Restore) compare(ctx context.Context) error {
 			inventory.Omitted, r.past.whole.Index)
 	}
 	thinned := r.past.ended.Sub(r.past.whole.Time) >= r.past.latest.Settings().Grace
-	var deletes []Delete
-	deletes, r.DeletesKnown = r.past.deletes()
-	r.findUndone(inventory, deletes)
+	r.deletes, r.DeletesKnown = r.past.deletes()
+	r.findUndone(inventory, r.deletes)
 	r.findSpared()
-	judge{Report: &r.Report, past: &r.past, deletes: deletes, thinned: thinned || vanished, refused: inventory.Refused}.decide()
+	judge{Report: &r.Report, past: &r.past, deletes: r.deletes, thinned: thinned || vanished, refused: inventory.Refused}.decide()
 	for i, o := range r.Unlisted {
 		r.Unlisted[i].After = inventory.After[o.Key]
 	}
-	r.sortDeletes(deletes)
+	r.sortDeletes()
 	r.findRegrets()
 	r.findCondemned(inventory, thinned)
 	slices.SortStableFunc(r.Unlisted, func(a, b Object) int { return a.Modified.Compare(b.Modified) })
-	return nil
+	return r.findLetGo(ctx)
 }
 
 // findLaterFiles asks for each file that only the latest state lists, if the listing has not shown it. Where one
@@ -199,11 +200,15 @@ func (r *Restore) findLaterFiles(ctx context.Context, inventory *Inventory) (van
 
 // findSpared counts as unlisted the spared objects that the source knows only since its sweep had found them.
 func (r *Restore) findSpared() {
-	if len(r.past.spared) == 0 {
+	spared := r.past.spared
+	if len(r.past.reports) > 0 && !r.past.released {
+		spared = r.past.reports[0].unlistedBut(func(o Object) bool { return o.Fate != Spared })
+	}
+	if len(spared) == 0 {
 		return
 	}
 	orphans := orphansOf(r.past.source)
-	for _, o := range r.past.spared {
+	for _, o := range spared {
 		if orphans[o.Key] {
 			r.Unlisted = append(r.Unlisted, Object{Key: o.Key, Bytes: o.Bytes, Modified: o.id().Timestamp().UTC()})
 			delete(orphans, o.Key) // It may stand for several sets of windows.

@@ -543,5 +543,9 @@ func TestAnObjectThatASecondHoldHasSparedStandsInTheWayOfTheSweep(t *testing.T) 
 		if taken := h.takeBack(t); taken.Untaken != 1 || taken.Left[0].Key != spared.Key || h.untaken(t) != 1 {
 			t.Errorf("after another restore (from the backup: %v), got %+v", fromBackup, taken)
 		}
+		h.checkpoint(t)
+		if h = h.restore(t, nil); h.untaken(t) != 1 {
+			t.Errorf("after one more (the first from the backup: %v), %d objects stand in its way", fromBackup, h.untaken(t))
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
@@ -29,13 +31,54 @@ func (r *Restore) Undo(index uint64) error {
 	}
 	d := &r.Deletes[i]
 	d.NotApplied = undone
-	r.lapseUndone(d)
+	if r.lapseUndone(d); d.Released {
+		r.wantAgain()
+	}
 	var took []Range
 	for _, table := range append([]string{d.Table}, d.Above...) {
 		took = append(took, rangeOf(table, d.span()))
 	}
 	r.regret(index, took)
 	return nil
+}
+
+// findLetGo finds the released objects that an undo may want. An operator who ran take-back to its end gave up no rows
+// but those that a delete kept out. One who did not may have restored to be rid of them.
+func (r *Restore) findLetGo(ctx context.Context) error {
+	if !slices.ContainsFunc(r.Deletes, func(d Delete) bool { return d.Released }) {
+		return nil
+	}
+	was := map[string]*Object{}
+	for _, report := range slices.Backward(r.past.reports) {
+		done, _, err := readProgress(ctx, r.store, report, len(report.agenda()))
+		if err != nil {
+			return err
+		}
+		ended := !slices.Contains(done.Marks, unvisited)
+		for _, o := range report.unlistedBut(Object.isVoid) {
+			if delete(was, o.Key); ended && o.Windows == nil {
+				was[o.Key] = &o
+			}
+		}
+	}
+	for i := range r.Unlisted {
+		if o := &r.Unlisted[i]; o.Fate == Released {
+			o.Was = cmp.Or(o.Was, was[o.Key])
+		}
+	}
+	r.findEarlierDeletes()
+	return nil
+}
+
+// wantAgain gives them the fates that they would have if the sweep were still held. Their other rows are back
+// already, and a second copy changes no answer.
+func (r *Restore) wantAgain() {
+	lastSaved := sync.OnceValue(r.past.lastOfSource)
+	for i, o := range r.Unlisted {
+		if o.Was != nil {
+			r.Unlisted[i] = r.carry(*o.Was, lastSaved)
+		}
+	}
 }
 
 // undoAgain heeds a restore whose epoch has left no checkpoint, and whose report nothing else leads to.

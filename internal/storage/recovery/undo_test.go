@@ -137,3 +137,33 @@ func TestAnUndoOutlastsARestoreThatNoWriterRan(t *testing.T) {
 		t.Errorf("the table shows %v", h.shown())
 	}
 }
+
+func TestAnUndoBringsBackTheRowsOfReleasedObjects(t *testing.T) {
+	for _, c := range []struct{ purged, tookBack, between bool }{{}, {tookBack: true}, {purged: true, tookBack: true}, {tookBack: true, between: true}} {
+		r := newRuin(t)
+		backups := []*state.State{r.backUp(t), r.backUp(t), r.backUp(t)}
+		file := r.save(t, model.Span{Min: 1, Max: 2})
+		r.erase(t, "wind", model.Span{Min: 2, Max: 2})
+		index := r.erase(t, "wind", firstHour)
+		if c.purged {
+			r.purge(t, index, file)
+		}
+		r.checkpoint(t)
+		h := r.restore(t, backups[0])
+		if c.tookBack {
+			h.takeBack(t)
+		}
+		if h.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}}); c.between {
+			h.checkpoint(t)
+			h = h.restore(t, backups[1])
+		}
+		h = corrected{ruin: h.ruin, backup: backups[2]}.restoreUndoing(t, index)
+		var want []int64 // An operator who takes nothing back has given the rows up.
+		if c.tookBack {
+			want = []int64{1}
+		}
+		if taken := h.takeBack(t); !slices.Equal(h.shown(), want) {
+			t.Errorf("with %+v the table shows %v after %+v", c, h.shown(), taken)
+		}
+	}
+}
