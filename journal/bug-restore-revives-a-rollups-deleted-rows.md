@@ -54,6 +54,9 @@ The first attempt did so for any such delete, and a random history cleared the e
 
 **Fix.** From level 4 it is kept if a table below still has rows that were deleted from it. The rule of level 3 is fixed for good. A restore could take the raw rows there, but may be meant to bring those back.
 
+**A gap.** A tester (a model) found `emptied-rollup-set-with-another-window-counts-deleted-rows`: a rollup with another window, start or source still replaced that record. Such a one is now refused, as it is for a table with rows.
+`TestARollupThatARepeatedDeleteEmptiedTakesNoOtherWindow` shows it.
+
 **Cost.** Such a table takes no raw rows and no other rollup until it is dropped.
 
 **Test.** `TestARepeatedDeleteOutlastsAClearOfTheRollupThatItEmptied`. `TestAtLevel3ARepeatedDeleteOutlastsAClearOfTheRollupThatItEmptied` is expected to fail.

@@ -115,6 +115,9 @@ func (v *View) checkTarget(table string, policy *logpb.Policy, files Lister) err
 			_, held = v.shows(files, above.Into, model.AllTime())
 		}
 	}
+	if !held && !v.trusting && old != nil { // A new record, here and above, would let deleted rows be counted again.
+		held = slices.ContainsFunc(slices.AppendSeq([]*Tier{old}, v.above(into)), func(r *Tier) bool { return v.keepsOut(r, files) })
+	}
 	switch {
 	case old != nil && old.Source != table && (held || !old.Cleared):
 		return model.Refuse(model.Precondition, "table %q holds the rollups of %q; choose another", into, old.Source)
