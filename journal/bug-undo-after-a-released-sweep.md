@@ -16,4 +16,4 @@ So they are if the restored state, or that of a restore in between, is from afte
 
 **Cost.** The range is named even if all of its rows are back, and `release-sweep` then asks about the rollup's dead objects. Such an undo copies again every released object that is still there.
 
-**Tests.** `TestAnUndoNamesTheRowsThatWereLetGoWithinTheGrace`, `TestAnUndoBringsBackTheRowsOfReleasedObjects`.
+**Tests.** `TestAnUndoNamesTheRowsThatWereLetGoWithinTheGrace`, `TestAnUndoBringsBackTheRowsOfReleasedObjects`. `TestAnUndoBringsBackReleasedRowsPastARestoreOfALaterState` is expected to fail.

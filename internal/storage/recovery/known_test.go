@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/level"
+	"github.com/tidewell-grid/keelson/internal/state/logpb"
+	"github.com/tidewell-grid/keelson/model"
 )
 
 func wrongIf(shows bool, what string) error {
@@ -83,4 +85,24 @@ func TestBelowLevel4AWriteAfterTheClocksWereSetBackIsTakenBack(t *testing.T) {
 	h := r.restore(t, nil)
 	h.takeBack(t)
 	known.Bug(t, wrongIf(len(h.shown()) == 0, "a confirmed write is called never saved"))
+}
+
+// See journal/bug-undo-after-a-released-sweep.md.
+func TestAnUndoBringsBackReleasedRowsPastARestoreOfALaterState(t *testing.T) {
+	r := newRuin(t)
+	backup, again := r.backUp(t), r.backUp(t)
+	r.save(t, model.Span{Min: 1, Max: 1})
+	index := r.erase(t, "wind", firstHour)
+	r.checkpoint(t)
+	h := r.restore(t, backup)
+	h.takeBack(t)
+	h.order(t, &logpb.Order{Action: &logpb.Order_HoldSweep{}})
+	h.checkpoint(t)
+	h = h.restore(t, h.backUp(t))
+	h = corrected{ruin: h.ruin, backup: again}.restoreUndoing(t, index)
+	if !h.names("wind", firstHour) {
+		t.Error("the rows are not even named")
+	}
+	h.takeBack(t)
+	known.Bug(t, wrongIf(len(h.shown()) == 0, "the row is not back, though its object is still there"))
 }
