@@ -356,8 +356,10 @@ type Pulse struct {
 	// and 1 until they all have. Builds of levels 1 to 3 send neither.
 	Doubt uint32 `protobuf:"varint,83,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// A restore may have ended its epoch, for all that it knows. Builds of levels 1 to 3 never say so.
-	EpochInDoubt bool    `protobuf:"varint,85,opt,name=epoch_in_doubt,json=epochInDoubt,proto3" json:"epoch_in_doubt,omitempty"`
-	Health       *Health `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
+	EpochInDoubt bool `protobuf:"varint,85,opt,name=epoch_in_doubt,json=epochInDoubt,proto3" json:"epoch_in_doubt,omitempty"`
+	// It has no doubt only for as long as others vouch, so it can vouch for nobody.
+	EpochBorrowed bool    `protobuf:"varint,86,opt,name=epoch_borrowed,json=epochBorrowed,proto3" json:"epoch_borrowed,omitempty"`
+	Health        *Health `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
 	// The sender would take the lead at once if it were handed over.
 	Eligible bool `protobuf:"varint,9,opt,name=eligible,proto3" json:"eligible,omitempty"`
 	Leaving  bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
@@ -589,6 +591,13 @@ func (x *Pulse) GetDoubt() uint32 {
 func (x *Pulse) GetEpochInDoubt() bool {
 	if x != nil {
 		return x.EpochInDoubt
+	}
+	return false
+}
+
+func (x *Pulse) GetEpochBorrowed() bool {
+	if x != nil {
+		return x.EpochBorrowed
 	}
 	return false
 }
@@ -1317,7 +1326,7 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\x06holdup\x18\x03 \x01(\tR\x06holdup\"7\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"\x88\x0e\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\"\xaf\x0e\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1c\n" +
@@ -1340,7 +1349,8 @@ const file_keelson_peer_v1_voter_proto_rawDesc = "" +
 	"\n" +
 	"known_term\x18R \x01(\x04R\tknownTerm\x12\x14\n" +
 	"\x05doubt\x18S \x01(\rR\x05doubt\x12$\n" +
-	"\x0eepoch_in_doubt\x18U \x01(\bR\fepochInDoubt\x12/\n" +
+	"\x0eepoch_in_doubt\x18U \x01(\bR\fepochInDoubt\x12%\n" +
+	"\x0eepoch_borrowed\x18V \x01(\bR\repochBorrowed\x12/\n" +
 	"\x06health\x18\a \x01(\v2\x17.keelson.peer.v1.HealthR\x06health\x12\x1a\n" +
 	"\beligible\x18\t \x01(\bR\beligible\x12\x18\n" +
 	"\aleaving\x18\n" +

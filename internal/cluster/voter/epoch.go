@@ -16,7 +16,8 @@ import (
 //
 // So a writer doubts its epoch when it starts, and whenever it has seen no work for as long as a restore watches.
 // The doubt ends with a sight of the bucket, or on the word of peers that have none: a majority, or two whose clocks
-// are not behind. One that is behind may have been frozen through the restore, along with its clocks.
+// are not behind. One that is behind may have been frozen through the restore, along with its clocks. Until this run has
+// seen work it only borrows their trust, or writers that restart in turn would hand that on for ever.
 
 var (
 	errEpochInDoubt = model.Refuse(model.NoMajority, "too many writers have restarted or stood still, and the bucket has not yet shown that no restore has ended the cluster")
@@ -26,7 +27,9 @@ var (
 // epoch is what a writer knows of whether a restore has ended its cluster.
 type epoch struct {
 	stands bool
-	moved  bool
+	// borrowed is set in place of stands until this run has seen work. It lasts while any peer still vouches.
+	borrowed bool
+	moved    bool
 	// still is set from timers.Standstill after the cluster was last seen at work until it is again. A restore may
 	// end the epoch at any moment of that time, so nothing that is learnt in it counts.
 	still bool
@@ -53,10 +56,11 @@ func (c *Core) reviewEpoch() {
 		e.still, e.doubted = false, c.awake
 		c.World.DoubtEpoch()
 	}
-	if !e.stands && c.epochIsVouchedFor() {
-		c.SawEpoch()
-	}
+	vouched := !e.stands && !e.still && (c.epochIsVouchedFor() || e.borrowed && slices.ContainsFunc(c.quorums.New, c.vouchesForEpoch))
+	e.stands, e.borrowed = e.stands || vouched && e.work.seen, vouched && !e.work.seen
 }
+
+func (e *epoch) inDoubt() bool { return !e.stands && !e.borrowed }
 
 func (c *Core) epochIsVouchedFor() bool {
 	punctual := 0
@@ -68,10 +72,11 @@ func (c *Core) epochIsVouchedFor() bool {
 	return punctual >= 2 && !c.epoch.moved || c.quorums.Quorum(c.vouchesForEpoch)
 }
 
-// vouchesForEpoch reports whether a peer has said, since this writer's doubt began, that it has none.
+// vouchesForEpoch reports whether a peer has said, since this writer's doubt began, that it has none, and not on borrowed trust.
 func (c *Core) vouchesForEpoch(id uint64) bool {
 	p := c.peers.byID[id]
-	return p.present() && p.answer(c.Boot) != nil && time.Duration(p.pulse.GetEcho()) >= c.epoch.doubted && !p.pulse.GetEpochInDoubt()
+	return p.present() && p.answer(c.Boot) != nil && time.Duration(p.pulse.GetEcho()) >= c.epoch.doubted &&
+		!p.pulse.GetEpochInDoubt() && !p.pulse.GetEpochBorrowed()
 }
 
 // epochInDoubt reports whether the voters for which in holds may be those of an ended cluster: this one doubts, or
@@ -79,7 +84,7 @@ func (c *Core) vouchesForEpoch(id uint64) bool {
 func (c *Core) epochInDoubt(in func(id uint64) bool) bool {
 	doubts := func(p *peer) bool { return p != nil && p.pulse.GetEpochInDoubt() && in(p.ID) }
 	sure := func(id uint64) bool { return in(id) && !doubts(c.peers.byID[id]) }
-	return !c.epoch.stands || slices.ContainsFunc(c.peers.all, doubts) && !c.quorums.Quorum(sure)
+	return c.epoch.inDoubt() || slices.ContainsFunc(c.peers.all, doubts) && !c.quorums.Quorum(sure)
 }
 
 // EpochStands reports whether this writer would confirm a change, as far as a restore goes.

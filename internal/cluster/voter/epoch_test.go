@@ -216,6 +216,26 @@ func TestWritersWhoseDisksGoOnDuringARestoreVouchForNoEpoch(t *testing.T) {
 	mustWaitForTheBucket(t, s, leader)
 }
 
+func TestWritersThatRestartInTurnDuringARestoreVouchForNoEpoch(t *testing.T) {
+	s, leader, followers := start(t, writers(5))
+	down, restarted := followers[:2], []*sim.Node{leader, followers[2], followers[3]}
+	setBucket(false, s.Nodes...)
+	for _, n := range down {
+		n.Crash()
+	}
+	s.Run(15 * time.Second)
+	for _, n := range restarted {
+		n.Crash()
+		n.Start()
+		s.Run(6 * time.Second)
+	}
+	s.Run(timers.RestoreWatch - 33*time.Second)
+	for _, n := range down {
+		n.Start()
+	}
+	equal(t, "nothing is confirmed", outage(s, 30*ms, 5*time.Second, s.Nodes...) >= 5*time.Second, true)
+}
+
 func TestWritersThatGoOnSavingNeverDoubtTheirEpoch(t *testing.T) {
 	for name, hinder := range map[string]func(s *sim.Script, followers []*sim.Node){
 		"the followers hear only the leader": func(s *sim.Script, followers []*sim.Node) {

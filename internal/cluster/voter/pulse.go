@@ -62,7 +62,8 @@ func (c *Core) pulse() *peerpb.Pulse {
 		VotersPending: c.applied.Index < min(c.changes.last, c.hard.GetCommit()),
 		Trusted:       c.restart.Vouches(c.disk.term),
 		Doubt:         uint32(c.restart.Doubt()),
-		EpochInDoubt:  !c.epoch.stands,
+		EpochInDoubt:  c.epoch.inDoubt(),
+		EpochBorrowed: c.epoch.borrowed,
 
 		Eligible:    c.eligible(),
 		Leaving:     c.leaving,

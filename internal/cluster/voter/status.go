@@ -16,7 +16,7 @@ func (c *Core) Status() roster.Status {
 		Tolerance: c.quorums.Spare(c.live), Fleet: c.fleet.reports, Lost: c.fleet.lost,
 		Near: map[uint64]roster.Report{c.Self.ID: {
 			Live: c.live(c.Self.ID), Applied: c.applied.Index, Staleness: c.staleness(), Health: c.Lead.Peak(), Build: c.Build, Settings: c.Settings,
-			Leaving: c.leaving, Faults: c.peers.faults, EpochInDoubt: !c.epoch.stands,
+			Leaving: c.leaving, Faults: c.peers.faults, EpochInDoubt: c.epoch.inDoubt(),
 		}},
 	}
 	if self, ok := c.roster.Member(c.Self.ID); ok {

@@ -22,6 +22,8 @@ type work struct {
 	last mark
 	// marks are the later ones, oldest first.
 	marks []mark
+	// seen is set once this run has seen work. Until then last is only its start, and the standstill may be older.
+	seen bool
 }
 
 type mark struct {
@@ -63,7 +65,7 @@ func (w *work) heard(peer uint64, echo time.Duration, end model.Position) {
 func (w *work) saved(entry model.Position, leader uint64) bool {
 	for i, m := range slices.Backward(w.marks) {
 		if end, known := m.ends[leader]; known && trust.Newer(entry, end) {
-			w.last, w.marks = m, slices.Delete(w.marks, 0, i+1)
+			w.last, w.marks, w.seen = m, slices.Delete(w.marks, 0, i+1), true
 			return true
 		}
 	}
