@@ -63,6 +63,9 @@ type failing struct {
 // troubledBucket is the peak of a bucket that has lately failed a call.
 const troubledBucket = failedCall / 2
 
+// hardlyRuns is the CPU strain of a writer that loses three quarters of its time.
+const hardlyRuns = 0.75 / sickLostTime
+
 // failings has the gravest first.
 var failings = [...]failing{
 	{
@@ -168,13 +171,16 @@ func (s strain) relieved(r results, c candidate) bool {
 }
 
 // eased is relieved for CPU and load, which only slow the service. A troubled bucket stops maintenance, so no
-// amount of those sends the lead to one.
+// amount of those sends the lead to one. A starved leader measures its own calls short, so most writers are the yardstick.
 func (s strain) eased(r results, c candidate) bool {
-	return s.relieved(r, c) && !c.brings(r, troubledBucket, bucket)
+	return s.relieved(r, c) && !c.brings(r, max(troubledBucket, bucket.margin*r.usualBucket), bucket)
 }
 
-// lessAble is worse for a leader with no bucket, which no amount of CPU or load keeps in the lead.
-func (c candidate) lessAble(r results) bool { return c.brings(r, max(1, r.Bucket), disk, bucket) }
+// lessAble is worse for a leader with no bucket, which busy followers must not keep in the lead. CPU counts only
+// against one that hardly runs: its waits leave out its pauses, so a hang that all share seems to spare it.
+func (c candidate) lessAble(r results) bool {
+	return c.brings(r, max(1, r.Bucket), disk, bucket) || c.brings(r, max(hardlyRuns, r.Bucket), cpu)
+}
 
 // worse reports whether a candidate would bring a strain of its own that is at least as great as the
 // one that it relieves, and would hand the lead back for it.

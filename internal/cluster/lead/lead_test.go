@@ -150,6 +150,21 @@ func TestALeaderWithNoBucketGivesWayToAnImperfectWriterAndNotToALuckyOne(t *test
 	}
 }
 
+// Both are stopped for 400 ms at a time, and so count an eighth of each wait for the bucket.
+func TestAWriterThatHardlyRunsSeemsToHaveNoBetterBucket(t *testing.T) {
+	if why, after := verdict(func(since time.Duration) (results, Writer) {
+		hang := (since % (3 * time.Second)).Seconds()
+		return results{Health: health{Bucket: hang}, noBucket: hang > 0.25, peakBucket: hang}, follower(2, health{CPU: 3.1, Bucket: hang / 8})
+	}, false, false); why != "" {
+		t.Errorf("the bucket hangs for all, and the leader gives way to a starved follower for %s after %v", why, after)
+	}
+	if why, _ := verdict(func(time.Duration) (results, Writer) {
+		return results{Health: health{CPU: 3.1, Bucket: 0.9 / 8}, usualBucket: 0.9}, follower(2, health{Bucket: 0.9})
+	}, false, false); why != "cpu" {
+		t.Errorf("the bucket is slow for all, and a starved leader's verdict is %q", why)
+	}
+}
+
 func TestAMomentOfResultsStartsTheWaitAgain(t *testing.T) {
 	if why, after := verdict(func(since time.Duration) (results, Writer) {
 		return results{stuck: since%time.Second != 0, noBucket: since%time.Second != 0}, follower(2, health{})
