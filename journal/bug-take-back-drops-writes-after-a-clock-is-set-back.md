@@ -11,8 +11,8 @@
 The report keeps the checkpoint's index with the object, for a later restore.
 
 **Left.** Below level 4 an object states no index. Destructive time cannot stand in for the wall clock, since it lags after each outage, and abandoned uploads would then be added.
-By the code, a flush is also missed if it reserved its index before the checkpoint and took its id after the clocks were put right.
+At level 4 a flush is missed if it reserved its index before the checkpoint and took its id after the clocks were put right. No fix was tried for that.
 
 **Cost.** A later restore's report may list more of the earlier deletes.
 
-**Tests.** `TestAWriteAfterTheClocksWereSetBackIsTakenBack`, `TestAWriteAfterTheClocksWereSetBackHeedsADeleteBetweenTwoRestores`. `TestBelowLevel4AWriteAfterTheClocksWereSetBackIsTakenBack` is expected to fail.
+**Tests.** `TestAWriteAfterTheClocksWereSetBackIsTakenBack`, `TestAWriteAfterTheClocksWereSetBackHeedsADeleteBetweenTwoRestores`. `TestBelowLevel4AWriteAfterTheClocksWereSetBackIsTakenBack` and `TestAWriteThatIsUnderWayAsTheClocksAreSetBackIsTakenBack` are expected to fail.

@@ -87,6 +87,19 @@ func TestBelowLevel4AWriteAfterTheClocksWereSetBackIsTakenBack(t *testing.T) {
 	known.Bug(t, wrongIf(len(h.shown()) == 0, "a confirmed write is called never saved"))
 }
 
+// It reserved its index before the checkpoint, so it looks like an upload that was abandoned long before that.
+func TestAWriteThatIsUnderWayAsTheClocksAreSetBackIsTakenBack(t *testing.T) {
+	r := newRuin(t)
+	reserved := r.State.Position().Index
+	setBack(t, r)
+	file := r.save(t, model.Span{Min: 3, Max: 3})
+	file.Index, file.AsOf = 1, reserved
+	r.uploaded[file.Key] = file
+	h := r.restore(t, nil)
+	h.takeBack(t)
+	known.Bug(t, wrongIf(!slices.Contains(h.shown(), 3), "a confirmed write is called never saved"))
+}
+
 // See journal/bug-undo-after-a-released-sweep.md.
 func TestAnUndoBringsBackReleasedRowsPastARestoreOfALaterState(t *testing.T) {
 	r := newRuin(t)
