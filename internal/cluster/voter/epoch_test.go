@@ -1,6 +1,7 @@
 package voter_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/cluster/requests"
 	"github.com/tidewell-grid/keelson/internal/cluster/timers"
+	"github.com/tidewell-grid/keelson/internal/lab/known"
 	"github.com/tidewell-grid/keelson/internal/lab/sim"
 	"github.com/tidewell-grid/keelson/model"
 )
@@ -234,6 +236,32 @@ func TestWritersThatRestartInTurnDuringARestoreVouchForNoEpoch(t *testing.T) {
 		n.Start()
 	}
 	equal(t, "nothing is confirmed", outage(s, 30*ms, 5*time.Second, s.Nodes...) >= 5*time.Second, true)
+}
+
+// See journal/bug-peers-sight-renews-the-trust-in-the-epoch.md.
+func TestWritersThatRestartAndSeeTheBucketThroughAPeerVouchForNoEpoch(t *testing.T) {
+	s, leader, followers := start(t, writers(7))
+	down, restarted := followers[:4], followers[4:]
+	for _, n := range down {
+		n.Crash()
+	}
+	setBucket(false, followers...)
+	s.Run(20 * time.Second)
+	for _, n := range restarted {
+		n.Crash()
+		n.Start()
+	}
+	s.Run(10 * time.Second)
+	setBucket(false, leader)
+	s.Run(timers.RestoreWatch - 30*time.Second)
+	for _, n := range down {
+		n.Start()
+	}
+	var err error
+	if outage(s, 30*ms, 5*time.Second, s.Nodes...) < 5*time.Second {
+		err = errors.New("the cluster that a restore may have ended confirms commits")
+	}
+	known.Bug(t, err)
 }
 
 func TestWritersThatGoOnSavingNeverDoubtTheirEpoch(t *testing.T) {
