@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewell-grid/keelson/internal/lab/history/meaning"
-	"github.com/tidewell-grid/keelson/internal/storage/recovery"
+	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/storage/snapshot"
 )
 

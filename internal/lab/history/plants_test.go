@@ -80,7 +80,7 @@ var plants = []plant{
 		{"internal/lab/history/restore.go", "p.backUp(40 * time.Minute)", "p.backUp(0)"},
 	}},
 	{"a restore brings back erased rows", undeleted, []edit{
-		{"internal/storage/recovery/repeat.go", "for _, order := range orders {", "for _, order := range orders[:0] {"},
+		{"internal/recovery/repeat.go", "for _, order := range orders {", "for _, order := range orders[:0] {"},
 	}},
 
 	{"expiry does not wait for a rollup", uncounted, []edit{

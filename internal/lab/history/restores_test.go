@@ -136,7 +136,7 @@ func inTurn(steps ...func() error) error {
 	return nil
 }
 
-const recoveryCode = "internal/storage/recovery/"
+const recoveryCode = "internal/recovery/"
 
 // Most are mistakes that a release has made.
 var restorePlants = []plant{

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewell-grid/keelson/internal/recovery"
 	"github.com/tidewell-grid/keelson/internal/state"
 	"github.com/tidewell-grid/keelson/internal/state/jobs"
 	"github.com/tidewell-grid/keelson/internal/state/logpb"
-	"github.com/tidewell-grid/keelson/internal/storage/recovery"
 	"github.com/tidewell-grid/keelson/model"
 )
 
