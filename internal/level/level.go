@@ -12,7 +12,7 @@
 //
 //  1. Use Newest if it has not been released. Otherwise add a constant, and move Newest to it.
 //  2. Decide by the cluster's level, from View.Level, Roster.Level or jobs.Env.Level, and never by
-//     the build's. Write "if l < level.Four", and keep old code of any length in a file named for its level.
+//     the build's. Write "if l < level.Five", and keep old code of any length in a file named for its level.
 //  3. Add a new kind of command, field or enum value to its .proto file, and use it only from its
 //     level on. Package state sees that the released levels lack it, writes a command that uses it in
 //     the newer format, and refuses that until the cluster is there. Before adding a level, record
@@ -36,11 +36,13 @@ const (
 	Three Level = 3
 	// Four calls a window whole only on evidence, and orders a change by when it was made.
 	Four Level = 4
+	// Five archives the log in the bucket, so that a restore is a replay.
+	Five Level = 5
 
 	// Oldest is the lowest level that this build supports.
 	Oldest = One
 	// Newest is the highest, and that of a cluster which this build founds.
-	Newest = Four
+	Newest = Five
 )
 
 // FromStored reads a level from a message or an object, in which the first release left none.

@@ -41,6 +41,11 @@ var level3Schema = schema{
 	"JobResult": {16, 17, 18, 40}, "Output": {8}, "Checkpoint": {40}, "Removal": upTo(2), "Pass": upTo(2),
 }
 
+// level4Schema is what level 4 added.
+var level4Schema = schema{
+	"Command": {10}, "Order": {50, 51, 55, 60, 61}, "Job": {120}, "JobEnd": {70}, "JobResult": {50, 70}, "Checkpoint": {50},
+}
+
 func upTo(last int32) (numbers []int32) {
 	for n := range last {
 		numbers = append(numbers, n+1)
@@ -57,6 +62,8 @@ func introduced(parent protoreflect.Descriptor, number int32) level.Level {
 		return level.Two
 	case slices.Contains(level3Schema[name], number):
 		return level.Three
+	case slices.Contains(level4Schema[name], number):
+		return level.Four
 	}
-	return level.Four
+	return level.Five
 }

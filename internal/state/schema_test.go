@@ -39,7 +39,9 @@ func describe(m protoreflect.MessageDescriptor, at level.Level) map[int32]string
 // Each checksum is of a release's whole schema. A field that is removed or changes its type fails
 // this, and so does a message that is renamed in its .proto file and not in schema.go.
 func TestEachReleasedLevelHasTheSchemaOfItsRelease(t *testing.T) {
-	for at, want := range map[level.Level]uint64{level.One: 0xba727bdac89d72cb, level.Two: 0xa0a294ae9f70351d, level.Three: 0xeba35acc35f8008d} {
+	for at, want := range map[level.Level]uint64{
+		level.One: 0xba727bdac89d72cb, level.Two: 0xa0a294ae9f70351d, level.Three: 0xeba35acc35f8008d, level.Four: 0x76acac511c45376f,
+	} {
 		schema := fmt.Sprint(describe((&logpb.Command{}).ProtoReflect().Descriptor(), at))
 		if got := xxhash.Sum64String(schema); got != want {
 			t.Errorf("level %d has the checksum %#x, of %s", at, got, schema)
