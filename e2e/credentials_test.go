@@ -74,7 +74,7 @@ func TestRunbookReplaceTheAuthority(t *testing.T) {
 	c := start(t, local.Config{Writers: 3, Readers: 1, TLS: true})
 	next, oldToken := filepath.Join(t.TempDir(), "next"), c.issue("token", "grafana", "--right", "read")
 	const host = "writer-1.keelson.example"
-	manual, err := os.ReadFile("../docs/operating.md")
+	manual, err := os.ReadFile("../docs/operating/replace-the-authority.md")
 	c.check(err)
 	flags := regexp.MustCompile("`keelson init next([^`]*)`").FindSubmatch(manual)[1]
 	run(t, c.Environ(), append([]string{os.Args[0], "init", next}, strings.Fields(strings.ReplaceAll(string(flags), "HOST", host))...)...).expect(t, 0)

@@ -46,7 +46,7 @@ func TestAuditAcceptsAFileThatStatesNoSize(t *testing.T) {
 func TestTheManualsQueryOfARollupIsAnswered(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Writers: 1})
-	manual, err := os.ReadFile("../docs/points.md")
+	manual, err := os.ReadFile("../docs/reference/points.md")
 	c.check(err)
 	// Each minute has points, so a bound inside any of them would cut a window.
 	var lines strings.Builder

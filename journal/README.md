@@ -3,7 +3,7 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and what failed. An entry describes its own time, and names
 commits. For today's product, read [the docs](../README.md#documentation). "The design" is [the requirements](../docs/promises.md#the-requirements).
 
-Each file named `bug-*.md` is one bug: who found it, how it showed, its cause, its fix, and its test. [Some limits have no fix](no-fix.md).
+Each file in [bugs/](bugs) is one bug: who found it, how it showed, its cause, its fix, and its test. [Some limits have no fix](no-fix.md).
 
 ## Consensus and disks
 

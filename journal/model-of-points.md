@@ -2,7 +2,7 @@
 
 The second release went wrong in silence in some thirty ways, with every test green. Its tests asked whether jobs ran and landed once.
 None asked whether a saved point was in the answer. [Package meaning](../internal/lab/history/meaning) asks only that, and
-[package history](../internal/lab/history) plays random histories against it. [Testing](../docs/testing.md#the-model-of-points) has the commands.
+[package history](../internal/lab/history) plays random histories against it. [Testing](../docs/internals/testing.md#the-model-of-points) has the commands.
 
 ## Choices
 
@@ -71,7 +71,7 @@ A second reader found that the fixes had loosened the model. Each excuse now all
 | After a delete below a rollup, anything in any table | The points must go from the tables below, and may go only from the other rollups that the report names. |
 | No check of a tier above an empty cleared one | No check only if that one may have been forgotten before the tier was set. The check of reborn rows is back. |
 
-That found [one loss](bug-repeated-drop-widens-too-much.md).
+That found [one loss](bugs/repeated-drop-widens-too-much.md).
 
 ## The third release's faults, put back
 
@@ -79,7 +79,7 @@ Of its 17 faults in rollups and guards, the model at first had no plant for seve
 would drop the load; a cleared rollup keeps what an old delete of all series spared; and no window that has yet to end is closed to writes.
 
 Thirteen plants now stand for 16 of the 17, and each was found: seven by random histories within 120 seeds, and six by a history in `testdata/`. The last, a delete by tag through a reader with another
-executor, needs two nodes, and has [tests of its own](bug-tagged-delete-through-a-stock-reader.md).
+executor, needs two nodes, and has [tests of its own](bugs/tagged-delete-through-a-stock-reader.md).
 
 ## Wrong guesses
 

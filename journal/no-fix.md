@@ -34,12 +34,12 @@ at the cost of the whole bucket. So the fence is turned around: a DELETE only ev
 ## Writers that run on through a restore
 
 A strong quorum is cut off from the bucket, and from an operator who takes it for dead and restores. A restore writes only to the bucket, so all that these writers hear is the same as in an outage of that, in which they must save.
-Writers that have [restarted or stood still](bug-hung-writer-vouches.md) cannot tell either, and wait for the bucket. A majority whose machines were frozen, with clocks that do not count that time, has not stood still
+Writers that have [restarted or stood still](bugs/hung-writer-vouches.md) cannot tell either, and wait for the bucket. A majority whose machines were frozen, with clocks that do not count that time, has not stood still
 for all that it knows. It sees what it would if the others had just restarted.
 
 ## Taking back an earlier release's write
 
-Below level 4 an object lacks the index of its write, and a released writer leaves [no mark](bug-take-back-deletes-a-later-write.md). A delete is stamped at time T, and an object that no checkpoint lists has an id of T + 0.3 s. In one history the write followed the delete.
+Below level 4 an object lacks the index of its write, and a released writer leaves [no mark](bugs/take-back-deletes-a-later-write.md). A delete is stamped at time T, and an object that no checkpoint lists has an id of T + 0.3 s. In one history the write followed the delete.
 In the other it came first, on a writer whose clock is 0.4 s ahead of the log's. The bytes are the same, and the bucket's own times count whole seconds. Erased rows must not return, so the delete wins and the object is named.
 
 ## A file that is committed long after its upload
@@ -87,12 +87,12 @@ and has relied on it since. A third cleared the rollup first, to free raw rows a
 The finish must take the first one's windows, and would lose the others' only record. So it keeps them, and does not call them whole. To refuse queries there would take that record from the others just the same.
 
 A second model could not refute this for frozen windows, nor for a rollup while it stays cleared. Refusing such a delete on this build would fail requests during the roll, and reach none that a release has saved.
-It did refute it for a rollup that is set again, if the delete came before the clear: the remembered orders tell that user from the third, and every release empties those windows then. [That is fixed](bug-old-delete-misses-frozen-windows.md#a-rollup-that-was-cleared-just-after-the-delete).
+It did refute it for a rollup that is set again, if the delete came before the clear: the remembered orders tell that user from the third, and every release empties those windows then. [That is fixed](bugs/old-delete-misses-frozen-windows.md#a-rollup-that-was-cleared-just-after-the-delete).
 
 ## The second release's client and a revision by stripes
 
 The Go clients of the second and third releases send the same listing request. The third knows more fields and checks the old ones alike, so every answer that it takes, the second takes too.
-An answer with a revision by stripes is thus misread by the second, or refused to both. Holding the answer back until no such revision is pending [can take any time](bug-old-client-and-a-striped-revision.md).
+An answer with a revision by stripes is thus misread by the second, or refused to both. Holding the answer back until no such revision is pending [can take any time](bugs/old-client-and-a-striped-revision.md).
 
 ## A hang-up that a proxy hides
 
@@ -120,7 +120,7 @@ A second model could not refute this. Only the admin right could be allowed to b
 Only an object at a key makes the bucket refuse an upload to it. A new leader finds an old job's key denied to every writer that answers. In one history the old leader is dead. In the other it is paused, and the denial is lifted
 or never applied to it, so its upload is taken when it wakes. P3 says that this cannot follow the new term's first swap of the head, and no job lands without one. A head for each table would narrow P3 to that table, and not keep it.
 
-A second model could not refute this for an absent key whose job passed the gate. It found [two cases that need no seal](bug-needless-seals.md).
+A second model could not refute this for an absent key whose job passed the gate. It found [two cases that need no seal](bugs/needless-seals.md).
 
 ## Ids after a gap that nobody lived through
 

@@ -60,7 +60,7 @@ a mistaken delete is the commonest reason to reach for a backup. The default tha
 backup's objects are still held, so the restore can be run again with `--undo-delete`.
 
 The orders are fed to the state machine itself, after the epoch begins, so they reach rollups by the ordinary rules. An order makes a checkpoint due within 3 s
-in place of 30. That still let an answered delete come undone, so each now [leaves a receipt](bug-restore-misses-the-last-orders.md).
+in place of 30. That still let an answered delete come undone, so each now [leaves a receipt](bugs/restore-misses-the-last-orders.md).
 
 ## Taking back
 
@@ -90,7 +90,7 @@ history, and trusted it blindly. And silence counted as success. So the restore 
 | Has its tombstone | `replaced` | Skips it, unless an undone delete or an expiry meets it |
 | Is older than it | `late` | Last, by id. A merge is skipped unless its inputs may be gone. |
 | Does not know it, and is under a minute newer or has a later file | `unsure` | Just below the first file with a later id, and named |
-| Does not know it and is newer still, or its writer marked it | `never saved` | Leaves and names it. Within the id horizon, that is [sure only of the engine's](bug-take-back-misjudges-a-slow-commit.md). |
+| Does not know it and is newer still, or its writer marked it | `never saved` | Leaves and names it. Within the id horizon, that is [sure only of the engine's](bugs/take-back-misjudges-a-slow-commit.md). |
 
 From level 4 a write's file carries its own index, which then decides for `late` and `unsure` too.
 
@@ -110,4 +110,4 @@ It shows replicas that decided differently, not memory that was corrupted afterw
 
 - Writers that have a majority, and can reach neither the bucket nor the operator's machine, look stopped. They go on saving
   changes until their next gate halts them. The restore names them, and the runbook has a step to stop them.
-- A delete that the old leader had already sent can remove an object after the listing. Taking back [looks again](bug-restore-before-a-late-delete.md), and an audit finds a later one.
+- A delete that the old leader had already sent can remove an object after the listing. Taking back [looks again](bugs/restore-before-a-late-delete.md), and an audit finds a later one.

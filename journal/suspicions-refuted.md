@@ -26,5 +26,5 @@ Each said that the writer was overloaded, which is the shedding that keeps conse
 clocks that were fast and have been put right. In the simulator, setting all back by 20 s costs that long and no more (`TestClocksThatAreSetBackWithTheBucketsCostOnlyThatTime`). With the store's clock right, the longest pause was 2.5 s.
 The first run was not kept, so this explains it and does not prove it.
 
-**A failover took 12.2 s, with syncs of 0.9 s and a round trip of 1.2 s.** That was seen once, and does not reproduce since [split votes and lagging logs were mended](bug-failover-among-slow-disks.md).
+**A failover took 12.2 s, with syncs of 0.9 s and a round trip of 1.2 s.** That was seen once, and does not reproduce since [split votes and lagging logs were mended](bugs/failover-among-slow-disks.md).
 With the leader crashed or frozen, and a follower too, the worst of 120 seeds takes 8.1 s. Six runs on real processes took 7.3 to 7.9 s.

@@ -1,13 +1,13 @@
 # Suspicions that nobody has traced
 
-Testers and developers (models) saw each of these, or read it in the code. None has a test, or a cause that is proved. Bugs that are shown are in [the known issues](../README.md#known-issues).
+Testers and developers (models) saw each of these, or read it in the code. None has a test, or a cause that is proved. Bugs that are shown are in [the known issues](../docs/known-issues.md).
 
 | Part | What was seen | Its likely cause |
 |---|---|---|
-| The lead | Ingest of 2 million series at the full rate moved the lead over ten times in three minutes, on separate machines. | [Pauses that all writers shared](bug-shared-pauses-send-the-lead-round.md) |
-| The lead | A starved writer twice ended its successor's term. | [Old pre-votes](bug-old-pre-votes-end-a-term.md) |
+| The lead | Ingest of 2 million series at the full rate moved the lead over ten times in three minutes, on separate machines. | [Pauses that all writers shared](bugs/shared-pauses-send-the-lead-round.md) |
+| The lead | A starved writer twice ended its successor's term. | [Old pre-votes](bugs/old-pre-votes-end-a-term.md) |
 | Clocks | Rollups once paused for 18 s while all clocks were wrong. | [The store's clock was set back too](suspicions-refuted.md) |
 | The lead | Rollups stalled for 20.2 s and 12.6 s with 3 of 5 writers up, syncs of 1.4 s and round trips of 0.5 s, on overloaded cores. | Not traced |
 | The lead | One run of five writers with denied keys and paused leaders twice did not recover within 40 s, and `audit` exited with 3. Its logs were not kept, and eight more runs were clean. | Not traced |
 | Links | On uplinks of 48 kbit/s that all of a node's connections share, 11 relayed writes failed with "has not answered a ping". | Not traced |
-| Restore | Below level 3, a rollup of a rollup that was made from erased rows just after their delete may stay after a restore, unnamed. Read in the code. | [Nothing tells it from a later one](bug-old-delete-misses-a-window-that-a-restore-froze.md) |
+| Restore | Below level 3, a rollup of a rollup that was made from erased rows just after their delete may stay after a restore, unnamed. Read in the code. | [Nothing tells it from a later one](bugs/old-delete-misses-a-window-that-a-restore-froze.md) |

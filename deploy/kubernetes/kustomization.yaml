@@ -1,4 +1,4 @@
-# Set the image and the bucket here, create the three secrets (see docs/operating.md), and then:
+# Set the image and the bucket here, create the three secrets (see docs/operating/deploy.md), and then:
 #   kubectl apply -k deploy/kubernetes
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization

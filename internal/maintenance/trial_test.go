@@ -349,7 +349,7 @@ func TestASpotlessPassWinsNoLeadFromAThrottledLeaderThatGetsThrough(t *testing.T
 						lost++
 					}
 				}
-				if lost == 1 { // See journal/bug-throttled-leader-loses-a-match-by-chance.md.
+				if lost == 1 { // See journal/bugs/throttled-leader-loses-a-match-by-chance.md.
 					known.Race(t, errors.New("the leader lost a match by chance"))
 					return
 				}

@@ -19,7 +19,7 @@ func wrongIf(shows bool, what string) error {
 	return nil
 }
 
-// See journal/bug-take-back-deletes-a-later-write.md.
+// See journal/bugs/take-back-deletes-a-later-write.md.
 func TestAnUnmarkedWriteJustAfterTheLastDeleteIsTakenBack(t *testing.T) {
 	r := newRuinAt(t, level.Three)
 	backup := r.backUp(t)
@@ -30,7 +30,7 @@ func TestAnUnmarkedWriteJustAfterTheLastDeleteIsTakenBack(t *testing.T) {
 	known.Bug(t, wrongIf(len(h.shown()) == 0, "the delete has taken the later write"))
 }
 
-// See journal/bug-take-back-races-a-delete.md.
+// See journal/bugs/take-back-races-a-delete.md.
 func TestUnderAnEarlierReleaseADeleteThatRacesTakeBackOutlivesItsNode(t *testing.T) {
 	h, died := dieInARace(t, true)
 	if died == nil || !strings.Contains(died.Error(), "repeat the latest deletes") {
@@ -39,14 +39,14 @@ func TestUnderAnEarlierReleaseADeleteThatRacesTakeBackOutlivesItsNode(t *testing
 	known.Bug(t, wrongIf(slices.Contains(h.shown(), 1), "the deleted row is back"))
 }
 
-// Level 3 cannot let a delete stand: see journal/bug-restore-revives-a-rollups-deleted-rows.md.
+// Level 3 cannot let a delete stand: see journal/bugs/restore-revives-a-rollups-deleted-rows.md.
 func TestAtLevel3ARepeatedDeleteSparesAnotherRollup(t *testing.T) {
 	h := deletedBesideAt(t, level.Three)
 	h.takeBack(t)
 	known.Bug(t, wrongIf(h.counted("beside") == 0 && len(h.shown()) == 0, "the other rollup has no rows left to be made from"))
 }
 
-// See journal/bug-restore-revives-a-rollups-deleted-rows.md.
+// See journal/bugs/restore-revives-a-rollups-deleted-rows.md.
 func TestAtLevel3ARepeatedDeleteOutlastsAClearOfTheRollupThatItEmptied(t *testing.T) {
 	known.Bug(t, wrongIf(emptiedAndSetAgain(t, level.Three), "the deleted window is made again"))
 }
@@ -72,13 +72,13 @@ func TestAFileThatIsCommittedLongAfterItsUploadIsTakenBack(t *testing.T) {
 	known.Bug(t, wrongIf(len(h.shown()) == 0, "its rows are only named"))
 }
 
-// See journal/bug-take-back-yields-to-unrelated-deletes.md.
+// See journal/bugs/take-back-yields-to-unrelated-deletes.md.
 func TestTakeBackEndsBesideDeletesOfTheSameTableAndTime(t *testing.T) {
 	_, err := takeBackBesideDeletes(t, "wind", firstHour)
 	known.Bug(t, err)
 }
 
-// See journal/bug-take-back-drops-writes-after-a-clock-is-set-back.md.
+// See journal/bugs/take-back-drops-writes-after-a-clock-is-set-back.md.
 func TestBelowLevel4AWriteAfterTheClocksWereSetBackIsTakenBack(t *testing.T) {
 	r := newRuinAt(t, level.Three)
 	setBack(t, r)
@@ -100,7 +100,7 @@ func TestAWriteThatIsUnderWayAsTheClocksAreSetBackIsTakenBack(t *testing.T) {
 	known.Bug(t, wrongIf(!slices.Contains(h.shown(), 3), "a confirmed write is called never saved"))
 }
 
-// See journal/bug-undo-after-a-released-sweep.md.
+// See journal/bugs/undo-after-a-released-sweep.md.
 func TestAnUndoBringsBackReleasedRowsPastARestoreOfALaterState(t *testing.T) {
 	r := newRuin(t)
 	backup, again := r.backUp(t), r.backUp(t)

@@ -78,7 +78,7 @@ func TestAStillWitnessDoesNotShowThatAClusterHasStopped(t *testing.T) {
 	}
 }
 
-// The restore sees just what it would if the writer had stopped. See journal/bug-refused-connection-shortens-a-restore.md.
+// The restore sees just what it would if the writer had stopped. See journal/bugs/refused-connection-shortens-a-restore.md.
 func TestARestoreWaitsForAHungWriterWhoseLocalProxyRefusesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRuin(t)

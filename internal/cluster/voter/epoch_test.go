@@ -238,7 +238,7 @@ func TestWritersThatRestartInTurnDuringARestoreVouchForNoEpoch(t *testing.T) {
 	equal(t, "nothing is confirmed", outage(s, 30*ms, 5*time.Second, s.Nodes...) >= 5*time.Second, true)
 }
 
-// See journal/bug-peers-sight-renews-the-trust-in-the-epoch.md.
+// See journal/bugs/peers-sight-renews-the-trust-in-the-epoch.md.
 func TestWritersThatRestartAndSeeTheBucketThroughAPeerVouchForNoEpoch(t *testing.T) {
 	s, leader, followers := start(t, writers(7))
 	down, restarted := followers[:4], followers[4:]

@@ -37,12 +37,12 @@ func TestKnownRestores(t *testing.T) {
 	}
 }
 
-// See journal/bug-slow-write-ranks-below-an-earlier-one.md. Most runs of this seed show it.
+// See journal/bugs/slow-write-ranks-below-an-earlier-one.md. Most runs of this seed show it.
 func TestBelowLevel4AWriteThatOutlastsTheGraceKeepsItsRank(t *testing.T) {
 	known.Bug(t, firstFault(t, 42003027))
 }
 
-// See journal/bug-old-delete-misses-a-window-that-a-restore-froze.md. Most runs of this seed showed it.
+// See journal/bugs/old-delete-misses-a-window-that-a-restore-froze.md. Most runs of this seed showed it.
 func TestBelowLevel3ARepeatedDeleteReachesAWindowThatTheRestoreFroze(t *testing.T) {
 	if err := firstFault(t, 56000494); err != nil {
 		t.Error(err)

@@ -1,3 +1,3 @@
 // Package lint holds the tests that keep the tree and its documents true to each other. The rules
-// for packages are read from the table in docs/architecture.md, so that page cannot drift.
+// for packages are read from the table in docs/internals/packages.md, so that page cannot drift.
 package lint

@@ -33,7 +33,7 @@ func anchors(page string) (names []string) {
 }
 
 func TestTheTableOfFormatsIsCurrent(t *testing.T) {
-	page := read(t, "docs/architecture.md")
+	page := read(t, "docs/reference/formats.md")
 	for what, file := range map[string]string{
 		"Snapshots, checkpoints and backups": "internal/storage/snapshot/manifest.go",
 		"Commands":                           "internal/state/schema.go",
@@ -51,13 +51,13 @@ func TestTheTableOfFormatsIsCurrent(t *testing.T) {
 }
 
 func TestTheKnownIssuesNameEachTestThatIsExpectedToFail(t *testing.T) {
-	_, issues, _ := strings.Cut(read(t, "README.md"), "## Known issues")
+	issues := read(t, "docs/known-issues.md")
 	marked := regexp.MustCompile(`\sknown\.(Bug|Race)\(`)
 	for _, file := range files(t, "*_test.go") {
 		for _, function := range strings.Split(read(t, file), "\nfunc ")[1:] {
 			name, _, _ := strings.Cut(function, "(")
 			if marked.MatchString(function) && !strings.Contains(issues, "`"+name+"`") {
-				t.Errorf("%s: the README's known issues lack %s", file, name)
+				t.Errorf("%s: the known issues lack %s", file, name)
 			}
 		}
 	}
@@ -68,7 +68,10 @@ func TestTheGuidesNameOnlyTestsThatExist(t *testing.T) {
 	for _, file := range files(t, "*_test.go") {
 		tests.WriteString(read(t, file))
 	}
-	for _, guide := range []string{"README.md", "docs/operating.md"} {
+	for _, guide := range files(t, "*.md") {
+		if guide != "README.md" && guide != "docs/known-issues.md" && !strings.HasPrefix(guide, "docs/operating/") {
+			continue
+		}
 		for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(read(t, guide), -1) {
 			if !strings.Contains(tests.String(), "func "+name+"(") {
 				t.Errorf("%s names %s", guide, name)

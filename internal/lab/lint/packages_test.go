@@ -47,8 +47,7 @@ type layers map[string]layer
 
 func readLayers(t *testing.T) layers {
 	t.Helper()
-	_, section, _ := strings.Cut(read(t, "docs/architecture.md"), "## Packages")
-	section, _, _ = strings.Cut(section, "\n## ")
+	section := read(t, "docs/internals/packages.md")
 	table := layers{}
 	for row, cells := range regexp.MustCompile("(?m)^\\| `(.+?)` \\|.+\\| (.+) \\|$").FindAllStringSubmatch(section, -1) {
 		for name := range strings.SplitSeq(cells[1], "`, `") {
