@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewell-grid/keelson/internal/cluster/discovery"
+	"github.com/tidewell-grid/keelson/internal/cluster/feed"
 	"github.com/tidewell-grid/keelson/internal/cluster/learner"
 	"github.com/tidewell-grid/keelson/internal/cluster/peer"
 	"github.com/tidewell-grid/keelson/internal/cluster/rights"
@@ -125,12 +126,12 @@ func (r *reader) follow(source roster.Member) {
 		r.with(func(c *learner.Core) { c.Dialed(source.ID, nil) })
 		return
 	}
-	out := newOutbox(r.ctx, r.cfg.Runtime)
+	out := feed.NewOutbox(r.ctx, r.cfg.Runtime)
 	defer out.Close()
 	r.with(func(c *learner.Core) { c.Dialed(source.ID, out) })
 	conn.receiving = func() { r.with(func(c *learner.Core) { c.Receiving(out) }) }
 	receive := func(m proto.Message) { r.with(func(c *learner.Core) { c.Receive(out, m) }) }
-	conn.converse(out.ctx, conn.sendAll(out.queue), conn.receiveAll(receive))
+	conn.converse(out.Context(), conn.sendAll(out.Queue), conn.receiveAll(receive))
 	r.with(func(c *learner.Core) { c.Lost(out) })
 }
 

@@ -40,7 +40,7 @@ func (n *Node) keepBootTime(ctx context.Context) error {
 			_ = disk.WriteFile(n.dir.files, n.dir.join(bootFile), bytes.NewReader(data))
 		}
 		reached := known.Began + int64(up)
-		w.tell(func(c *voter.Core) { c.Vouch(reached, at) })
+		w.tell(func(c *voter.Core) { c.Clock.Vouch(reached, at) })
 	}
 	return nil
 }

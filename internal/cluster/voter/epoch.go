@@ -45,11 +45,13 @@ func (c *Core) SawEpoch() { c.epoch.stands = !c.epoch.still }
 func (c *Core) Moved() { c.epoch.moved = true }
 
 // Overslept reports whether a Tick must come before the next Flush, though none is due: the machine has been suspended.
-func (c *Core) Overslept(wall time.Time) bool { return wall.Round(0).Sub(c.wall) >= timers.Standstill }
+func (c *Core) Overslept(wall time.Time) bool {
+	return wall.Round(0).Sub(c.Clock.Wall) >= timers.Standstill
+}
 
 func (c *Core) reviewEpoch() {
 	e := &c.epoch
-	if e.work.tick(mark{awake: c.awake, now: c.now, wall: c.wall.Round(0)}, c.Self.ID, c.last) {
+	if e.work.tick(mark{awake: c.awake, now: c.Clock.Now, wall: c.Clock.Wall.Round(0)}, c.Self.ID, c.last) {
 		e.stands, e.still = false, true
 	}
 	if c.applied.Term == c.term() && e.work.saved(c.applied, c.lead) && e.still {
@@ -65,7 +67,7 @@ func (e *epoch) inDoubt() bool { return !e.stands && !e.borrowed }
 func (c *Core) epochIsVouchedFor() bool {
 	punctual := 0
 	for _, id := range c.quorums.New {
-		if c.vouchesForEpoch(id) && c.wall.Sub(time.Unix(0, c.peers.byID[id].pulse.GetWall())) < timers.RestoreWatch-timers.Standstill {
+		if c.vouchesForEpoch(id) && c.Clock.Wall.Sub(time.Unix(0, c.peers.byID[id].pulse.GetWall())) < timers.RestoreWatch-timers.Standstill {
 			punctual++
 		}
 	}

@@ -48,7 +48,7 @@ type leading struct {
 
 func (c *Core) beginTerm() {
 	c.leading = &leading{term: c.term(), began: c.awake, clockedAt: c.awake, overtakers: requests.OvertakersAfter(c.last.Index), rosterIndex: c.last.Index}
-	c.leading.record = roster.Term{Leader: c.Self.Name, Reason: c.reason, ForHealth: lead.ForHealth(c.reason), Since: c.wall}
+	c.leading.record = roster.Term{Leader: c.Self.Name, Reason: c.reason, ForHealth: lead.ForHealth(c.reason), Since: c.Clock.Wall}
 	if c.roster.Level >= level.Three {
 		c.leading.record.First, c.leading.record.After = c.last.Index, c.Replica.View().Clock().Wall
 	}
@@ -181,7 +181,7 @@ func (c *Core) enrol() {
 		return
 	}
 	t.nextEnrol = c.awake + timers.Pulse
-	if enrol := c.fleet.enrolment(c.roster, c.awake-t.began); enrol != nil &&
+	if enrol := c.fleet.Enrolment(c.roster, c.awake-t.began); enrol != nil &&
 		c.propose(rosterCommand(&logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: enrol}})) {
 		t.enrolIndex = c.last.Index
 	}

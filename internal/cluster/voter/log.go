@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
 	"github.com/tidewell-grid/keelson/internal/state/replica"
 	"github.com/tidewell-grid/keelson/internal/state/roster"
 	"github.com/tidewell-grid/keelson/model"
@@ -183,7 +185,7 @@ func (l *Log) mark(now logMark, recent time.Duration) uint64 {
 }
 
 func (c *Core) needed(index uint64) bool {
-	return c.fleet.lacks(index) || c.leading != nil && slices.ContainsFunc(c.peers.all, func(p *peer) bool {
+	return c.fleet.Lacks(index) || c.leading != nil && slices.ContainsFunc(c.peers.all, func(p *peer) bool {
 		_, member := c.roster.Member(p.ID)
 		return member && p.live() && c.evidence.Acknowledged(p.ID) < index
 	})
@@ -198,4 +200,36 @@ func payload(entries []*raftpb.Entry) (bytes uint64) {
 
 func positionOf(e *raftpb.Entry) model.Position {
 	return model.Position{Index: e.GetIndex(), Term: e.GetTerm()}
+}
+
+// ErrGap says that the log does not continue a learner's state.
+var ErrGap = errors.New("the log does not continue this state")
+
+// Following returns the next of the applied entries that follow a learner's position, or nil if
+// there are none yet. Any goroutine may call it.
+func (l *Log) Following(after model.Position, applied uint64) (*peerpb.Entries, error) {
+	if after.Index >= applied {
+		return nil, nil
+	}
+	term, err := l.Term(after.Index)
+	if last := l.last().Index; err != nil || term != after.Term || applied > last {
+		return nil, ErrGap
+	}
+	entries, err := l.Entries(after.Index+1, applied+1, l.feedBytes)
+	if err != nil {
+		return nil, ErrGap
+	}
+	first := StateEntry(entries[0])
+	batch := &peerpb.Entries{First: first.Index, Term: first.Term, Reconfigures: first.Reconfigures, Data: make([][]byte, 0, len(entries))}
+	for _, e := range entries {
+		entry := StateEntry(e)
+		if entry.Term != first.Term || entry.Reconfigures != first.Reconfigures {
+			break
+		}
+		batch.Data = append(batch.Data, entry.Data)
+	}
+	if !l.replica.View().BlankVoids(batch.First, batch.Data) {
+		return nil, ErrGap
+	}
+	return batch, nil
 }

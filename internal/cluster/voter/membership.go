@@ -137,10 +137,10 @@ func (c *Core) serveRemove(r *requests.Request) bool {
 		err = c.changeRoster(swap(0, m.ID))
 	case m.Role == model.Writer:
 		err = c.changeRoster(dismiss(m.ID))
-	case c.fleet.attending(c.fleet.byID[m.ID]):
+	case c.fleet.Attends(m.ID):
 		err = model.Refuse(model.Precondition, "%s is running and would join again; stop it instead", m.Name)
 	default:
-		c.fleet.learner(m.ID).removed = true
+		c.fleet.Remove(m.ID)
 	}
 	if err != nil {
 		r.Fail(err)

@@ -255,3 +255,19 @@ func (c *Core) unheard() (ids []uint64) {
 	}
 	return ids
 }
+
+// Attend takes the report of a learner that this node feeds.
+func (c *Core) Attend(m roster.Member, host string, ask *peerpb.Ask) {
+	c.fleet.Attend(c.roster, m, host, ask)
+}
+
+// reportFleet tells the other writers of the learners that this one feeds.
+func (c *Core) reportFleet() {
+	if attendance := c.fleet.Attendance(c.roster); attendance != nil {
+		for _, p := range c.peers.all {
+			if p.present() {
+				c.World.Send(p.Member, attendance)
+			}
+		}
+	}
+}

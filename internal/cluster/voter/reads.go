@@ -27,7 +27,7 @@ func (c *Core) startRead() {
 	if c.leader() == nil && !c.mayConfirmReads() {
 		return
 	}
-	if seq := c.reads.Begin(c.awake, c.now); seq != 0 {
+	if seq := c.reads.Begin(c.awake, c.Clock.Now); seq != 0 {
 		// The boot makes the context unique across restarts, so no old answer can serve a new read.
 		c.raft.ReadIndex(binary.BigEndian.AppendUint64(bootBytes(c.Boot), seq))
 	}
@@ -86,4 +86,4 @@ func (c *Core) finishRead(context []byte, at model.Position) {
 }
 
 // staleness is how far this writer is behind its leader. Writers go by that among themselves, even while clients are given no bound.
-func (c *Core) staleness() time.Duration { return c.Replica.Lag(c.now) }
+func (c *Core) staleness() time.Duration { return c.Replica.Lag(c.Clock.Now) }

@@ -22,7 +22,7 @@ func (n *Node) Sheds() bool { return n.writer.core.Overloaded() }
 
 // StampError returns how far ahead of the true time a running writer would stamp a row, if it would.
 func (n *Node) StampError() (_ time.Duration, known bool) {
-	stamp, known := n.writer.core.Correction().Apply(n.process.Now(), n.process.Wall())
+	stamp, known := n.writer.core.Clock.Correction().Apply(n.process.Now(), n.process.Wall())
 	return stamp.Sub(n.c.trueTime()), known
 }
 

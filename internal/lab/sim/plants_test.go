@@ -51,7 +51,8 @@ var basicPlants = []plant{
 		{"state/jobs/rollup.go", "case left.Index <= read && !partly:", "case !partly:"},
 	}},
 	{"destructive time by the leader's clock alone", Once, nil, []edit{
-		{"cluster/voter/time.go", "Wall: c.majorityClock(vouched), Vouched: vouched,", "Wall: c.wall, Vouched: c.wall,"},
+		{"cluster/voter/time.go", "Wall: c.Clock.Majority(logged, vouched, voters), Vouched: vouched,", "Wall: c.Clock.Wall, Vouched: c.Clock.Wall,"},
+		{"cluster/voter/time.go", "vouched := ", "_ = "},
 	}},
 	{"a follower that never gives up on its leader", Lead, nil, []edit{
 		{"cluster/lead/policy.go", "case p.gone(", "case false && p.gone("},
@@ -155,7 +156,7 @@ var releasedBugs = []plant{
 		{"cluster/learner/core.go", "c.sources.of(m).listed = m.Address", "c.sources.of(m).Address = m.Address"},
 	}},
 	{"a removed reader serves on as no member", Liveness, []string{"ARemovedReaderThatThawsIsAMemberAgain"}, []edit{
-		{"cluster/voter/membership.go", "c.fleet.learner(m.ID).removed = true", "c.fleet.learner(m.ID).leaving = true"},
+		{"cluster/fleet/fleet.go", "f.learner(id).removed = true", "f.learner(id).leaving = true"},
 	}},
 }
 

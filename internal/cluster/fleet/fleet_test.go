@@ -1,4 +1,4 @@
-package voter
+package fleet
 
 import (
 	"fmt"
@@ -24,19 +24,18 @@ func TestMadeUpReadersKeepNobodyOutOfTheRoster(t *testing.T) {
 		return caller{roster.Member{ID: id, Name: fmt.Sprint("node-", id), Role: role, Address: "node:7401"}, host}
 	}
 	for _, hosts := range []int{1, 3, 60} {
-		follower := &Core{roster: roster.Found("test", 1, roster.Member{ID: 1, Name: "writer", Role: model.Writer, Address: "writer:7401"}, 1)}
-		follower.fleet, follower.awake = newFleet(&follower.awake), time.Hour
-		leader := newFleet(&follower.awake)
+		now, members := time.Hour, roster.Found("test", 1, roster.Member{ID: 1, Name: "writer", Role: model.Writer, Address: "writer:7401"}, 1)
+		follower, leader := New(&now), New(&now)
 		attend := func(callers []caller) {
 			for range 3 {
-				follower.awake += attendanceInterval
+				now += attendanceInterval
 				for _, c := range callers {
-					follower.Attend(c.Member, c.host, &peerpb.Ask{})
+					follower.Attend(members, c.Member, c.host, &peerpb.Ask{})
 				}
-				leader.receive(follower.fleet.attendance(follower.roster))
-				if enrol := leader.enrolment(follower.roster, follower.awake); enrol != nil {
+				leader.Receive(follower.Attendance(members))
+				if enrol := leader.Enrolment(members, now); enrol != nil {
 					var err error
-					follower.roster, err = follower.roster.Apply(&logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: enrol}}, model.Position{}, false)
+					members, err = members.Apply(&logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: enrol}}, model.Position{}, false)
 					if err != nil {
 						t.Fatal(err)
 					}
@@ -52,40 +51,41 @@ func TestMadeUpReadersKeepNobodyOutOfTheRoster(t *testing.T) {
 		attend(append(flood, early))
 		attend(append(append(flood, early), late...))
 		for _, c := range append(late, early) {
-			if _, member := follower.roster.Member(c.ID); !member {
+			if _, member := members.Member(c.ID); !member {
 				t.Errorf("with a flood from %d hosts, the %s on %s is no member", hosts, c.Role, c.host)
 			}
 		}
-		if size := len(follower.roster.Members); size > hosts*roster.MaxPerOrigin+3 {
+		if size := len(members.Members); size > hosts*roster.MaxPerOrigin+3 {
 			t.Errorf("%d hosts have filled the roster to %d", hosts, size)
 		}
 	}
 }
 
 func TestBelowLevelThreeAWriterRemembersTheReadersThatFellSilent(t *testing.T) {
-	c := &Core{roster: roster.Found("test", 1, roster.Member{ID: 1, Name: "writer", Role: model.Writer, Address: "writer:7401"}, 1)}
-	c.fleet, c.roster.Level = newFleet(&c.awake), level.Two
+	now, members := time.Duration(0), roster.Found("test", 1, roster.Member{ID: 1, Name: "writer", Role: model.Writer, Address: "writer:7401"}, 1)
+	f := New(&now)
+	members.Level = level.Two
 	attend := func(id uint64, leaving bool) {
-		c.Attend(roster.Member{ID: id, Name: fmt.Sprint("reader-", id), Role: model.Reader, Address: "reader:7401"}, "host", &peerpb.Ask{Leaving: leaving})
+		f.Attend(members, roster.Member{ID: id, Name: fmt.Sprint("reader-", id), Role: model.Reader, Address: "reader:7401"}, "host", &peerpb.Ask{Leaving: leaving})
 	}
 	enrol := func() {
-		before, cmd := c.roster, &logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: c.fleet.enrolment(c.roster, c.awake)}}
+		before, cmd := members, &logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: f.Enrolment(members, now)}}
 		var err error
-		if c.roster, err = before.Apply(cmd, model.Position{}, false); err != nil {
+		if members, err = before.Apply(cmd, model.Position{}, false); err != nil {
 			t.Fatal(err)
 		}
-		c.fleet.follow(before, c.roster, time.Now())
+		f.Follow(before, members, time.Now())
 	}
 	attend(2, false)
 	attend(3, false)
 	enrol()
 	attend(3, true)
-	c.awake += expireAfter + time.Second
-	if enrol(); len(c.fleet.lost) != 1 || c.fleet.lost[0].Name != "reader-2" {
-		t.Fatalf("with one silent and one stopped: %v", c.fleet.lost)
+	now += expireAfter + time.Second
+	if enrol(); len(f.lost) != 1 || f.lost[0].Name != "reader-2" {
+		t.Fatalf("with one silent and one stopped: %v", f.lost)
 	}
 	attend(4, false)
-	if enrol(); len(c.fleet.lost) != 0 {
-		t.Fatalf("once another has joined: %v", c.fleet.lost)
+	if enrol(); len(f.lost) != 0 {
+		t.Fatalf("once another has joined: %v", f.lost)
 	}
 }

@@ -1,4 +1,4 @@
-package voter
+package clock
 
 import (
 	"slices"
@@ -30,7 +30,7 @@ func (k Correction) Apply(now, wall time.Time) (_ time.Time, known bool) {
 }
 
 // Correction returns the latest that was checked.
-func (c *Core) Correction() Correction { return c.correction }
+func (c *Clock) Correction() Correction { return c.correction }
 
 // steadiness tells since when this writer has neither paused nor had its clock set. Only since then does the
 // awake clock, by which pulses are timed, say how far its wall clock has moved.
@@ -45,30 +45,27 @@ func (s *steadiness) tick(awake time.Duration, wall time.Time) {
 	}
 }
 
-// checkClock changes the correction only if the pulses prove it wrong, since stamps that went back and forth would
+// Check changes the correction only if the pulses prove it wrong, since stamps that went back and forth would
 // overwrite each other. A peer read its clock after the pulse that it echoes was sent, and before its own arrived.
 // So a slow link or a pause widens the bounds, and moves no clock.
-func (c *Core) checkClock() {
-	if view := c.Replica.View(); view == nil || !view.Started() {
-		return
-	}
-	own, heardLeader := c.wall.Round(0), false
+func (c *Clock) Check(logged int64, voters Voters) {
+	own, heardLeader := c.Wall.Round(0), false
 	var early, late []time.Time
-	for _, id := range c.quorums.New {
-		if id == c.Self.ID {
-			early, late = append(early, own), append(late, own)
-		} else if p := c.peers.byID[id]; p.present() && c.aliveSince(p, c.steady.since) {
-			read := time.Unix(0, p.pulse.GetWall())
-			early, late = append(early, read.Add(c.awake-p.pulsed)), append(late, read.Add(c.awake-time.Duration(p.pulse.GetEcho())))
-			heardLeader = heardLeader || id == c.lead
+	if voters.Self {
+		early, late = append(early, own), append(late, own)
+	}
+	for _, p := range voters.Present {
+		if p.Asked > c.steady.since {
+			early, late = append(early, p.Wall.Add(c.Awake-p.Heard)), append(late, p.Wall.Add(c.Awake-p.Asked))
+			heardLeader = heardLeader || p.Leads
 		}
 	}
-	if len(early) < roster.Majority(len(c.quorums.New)) && !heardLeader {
+	if len(early) < roster.Majority(voters.Count) && !heardLeader {
 		return // It can save nothing either.
 	}
-	vouched := c.vouchedTime(0)
-	least := middleClock(early, len(c.quorums.New), vouched, c.bucketClock).Sub(own)
-	most := middleClock(late, len(c.quorums.New), vouched, c.bucketClock.Add(bucketPrecision)).Sub(own)
+	vouched := c.Vouched(logged, 0, voters)
+	least := middleClock(early, voters.Count, vouched, c.Bucket).Sub(own)
+	most := middleClock(late, voters.Count, vouched, c.Bucket.Add(bucketPrecision)).Sub(own)
 	fits := func(by time.Duration) bool { return least <= by+clockTolerance && by-clockTolerance <= most }
 	by := c.correction.by
 	switch {
@@ -78,11 +75,11 @@ func (c *Core) checkClock() {
 	default:
 		by = least
 	}
-	c.correction = Correction{by, c.now, own}
+	c.correction = Correction{by, c.Now, own}
 }
 
 // middleClock returns the time that a majority of the voters has reached, from the readings of those that are heard.
-// The two other sources choose among those for the rest, and overrule slow voters as they do in majorityClock.
+// The two other sources choose among those for the rest, and overrule slow voters as they do in Majority.
 func middleClock(readings []time.Time, voters int, vouched, bucket time.Time) time.Time {
 	unheard := later(earlier(readings...), earlier(later(readings...), later(vouched, bucket)))
 	middle := reachedBy(roster.Majority(voters), append(readings, slices.Repeat([]time.Time{unheard}, voters-len(readings))...))

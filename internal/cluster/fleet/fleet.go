@@ -1,4 +1,7 @@
-package voter
+// Package fleet is what a writer knows of the readers and compactors. Each reports to the writer that
+// feeds it, and the writers tell each other, so that the leader hears a few messages a second
+// however large the fleet.
+package fleet
 
 import (
 	"maps"
@@ -19,10 +22,8 @@ const (
 	expireAfter       = 30 * time.Second
 )
 
-// fleet is what a writer knows of the readers and compactors. Each reports to the writer that
-// feeds it, and the writers tell each other, so that the leader hears a few messages a second
-// however large the fleet.
-type fleet struct {
+// Fleet holds the latest report of each learner.
+type Fleet struct {
 	now *time.Duration
 	// byID holds those that have one of the places. Only they are enrolled.
 	byID   map[uint64]*learner
@@ -52,33 +53,36 @@ type learner struct {
 	leaving, removed bool
 }
 
-func newFleet(now *time.Duration) fleet { return fleet{now: now, byID: map[uint64]*learner{}} }
+// New returns an empty Fleet, which times the reports by the clock that now points to.
+func New(now *time.Duration) *Fleet { return &Fleet{now: now, byID: map[uint64]*learner{}} }
+
+// Reports returns what is known of each learner, as of the last Attendance. The map must not be changed.
+func (f *Fleet) Reports() map[uint64]roster.Report { return f.reports }
+
+// Lost returns the learners that were dropped for their silence, where the roster does not record that.
+func (f *Fleet) Lost() []roster.Event { return f.lost }
+
+// Attends reports whether a learner is running.
+func (f *Fleet) Attends(id uint64) bool { return f.attending(f.byID[id]) }
+
+// Remove takes an operator's word that a learner has gone.
+func (f *Fleet) Remove(id uint64) { f.learner(id).removed = true }
 
 // Attend takes the report of a learner that this node feeds.
-func (c *Core) Attend(m roster.Member, host string, ask *peerpb.Ask) {
-	l := c.fleet.learnerFrom(m.ID, roster.OriginOf(m.Role, host))
-	l.Member, l.fed, l.heard, l.leaving, l.removed = m, true, c.awake, l.leaving || ask.GetLeaving(), false
+func (f *Fleet) Attend(members roster.Roster, m roster.Member, host string, ask *peerpb.Ask) {
+	l := f.learnerFrom(m.ID, roster.OriginOf(m.Role, host))
+	l.Member, l.fed, l.heard, l.leaving, l.removed = m, true, *f.now, l.leaving || ask.GetLeaving(), false
 	l.applied, l.staleness, l.build = ask.GetApplied(), time.Duration(ask.GetStaleness()), ask.GetBuild().Model()
-	if _, member := c.roster.Member(m.ID); member == l.leaving && c.fleet.byID[m.ID] != nil {
-		c.fleet.changed = true
-	}
-}
-
-func (c *Core) reportFleet() {
-	if attendance := c.fleet.attendance(c.roster); attendance != nil {
-		for _, p := range c.peers.all {
-			if p.present() {
-				c.World.Send(p.Member, attendance)
-			}
-		}
+	if _, member := members.Member(m.ID); member == l.leaving && f.byID[m.ID] != nil {
+		f.changed = true
 	}
 }
 
 // learner is learnerFrom for news that names no origin.
-func (f *fleet) learner(id uint64) *learner { return f.learnerFrom(id, 0) }
+func (f *Fleet) learner(id uint64) *learner { return f.learnerFrom(id, 0) }
 
 // learnerFrom returns what is known of a learner. For one that gets no place, that is not kept.
-func (f *fleet) learnerFrom(id uint64, origin roster.Origin) *learner {
+func (f *Fleet) learnerFrom(id uint64, origin roster.Origin) *learner {
 	l := f.byID[id]
 	if l == nil {
 		l = &learner{origin: origin, heard: *f.now}
@@ -90,7 +94,7 @@ func (f *fleet) learnerFrom(id uint64, origin roster.Origin) *learner {
 	return l
 }
 
-func (f *fleet) forgetSilent() {
+func (f *Fleet) forgetSilent() {
 	for id, l := range f.byID {
 		if *f.now-l.heard > 2*expireAfter {
 			f.places.Free(id, l.origin)
@@ -99,12 +103,12 @@ func (f *fleet) forgetSilent() {
 	}
 }
 
-func (f *fleet) attending(l *learner) bool {
+func (f *Fleet) attending(l *learner) bool {
 	return l != nil && !l.leaving && !l.removed && *f.now-l.heard < learnerLiveWindow
 }
 
-// attendance returns what the other writers should now be told of the learners that this one feeds, or nil.
-func (f *fleet) attendance(members roster.Roster) *peerpb.Attendance {
+// Attendance returns what the other writers should now be told of the learners that this one feeds, or nil.
+func (f *Fleet) Attendance(members roster.Roster) *peerpb.Attendance {
 	now := *f.now
 	full := now >= f.nextAttendance
 	if !full && !f.changed {
@@ -137,7 +141,8 @@ func (f *fleet) attendance(members roster.Roster) *peerpb.Attendance {
 	return attendance
 }
 
-func (f *fleet) receive(m *peerpb.Attendance) {
+// Receive takes another writer's Attendance.
+func (f *Fleet) Receive(m *peerpb.Attendance) {
 	for i, p := range m.GetReports() {
 		l, report := f.learnerFrom(p.GetId(), originAt(m.GetReportOrigins(), i)), p.Model()
 		if heard := *f.now - report.Silence; heard >= l.heard {
@@ -160,9 +165,9 @@ func originAt(origins []uint64, i int) roster.Origin {
 	return roster.Origin(origins[i])
 }
 
-// enrolment returns the change that brings the roster into line with the fleet, or nil. led is how
+// Enrolment returns the change that brings the roster into line with the fleet, or nil. led is how
 // long this node has led.
-func (f *fleet) enrolment(members roster.Roster, led time.Duration) *logpb.Enrol {
+func (f *Fleet) Enrolment(members roster.Roster, led time.Duration) *logpb.Enrol {
 	enrol, attending := &logpb.Enrol{}, map[string]bool{}
 	room := roster.MaxMembers - roster.MaxWriters - len(members.Members)
 	for _, id := range slices.Sorted(maps.Keys(f.byID)) {
@@ -189,7 +194,7 @@ func (f *fleet) enrolment(members roster.Roster, led time.Duration) *logpb.Enrol
 
 // gone reports whether a member has left, has expired, or is back under a new id. Silence counts
 // from the start of the term, so an outage expires nobody.
-func (f *fleet) gone(l *learner, led time.Duration, namesakeAttends bool) bool {
+func (f *Fleet) gone(l *learner, led time.Duration, namesakeAttends bool) bool {
 	silence := led
 	if l != nil {
 		silence = min(silence, *f.now-l.heard)
@@ -197,8 +202,8 @@ func (f *fleet) gone(l *learner, led time.Duration, namesakeAttends bool) bool {
 	return l != nil && (l.leaving || l.removed) || silence > expireAfter || namesakeAttends && silence > learnerLiveWindow
 }
 
-// follow notes the learners that a change of the roster has added, or has dropped for their silence.
-func (f *fleet) follow(before, after roster.Roster, wall time.Time) {
+// Follow notes the learners that a change of the roster has added, or has dropped for their silence.
+func (f *Fleet) Follow(before, after roster.Roster, wall time.Time) {
 	if after.Level >= level.Three && len(f.lost) == 0 || slices.Equal(before.Members, after.Members) {
 		return
 	}
@@ -219,8 +224,8 @@ func (f *fleet) follow(before, after roster.Roster, wall time.Time) {
 	f.lost = roster.Roster{Lost: f.lost}.Note(before, &logpb.RosterCommand{Change: &logpb.RosterCommand_Enrol{Enrol: enrol}}, 0, wall).Lost
 }
 
-// lacks reports whether a learner that this node feeds lacks the entry at index.
-func (f *fleet) lacks(index uint64) bool {
+// Lacks reports whether a learner that this node feeds lacks the entry at index.
+func (f *Fleet) Lacks(index uint64) bool {
 	for _, l := range f.byID {
 		if l.fed && f.attending(l) && l.applied < index {
 			return true

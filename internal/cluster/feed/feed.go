@@ -1,0 +1,154 @@
+// Package feed serves the applied log to readers and compactors. It keeps no entries of its own, only each learner's
+// place in a shared Source, so a slow learner delays nobody and costs bounded memory.
+package feed
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewell-grid/keelson/internal/cluster/peer"
+	"github.com/tidewell-grid/keelson/internal/cluster/peerpb"
+	"github.com/tidewell-grid/keelson/internal/machine"
+	"github.com/tidewell-grid/keelson/internal/state/replica"
+	"github.com/tidewell-grid/keelson/internal/state/roster"
+	"github.com/tidewell-grid/keelson/model"
+)
+
+const (
+	// Entries go out at most once in this time, which grows with the number of feeds. It makes the
+	// cost of a feed depend on the bytes and not on the number of changes.
+	minPace     = 1500 * time.Microsecond
+	pacePerFeed = 40 * time.Microsecond
+	// Under load the pace also grows with the last batch. Waking a learner costs as much as applying
+	// 50 changes, and a larger batch copies less of its catalog for each.
+	pacePerEntry = 40 * time.Microsecond
+	maxLoadPace  = 10 * time.Millisecond
+)
+
+// Source holds applied entries. Any goroutine may call it.
+type Source interface {
+	// Following returns the next of the entries after a position, up to the index applied, or nil if there are none yet.
+	// It fails if the entries that it holds do not continue that position.
+	Following(after model.Position, applied uint64) (*peerpb.Entries, error)
+}
+
+// Server holds the feeds that are open.
+type Server struct {
+	runtime machine.Runtime
+	replica *replica.Replica
+	source  Source
+
+	mu   sync.Mutex
+	open []*Feed
+}
+
+// NewServer returns a Server of what the source holds, as far as the replica has applied it.
+func NewServer(runtime machine.Runtime, replica *replica.Replica, source Source) *Server {
+	return &Server{runtime: runtime, replica: replica, source: source}
+}
+
+// Run wakes the feeds when there are new entries, until ctx ends.
+func (s *Server) Run(ctx context.Context) error {
+	for sent := s.replica.Position().Index; ; {
+		changed, applied := s.replica.Changed(), s.replica.Position().Index
+		if s.runtime.Sleep(ctx, pace(s.wakeAll(), applied-sent)) != nil || s.runtime.Await(ctx, changed) != nil {
+			return nil
+		}
+		sent = applied
+	}
+}
+
+func pace(feeds int, entries uint64) time.Duration {
+	return max(minPace, time.Duration(feeds)*pacePerFeed) + time.Duration(min(entries, uint64(maxLoadPace/pacePerEntry)))*pacePerEntry
+}
+
+func (s *Server) wakeAll() (count int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.open {
+		f.wake()
+	}
+	return len(s.open)
+}
+
+// Open begins a feed on a learner's connection. The caller must run Feed.Run, and then call release.
+func (s *Server) Open(ctx context.Context, conn peer.Conn) (f *Feed, release func()) {
+	f = &Feed{Outbox: NewOutbox(ctx, s.runtime), server: s, conn: conn}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.open = append(s.open, f)
+	return f, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.open = slices.DeleteFunc(s.open, func(open *Feed) bool { return open == f })
+		f.Close()
+	}
+}
+
+// Feed is the serving end of one learner's connection. A *peerpb.Subscribe that is put in its Outbox is not sent,
+// but moves its place in the log.
+type Feed struct {
+	*Outbox
+	server *Server
+	conn   peer.Conn
+	// due is set when there may be entries to send.
+	due atomic.Bool
+	// after is the place in the log, or zero while there is none. Only Run uses it.
+	after model.Position
+}
+
+func (f *Feed) wake() {
+	f.due.Store(true)
+	f.Queue.Raise()
+}
+
+// Run sends the Outbox and the entries until ctx ends or the connection fails.
+func (f *Feed) Run(ctx context.Context) {
+	for f.Queue.Wait(ctx) == nil {
+		for _, m := range f.Queue.Take() {
+			if subscribe, ok := m.(*peerpb.Subscribe); ok {
+				f.after = subscribe.GetAfter().Model()
+				f.due.Store(true)
+			} else if f.conn.Send(m) != nil {
+				return
+			}
+		}
+		if f.due.Swap(false) && f.after.Index != 0 && f.sendEntries() != nil || f.conn.Flush() != nil {
+			return
+		}
+	}
+}
+
+// sendEntries sends one batch, so that answers do not wait behind a long backlog.
+func (f *Feed) sendEntries() error {
+	applied := f.server.replica.Position().Index
+	batch, err := f.server.source.Following(f.after, applied)
+	switch {
+	case err != nil:
+		f.after = model.Position{}
+		return f.conn.Send(&peerpb.Gap{})
+	case batch == nil:
+		return nil
+	}
+	f.after = model.Position{Index: f.after.Index + uint64(len(batch.GetData())), Term: batch.GetTerm()}
+	if f.after.Index < applied {
+		f.wake()
+	}
+	return f.conn.Send(batch)
+}
+
+// News answers a learner. The label must have been read after its Ask arrived.
+func News(ask *peerpb.Ask, label model.Read, status roster.Status) *peerpb.News {
+	news := &peerpb.News{
+		Seq: ask.GetSeq(), Index: label.Index, IndexTerm: label.Term, Staleness: int64(label.Staleness),
+		Term: status.Term, Leader: status.Leader, Tolerance: int32(status.Tolerance),
+	}
+	for _, id := range slices.Sorted(maps.Keys(status.Near)) {
+		news.Writers = append(news.Writers, peerpb.NewReport(id, status.Near[id]))
+	}
+	return news
+}
